@@ -1,0 +1,1 @@
+"""Private travel mode choice estimation over a replicated consent ledger."""

@@ -1,0 +1,5 @@
+"""Entry point of `python -m choiceledger`."""
+
+from choiceledger.cli.main import main
+
+main()

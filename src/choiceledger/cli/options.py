@@ -1,0 +1,26 @@
+"""Options and output that several commands share."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import click
+
+json_option = click.option("--json", "as_json", is_flag=True, help="Print the result as JSON.")
+config_option = click.option(
+    "--config",
+    "config_path",
+    envvar="CHOICELEDGER_CONFIG",
+    show_envvar=True,
+    type=click.Path(path_type=Path),
+    help="Client configuration file.",
+)
+operator_option = click.option(
+    "--operator", "operator_name", metavar="NAME", help="Contact this operator only."
+)
+directory_argument = click.argument("directory", type=click.Path(path_type=Path))
+
+
+def print_result(document: Any, text: str, as_json: bool) -> None:
+    """Print document as JSON if as_json is set, and text otherwise."""
+    click.echo(json.dumps(document, allow_nan=False) if as_json else text)

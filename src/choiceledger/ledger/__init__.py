@@ -1,0 +1,1 @@
+"""Ledger entries, the replicated state machine and offline audit."""

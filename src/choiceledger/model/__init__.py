@@ -1,0 +1,1 @@
+"""Model specification, design arrays, likelihood kernels and the pooled estimator."""

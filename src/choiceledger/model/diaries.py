@@ -1,0 +1,31 @@
+"""The in-memory form of a set of trip diaries."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+@dataclass(frozen=True)
+class Diaries:
+    """Trips grouped by resident. A resident's position in `offsets` is that resident's row.
+
+    Attributes:
+        offsets: shape (resident_count + 1,). Row r owns trips offsets[r]:offsets[r + 1].
+        columns: one array of shape (trip_count,) per column, NaN where a value is missing. The
+            mapping may load a column on each access.
+        labels: for each text column, the labels that the values in `columns` index.
+    """
+
+    offsets: NDArray[np.int64]
+    columns: Mapping[str, NDArray[np.float64]]
+    labels: Mapping[str, tuple[str, ...]] = field(default_factory=dict)
+
+    @property
+    def resident_count(self) -> int:
+        return len(self.offsets) - 1
+
+    @property
+    def trip_count(self) -> int:
+        return int(self.offsets[-1])

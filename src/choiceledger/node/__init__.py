@@ -1,0 +1,1 @@
+"""The data node: diary store, import and query handler."""

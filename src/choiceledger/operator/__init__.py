@@ -1,0 +1,1 @@
+"""The operator process: consensus driver, query coordinator, HTTP API and web pages."""

@@ -1,0 +1,1 @@
+"""Clipping, noise, privacy accounting and masks."""

@@ -1,0 +1,1 @@
+"""The relay process: fans out queries and adds masked vectors."""

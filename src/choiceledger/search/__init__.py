@@ -1,0 +1,1 @@
+"""The replicated step rule, proposers and standard errors."""

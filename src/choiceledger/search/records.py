@@ -1,0 +1,138 @@
+"""The records that the search exchanges with the ledger. They are part of the ledger format."""
+
+from dataclasses import dataclass
+from typing import Literal, Protocol
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+CANDIDATE_COUNT = 64
+MAX_WORD_COUNT = 16384
+
+
+class FitTask(msgspec.Struct, frozen=True, tag="fit", omit_defaults=True):
+    """Estimate a model.
+
+    Attributes:
+        model_text: the model file.
+        iteration_count: an exact number of steps, or None to let the schedule decide.
+        start_values: estimates of an earlier job by parameter name, for a warm start.
+        start_covariance: that job's `Estimate.covariance`, in the order of start_values.
+    """
+
+    model_text: str
+    iteration_count: int | None = None
+    proposer: Literal["surrogate", "plain"] = "surrogate"
+    start_values: dict[str, float] = {}
+    start_covariance: bytes = b""
+
+
+Task = FitTask
+
+
+class Move(msgspec.Struct, frozen=True, array_like=True):
+    """A candidate that may replace the incumbent.
+
+    Its log-likelihood gain is `gain_scale` times the released sum at `word_index`, where sums are
+    in the units of the resident vectors.
+    """
+
+    candidate_index: int
+    word_index: int
+    gain_scale: float
+
+
+class QueryPlan(msgspec.Struct, frozen=True):
+    """What one query asks of each resident.
+
+    Attributes:
+        candidates: little-endian float32, shape (candidate_count, parameter_count), in reported
+            units. Candidate 0 is the incumbent.
+        statistic: how a node turns the candidates' scores into one vector per resident. Opaque
+            to the ledger, because the privacy guarantee does not depend on it.
+        word_count: the length of that vector.
+        clip_norm: the L2 bound on that vector.
+        rho_units: the zCDP charge to each resident of the cohort.
+    """
+
+    candidates: bytes
+    parameter_count: int
+    moves: tuple[Move, ...]
+    temperature: float
+    statistic: bytes
+    word_count: int
+    clip_norm: float
+    rho_units: int
+
+    def get_candidates(self) -> NDArray[np.float32]:
+        return np.frombuffer(self.candidates, "<f4").reshape(-1, self.parameter_count)
+
+
+class Estimate(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Everything that a read reports about a step, besides the incumbent itself.
+
+    Attributes:
+        progress: the completed fraction of the schedule; 1.0 on the last step and only there.
+        standard_errors: per parameter, None while unknown or if the parameter is unidentified.
+        covariance: little-endian float64, the lower triangle by rows; empty before the last step.
+        warnings: why the estimate cannot be trusted, naming the parameters.
+        statistics: name -> (value, standard deviation of its noise).
+    """
+
+    progress: float
+    converged: bool = False
+    standard_errors: tuple[float | None, ...] = ()
+    covariance: bytes = b""
+    warnings: tuple[str, ...] = ()
+    statistics: dict[str, tuple[float, float]] = {}
+
+
+@dataclass(frozen=True)
+class JobContext:
+    """The public facts about a job, fixed at its submission.
+
+    Attributes:
+        rho_units: the job's whole budget.
+        resident_count: the residents who consented and could fund the whole budget.
+        noise_inflation: the expected variance of released noise over the variance that a
+            charge requires. It exceeds 1 because the noise of colluding nodes does not count.
+    """
+
+    seed: int
+    rho_units: int
+    resident_count: int
+    noise_inflation: float
+
+
+@dataclass(frozen=True)
+class StepResult:
+    """The outcome of one query.
+
+    Attributes:
+        sums: shape (word_count,), the noised sums of the clipped resident vectors.
+        noise_stddev: the standard deviation of the noise in each sum.
+        accepted_index: the candidate that the step rule chose; 0 keeps the incumbent.
+        remaining_rho_units: the job's budget after this query's charge.
+    """
+
+    plan: QueryPlan
+    cohort_size: int
+    sums: NDArray[np.float64]
+    noise_stddev: float
+    accepted_index: int
+    remaining_rho_units: int
+
+
+class Planner(Protocol):
+    """Chooses a job's queries. Its state is a function of the results that it has recorded.
+
+    Every operator calls `record_result` for each step, and only the leader calls `propose_query`,
+    so `record_result` may rely on `result.plan` alone to learn what was asked.
+    """
+
+    def propose_query(self, remaining_rho_units: int) -> QueryPlan:
+        """Return the next query without changing state. It costs at most remaining_rho_units."""
+
+    def record_result(self, result: StepResult) -> Estimate:
+        """Absorb one step. The job finishes when the returned progress is 1.0."""

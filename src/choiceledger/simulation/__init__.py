@@ -1,0 +1,1 @@
+"""Synthetic populations, resident agents and the local cluster launcher."""

@@ -1,0 +1,1 @@
+"""Identities, credentials, mutual TLS and framing."""
