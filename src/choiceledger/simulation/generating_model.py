@@ -1,0 +1,109 @@
+"""A mixed logit with known coefficients: its model file, its true values and its choices.
+
+Choices are simulated without the model parser or the likelihood kernels, so a fit that recovers
+the true values checks both.
+"""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+CHOICE_COLUMN = "choice"
+
+Columns = dict[str, NDArray[np.float64]]
+# Draws every explanatory column, given the number of trips of each resident.
+ColumnSampler = Callable[[np.random.Generator, NDArray[np.int64]], Columns]
+
+
+@dataclass(frozen=True)
+class Coefficient:
+    """location and scale describe the underlying normal. No distribution means not random."""
+
+    location: float
+    scale: float = 0.0
+    distribution: Literal["normal", "lognormal", "negative_lognormal"] | None = None
+
+    def draw_values(self, generator: np.random.Generator, count: int) -> NDArray[np.float64]:
+        latent = generator.normal(self.location, self.scale, count)
+        if self.distribution == "lognormal":
+            return np.exp(latent)
+        return -np.exp(latent) if self.distribution == "negative_lognormal" else latent
+
+
+@dataclass(frozen=True)
+class Term:
+    """coefficient * column / divisor, or the coefficient alone if column is None."""
+
+    coefficient: str
+    column: str | None = None
+    divisor: int = 1
+
+    def format_expression(self) -> str:
+        if self.column is None:
+            return self.coefficient
+        product = f"{self.coefficient} * {self.column}"
+        return product if self.divisor == 1 else f"{product} / {self.divisor}"
+
+
+@dataclass(frozen=True)
+class Alternative:
+    name: str
+    terms: tuple[Term, ...]
+    availability_column: str | None = None
+
+
+@dataclass(frozen=True, eq=False)
+class GeneratingModel:
+    coefficients: Mapping[str, Coefficient]
+    alternatives: tuple[Alternative, ...]
+    draw_columns: ColumnSampler
+
+    def format_model_text(self) -> str:
+        """Return the model file. It has no starting values, which would give the answer away."""
+        lines = [f'choice = "{CHOICE_COLUMN}"', "", "[parameters]"]
+        for name, coefficient in self.coefficients.items():
+            distribution = coefficient.distribution
+            options = f'{{ distribution = "{distribution}" }}' if distribution else "{}"
+            lines.append(f"{name} = {options}")
+        for alternative in self.alternatives:
+            lines += ["", f"[alternatives.{alternative.name}]"]
+            if alternative.availability_column:
+                lines.append(f'available = "{alternative.availability_column}"')
+            utility = " + ".join(term.format_expression() for term in alternative.terms)
+            lines.append(f'utility = "{utility}"')
+        return "\n".join(lines) + "\n"
+
+    def get_true_values(self) -> dict[str, float]:
+        """Return the generating values by reported parameter name."""
+        values = {}
+        for name, coefficient in self.coefficients.items():
+            if coefficient.distribution is None:
+                values[name] = coefficient.location
+                continue
+            is_normal = coefficient.distribution == "normal"
+            values[f"{name}.mean" if is_normal else f"{name}.mu"] = coefficient.location
+            values[f"{name}.sd" if is_normal else f"{name}.sigma"] = coefficient.scale
+        return values
+
+    def simulate_trips(
+        self, generator: np.random.Generator, trip_counts: NDArray[np.int64]
+    ) -> Columns:
+        """Return the columns of every resident's trips; the choice indexes `alternatives`."""
+        columns = self.draw_columns(generator, trip_counts)
+        values: dict[str, float | NDArray[np.float64]] = {
+            name: np.repeat(coefficient.draw_values(generator, len(trip_counts)), trip_counts)
+            if coefficient.distribution
+            else coefficient.location
+            for name, coefficient in self.coefficients.items()
+        }
+        utilities = generator.gumbel(size=(len(self.alternatives), int(trip_counts.sum())))
+        for utility, alternative in zip(utilities, self.alternatives, strict=True):
+            for term in alternative.terms:
+                factor = 1.0 if term.column is None else columns[term.column]
+                utility += values[term.coefficient] / term.divisor * factor
+            if alternative.availability_column:
+                utility[columns[alternative.availability_column] == 0] = -np.inf
+        return {CHOICE_COLUMN: utilities.argmax(axis=0).astype(np.float64), **columns}
