@@ -1,0 +1,41 @@
+"""Clipping and quantization, which bound each resident's influence on a released sum."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.privacy.accounting import PrivacyParameterError
+from choiceledger.privacy.units import QUANTIZED_NORM
+
+# A float64 norm of n words has a relative error below n * 2**-53, so this covers 2**22 words.
+_NORM_MARGIN = 1 + 2**-30
+
+
+def sum_clipped_vectors(vectors: NDArray[np.floating], clip_norm: float) -> NDArray[np.int64]:
+    """Clip each row to clip_norm, quantize it, and sum the rows.
+
+    Whatever a row holds, its integers have an L2 norm of at most QUANTIZED_NORM, because
+    truncation toward zero never increases a norm. Replacing one row by any other therefore
+    moves the sum by at most 2 * QUANTIZED_NORM. A row with a non-finite value counts as zeros.
+
+    Args:
+        vectors: shape (resident_count, word_count). Not modified.
+
+    Returns:
+        Shape (word_count,), in units of clip_norm / QUANTIZED_NORM.
+    """
+    if not 0 < clip_norm < math.inf:
+        raise PrivacyParameterError(f"{clip_norm=} is not a finite, positive number")
+    rows = np.asarray(vectors, np.float64)
+    largest_magnitudes = np.abs(rows).max(axis=1, initial=0.0)
+    is_finite = np.isfinite(largest_magnitudes)
+    if not is_finite.all():
+        rows, largest_magnitudes = rows[is_finite], largest_magnitudes[is_finite]
+    # No square can overflow after this division. A row whose largest magnitude exceeds clip_norm
+    # still has a norm of at least 1, so it is scaled to the same result as without it.
+    scaled = rows / np.maximum(largest_magnitudes, clip_norm)[:, None]
+    norms = np.sqrt(np.einsum("ij,ij->i", scaled, scaled))
+    scaled *= (QUANTIZED_NORM / np.maximum(norms * _NORM_MARGIN, 1.0))[:, None]
+    sums: NDArray[np.int64] = scaled.astype(np.int64).sum(axis=0)
+    return sums

@@ -1,0 +1,70 @@
+"""Each node's share of the discrete Gaussian noise in a released sum."""
+
+import functools
+import math
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.privacy.accounting import PrivacyParameterError
+from choiceledger.privacy.units import MAX_JOB_RHO_UNITS, QUANTIZED_NORM, RHO_UNIT
+
+# One resident's clipped vector is replaced by any other.
+L2_SENSITIVITY = 2 * QUANTIZED_NORM
+
+# A sum of n discrete Gaussians of scale s over d words is (a + tau * sqrt(d))**2 / 2-zCDP, where
+# a = L2_SENSITIVITY / (s * sqrt(n)) and tau <= 10 * n * exp(-(pi * s)**2) (Kairouz, Liu and Steinke
+# 2021). At this floor tau * sqrt(d) is below 1e-55 for n, d <= 2**20, and the margin takes more
+# than 1e-15 off a, which covers that term and the rounding in compute_node_noise_scale.
+MINIMUM_SCALE = 4.0
+_SCALE_MARGIN = 1 + 1e-9
+
+
+def compute_node_noise_scale(
+    rho_units: int, minimum_node_count: int, collusion_bound: int
+) -> float:
+    """Return the scale, in integer grid units, of the noise that each node adds to a query.
+
+    The released sum costs at most rho_units (Bun and Steinke 2016) if at least
+    minimum_node_count nodes contribute and at most collusion_bound of them reveal their noise.
+    A resident's own node is assumed honest, so at least one share always counts.
+    """
+    if not 0 < rho_units <= MAX_JOB_RHO_UNITS:
+        raise PrivacyParameterError(f"{rho_units=} is outside (0, {MAX_JOB_RHO_UNITS}]")
+    if minimum_node_count < 1 or collusion_bound < 0:
+        raise PrivacyParameterError(
+            f"expected {minimum_node_count=} >= 1 and {collusion_bound=} >= 0"
+        )
+    honest_node_count = max(1, minimum_node_count - collusion_bound)
+    scale = L2_SENSITIVITY / math.sqrt(2 * rho_units * RHO_UNIT * honest_node_count)
+    return max(MINIMUM_SCALE, scale * _SCALE_MARGIN)
+
+
+def sample_noise(scale: float, count: int) -> NDArray[np.int64]:
+    """Draw count independent discrete Gaussian values with OpenDP's exact sampler.
+
+    Its cryptographic generator cannot be seeded and reseeds itself after a fork. The first call
+    imports OpenDP, so a parent process makes one call before it forks nodes.
+    """
+    if not MINIMUM_SCALE <= scale < math.inf:
+        raise PrivacyParameterError(f"{scale=} is outside [{MINIMUM_SCALE}, inf)")
+    return np.array(_create_measurement(scale)(np.zeros(count, np.int64)), np.int64)
+
+
+@functools.lru_cache(maxsize=16)
+def _create_measurement(scale: float) -> Callable[[NDArray[np.int64]], list[int]]:
+    return _load_measurement_factory()(scale)
+
+
+@functools.cache
+def _load_measurement_factory() -> Callable[[float], Callable[[NDArray[np.int64]], list[int]]]:
+    from opendp.domains import atom_domain, vector_domain
+    from opendp.measurements import make_gaussian
+    from opendp.metrics import l2_distance
+    from opendp.mod import enable_features
+
+    enable_features("contrib")
+    return functools.partial(
+        make_gaussian, vector_domain(atom_domain(T="i64")), l2_distance(T="i64")
+    )

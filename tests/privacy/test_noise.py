@@ -1,0 +1,63 @@
+"""The sampler cannot be seeded, so each statistical bound fails with probability below 1e-8."""
+
+import math
+import multiprocessing
+
+import numpy as np
+import pytest
+from scipy import stats
+
+from choiceledger.privacy.accounting import PrivacyParameterError
+from choiceledger.privacy.noise import L2_SENSITIVITY, compute_node_noise_scale, sample_noise
+from choiceledger.privacy.units import MAX_JOB_RHO_UNITS, RHO_UNIT
+
+
+@pytest.mark.parametrize("rho_units", [1, 10**6, MAX_JOB_RHO_UNITS])
+@pytest.mark.parametrize(
+    ("minimum_node_count", "collusion_bound"), [(1, 0), (2, 8), (1800, 400), (2**21, 2**20)]
+)
+def test_honest_shares_cost_at_most_the_charge(rho_units, minimum_node_count, collusion_bound):
+    scale = compute_node_noise_scale(rho_units, minimum_node_count, collusion_bound)
+    share_count = max(1, minimum_node_count - collusion_bound)
+    indices = np.arange(1, share_count)
+    tau = 10 * np.exp(-2 * (math.pi * scale) ** 2 * indices / (indices + 1)).sum()
+    rho = (L2_SENSITIVITY / (scale * math.sqrt(share_count)) + tau * math.sqrt(2**20)) ** 2 / 2
+    assert 0.999 * rho_units * RHO_UNIT < rho < rho_units * RHO_UNIT
+
+
+@pytest.mark.parametrize("scale", [1e3, 2.4e12])
+def test_samples_are_gaussian_at_the_requested_scale(scale):
+    noise = sample_noise(scale, 10_000)
+    assert noise.dtype == np.int64
+    assert noise.std() == pytest.approx(scale, rel=0.045)
+    assert stats.kstest(noise / scale, "norm").pvalue > 1e-9
+
+
+@pytest.mark.filterwarnings("ignore:This process .* is multi-threaded")
+def test_forked_children_draw_different_noise():
+    sample_noise(1e12, 1)
+    context = multiprocessing.get_context("fork")
+    queue = context.SimpleQueue()
+    children = [
+        context.Process(target=lambda: queue.put(sample_noise(1e12, 8).tolist())) for _ in range(3)
+    ]
+    for child in children:
+        child.start()
+    values = [value for _ in children for value in queue.get()] + sample_noise(1e12, 8).tolist()
+    for child in children:
+        child.join()
+    assert len(set(values)) == 32
+
+
+@pytest.mark.parametrize("scale", [0.0, 3.9, math.nan, math.inf])
+def test_invalid_scale_is_rejected(scale):
+    with pytest.raises(PrivacyParameterError, match="scale="):
+        sample_noise(scale, 1)
+
+
+@pytest.mark.parametrize(
+    "arguments", [(0, 5, 1), (MAX_JOB_RHO_UNITS + 1, 5, 1), (1, 0, 0), (1, 5, -1)]
+)
+def test_invalid_query_parameters_are_rejected(arguments):
+    with pytest.raises(PrivacyParameterError):
+        compute_node_noise_scale(*arguments)
