@@ -1,0 +1,216 @@
+"""Expressions of a model file: syntax trees, and their parser.
+
+Python's parser reads the text, and only the node types listed here are translated. Nothing is
+compiled or executed.
+"""
+
+import ast
+import re
+import warnings
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+
+from choiceledger.model.errors import ModelError
+
+MAX_EXPRESSION_LENGTH = 8192
+MAX_NESTING_DEPTH = 64
+
+
+@dataclass(frozen=True)
+class Number:
+    value: float
+
+
+@dataclass(frozen=True)
+class Column:
+    name: str
+
+
+@dataclass(frozen=True)
+class LabelMatch:
+    """1 where the column holds label, ignoring letter case, and 0 elsewhere."""
+
+    name: str
+    label: str
+
+
+@dataclass(frozen=True)
+class Operation:
+    """An elementwise function. `operator` is the name of a NumPy ufunc."""
+
+    operator: str
+    operands: tuple["Expression", ...]
+
+
+Expression = Number | Column | LabelMatch | Operation
+# Coefficient name -> the expression that it multiplies. The key None holds the remainder.
+LinearForm = dict[str | None, Expression]
+
+ONE = Number(1.0)
+_OPERATORS: dict[type[ast.AST], str] = {
+    ast.Eq: "equal",
+    ast.NotEq: "not_equal",
+    ast.Lt: "less",
+    ast.LtE: "less_equal",
+    ast.Gt: "greater",
+    ast.GtE: "greater_equal",
+    ast.And: "logical_and",
+    ast.Or: "logical_or",
+}
+_UNARY_FUNCTIONS = {"abs": "absolute", "exp": "exp", "log": "log", "sqrt": "sqrt"}
+_VARIADIC_FUNCTIONS = {"max": "maximum", "min": "minimum"}
+_QUOTED_TEXT = re.compile(r"""`(?P<name>[^`]+)`|"[^"]*"|'[^']*'|(?P<comment>\#.*)""")
+
+
+def parse_utility(text: str, coefficient_names: Collection[str]) -> LinearForm:
+    """Parse an expression that is linear in coefficient_names. Other names are columns."""
+    if len(text) > MAX_EXPRESSION_LENGTH:
+        raise ModelError(f"the expression is longer than {MAX_EXPRESSION_LENGTH} characters")
+    translator = _Translator(coefficient_names)
+    source = " ".join(_QUOTED_TEXT.sub(translator.replace_quoted_name, text).split())
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            tree = ast.parse(source, mode="eval")
+    except SyntaxError as error:
+        raise ModelError(f"invalid syntax in {source[:80]!r}: {error.msg}") from None
+    except (MemoryError, RecursionError, ValueError):
+        raise ModelError("the expression is nested too deeply") from None
+    return translator.translate(tree.body, 0)
+
+
+def parse_data_expression(text: str, coefficient_names: Collection[str]) -> Expression:
+    """Parse an expression of columns and numbers."""
+    return _require_data(parse_utility(text, coefficient_names), "this expression")
+
+
+def iterate_column_names(expression: Expression) -> Iterator[str]:
+    if isinstance(expression, Column | LabelMatch):
+        yield expression.name
+    elif isinstance(expression, Operation):
+        for operand in expression.operands:
+            yield from iterate_column_names(operand)
+
+
+def _require_data(form: LinearForm, context: str) -> Expression:
+    for name in form:
+        if name is not None:
+            raise ModelError(
+                f"parameter {name!r} cannot appear in {context}: "
+                "parameters enter utilities only, and linearly"
+            )
+    return form[None]
+
+
+def _multiply_form(form: LinearForm, factor: Expression) -> LinearForm:
+    return {
+        name: factor if term == ONE else Operation("multiply", (term, factor))
+        for name, term in form.items()
+    }
+
+
+class _Translator:
+    def __init__(self, coefficient_names: Collection[str]) -> None:
+        self._coefficient_names = coefficient_names
+        self._quoted_names: dict[str, str] = {}
+
+    def replace_quoted_name(self, match: re.Match[str]) -> str:
+        """Drop a comment, and replace a name in backticks with an identifier."""
+        if match["name"] is None:
+            return "" if match["comment"] else match[0]
+        identifier = f"__quoted_{len(self._quoted_names)}"
+        self._quoted_names[identifier] = match["name"]
+        return identifier
+
+    def translate(self, node: ast.expr, depth: int) -> LinearForm:
+        if depth > MAX_NESTING_DEPTH:
+            raise ModelError(f"the expression is nested deeper than {MAX_NESTING_DEPTH} levels")
+        depth += 1
+        match node:
+            case ast.Constant(value=int(value) | float(value)):
+                if value >= 1e300:
+                    raise ModelError("a number is too large")
+                return {None: Number(float(value))}
+            case ast.Name(id=identifier):
+                name = self._quoted_names.get(identifier, identifier)
+                return {name: ONE} if name in self._coefficient_names else {None: Column(name)}
+            case ast.UnaryOp(op=ast.UAdd()):
+                return self.translate(node.operand, depth)
+            case ast.UnaryOp(op=ast.USub()):
+                return _multiply_form(self.translate(node.operand, depth), Number(-1.0))
+            case ast.UnaryOp(op=ast.Not()):
+                return {None: self._translate_call("logical_not", [node.operand], depth)}
+            case ast.BinOp(op=ast.Add() | ast.Sub()):
+                return self._translate_sum(node, depth)
+            case ast.BinOp(op=ast.Mult()):
+                left, right = self.translate(node.left, depth), self.translate(node.right, depth)
+                if left.keys() == {None}:
+                    left, right = right, left
+                return _multiply_form(left, _require_data(right, "a product of parameters"))
+            case ast.BinOp(op=ast.Div()):
+                divisor = _require_data(self.translate(node.right, depth), "a divisor")
+                dividend = self.translate(node.left, depth)
+                return {key: Operation("divide", (term, divisor)) for key, term in dividend.items()}
+            case ast.BinOp(op=ast.Pow()):
+                return {None: self._translate_call("power", [node.left, node.right], depth)}
+            case ast.BinOp(op=ast.BitXor() | ast.BitAnd() | ast.BitOr()):
+                raise ModelError("write '**', 'and' and 'or' instead of '^', '&' and '|'")
+            case ast.BoolOp():
+                return {None: self._translate_call(_OPERATORS[type(node.op)], node.values, depth)}
+            case ast.Compare() if all(type(operator) in _OPERATORS for operator in node.ops):
+                if len(node.ops) > 1:
+                    raise ModelError("write 'a < b and b < c' instead of 'a < b < c'")
+                return {None: self._translate_comparison(node, depth)}
+            case ast.Call(func=ast.Name(id=name), keywords=[]):
+                return {None: self._translate_function(name, node.args, depth)}
+            case ast.Constant(value=str()):
+                raise ModelError("text can only be compared with a column, by == or !=")
+            case ast.Tuple():
+                raise ModelError("unexpected ','; write decimals with a point, as in 0.5")
+        raise ModelError(f"unsupported syntax: {type(getattr(node, 'op', node)).__name__}")
+
+    def _translate_sum(self, node: ast.expr, depth: int) -> LinearForm:
+        # A long sum is a deep tree, so its left spine is flattened instead of counted as nesting.
+        summands = []
+        while isinstance(node, ast.BinOp) and isinstance(node.op, ast.Add | ast.Sub):
+            form = self.translate(node.right, depth)
+            is_negated = isinstance(node.op, ast.Sub)
+            summands.append(_multiply_form(form, Number(-1.0)) if is_negated else form)
+            node = node.left
+        terms: dict[str | None, list[Expression]] = {}
+        for form in [self.translate(node, depth), *reversed(summands)]:
+            for name, term in form.items():
+                terms.setdefault(name, []).append(term)
+        return {
+            name: parts[0] if len(parts) == 1 else Operation("add", tuple(parts))
+            for name, parts in terms.items()
+        }
+
+    def _translate_comparison(self, node: ast.Compare, depth: int) -> Expression:
+        operator, left, right = node.ops[0], node.left, node.comparators[0]
+        match operator, left, right:
+            case (ast.Eq() | ast.NotEq(), ast.Name() as name, ast.Constant(value=str(label))) | (
+                ast.Eq() | ast.NotEq(),
+                ast.Constant(value=str(label)),
+                ast.Name() as name,
+            ):
+                column = _require_data(self.translate(name, depth), "a comparison")
+                assert isinstance(column, Column)
+                test = LabelMatch(column.name, label)
+                return test if isinstance(operator, ast.Eq) else Operation("logical_not", (test,))
+        return self._translate_call(_OPERATORS[type(operator)], [left, right], depth)
+
+    def _translate_function(self, name: str, arguments: list[ast.expr], depth: int) -> Expression:
+        if name in _UNARY_FUNCTIONS:
+            if len(arguments) != 1:
+                raise ModelError(f"{name}() takes 1 argument, not {len(arguments)}")
+            return self._translate_call(_UNARY_FUNCTIONS[name], arguments, depth)
+        if name in _VARIADIC_FUNCTIONS:
+            if len(arguments) < 2:
+                raise ModelError(f"{name}() takes at least 2 arguments, not {len(arguments)}")
+            return self._translate_call(_VARIADIC_FUNCTIONS[name], arguments, depth)
+        known_names = ", ".join([*_UNARY_FUNCTIONS, *_VARIADIC_FUNCTIONS])
+        raise ModelError(f"unknown function {name!r}; the functions are {known_names}")
+
+    def _translate_call(self, operator: str, arguments: list[ast.expr], depth: int) -> Expression:
+        forms = [self.translate(argument, depth) for argument in arguments]
+        return Operation(operator, tuple(_require_data(form, repr(operator)) for form in forms))

@@ -1,0 +1,128 @@
+"""Finds parameters that no data could identify, before any privacy allowance is spent.
+
+Each utility term is expanded into monomials. Distinct monomials are assumed to vary independently,
+so the check never rejects a model that some data would identify.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from functools import reduce
+from itertools import compress
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.model.errors import ModelError
+from choiceledger.model.expressions import Expression, Number, Operation
+from choiceledger.model.structure import Coefficient, Model, Parameter
+
+_Monomial = frozenset[tuple[Expression, int]]  # (factor, exponent) pairs
+_Polynomial = dict[_Monomial, float]
+
+
+def check_identification(model: Model) -> None:
+    """Raise ModelError, naming the parameters, if the likelihood is constant along a direction."""
+    for coefficient in model.coefficients:
+        if not any(coefficient.name in alternative.utility for alternative in model.alternatives):
+            raise ModelError(f"parameter {coefficient.name!r} appears in no utility")
+    matrix = _build_difference_matrix(model)
+    locations: dict[bool, list[tuple[Parameter, NDArray[np.float64]]]] = {False: [], True: []}
+    spreads: dict[bool, list[tuple[Parameter, NDArray[np.float64]]]] = {False: [], True: []}
+    for coefficient, column in zip(model.coefficients, matrix.T, strict=True):
+        # A lognormal coefficient plus a constant on the same term is a shifted lognormal, which
+        # is identified, so the two families are checked separately.
+        is_lognormal = bool(coefficient.exponential_sign)
+        locations[is_lognormal].append((coefficient.location, column))
+        if coefficient.spread:
+            spreads[is_lognormal].append((coefficient.spread, column))
+    for groups, power in ((locations, 1), (spreads, 2)):
+        for group in groups.values():
+            free = [(parameter, column) for parameter, column in group if not parameter.is_fixed]
+            if free:
+                columns = np.array([column for _, column in free])
+                # A variance multiplies the outer product of its column, hence the square.
+                _check_rank([parameter for parameter, _ in free], (columns @ columns.T) ** power)
+
+
+def find_null_space_members(gram_matrix: NDArray[np.float64], tolerance: float) -> NDArray[np.bool]:
+    """Flag the variables in directions along which gram_matrix is singular, whatever the units."""
+    norms = np.sqrt(np.abs(np.diag(gram_matrix)))
+    norms[norms == 0] = 1
+    eigenvalues, eigenvectors = np.linalg.eigh(gram_matrix / np.outer(norms, norms))
+    flags: NDArray[np.bool] = np.square(eigenvectors[:, eigenvalues < tolerance]).sum(axis=1) > 1e-4
+    return flags
+
+
+def _check_rank(parameters: Sequence[Parameter], gram_matrix: NDArray[np.float64]) -> None:
+    flags = find_null_space_members(gram_matrix, 1e-12)
+    names = [parameter.name for parameter in compress(parameters, flags)]
+    if len(names) == 1:
+        raise ModelError(
+            f"parameter {names[0]} is not identified: its term is the same in every utility"
+        )
+    if names:
+        raise ModelError(
+            f"parameters {', '.join(names)} are not identified: their terms are duplicates or "
+            "cancel out of the differences between utilities; remove or fix one of them"
+        )
+
+
+def _build_difference_matrix(model: Model) -> NDArray[np.float64]:
+    """Return utility differences, shape (alternative and monomial, coefficient), unit columns."""
+    entries = [
+        (monomial, alternative_index, coefficient_index, weight)
+        for coefficient_index, coefficient in enumerate(model.coefficients)
+        for alternative_index, polynomial in enumerate(_expand_terms(model, coefficient))
+        for monomial, weight in polynomial.items()
+    ]
+    monomial_indexes = {key: index for index, key in enumerate({entry[0] for entry in entries})}
+    weights = np.zeros((len(monomial_indexes), len(model.alternatives), len(model.coefficients)))
+    for monomial, alternative_index, coefficient_index, weight in entries:
+        weights[monomial_indexes[monomial], alternative_index, coefficient_index] = weight
+    if not np.abs(weights).max() < 1e100:
+        raise ModelError("a product of numbers in a utility is too large")
+    matrix = (weights[:, 1:] - weights[:, :1]).reshape(-1, len(model.coefficients))
+    normalized: NDArray[np.float64] = matrix / np.maximum(np.linalg.norm(matrix, axis=0), 1e-300)
+    return normalized
+
+
+def _expand_terms(model: Model, coefficient: Coefficient) -> list[_Polynomial]:
+    terms = [alternative.utility.get(coefficient.name) for alternative in model.alternatives]
+    return [{} if term is None else _expand_expression(term) for term in terms]
+
+
+def _expand_expression(expression: Expression) -> _Polynomial:
+    match expression:
+        case Number(value):
+            return {frozenset(): value}
+        case Operation("add", operands):
+            total: _Polynomial = {}
+            for operand in operands:
+                for monomial, weight in _expand_expression(operand).items():
+                    total[monomial] = total.get(monomial, 0.0) + weight
+            return total
+        case Operation("multiply", operands):
+            factors = [_expand_expression(operand) for operand in operands]
+            # Expanding a product of sums could take exponential time.
+            if min(map(len, factors)) == 1:
+                return reduce(_multiply_polynomials, factors)
+        case Operation("divide", (dividend, divisor)):
+            (monomial, weight), *others = _expand_expression(divisor).items()
+            if not others:
+                if weight == 0:
+                    raise ModelError("a utility divides by zero")
+                reciprocal = frozenset((factor, -exponent) for factor, exponent in monomial)
+                return _multiply_polynomials(_expand_expression(dividend), {reciprocal: 1 / weight})
+    return {frozenset([(expression, 1)]): 1.0}
+
+
+def _multiply_polynomials(left: _Polynomial, right: _Polynomial) -> _Polynomial:
+    """Multiply two polynomials, one of which has a single monomial."""
+    product = {}
+    for left_monomial, left_weight in left.items():
+        for right_monomial, right_weight in right.items():
+            exponents = Counter(dict(left_monomial))
+            exponents.update(dict(right_monomial))
+            monomial = frozenset(item for item in exponents.items() if item[1])
+            product[monomial] = left_weight * right_weight
+    return product

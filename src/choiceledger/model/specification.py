@@ -1,0 +1,219 @@
+"""Reads and validates a model file. docs/models.md describes the format."""
+
+import math
+import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from choiceledger.model.errors import ModelError
+from choiceledger.model.expressions import parse_data_expression, parse_utility
+from choiceledger.model.identification import check_identification
+from choiceledger.model.structure import (
+    Alternative,
+    Coefficient,
+    Model,
+    Parameter,
+    ParameterKind,
+    normalize_label,
+)
+
+__all__ = ["Model", "ModelError", "parse_model", "read_model_text"]
+
+MAX_MODEL_LENGTH = 65536
+MAX_ALTERNATIVE_COUNT = 16
+MAX_PARAMETER_COUNT = 128
+MAX_RANDOM_COUNT = 12
+IDENTIFIER_COLUMNS = ("resident_id", "trip_id")
+
+_KINDS: dict[str, tuple[ParameterKind, ParameterKind]] = {
+    "normal": ("mean", "sd"),
+    "lognormal": ("mu", "sigma"),
+    "negative_lognormal": ("mu", "sigma"),
+}
+_DEFAULT_STARTS = {"coefficient": 0.0, "mean": 0.0, "sd": 0.5, "mu": -2.0, "sigma": 0.5}
+
+
+class _ParameterTable(msgspec.Struct):
+    start: float | None = None
+    fixed: float | None = None
+    lower: float | None = None
+    upper: float | None = None
+    scale: float | None = None
+
+
+class _CoefficientTable(_ParameterTable):
+    distribution: str | None = None
+    sd: dict[str, Any] | None = None
+    sigma: dict[str, Any] | None = None
+
+
+class _AlternativeTable(msgspec.Struct):
+    utility: str | float
+    available: str | float | bool | None = None
+    code: str | int | float | None = None
+
+
+class _ModelTable(msgspec.Struct):
+    choice: str
+    parameters: dict[str, Any]
+    alternatives: dict[str, Any]
+    filter: str | None = None
+
+
+_Table = TypeVar("_Table", bound=msgspec.Struct)
+
+
+def read_model_text(path: Path | str) -> str:
+    """Return the text of a model file, without a byte-order mark and with \\n line endings."""
+    try:
+        with Path(path).open(encoding="utf-8-sig") as file:
+            text = file.read(MAX_MODEL_LENGTH + 1)
+    except UnicodeDecodeError:
+        raise ModelError(f"model file {path} is not UTF-8 text; save it as UTF-8") from None
+    except OSError as error:
+        raise ModelError(f"cannot read model file {path}: {error.strerror}") from None
+    if len(text) > MAX_MODEL_LENGTH:
+        raise ModelError(f"model file {path} is longer than {MAX_MODEL_LENGTH} characters")
+    return text
+
+
+def parse_model(text: str) -> Model:
+    """Parse a model file, or raise ModelError if it is invalid or structurally unidentified."""
+    if len(text) > MAX_MODEL_LENGTH:
+        raise ModelError(f"the model is longer than {MAX_MODEL_LENGTH} characters")
+    with _prefix_errors("model file"):
+        try:
+            table = _convert_table(tomllib.loads(text.removeprefix("\ufeff")), _ModelTable)
+        except ValueError as error:
+            raise ModelError(f"invalid TOML: {error}") from None
+        except RecursionError:
+            raise ModelError("invalid TOML: values are nested too deeply") from None
+    coefficients = tuple(_parse_coefficient(*item) for item in table.parameters.items())
+    _check_counts(coefficients, len(table.alternatives))
+    names = table.parameters.keys()
+    with _prefix_errors("filter"):
+        trip_filter = None if table.filter is None else parse_data_expression(table.filter, names)
+    alternatives = tuple(_parse_alternative(*item, table) for item in table.alternatives.items())
+    model = Model(table.choice, trip_filter, coefficients, alternatives)
+    _check_names(model)
+    check_identification(model)
+    return model
+
+
+@contextmanager
+def _prefix_errors(location: str) -> Iterator[None]:
+    try:
+        yield
+    except ModelError as error:
+        raise ModelError(f"{location}: {error}") from None
+
+
+def _convert_table(value: object, table_type: type[_Table]) -> _Table:
+    keys = table_type.__struct_fields__
+    if not isinstance(value, dict):
+        raise ModelError(f"expected a table in braces, with keys among {', '.join(keys)}")
+    for key in value:
+        if key not in keys:
+            raise ModelError(f"unknown key {key!r}; the keys are {', '.join(keys)}")
+    try:
+        return msgspec.convert(value, table_type)
+    except msgspec.ValidationError as error:
+        raise ModelError(str(error).replace("$.", "").replace("Object", "table")) from None
+
+
+def _parse_coefficient(name: str, value: object) -> Coefficient:
+    with _prefix_errors(f"parameter {name!r}"):
+        if not (name.isascii() and name.isidentifier() and len(name) <= 64):
+            raise ModelError("a name has up to 64 ASCII letters, digits and underscores")
+        table = _convert_table(value, _CoefficientTable)
+        spread_tables = {"sd": table.sd, "sigma": table.sigma}
+        if table.distribution is None:
+            if table.sd is not None or table.sigma is not None:
+                raise ModelError("'sd' and 'sigma' require a distribution")
+            return Coefficient(name, None, _create_parameter(name, "coefficient", table), None)
+        distribution: Any = table.distribution.casefold()
+        if distribution not in _KINDS:
+            raise ModelError(
+                f"unknown distribution {table.distribution!r}; expected {', '.join(_KINDS)}"
+            )
+        location_kind, spread_kind = _KINDS[distribution]
+        spread_table = _convert_table(spread_tables.pop(spread_kind) or {}, _ParameterTable)
+        if any(other is not None for other in spread_tables.values()):
+            raise ModelError(f"the spread of a {distribution} coefficient is named {spread_kind!r}")
+        return Coefficient(
+            name,
+            distribution,
+            _create_parameter(f"{name}.{location_kind}", location_kind, table),
+            _create_parameter(f"{name}.{spread_kind}", spread_kind, spread_table),
+        )
+
+
+def _create_parameter(name: str, kind: ParameterKind, table: _ParameterTable) -> Parameter:
+    settings = {
+        key: value
+        for key in _ParameterTable.__struct_fields__
+        if (value := getattr(table, key)) is not None
+    }
+    is_spread = kind in ("sd", "sigma")
+    for key, value in settings.items():
+        if not abs(value) < 1e30:
+            raise ModelError(f"{key} = {value} is not a finite number below 1e30")
+        if (value < 0 and is_spread) or (value <= 0 and key == "scale"):
+            raise ModelError(f"{key} = {value} must be positive for {name}")
+    if table.fixed is not None:
+        if len(settings) > 1:
+            raise ModelError("'fixed' excludes 'start', 'lower', 'upper' and 'scale'")
+        return Parameter(name, kind, table.fixed, is_fixed=True)
+    lower = settings.get("lower", 0.0 if is_spread else -math.inf)
+    upper = settings.get("upper", math.inf)
+    if lower >= upper:
+        raise ModelError(f"lower = {lower} is not below upper = {upper}")
+    start = settings.get("start", min(max(_DEFAULT_STARTS[kind], lower), upper))
+    if not lower <= start <= upper:
+        raise ModelError(f"start = {start} is outside the bounds [{lower}, {upper}]")
+    return Parameter(name, kind, start, False, "start" in settings, lower, upper, table.scale)
+
+
+def _parse_alternative(name: str, value: object, model_table: _ModelTable) -> Alternative:
+    names = model_table.parameters.keys()
+    with _prefix_errors(f"alternative {name!r}"):
+        table = _convert_table(value, _AlternativeTable)
+    with _prefix_errors(f"utility of {name!r}"):
+        utility = parse_utility(str(table.utility), names)
+    with _prefix_errors(f"availability of {name!r}"):
+        available = (
+            None if table.available is None else parse_data_expression(str(table.available), names)
+        )
+    return Alternative(name, None if table.code is None else str(table.code), available, utility)
+
+
+def _check_counts(coefficients: tuple[Coefficient, ...], alternative_count: int) -> None:
+    parameters = [parameter for item in coefficients for parameter in item.parameters]
+    random_count = len(parameters) - len(coefficients)
+    for noun, count, minimum, maximum in (
+        ("alternatives", alternative_count, 2, MAX_ALTERNATIVE_COUNT),
+        ("parameters", len(parameters), 1, MAX_PARAMETER_COUNT),
+        ("random coefficients", random_count, 0, MAX_RANDOM_COUNT),
+    ):
+        if not minimum <= count <= maximum:
+            raise ModelError(f"a model has {minimum} to {maximum} {noun}, not {count}")
+    if all(parameter.is_fixed for parameter in parameters):
+        raise ModelError("every parameter is fixed, so there is nothing to estimate")
+
+
+def _check_names(model: Model) -> None:
+    for name in model.column_names:
+        if name.casefold() in IDENTIFIER_COLUMNS:
+            raise ModelError(f"a model cannot use the identifier column {name!r}")
+    owners: dict[str | float, str] = {}
+    for alternative in model.alternatives:
+        for label in alternative.labels:
+            owner = owners.setdefault(normalize_label(label), alternative.name)
+            if owner != alternative.name:
+                raise ModelError(
+                    f"alternatives {owner!r} and {alternative.name!r} both match choice {label!r}"
+                )

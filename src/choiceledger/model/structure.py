@@ -1,0 +1,131 @@
+"""The parsed form of a model file."""
+
+import math
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.model.expressions import Expression, LinearForm, iterate_column_names
+
+Distribution = Literal["normal", "lognormal", "negative_lognormal"]
+ParameterKind = Literal["coefficient", "mean", "sd", "mu", "sigma"]
+
+
+@dataclass(frozen=True)
+class Parameter:
+    """One number of the model.
+
+    Attributes:
+        name: the reported name, such as b_cost or b_time.mu.
+        value: the starting value or, if is_fixed, the value.
+        has_start: whether the model file gave that value.
+        scale: the size of a substantial change, if the model file gave one.
+    """
+
+    name: str
+    kind: ParameterKind
+    value: float
+    is_fixed: bool = False
+    has_start: bool = False
+    lower: float = -math.inf
+    upper: float = math.inf
+    scale: float | None = None
+
+    @property
+    def is_spread(self) -> bool:
+        """Whether this is a standard deviation, in which the likelihood is even."""
+        return self.kind in ("sd", "sigma")
+
+
+@dataclass(frozen=True)
+class Coefficient:
+    """A name that appears in utilities. It is random if it has a distribution and a spread."""
+
+    name: str
+    distribution: Distribution | None
+    location: Parameter
+    spread: Parameter | None
+
+    @property
+    def parameters(self) -> tuple[Parameter, ...]:
+        return (self.location,) if self.spread is None else (self.location, self.spread)
+
+    @property
+    def exponential_sign(self) -> int:
+        """s if the coefficient is s * exp(a normal variable), and 0 otherwise."""
+        return {"lognormal": 1, "negative_lognormal": -1}.get(self.distribution or "", 0)
+
+
+@dataclass(frozen=True)
+class Alternative:
+    name: str
+    code: str | None
+    available: Expression | None
+    utility: LinearForm
+
+    @property
+    def labels(self) -> tuple[str, ...]:
+        """The values of the choice column that select this alternative."""
+        return (self.name,) if self.code is None else (self.name, self.code)
+
+
+@dataclass(frozen=True)
+class Model:
+    """A panel mixed logit. Parameter vectors hold the free parameters, in `parameters` order."""
+
+    choice_column: str
+    filter: Expression | None
+    coefficients: tuple[Coefficient, ...]
+    alternatives: tuple[Alternative, ...]
+
+    @cached_property
+    def parameters(self) -> tuple[Parameter, ...]:
+        return tuple(
+            parameter
+            for coefficient in self.coefficients
+            for parameter in coefficient.parameters
+            if not parameter.is_fixed
+        )
+
+    @cached_property
+    def parameter_names(self) -> tuple[str, ...]:
+        return tuple(parameter.name for parameter in self.parameters)
+
+    @cached_property
+    def random_coefficients(self) -> tuple[Coefficient, ...]:
+        return tuple(coefficient for coefficient in self.coefficients if coefficient.spread)
+
+    @property
+    def start_values(self) -> NDArray[np.float64]:
+        return np.array([parameter.value for parameter in self.parameters])
+
+    @property
+    def lower_bounds(self) -> NDArray[np.float64]:
+        return np.array([parameter.lower for parameter in self.parameters])
+
+    @property
+    def upper_bounds(self) -> NDArray[np.float64]:
+        return np.array([parameter.upper for parameter in self.parameters])
+
+    @cached_property
+    def column_names(self) -> tuple[str, ...]:
+        """Every diary column that the model reads, the choice column first."""
+        expressions = [self.filter]
+        for alternative in self.alternatives:
+            expressions += [alternative.available, *alternative.utility.values()]
+        names = [self.choice_column]
+        for expression in filter(None, expressions):
+            names += iterate_column_names(expression)
+        return tuple(dict.fromkeys(names))
+
+
+def normalize_label(label: str) -> str | float:
+    """Return a key under which 'Car' equals ' car', and '2' equals '2.0'."""
+    try:
+        number = float(label)
+    except ValueError:
+        number = math.nan
+    return number if math.isfinite(number) else label.strip().casefold()
