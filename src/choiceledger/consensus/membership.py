@@ -1,0 +1,52 @@
+"""Quorum arithmetic and the rules for changing or vouching for a membership."""
+
+from collections.abc import Collection, Sequence
+
+from choiceledger.consensus.entries import Member, Membership
+from choiceledger.errors import ChoiceLedgerError
+
+# Vouching moves to the next multiple of this term. Every vouched entry and leader thereby outranks
+# whatever an absent operator holds, even if the vouched disks have forgotten some terms.
+TERMS_PER_VOUCH = 10**9
+
+
+class MembershipError(ChoiceLedgerError):
+    """A membership change or a vouch is invalid, or cannot be made at present."""
+
+
+def get_majority_size(membership: Membership) -> int:
+    return len(membership.members) // 2 + 1
+
+
+def is_majority(names: Collection[str], membership: Membership) -> bool:
+    member_count = sum(member.name in names for member in membership.members)
+    return member_count >= get_majority_size(membership)
+
+
+def create_next_membership(
+    current: Membership, members: Sequence[Member], reachable_names: Collection[str]
+) -> Membership:
+    """Return the successor of current, or raise MembershipError if it would stop the ledger."""
+    successor = Membership(tuple(members), current.epoch + 1, current.vouch_count)
+    if not members or len(set(successor.names)) < len(members):
+        raise MembershipError(f"operators must be distinct and at least one: {successor.names}")
+    if len(set(members) ^ set(current.members)) != 1:
+        raise MembershipError("a membership change must add or remove exactly one operator")
+    unreachable_names = sorted(set(current.names) - set(reachable_names))
+    # A single operator has no majority of two before the second one joins.
+    if unreachable_names and not is_majority(reachable_names, successor):
+        raise MembershipError(
+            f"this change would leave no reachable majority; restart or remove "
+            f"{', '.join(unreachable_names)} first"
+        )
+    return successor
+
+
+def check_vouched_names(names: Collection[str], membership: Membership) -> None:
+    if unknown_names := sorted(set(names) - set(membership.names)):
+        raise MembershipError(f"cannot vouch for {', '.join(unknown_names)}: not an operator")
+    if not is_majority(names, membership):
+        raise MembershipError(
+            f"vouching needs at least {get_majority_size(membership)} of the "
+            f"{len(membership.members)} operators, got {len(set(names))}"
+        )

@@ -1,0 +1,229 @@
+"""Recovery: what a replica does at every start, because its disk may be old or empty.
+
+1. Survey. The replica announces a new incarnation. Each responder stores it and then reports its
+   term and durable log. A responder that knows a higher incarnation of this replica causes a new
+   announcement above that one.
+2. Quorum. Against the membership of the most advanced log seen, the reports must come from a
+   majority's worth of other, recovered operators, or from all the others, or from every operator
+   that an administrator vouched for.
+3. Fetch. The replica copies the most advanced log. On a timeout it surveys again.
+
+The quorum intersects every majority that counted a vote or acknowledgement of an earlier
+incarnation. The operator in the intersection either acted before reporting, so its report covers
+what this replica forgot, or acted afterwards, so its message carries the new incarnation and
+cancels the earlier one (Michael, Ports, Sharma and Szekeres, "Recovering Shared Objects Without
+Stable Storage", DISC 2017).
+"""
+
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+
+from choiceledger.consensus.entries import Member, Membership
+from choiceledger.consensus.membership import (
+    TERMS_PER_VOUCH,
+    MembershipError,
+    check_vouched_names,
+    get_majority_size,
+    is_majority,
+)
+from choiceledger.consensus.messages import (
+    MAX_BATCH_BYTES,
+    MAX_IN_FLIGHT_BYTES,
+    FetchReply,
+    FetchRequest,
+    RecoveryReport,
+    RecoveryRequest,
+)
+from choiceledger.consensus.state import ReplicaState
+from choiceledger.consensus.storage import get_entry_size
+from choiceledger.consensus.timing import HEARTBEAT_INTERVAL_MS, RECOVERY_TIMEOUT_MS
+
+
+@dataclass
+class _Fetch:
+    source_name: str
+    target: RecoveryReport
+    next_index: int
+    deadline_ms: float = 0.0
+
+
+class Recovery:
+    """One incarnation's recovery. When is_complete, the replica may adopt minimum_term and vote."""
+
+    def __init__(self, state: ReplicaState, bootstrap_members: Sequence[Member]) -> None:
+        self._state = state
+        self._bootstrap_membership = Membership(tuple(bootstrap_members), epoch=0, vouch_count=0)
+        self.is_complete = False
+        self.minimum_term = 0
+        self.known_members = {member.name: member for member in bootstrap_members}
+        self._contact_names = dict.fromkeys(self.known_members)
+        self._reports: dict[str, RecoveryReport] = {}
+        self._report_times_ms: dict[str, float] = {}
+        self._vouched_names: frozenset[str] = frozenset()
+        self._fetch: _Fetch | None = None
+        self._next_survey_ms = 0.0
+        self._learn_members(state.log.membership)
+        state.start_incarnation()
+
+    def tick(self) -> None:
+        now_ms = self._state.clock.elapsed_ms
+        if self._fetch is not None:
+            if now_ms < self._fetch.deadline_ms:
+                return
+            self._fetch = None
+        if now_ms >= self._next_survey_ms:
+            self._next_survey_ms = now_ms + HEARTBEAT_INTERVAL_MS
+            for name in list(self._reports):
+                if now_ms - self._report_times_ms[name] >= RECOVERY_TIMEOUT_MS:
+                    self.discard_report(name)
+            for name in self._contact_names:
+                if name != self._state.name:
+                    self._state.queue_message(name, RecoveryRequest())
+            self._evaluate_reports()
+
+    def restart(self) -> None:
+        """Start again above an incarnation of this replica that another one remembers."""
+        self._state.start_incarnation()
+        self._reports.clear()
+        self._fetch = None
+        self._next_survey_ms = 0.0
+
+    def add_contact(self, name: str) -> None:
+        """Survey name too. An old disk may know none of the present operators."""
+        self._contact_names[name] = None
+
+    def discard_report(self, name: str) -> None:
+        self._reports.pop(name, None)
+
+    def vouch(self, names: Collection[str]) -> None:
+        check_vouched_names(names, self._get_newest_membership())
+        reports = self._get_all_reports()
+        for name in sorted(names):
+            if name in reports and reports[name].membership is None:
+                raise MembershipError(f"cannot vouch for {name}: its ledger is empty")
+        self._vouched_names = frozenset(names)
+
+    def handle_report(self, sender_name: str, report: RecoveryReport) -> None:
+        if self._fetch is None:
+            self._reports[sender_name] = report
+            self._report_times_ms[sender_name] = self._state.clock.elapsed_ms
+            self._learn_members(report.membership)
+            self._evaluate_reports()
+
+    def handle_fetch_reply(self, reply: FetchReply) -> None:
+        fetch, log = self._fetch, self._state.log
+        if (
+            fetch is None
+            or reply.target_hash != fetch.target.last_hash
+            or reply.previous_index != fetch.next_index - 1
+        ):
+            return
+        if not log.merge(
+            reply.previous_index, reply.previous_hash, reply.entries, reply.commit_index
+        ):
+            fetch.next_index = log.get_retry_index(reply.previous_index) + 1
+            self._request_entries(fetch)
+            return
+        fetch.next_index += len(reply.entries)
+        fetch.deadline_ms = self._state.clock.elapsed_ms + RECOVERY_TIMEOUT_MS
+        if fetch.next_index > fetch.target.position.last_index:
+            self.is_complete = True
+        elif reply.is_last:
+            self._request_entries(fetch)
+
+    def describe_wait(self) -> tuple[tuple[str, ...], str]:
+        """Return the operators that recovery waits for, and a sentence for an administrator."""
+        if fetch := self._fetch:
+            return (fetch.source_name,), (
+                f"copying entries {fetch.next_index} to {fetch.target.position.last_index} "
+                f"from {fetch.source_name}"
+            )
+        membership, reports = self._get_newest_membership(), self._get_all_reports()
+        if silent_names := tuple(name for name in membership.names if name not in reports):
+            return silent_names, (
+                f"waiting for {', '.join(silent_names)}: recovery needs replies from "
+                f"{get_majority_size(membership)} other recovered operators or from all the "
+                "others, unless an administrator vouches for a majority of disks"
+            )
+        if empty_names := tuple(n for n in membership.names if reports[n].membership is None):
+            return empty_names, (
+                f"the ledgers of {', '.join(empty_names)} are empty: a majority of disks is lost"
+            )
+        return (), "starting"
+
+    def _learn_members(self, membership: Membership | None) -> None:
+        for member in membership.members if membership else ():
+            self.known_members[member.name] = member
+            self.add_contact(member.name)
+
+    def _get_all_reports(self) -> dict[str, RecoveryReport]:
+        # The local report is first, so that it wins a tie for the most advanced log.
+        return {self._state.name: create_report(self._state, is_recovered=False)} | self._reports
+
+    def _get_newest_membership(self) -> Membership:
+        newest = max(self._get_all_reports().values(), key=lambda report: report.position)
+        return newest.membership or self._bootstrap_membership
+
+    def _evaluate_reports(self) -> None:
+        reports = self._get_all_reports()
+        source_name, target = max(reports.items(), key=lambda item: item[1].position)
+        if target.membership is None:
+            return
+        if not self._has_quorum(reports, target.membership):
+            if not self._has_vouched_quorum(reports, target.membership):
+                return
+            self.minimum_term = (target.membership.vouch_count + 1) * TERMS_PER_VOUCH
+        if source_name == self._state.name:
+            self.is_complete = True
+            return
+        next_index = min(self._state.log.last_index + 1, target.position.last_index)
+        self._fetch = _Fetch(source_name, target, next_index)
+        self._reports.clear()
+        self._request_entries(self._fetch)
+
+    def _has_quorum(self, reports: dict[str, RecoveryReport], membership: Membership) -> bool:
+        if is_majority([name for name in reports if reports[name].is_recovered], membership):
+            return True
+        # An empty log is known to have lost everything, and a majority of them may have been the
+        # only holders of a committed entry.
+        empty_names = [name for name in reports if reports[name].membership is None]
+        has_every_report = all(name in reports for name in membership.names)
+        return has_every_report and not is_majority(empty_names, membership)
+
+    def _has_vouched_quorum(
+        self, reports: dict[str, RecoveryReport], membership: Membership
+    ) -> bool:
+        return is_majority(self._vouched_names, membership) and all(
+            name in reports and reports[name].membership is not None for name in self._vouched_names
+        )
+
+    def _request_entries(self, fetch: _Fetch) -> None:
+        fetch.deadline_ms = self._state.clock.elapsed_ms + RECOVERY_TIMEOUT_MS
+        target = fetch.target
+        request = FetchRequest(fetch.next_index, target.position.last_index, target.last_hash)
+        self._state.queue_message(fetch.source_name, request)
+
+
+def create_report(state: ReplicaState, is_recovered: bool) -> RecoveryReport:
+    log = state.log
+    return RecoveryReport(is_recovered, log.position, log.last_hash, log.membership)
+
+
+def answer_fetch_request(state: ReplicaState, sender_name: str, request: FetchRequest) -> None:
+    """Queue one window of entries. If the target was overwritten, the requester times out."""
+    log = state.log
+    previous_index = request.start_index - 1
+    previous_hash = log.get_hash(previous_index)
+    if previous_hash is None or log.get_hash(request.target_index) != request.target_hash:
+        return
+    remaining_bytes = MAX_IN_FLIGHT_BYTES
+    is_last = False
+    while not is_last:
+        entries = log.read_entries(previous_index + 1, request.target_index + 1, MAX_BATCH_BYTES)
+        remaining_bytes -= sum(map(get_entry_size, entries))
+        is_last = remaining_bytes <= 0 or entries[-1].index == request.target_index
+        reply = FetchReply(
+            request.target_hash, previous_index, previous_hash, entries, log.commit_index, is_last
+        )
+        state.queue_message(sender_name, reply)
+        previous_index, previous_hash = entries[-1].index, entries[-1].hash

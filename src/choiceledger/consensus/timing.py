@@ -1,0 +1,30 @@
+"""Timeouts, and the clock that they are measured on. Safety depends on none of them."""
+
+HEARTBEAT_INTERVAL_MS = 100
+MIN_ELECTION_TIMEOUT_MS = 600
+MAX_ELECTION_TIMEOUT_MS = 1200
+# A follower refuses pre-votes for this long after a message from its leader. It is one heartbeat
+# below the minimum election timeout, so the first follower to time out is not refused.
+LEADER_CONTACT_TIMEOUT_MS = MIN_ELECTION_TIMEOUT_MS - HEARTBEAT_INTERVAL_MS
+READ_TIMEOUT_MS = 1000
+RECOVERY_TIMEOUT_MS = 1500
+MAX_CLOCK_STEP_MS = 100
+
+
+class RunningClock:
+    """Counts the time during which this process was running.
+
+    A long gap between two readings means that the process was stalled and has not yet read the
+    messages that arrived meanwhile, so the gap says nothing about its peers. It counts as
+    MAX_CLOCK_STEP_MS. A backward step counts as zero.
+    """
+
+    def __init__(self, now_ms: float) -> None:
+        self.elapsed_ms = 0.0
+        self._last_reading_ms = now_ms
+
+    def advance(self, now_ms: float) -> None:
+        step_ms = now_ms - self._last_reading_ms
+        if step_ms > 0:
+            self.elapsed_ms += min(step_ms, MAX_CLOCK_STEP_MS)
+        self._last_reading_ms = now_ms
