@@ -1,0 +1,47 @@
+"""Encodings and check values of the sets of residents and nodes that a seal names."""
+
+import hashlib
+from array import array
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from pyroaring import BitMap
+
+from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
+
+# Every masked vector ends with its resident count and cohort checksum, which carry no noise.
+CHECK_WORD_COUNT = 2
+
+
+def encode_indices(indices: NDArray[Any]) -> bytes:
+    """Serialize non-negative indices as a portable Roaring bitmap."""
+    return BitMap(array("I", indices.astype(np.uint32).tobytes()), optimize=True).serialize()
+
+
+def decode_indices(encoded: bytes, index_limit: int) -> NDArray[np.uint32]:
+    """Return the sorted indices of a Roaring bitmap, all of which must be below index_limit."""
+    try:
+        bitmap = BitMap.deserialize(encoded)
+    except (ValueError, IndexError) as error:
+        raise RejectedError(ErrorCode.INVALID, f"malformed bitmap: {error}") from error
+    require(
+        not bitmap or bitmap.max() < index_limit,
+        ErrorCode.INVALID,
+        f"a bitmap names an index at or above {index_limit=}",
+    )
+    return np.array(bitmap.to_array(), np.uint32)
+
+
+def compute_cohort_checksum(resident_indices: NDArray[Any]) -> int:
+    """Return a sum of hashes modulo 2**64, so that disjoint cohorts' checksums add up."""
+    hashes = (resident_indices.astype(np.uint64) + np.uint64(1)) * np.uint64(0x9E3779B97F4A7C15)
+    hashes ^= hashes >> np.uint64(32)
+    hashes *= np.uint64(0xD6E8FEB86659FD93)
+    return int(hashes.sum(dtype=np.uint64))
+
+
+def compute_session_digest(session_indices: Iterable[int]) -> bytes:
+    """Identify the sessions of a seal, given in order of node index."""
+    return hashlib.sha256(np.fromiter(session_indices, "<u8").tobytes()).digest()

@@ -1,0 +1,197 @@
+"""The consent table: one row per resident, stored as NumPy columns."""
+
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.ledger.entries import PUBLIC_KEY_SIZE, Grant, ResidentsEnrolled, Rule
+from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
+from choiceledger.privacy.units import MAX_ALLOWANCE_RHO_UNITS
+
+_NO_EXPIRY_MS = np.iinfo(np.int64).max
+_COLUMN_TYPES = {
+    "node_index": np.int32,
+    "scope_index": np.int32,
+    "version": np.int32,
+    "is_revoked": np.bool_,
+    "expires_at_ms": np.int64,
+    "epsilon_allowance": np.float64,
+    "allowance": np.int64,
+    "spent": np.int64,
+}
+
+
+@dataclass(frozen=True)
+class DataUse:
+    """What a job asks residents to consent to."""
+
+    purpose: str
+    institution: str
+    column_names: tuple[str, ...]
+
+
+def fold_names(names: tuple[str, ...]) -> frozenset[str]:
+    """Return names in the form in which they are compared: letter case is ignored."""
+    return frozenset(name.casefold() for name in names)
+
+
+class _Scope(NamedTuple):
+    """The part of a rule that many residents share."""
+
+    purposes: tuple[str, ...]
+    institutions: tuple[str, ...] | None
+    columns: tuple[str, ...] | None
+
+    def permits_use(self, use: DataUse) -> bool:
+        return all(
+            permitted is None or fold_names(requested) <= fold_names(permitted)
+            for permitted, requested in (
+                (self.purposes, (use.purpose,)),
+                (self.institutions, (use.institution,)),
+                (self.columns, use.column_names),
+            )
+        )
+
+
+class ConsentTable:
+    """Residents' rules and spending. `table["spent"]` is a writable view of one column.
+
+    Rows are never removed or reused, and `allowance` and `spent` are in rho units.
+    """
+
+    def __init__(self) -> None:
+        self.resident_ids: list[str] = []
+        self._columns = {name: np.zeros(0, dtype) for name, dtype in _COLUMN_TYPES.items()}
+        self._scope_indices: dict[_Scope, int] = {}
+        self._scopes: list[_Scope] = []
+        self._rows_by_key: dict[bytes, int] = {}
+        self._rows_by_node: dict[int, dict[str, int]] = {}
+        self._tombstones: set[bytes] = set()
+
+    def __len__(self) -> int:
+        return len(self.resident_ids)
+
+    def __getitem__(self, column_name: str) -> NDArray[Any]:
+        return self._columns[column_name][: len(self)]
+
+    def find_resident(self, public_key: bytes) -> int | None:
+        return self._rows_by_key.get(public_key)
+
+    def get_roster(self, node_index: int) -> dict[str, int]:
+        """Return the resident index of each identifier of a node, in enrolment order."""
+        return self._rows_by_node.get(node_index, {})
+
+    def get_rule(self, resident_index: int) -> Rule:
+        scope = self._scopes[self["scope_index"][resident_index]]
+        expires_at_ms = int(self["expires_at_ms"][resident_index])
+        return Rule(
+            scope.purposes,
+            float(self["epsilon_allowance"][resident_index]),
+            scope.institutions,
+            scope.columns,
+            None if expires_at_ms == _NO_EXPIRY_MS else expires_at_ms,
+        )
+
+    def compute_consent(self, use: DataUse, time_ms: int) -> NDArray[np.bool_]:
+        """Return, for each resident, whether the current rule permits use at time_ms."""
+        is_permitted = np.array([scope.permits_use(use) for scope in self._scopes], np.bool_)
+        consent: NDArray[np.bool_] = is_permitted.take(self["scope_index"])
+        consent &= ~self["is_revoked"]
+        consent &= self["expires_at_ms"] > time_ms
+        return consent
+
+    def enrol_residents(self, node_index: int, batch: ResidentsEnrolled) -> None:
+        """Add a row for each new resident. A known key or identifier leaves its row unchanged."""
+        _validate_enrolment(batch)
+        roster = self._rows_by_node.setdefault(node_index, {})
+        first_row = len(self)
+        rule_indices, tombstone_rows = [], []
+        for resident_id, public_key, rule_index in zip(
+            batch.resident_ids, batch.public_keys, batch.rule_indices, strict=True
+        ):
+            if resident_id in roster or public_key in self._rows_by_key:
+                continue
+            if public_key in self._tombstones:
+                tombstone_rows.append(len(self))
+            roster[resident_id] = self._rows_by_key[public_key] = len(self)
+            self.resident_ids.append(resident_id)
+            rule_indices.append(rule_index)
+        self._grow_columns()
+        self["node_index"][first_row:] = node_index
+        self["version"][first_row:] = 1
+        self["is_revoked"][tombstone_rows] = True
+        for row, rule_index in enumerate(rule_indices, first_row):
+            self._write_rule(row, batch.rules[rule_index], batch.allowances[rule_index])
+
+    def revoke_consent(self, public_key: bytes) -> None:
+        """Revoke unconditionally. An unknown key is remembered, in case it is enrolled later."""
+        row = self.find_resident(public_key)
+        if row is None:
+            self._tombstones.add(public_key)
+        else:
+            self["is_revoked"][row] = True
+            self["version"][row] += 1
+
+    def grant_consent(self, public_key: bytes, grant: Grant, allowance: int) -> None:
+        """Replace a resident's rule. What the resident has spent stays spent."""
+        row = self.find_resident(public_key)
+        if row is None:
+            raise RejectedError(ErrorCode.UNKNOWN_RESIDENT, "no resident is enrolled with this key")
+        _validate_allowance(allowance)
+        version = int(self["version"][row])
+        require(
+            grant.replaces_version == version,
+            ErrorCode.VERSION_CONFLICT,
+            f"the grant replaces rule version {grant.replaces_version}, "
+            f"but the current version is {version}",
+        )
+        self._write_rule(row, grant.rule, allowance)
+        self["is_revoked"][row] = False
+        self["version"][row] += 1
+
+    def _write_rule(self, row: int, rule: Rule, allowance: int) -> None:
+        scope = _Scope(rule.purposes, rule.institutions, rule.columns)
+        scope_index = self._scope_indices.setdefault(scope, len(self._scopes))
+        if scope_index == len(self._scopes):
+            self._scopes.append(scope)
+        columns = self._columns
+        columns["scope_index"][row] = scope_index
+        columns["expires_at_ms"][row] = (
+            _NO_EXPIRY_MS if rule.expires_at_ms is None else rule.expires_at_ms
+        )
+        columns["epsilon_allowance"][row] = rule.epsilon_allowance
+        columns["allowance"][row] = allowance
+
+    def _grow_columns(self) -> None:
+        if len(self) > len(self._columns["spent"]):
+            self._columns = {
+                name: extend_column(column, 2 * len(self)) for name, column in self._columns.items()
+            }
+
+
+def extend_column(column: NDArray[Any], row_count: int) -> NDArray[Any]:
+    """Return column, padded with zeros if it has fewer than row_count rows."""
+    return column if len(column) >= row_count else np.pad(column, (0, row_count - len(column)))
+
+
+def _validate_allowance(allowance: int) -> None:
+    require(
+        0 <= allowance <= MAX_ALLOWANCE_RHO_UNITS,
+        ErrorCode.INVALID,
+        f"{allowance=} is outside [0, {MAX_ALLOWANCE_RHO_UNITS}]",
+    )
+
+
+def _validate_enrolment(batch: ResidentsEnrolled) -> None:
+    require(
+        len(batch.resident_ids) == len(batch.public_keys) == len(batch.rule_indices)
+        and len(batch.rules) == len(batch.allowances)
+        and all(len(public_key) == PUBLIC_KEY_SIZE for public_key in batch.public_keys)
+        and all(0 <= rule_index < len(batch.rules) for rule_index in batch.rule_indices),
+        ErrorCode.INVALID,
+        "the enrolment's identifiers, keys and rules do not correspond",
+    )
+    for allowance in batch.allowances:
+        _validate_allowance(allowance)

@@ -1,0 +1,266 @@
+"""The payloads of log entries, encoded as MessagePack.
+
+Replay depends on these types, so a released one never changes its meaning: a new meaning gets a
+new type. Times are milliseconds since the Unix epoch.
+"""
+
+from typing import Annotated
+
+import msgspec
+
+from choiceledger.search.records import Estimate, QueryPlan, Task
+
+FORMAT_VERSION = 1
+MINIMUM_COHORT_SIZE = 500
+PUBLIC_KEY_SIZE = 32
+
+Label = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
+Labels = Annotated[tuple[Label, ...], msgspec.Meta(max_length=1024)]
+
+
+class _Record(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    pass
+
+
+class Genesis(_Record, frozen=True):
+    """The first entry. Allowances convert from epsilon at this delta for ever."""
+
+    format_version: int
+    authority_certificate: bytes
+    delta: float
+    nonce: bytes
+
+
+class OperatorKeyPublished(_Record, frozen=True):
+    """An operator's encryption key for one membership epoch. It ends all node sessions."""
+
+    operator_name: str
+    epoch: int
+    public_key: bytes
+
+
+class CredentialRevoked(_Record, frozen=True):
+    """Bars every certificate issued to name, including later ones."""
+
+    name: str
+    administrator: str
+
+
+# Residents
+
+
+class Rule(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What a resident consents to. None leaves a field unrestricted."""
+
+    purposes: Labels
+    epsilon_allowance: Annotated[float, msgspec.Meta(ge=0, le=1e300)]
+    institutions: Labels | None = None
+    columns: Labels | None = None
+    expires_at_ms: Annotated[int, msgspec.Meta(ge=0, le=2**62)] | None = None
+
+
+class Revocation(msgspec.Struct, frozen=True, tag_field="action", tag="revoke"):
+    request_id: Label
+
+
+class Grant(msgspec.Struct, frozen=True, tag_field="action", tag="grant"):
+    """A new rule. ledger_id is the genesis hash in hexadecimal."""
+
+    request_id: Label
+    ledger_id: str
+    replaces_version: int
+    rule: Rule
+
+
+class ResidentSigned(_Record, frozen=True):
+    """A resident's request: a Revocation or Grant as JSON, so that a browser can sign it.
+
+    allowance_rho_units is the conversion of a grant's epsilon_allowance.
+    """
+
+    public_key: bytes
+    message: bytes
+    signature: bytes
+    allowance_rho_units: int = 0
+
+
+# Data nodes
+
+
+class NodeRegistered(_Record, frozen=True):
+    """Binds a node's name to the certificate whose key signs its statements."""
+
+    certificate: bytes
+
+
+class DiariesImported(_Record, frozen=True):
+    import_counter: int
+    column_names: tuple[str, ...]
+
+
+class ResidentsEnrolled(_Record, frozen=True):
+    """Resident i has public_keys[i] and rules[rule_indices[i]]; allowances parallels rules."""
+
+    resident_ids: tuple[str, ...]
+    public_keys: tuple[bytes, ...]
+    rule_indices: tuple[int, ...]
+    rules: tuple[Rule, ...]
+    allowances: tuple[int, ...]
+
+
+class NodeSessionStarted(_Record, frozen=True):
+    """Fresh mask keys, sealed to each operator's key as of key_version.
+
+    The entry's log index identifies the session. replaces_index is the node's previous session,
+    or 0, so that a dead process's delayed entry cannot displace a live session.
+    """
+
+    replaces_index: int
+    key_version: int
+    sealed_keys: tuple[bytes, ...]
+
+
+NodeStatement = DiariesImported | ResidentsEnrolled | NodeSessionStarted
+
+
+class NodeSigned(_Record, frozen=True):
+    """An encoded NodeStatement under the signature of the node's registered certificate."""
+
+    node_name: str
+    message: bytes
+    signature: bytes
+
+
+# Jobs
+
+
+class JobSubmitted(_Record, frozen=True):
+    """A job. The researcher chooses job_id, which makes a repeated submission harmless.
+
+    Attributes:
+        rho_units: the conversion of (epsilon, delta).
+        timeout_ms: how long one query waits for a node that is slow but alive.
+        participation_percent: the share of eligible residents below which the job pauses.
+    """
+
+    job_id: str
+    researcher: str
+    institution: str
+    name: str
+    purpose: str
+    task: Task
+    parameter_names: tuple[str, ...]
+    column_names: tuple[str, ...]
+    epsilon: float
+    delta: float
+    rho_units: int
+    seed: int
+    time_ms: int
+    timeout_ms: int = 300_000
+    participation_percent: int = 50
+
+
+class JobCancelled(_Record, frozen=True):
+    job_id: str
+    researcher: str
+    time_ms: int
+
+
+class JobPaused(_Record, frozen=True):
+    """States why a job is waiting. The job's next committed step ends the pause."""
+
+    job_id: str
+    reason: str
+
+
+class JobFailed(_Record, frozen=True):
+    job_id: str
+    reason: str
+    time_ms: int
+
+
+# Queries
+
+
+class QueryOpened(_Record, frozen=True):
+    """Starts a query. Its log index identifies the query and fixes who is eligible.
+
+    Attributes:
+        step: the number that the resulting step will have, counting from 1.
+        collusion_bound: how many nodes' noise is assumed to be known to an adversary.
+        time_ms: the median of a majority of the operators' clocks.
+    """
+
+    job_id: str
+    step: int
+    plan: QueryPlan
+    minimum_node_count: int
+    collusion_bound: int
+    time_ms: int
+
+
+class CohortSealed(_Record, frozen=True):
+    """Fixes the one cohort for which a query may be unmasked, and charges it.
+
+    Attributes:
+        cohort_delta: Roaring bitmap of the residents that joined or left since the job's
+            previous sealed cohort.
+        node_indices: Roaring bitmap of the nodes whose vectors are in the sum.
+        session_digest: identifies the sessions under which those nodes answered.
+        masked_sum: little-endian uint64: the plan's words, then the two check words.
+    """
+
+    query_index: int
+    cohort_delta: bytes
+    node_indices: bytes
+    session_digest: bytes
+    masked_sum: bytes
+    time_ms: int
+
+
+class QueryAbandoned(_Record, frozen=True):
+    """Ends an unsealed query. Nothing is released and nothing is charged."""
+
+    query_index: int
+    reason: str
+
+
+class QueryVoided(_Record, frozen=True):
+    """Ends a sealed query without a step. The charge stands."""
+
+    query_index: int
+    reason: str
+
+
+class StepCommitted(_Record, frozen=True):
+    """The unmasked sum (little-endian int64, check words last) and the step rule's decision."""
+
+    query_index: int
+    sums: bytes
+    accepted_index: int
+    estimate: Estimate
+    time_ms: int
+
+
+Entry = (
+    Genesis
+    | OperatorKeyPublished
+    | CredentialRevoked
+    | ResidentSigned
+    | NodeRegistered
+    | NodeSigned
+    | JobSubmitted
+    | JobCancelled
+    | JobPaused
+    | JobFailed
+    | QueryOpened
+    | CohortSealed
+    | QueryAbandoned
+    | QueryVoided
+    | StepCommitted
+)
+
+encode_entry = msgspec.msgpack.Encoder().encode
+decode_entry = msgspec.msgpack.Decoder(Entry).decode
+decode_node_statement = msgspec.msgpack.Decoder(NodeStatement).decode
+decode_resident_request = msgspec.json.Decoder(Revocation | Grant).decode

@@ -1,0 +1,133 @@
+"""The registry of data nodes, their mask sessions and the operator keys that sessions use."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.ledger.consent import fold_names
+from choiceledger.ledger.entries import DiariesImported, NodeSessionStarted, OperatorKeyPublished
+from choiceledger.ledger.outcomes import ErrorCode, require
+
+# Privacy holds while at most one in this many registered nodes reveals its noise.
+_NODES_PER_COLLUDER = 5
+
+
+@dataclass(frozen=True, slots=True)
+class Session:
+    """One node process's mask keys, sealed to each operator. index is the entry's log index."""
+
+    index: int
+    sealed_keys: tuple[bytes, ...]
+
+
+@dataclass(slots=True)
+class Node:
+    index: int
+    name: str
+    certificates: list[bytes]
+    is_revoked: bool = False
+    import_counter: int = 0
+    column_names: frozenset[str] = frozenset()
+    last_session_index: int = 0
+
+
+class NodeRegistry:
+    """Nodes by index and name.
+
+    Attributes:
+        sessions: the current session of each node that has one, by node index.
+        operator_keys: each operator's encryption key in this epoch, in membership order; empty
+            until the operator has published one.
+        key_version: the log index at which operator_keys last changed.
+    """
+
+    def __init__(self) -> None:
+        self.nodes: list[Node] = []
+        self.nodes_by_name: dict[str, Node] = {}
+        self.sessions: dict[int, Session] = {}
+        self.operator_keys: dict[str, bytes] = {}
+        self.key_version = 0
+        self._usable_nodes: dict[tuple[str, ...], NDArray[np.bool_]] = {}
+
+    @property
+    def collusion_bound(self) -> int:
+        return len(self.nodes) // _NODES_PER_COLLUDER
+
+    @property
+    def accepts_sessions(self) -> bool:
+        """Whether enough operators have keys for every mask key to have a holder."""
+        return 2 * sum(map(bool, self.operator_keys.values())) > len(self.operator_keys)
+
+    def find_unknown_columns(self, column_names: tuple[str, ...]) -> list[str]:
+        """Return those of column_names that no node holds."""
+        known = frozenset[str]().union(*{node.column_names for node in self.nodes})
+        return [name for name in column_names if name.casefold() not in known]
+
+    def get_usable_nodes(self, column_names: tuple[str, ...]) -> NDArray[np.bool_]:
+        """Return, for each node, whether it may answer a job that reads column_names.
+
+        A node without any diary has no columns; its residents contribute zeros.
+        """
+        if column_names not in self._usable_nodes:
+            required = fold_names(column_names)
+            self._usable_nodes[column_names] = np.array(
+                [
+                    not node.is_revoked and (not node.column_names or required <= node.column_names)
+                    for node in self.nodes
+                ],
+                np.bool_,
+            )
+        return self._usable_nodes[column_names]
+
+    def register_node(self, name: str, certificate: bytes) -> None:
+        if name not in self.nodes_by_name:
+            self.nodes_by_name[name] = Node(len(self.nodes), name, [])
+            self.nodes.append(self.nodes_by_name[name])
+            self._usable_nodes.clear()
+        certificates = self.nodes_by_name[name].certificates
+        if certificate not in certificates:
+            certificates.append(certificate)
+
+    def revoke_node(self, node: Node) -> None:
+        node.is_revoked = True
+        self.sessions.pop(node.index, None)
+        self._usable_nodes.clear()
+
+    def record_import(self, node: Node, statement: DiariesImported) -> None:
+        require(
+            statement.import_counter >= node.import_counter,
+            ErrorCode.STALE,
+            f"import_counter={statement.import_counter} is behind {node.import_counter}",
+        )
+        node.import_counter = statement.import_counter
+        node.column_names = fold_names(statement.column_names)
+        self._usable_nodes.clear()
+
+    def start_session(self, node: Node, statement: NodeSessionStarted, index: int) -> None:
+        require(
+            statement.replaces_index == node.last_session_index
+            and statement.key_version == self.key_version
+            and self.accepts_sessions,
+            ErrorCode.STALE,
+            f"the session of node {node.name} names a superseded session or key_version",
+        )
+        require(
+            len(statement.sealed_keys) == len(self.operator_keys),
+            ErrorCode.INVALID,
+            f"the session of node {node.name} lacks one sealed key set per operator",
+        )
+        node.last_session_index = index
+        self.sessions[node.index] = Session(index, statement.sealed_keys)
+
+    def publish_operator_key(self, entry: OperatorKeyPublished, index: int) -> None:
+        if self.operator_keys[entry.operator_name] != entry.public_key:
+            self.replace_operator_keys(
+                self.operator_keys | {entry.operator_name: entry.public_key}, index
+            )
+
+    def replace_operator_keys(self, operator_keys: dict[str, bytes], index: int) -> None:
+        """End all sessions, since they are sealed to the previous keys."""
+        self.operator_keys = operator_keys
+        self.key_version = index
+        self.sessions = {}

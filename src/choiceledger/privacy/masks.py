@@ -1,0 +1,107 @@
+"""Masks from replicated secret sharing with pseudorandom shares.
+
+A node's session has one AES key for each maximal minority of the operators, held by every operator
+outside that minority. Its mask is the sum of all the keystreams modulo 2**64. A minority lacks one
+key, so a masked vector is pseudorandom to it; a majority holds every key between its members.
+
+Caller's obligation: a session masks one vector per query hash, and keys never outlive the process.
+"""
+
+import functools
+import itertools
+from collections.abc import Callable, Iterable, Sequence
+
+import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from nacl.exceptions import CryptoError
+from nacl.public import Box, PrivateKey, PublicKey
+from numpy.typing import NDArray
+
+PRIVATE_KEY_SIZE = PrivateKey.SIZE
+_KEY_SIZE = 16
+_QUERY_HASH_PREFIX_SIZE = 14
+# Each box uses a new ephemeral key, so the nonce can be constant.
+_BOX_NONCE = bytes(Box.NONCE_SIZE)
+
+# Encrypts counter blocks under one mask key.
+Keystream = Callable[[bytes], bytes]
+
+
+@functools.cache
+def list_key_holders(operator_count: int) -> tuple[tuple[int, ...], ...]:
+    """Return, for each mask key of a session, the indices of the operators that hold it."""
+    holder_count = operator_count - (operator_count - 1) // 2
+    return tuple(itertools.combinations(range(operator_count), holder_count))
+
+
+def list_held_keys(operator_index: int, operator_count: int) -> list[int]:
+    key_holders = list_key_holders(operator_count)
+    return [index for index, holders in enumerate(key_holders) if operator_index in holders]
+
+
+def derive_public_key(private_key: bytes) -> bytes:
+    return bytes(PrivateKey(private_key).public_key)
+
+
+def create_session_keys(
+    operator_keys: Sequence[bytes], random_bytes: Callable[[int], bytes]
+) -> tuple[list[Keystream], tuple[bytes, ...]]:
+    """Draw a session's keys, and return their keystreams and what each operator may open.
+
+    An operator whose entry in operator_keys is empty receives nothing.
+    """
+    operator_count = len(operator_keys)
+    keys = [random_bytes(_KEY_SIZE) for _ in list_key_holders(operator_count)]
+    sealed_keys = []
+    for operator_index, public_key in enumerate(operator_keys):
+        held = b"".join(keys[index] for index in list_held_keys(operator_index, operator_count))
+        sealed_keys.append(public_key and _seal_bytes(held, public_key, random_bytes))
+    return [_create_keystream(key) for key in keys], tuple(sealed_keys)
+
+
+def open_session_keys(
+    sealed_keys: Sequence[bytes], operator_index: int, private_key: PrivateKey
+) -> dict[int, Keystream]:
+    """Return one operator's keystreams by key index; none if private_key does not fit."""
+    sealed = sealed_keys[operator_index]
+    try:
+        box = Box(private_key, PublicKey(sealed[: PublicKey.SIZE]))
+        held = box.decrypt(sealed[PublicKey.SIZE :], _BOX_NONCE)
+    except CryptoError:
+        return {}
+    key_indices = list_held_keys(operator_index, len(sealed_keys))
+    if len(held) != _KEY_SIZE * len(key_indices):
+        return {}
+    return {
+        key_index: _create_keystream(held[offset : offset + _KEY_SIZE])
+        for key_index, offset in zip(key_indices, range(0, len(held), _KEY_SIZE), strict=True)
+    }
+
+
+def sum_masks(
+    keystreams: Iterable[Keystream], query_hash: bytes, word_count: int
+) -> NDArray[np.uint64]:
+    """Return the sum modulo 2**64 of the first word_count words of keystreams for one query."""
+    block_count = (word_count + 1) // 2
+    blocks = np.empty(block_count, [("query", f"V{_QUERY_HASH_PREFIX_SIZE}"), ("number", ">u2")])
+    blocks["query"] = query_hash[:_QUERY_HASH_PREFIX_SIZE]
+    blocks["number"] = np.arange(block_count)
+    counters = blocks.tobytes()
+    total = np.zeros(2 * block_count, np.uint64)
+    # Chunks keep the ciphertext in cache, whatever the number of nodes.
+    iterator, chunk_size = iter(keystreams), max(1, 2**14 // block_count)
+    while chunk := [keystream(counters) for keystream in itertools.islice(iterator, chunk_size)]:
+        total += np.frombuffer(b"".join(chunk), "<u8").reshape(len(chunk), -1).sum(axis=0)
+    return total[:word_count]
+
+
+def _seal_bytes(plaintext: bytes, public_key: bytes, random_bytes: Callable[[int], bytes]) -> bytes:
+    # libsodium's sealed box draws its own ephemeral key, which a seeded simulation cannot replay.
+    ephemeral_key = PrivateKey(random_bytes(PRIVATE_KEY_SIZE))
+    ciphertext = Box(ephemeral_key, PublicKey(public_key)).encrypt(plaintext, _BOX_NONCE).ciphertext
+    return bytes(ephemeral_key.public_key) + ciphertext
+
+
+def _create_keystream(key: bytes) -> Keystream:
+    # ECB on explicit counter blocks is CTR mode with a context that can be reused across queries.
+    return Cipher(algorithms.AES(key), modes.ECB()).encryptor().update
