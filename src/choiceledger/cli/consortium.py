@@ -1,0 +1,164 @@
+"""`choiceledger consortium`: found a consortium and manage its credentials."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from choiceledger.cli.options import directory_argument, json_option, print_result
+from choiceledger.privacy.accounting import DEFAULT_DELTA
+
+if TYPE_CHECKING:
+    from choiceledger.consortium import Consortium
+
+_ROLE_NAMES = ("operator", "relay", "node", "researcher", "auditor", "administrator")
+
+_operators_option = click.option(
+    "--operator",
+    "operators",
+    type=(str, str, str),
+    multiple=True,
+    metavar="NAME PEER_ADDRESS HTTP_ADDRESS",
+    help="An operator, with HOST:PORT addresses for other processes and for clients. Repeatable.",
+)
+_relays_option = click.option(
+    "--relay",
+    "relay_addresses",
+    multiple=True,
+    metavar="ADDRESS",
+    help="The HOST:PORT at which data nodes reach a relay. Repeatable.",
+)
+
+
+@click.group("consortium")
+def consortium_command() -> None:
+    """Found a consortium and manage its credentials."""
+
+
+@consortium_command.command("create")
+@directory_argument
+@_operators_option
+@_relays_option
+@click.option(
+    "--delta",
+    default=DEFAULT_DELTA,
+    show_default=True,
+    help="The delta of every resident's privacy allowance. It cannot be changed later.",
+)
+@json_option
+def create_command(
+    directory: Path,
+    operators: tuple[tuple[str, str, str], ...],
+    relay_addresses: tuple[str, ...],
+    delta: float,
+    as_json: bool,
+) -> None:
+    """Create a certificate authority, a ledger, and DIRECTORY/operators/NAME for each operator."""
+    from choiceledger.consensus.entries import Member
+    from choiceledger.consortium import create_consortium
+
+    members = [Member(*operator) for operator in operators]
+    _print_consortium(create_consortium(directory, members, relay_addresses, delta), as_json)
+
+
+@consortium_command.command("addresses")
+@directory_argument
+@_operators_option
+@_relays_option
+@json_option
+def addresses_command(
+    directory: Path,
+    operators: tuple[tuple[str, str, str], ...],
+    relay_addresses: tuple[str, ...],
+    as_json: bool,
+) -> None:
+    """Show or change the addresses that new credentials receive.
+
+    --operator replaces the whole list of operators, and --relay the whole list of relays.
+    """
+    from choiceledger.consensus.entries import Member
+    from choiceledger.consortium import Consortium
+
+    consortium = Consortium.load(directory)
+    if operators or relay_addresses:
+        consortium.set_addresses(
+            [Member(*operator) for operator in operators] or consortium.profile.operators,
+            relay_addresses or consortium.profile.relay_addresses,
+        )
+    _print_consortium(consortium, as_json)
+
+
+@consortium_command.command("issue")
+@directory_argument
+@click.argument("role", type=click.Choice(_ROLE_NAMES, case_sensitive=False))
+@click.argument("name")
+@click.option(
+    "--output",
+    "output_directory",
+    required=True,
+    type=click.Path(path_type=Path, file_okay=False),
+    help="The holder's directory. Credentials already in it are renewed.",
+)
+@click.option("--institution", default="", help="What residents' rules can name as a recipient.")
+@click.option(
+    "--host",
+    "hosts",
+    multiple=True,
+    help="A host name or IP address under which clients reach an operator. Repeatable.",
+)
+@click.option("--days", "lifetime_days", default=365, show_default=True, help="Validity period.")
+@json_option
+def issue_command(
+    directory: Path,
+    role: str,
+    name: str,
+    output_directory: Path,
+    institution: str,
+    hosts: tuple[str, ...],
+    lifetime_days: int,
+    as_json: bool,
+) -> None:
+    """Issue or renew the credentials of NAME with the authority in DIRECTORY."""
+    from choiceledger.consortium import Consortium
+    from choiceledger.transport.identity import Role, read_identity
+
+    key = Consortium.load(directory).issue_credentials(
+        Role(role),
+        name,
+        output_directory,
+        institution=institution,
+        hosts=hosts,
+        lifetime_days=lifetime_days,
+    )
+    identity = read_identity(key.certificate_der)
+    expires_at = key.certificate.not_valid_after_utc
+    document = {
+        "role": identity.role,
+        "name": identity.name,
+        "institution": identity.institution,
+        "directory": str(output_directory),
+        "expires_at": expires_at.isoformat(),
+    }
+    holder = f"{identity} ({identity.institution})" if identity.institution else str(identity)
+    text = f"Issued credentials for {holder} in {output_directory}, until {expires_at:%Y-%m-%d}."
+    print_result(document, text, as_json)
+
+
+def _print_consortium(consortium: "Consortium", as_json: bool) -> None:
+    from msgspec.structs import asdict
+
+    profile = consortium.profile
+    document = {
+        "genesis_hash": profile.genesis_hash,
+        "operators": [asdict(member) for member in profile.operators],
+        "relay_addresses": profile.relay_addresses,
+    }
+    lines = [
+        f"genesis hash {profile.genesis_hash}",
+        *(
+            f"operator {member.name}: peers {member.peer_address}, clients {member.http_address}"
+            for member in profile.operators
+        ),
+        *(f"relay {address}" for address in profile.relay_addresses),
+    ]
+    print_result(document, "\n".join(lines), as_json)
