@@ -162,8 +162,9 @@ async def test_other_handler_errors_reach_the_event_loop(network):
 @with_network
 async def test_link_closes_when_its_peer_does_not_read(network):
     relay = await network.start_server()
-    (await network.open_stream(relay)).transport.pause_reading()
+    writer = await network.open_stream(relay)
     await wait_until(lambda: relay.links)
+    writer.transport.pause_reading()
     for _ in range(64):
         relay.links[0].send(bytes(2**20))
         await asyncio.sleep(0)
