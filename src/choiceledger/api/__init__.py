@@ -1,0 +1,1 @@
+"""The documents of the HTTP API, shared by operators and clients. Nothing here imports NumPy."""

@@ -1,0 +1,58 @@
+"""What every request and response has in common: the error document and the ledger headers."""
+
+import re
+from enum import StrEnum
+
+import msgspec
+
+from choiceledger.ledger.checkpoints import Checkpoint
+
+# The genesis hash in hexadecimal. An operator of another ledger rejects the request.
+LEDGER_HEADER = "Choiceledger-Ledger"
+# Request: the highest checkpoint that the client has seen. Response: one that extends it.
+CHECKPOINT_HEADER = "Choiceledger-Checkpoint"
+# Request: the membership epoch that the client knows.
+EPOCH_HEADER = "Choiceledger-Epoch"
+# Response: an OperatorDirectory as JSON, if it is later than the request's epoch.
+OPERATORS_HEADER = "Choiceledger-Operators"
+
+_CHECKPOINT_PATTERN = re.compile(r"([0-9]{1,18}):([0-9a-f]{64}):([0-9]{1,9})")
+
+
+class HttpErrorCode(StrEnum):
+    """The error codes that arise before a request reaches the ledger, which has its own."""
+
+    BAD_REQUEST = "bad_request"
+    UNAUTHENTICATED = "unauthenticated"
+    NOT_FOUND = "not_found"
+    METHOD_NOT_ALLOWED = "method_not_allowed"
+    TOO_LARGE = "too_large"
+    RATE_LIMITED = "rate_limited"
+    INTERNAL = "internal"
+
+
+class ErrorDetail(msgspec.Struct, frozen=True):
+    code: str
+    message: str
+
+
+class ErrorDocument(msgspec.Struct, frozen=True):
+    error: ErrorDetail
+
+
+class OperatorDirectory(msgspec.Struct, frozen=True):
+    """Each operator's HTTP address by name, as of a membership epoch."""
+
+    epoch: int
+    addresses: dict[str, str]
+
+
+def format_checkpoint(checkpoint: Checkpoint) -> str:
+    return f"{checkpoint.index}:{checkpoint.hash.hex()}:{checkpoint.vouch_count}"
+
+
+def parse_checkpoint(text: str) -> Checkpoint:
+    match = _CHECKPOINT_PATTERN.fullmatch(text)
+    if match is None:
+        raise ValueError(f"{CHECKPOINT_HEADER} is not INDEX:HASH:VOUCH_COUNT")
+    return Checkpoint(int(match[1]), bytes.fromhex(match[2]), int(match[3]))

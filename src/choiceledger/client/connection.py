@@ -1,0 +1,237 @@
+"""Keep-alive HTTPS to the operators, with failover.
+
+Any operator serves any request, and every request is idempotent. A connection starts at a random
+operator and stays with the last one that answered. A paused or partitioned operator gives no
+error, so a request that is still unanswered after a short delay also goes to the next operator,
+and the first conclusive answer wins.
+"""
+
+import contextlib
+import queue
+import random
+import ssl
+import threading
+import time
+from collections.abc import Mapping
+from pathlib import Path
+from typing import NamedTuple, Self, TypeVar
+
+import httpx
+import msgspec
+
+from choiceledger.api.protocol import ErrorDocument, HttpErrorCode
+from choiceledger.client.config import ClientConfig
+from choiceledger.client.errors import ApiError, ConfigError, DivergedError, UnavailableError
+from choiceledger.client.ledger_view import LedgerView
+from choiceledger.ledger.outcomes import ErrorCode
+from choiceledger.transport import credentials
+from choiceledger.transport.credentials import ConsortiumProfile, Credentials
+from choiceledger.transport.identity import Role
+
+# An operator answers within 8 s, and a revocation must be answered within 10 s.
+REQUEST_TIMEOUT_SECONDS = 9.0
+_CONNECT_TIMEOUT_SECONDS = 3.0
+_HEDGE_DELAY_SECONDS = 0.4
+_RETRY_DELAY_SECONDS = 0.25
+_NO_EFFECT_CODES = (ErrorCode.REFUSED, HttpErrorCode.RATE_LIMITED)
+_UNKNOWN_EFFECT_CODES = (ErrorCode.UNCONFIRMED, HttpErrorCode.INTERNAL)
+
+_Document = TypeVar("_Document")
+
+
+class _Request(NamedTuple):
+    method: str
+    path: str
+    content: bytes | None
+    query: Mapping[str, str | int] | None
+    timeout_seconds: float
+
+
+class _Failure(NamedTuple):
+    """An attempt that another operator may still complete."""
+
+    has_answered: bool
+    may_have_effect: bool
+    message: str
+
+
+_Outcome = bytes | _Failure | Exception
+
+
+class Connection(contextlib.AbstractContextManager["Connection"]):
+    """Thread-safe. If operator_name is given, no other operator is contacted."""
+
+    def __init__(
+        self,
+        profile: ConsortiumProfile,
+        ssl_context: ssl.SSLContext,
+        *,
+        operator_name: str | None = None,
+        view_path: Path | None = None,
+    ) -> None:
+        self.genesis_hash = bytes.fromhex(profile.genesis_hash)
+        self.view = LedgerView(profile, view_path)
+        self._pinned_name = operator_name
+        self._preferred_name: str | None = None
+        self._http = httpx.Client(
+            verify=ssl_context,
+            trust_env=False,
+            limits=httpx.Limits(max_connections=None, keepalive_expiry=60),
+        )
+
+    @classmethod
+    def from_config(
+        cls, config: ClientConfig, role: Role | None, operator_name: str | None = None
+    ) -> Self:
+        """Connect with the certificate of role, or for None without one, as residents do."""
+        directory = config.get_directory(role)
+        source = directory / credentials.CREDENTIALS_DIRECTORY_NAME
+        profile = credentials.read_profile(source / credentials.PROFILE_FILE_NAME)
+        if role is None:
+            ssl_context = create_anonymous_context(source / credentials.AUTHORITY_FILE_NAME)
+        else:
+            ssl_context = Credentials.load(directory, role).create_client_context()
+        view_path = config.path.with_suffix(".state.json")
+        return cls(profile, ssl_context, operator_name=operator_name, view_path=view_path)
+
+    def close(self) -> None:
+        self.view.save_view()
+        self._http.close()
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def request_document(
+        self,
+        method: str,
+        path: str,
+        document_type: type[_Document],
+        body: object = None,
+        *,
+        query: Mapping[str, str | int] | None = None,
+        retry_seconds: float = 0,
+    ) -> _Document:
+        """Like `request_bytes`, and decode the JSON response."""
+        content = self.request_bytes(method, path, body, query=query, retry_seconds=retry_seconds)
+        try:
+            return msgspec.json.decode(content, type=document_type)
+        except msgspec.DecodeError as error:
+            message = f"the response to {path} is from an incompatible release: {error}"
+            raise ApiError(HttpErrorCode.INTERNAL, message) from error
+
+    def request_bytes(
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        *,
+        query: Mapping[str, str | int] | None = None,
+        retry_seconds: float = 0,
+        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+    ) -> bytes:
+        """Send body as JSON, and return the response body or raise ApiError.
+
+        One pass tries each operator once and takes at most timeout_seconds. Further passes start
+        until retry_seconds have elapsed; then UnavailableError is raised.
+        """
+        content = None if body is None else msgspec.json.encode(body)
+        request = _Request(method, path, content, query, timeout_seconds)
+        retry_deadline = time.monotonic() + retry_seconds
+        failures: list[_Failure] = []
+        while (response := self._try_operators(request, failures)) is None:
+            if time.monotonic() >= retry_deadline:
+                raise _summarize_failures(request, failures)
+            time.sleep(_RETRY_DELAY_SECONDS)
+        return response
+
+    def _order_operators(self) -> list[tuple[str, str]]:
+        addresses, fallbacks = self.view.get_addresses(), self.view.get_fallback_addresses()
+        if self._pinned_name is not None:
+            known = addresses | fallbacks
+            if self._pinned_name not in known:
+                names = ", ".join(known)
+                raise ConfigError(f"unknown operator {self._pinned_name!r}; expected {names}")
+            return [(self._pinned_name, known[self._pinned_name])]
+        operators = random.sample(list(addresses.items()), len(addresses))
+        operators.sort(key=lambda operator: operator[0] != self._preferred_name)
+        return [*operators, *fallbacks.items()]
+
+    def _try_operators(self, request: _Request, failures: list[_Failure]) -> bytes | None:
+        """Make one pass. Return None if it is inconclusive, having appended to failures."""
+        deadline = time.monotonic() + request.timeout_seconds
+        untried = self._order_operators()
+        pending_names: set[str] = set()
+        outcomes: queue.SimpleQueue[tuple[str, _Outcome]] = queue.SimpleQueue()
+
+        def run_attempt(name: str, address: str) -> None:
+            try:
+                outcomes.put((name, self._send_request(request, name, address)))
+            except Exception as error:
+                outcomes.put((name, error))
+
+        while (untried or pending_names) and (wait_seconds := deadline - time.monotonic()) > 0:
+            if untried:
+                name, address = untried.pop(0)
+                pending_names.add(name)
+                # A daemon thread, so that an attempt on a paused operator never delays exit.
+                threading.Thread(target=run_attempt, args=(name, address), daemon=True).start()
+                wait_seconds = min(wait_seconds, _HEDGE_DELAY_SECONDS)
+            try:
+                name, outcome = outcomes.get(timeout=wait_seconds)
+            except queue.Empty:
+                continue
+            pending_names.remove(name)
+            if isinstance(outcome, _Failure):
+                failures.append(outcome)
+                continue
+            self._preferred_name = name
+            if isinstance(outcome, Exception):
+                raise outcome
+            return outcome
+        failures += [_Failure(False, True, f"{name} timed out") for name in pending_names]
+        return None
+
+    def _send_request(self, request: _Request, name: str, address: str) -> bytes | _Failure:
+        try:
+            response = self._http.request(
+                request.method,
+                f"https://{address}{request.path}",
+                content=request.content,
+                params=request.query,
+                headers={**self.view.create_headers(), "Content-Type": "application/json"},
+                timeout=httpx.Timeout(request.timeout_seconds, connect=_CONNECT_TIMEOUT_SECONDS),
+            )
+        except httpx.TransportError as error:
+            was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
+            return _Failure(False, was_sent, f"{name} at {address}: {error}")
+        if response.is_success:
+            self.view.record_headers(response.headers)
+            return response.content
+        try:
+            detail = msgspec.json.decode(response.content, type=ErrorDocument).error
+        except msgspec.DecodeError:
+            return _Failure(True, True, f"{name} returned HTTP status {response.status_code}")
+        if detail.code in _NO_EFFECT_CODES + _UNKNOWN_EFFECT_CODES:
+            return _Failure(True, detail.code in _UNKNOWN_EFFECT_CODES, detail.message)
+        error_type = DivergedError if detail.code == ErrorCode.DIVERGED else ApiError
+        raise error_type(detail.code, detail.message)
+
+
+def create_anonymous_context(authority_path: Path) -> ssl.SSLContext:
+    """Trust the consortium's authority alone, and present no certificate."""
+    try:
+        context = ssl.create_default_context(cafile=authority_path)
+    except OSError as error:
+        raise ConfigError(f"cannot load {authority_path}: {error}") from error
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.hostname_checks_common_name = False
+    return context
+
+
+def _summarize_failures(request: _Request, failures: list[_Failure]) -> UnavailableError:
+    answers = [failure.message for failure in failures if failure.has_answered]
+    cause = answers[-1] if answers else f"no operator is reachable ({failures[-1].message})"
+    if request.method != "GET" and any(failure.may_have_effect for failure in failures):
+        message = f"unconfirmed: {cause}; the request may still take effect and is safe to repeat"
+        return UnavailableError(ErrorCode.UNCONFIRMED, message)
+    return UnavailableError(ErrorCode.REFUSED, f"refused: {cause}")

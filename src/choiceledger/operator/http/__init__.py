@@ -1,0 +1,1 @@
+"""An operator's HTTPS API and web pages."""

@@ -1,0 +1,79 @@
+"""Rate and concurrency limits.
+
+HTTP handlers share an event loop with consensus. Each class of request has its own limits, which
+together leave that loop idle time, so a flood of one class neither uses up nor slows another.
+"""
+
+import asyncio
+import contextlib
+import enum
+import time
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+
+from choiceledger.api.protocol import HttpErrorCode
+from choiceledger.operator.http.errors import HttpError
+
+_MAX_WAIT_SECONDS = 1.0
+# An immediate rejection would let a client that retries in a loop occupy the event loop.
+_REJECTION_DELAY_SECONDS = 0.25
+
+
+class RequestClass(enum.StrEnum):
+    READ = "read"
+    REVOCATION = "revocation"
+    WRITE = "write"  # Grants and cancellations.
+    MODEL = "model"  # Requests that parse a model: plans and submissions.
+    BULK = "bulk"  # Reads of up to a few milliseconds each: pages of the log or of a trajectory.
+    ADMINISTRATION = "administration"
+
+
+@dataclass(frozen=True)
+class Limits:
+    """burst_count requests pass at once after an idle period; max_concurrency counts waiters."""
+
+    requests_per_second: float
+    burst_count: int
+    max_concurrency: int
+
+
+LIMITS = {
+    RequestClass.READ: Limits(4000, 400, 4096),
+    RequestClass.REVOCATION: Limits(2000, 1000, 8192),
+    RequestClass.WRITE: Limits(200, 200, 1024),
+    RequestClass.MODEL: Limits(10, 20, 32),
+    RequestClass.BULK: Limits(100, 20, 64),
+    RequestClass.ADMINISTRATION: Limits(20, 20, 32),
+}
+
+
+class Limiter:
+    """Spaces requests evenly (the generic cell rate algorithm) and rejects the overflow."""
+
+    def __init__(self, name: str, limits: Limits) -> None:
+        self._name = name
+        self._limits = limits
+        self._next_slot_time = 0.0
+        self._active_count = 0
+
+    @contextlib.asynccontextmanager
+    async def admit_request(self) -> AsyncIterator[None]:
+        limits = self._limits
+        interval_seconds = 1 / limits.requests_per_second
+        now = time.monotonic()
+        slot_time = max(self._next_slot_time, now - (limits.burst_count - 1) * interval_seconds)
+        if slot_time - now > _MAX_WAIT_SECONDS or self._active_count >= limits.max_concurrency:
+            await asyncio.sleep(_REJECTION_DELAY_SECONDS)
+            raise HttpError(
+                HttpErrorCode.RATE_LIMITED,
+                f"too many {self._name} requests: the limits are {limits.requests_per_second:g} "
+                f"a second and {limits.max_concurrency} at once",
+            )
+        self._next_slot_time = slot_time + interval_seconds
+        self._active_count += 1
+        try:
+            if slot_time > now:
+                await asyncio.sleep(slot_time - now)
+            yield
+        finally:
+            self._active_count -= 1

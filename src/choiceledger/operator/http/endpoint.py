@@ -1,0 +1,111 @@
+"""The steps that every request passes through, around its route's handler."""
+
+import asyncio
+import contextlib
+from typing import TYPE_CHECKING
+
+import msgspec
+from aiohttp import web
+
+from choiceledger.api import protocol
+from choiceledger.api.protocol import HttpErrorCode
+from choiceledger.ledger.checkpoints import Checkpoint
+from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
+from choiceledger.operator.http.admission import Limiter
+from choiceledger.operator.http.errors import HttpError
+from choiceledger.operator.http.routing import Call, Route
+from choiceledger.transport.identity import Identity, verify_certificate
+
+if TYPE_CHECKING:
+    from choiceledger.operator.service import OperatorService
+
+_BODY_TIMEOUT_SECONDS = 10
+
+
+class Endpoint:
+    def __init__(self, service: "OperatorService", route: Route, limiter: Limiter) -> None:
+        self._service = service
+        self._route = route
+        self._limiter = limiter
+        self._ledger_id = service.credentials.genesis_hash.hex()
+
+    async def handle_request(self, request: web.Request) -> web.StreamResponse:
+        service, route = self._service, self._route
+        identity = self._authorize_caller(request) if route.roles else None
+        checkpoint = self._read_checkpoint(request)
+        # The body comes before admission, so that a slow sender holds no slot.
+        body = await self._read_body(request) if request.can_read_body else b""
+        async with self._limiter.admit_request():
+            if route.has_read_barrier:
+                await service.confirm_read()
+                if checkpoint is not None:
+                    service.require_checkpoint(checkpoint)
+            if identity is not None:
+                service.state.require_valid_credential(identity.name)
+            result = await route.handler(Call(service, request, identity, body))
+        if isinstance(result, web.StreamResponse):
+            response = result
+        else:
+            encoded = result if isinstance(result, bytes) else msgspec.json.encode(result)
+            response = web.Response(body=encoded, content_type="application/json")
+        if not response.prepared:
+            self._add_headers(request, response, checkpoint)
+        return response
+
+    def _authorize_caller(self, request: web.Request) -> Identity:
+        roles = self._route.roles
+        ssl_object = request.get_extra_info("ssl_object")
+        certificate_der = ssl_object and ssl_object.getpeercert(binary_form=True)
+        identity = None
+        if certificate_der:
+            identity = verify_certificate(certificate_der, self._service.credentials.authority_der)
+            if identity.role in roles:
+                return identity
+        message = f"this route needs a client certificate with role {' or '.join(sorted(roles))}"
+        if identity is None:
+            raise HttpError(HttpErrorCode.UNAUTHENTICATED, message)
+        raise RejectedError(ErrorCode.FORBIDDEN, f"{message}, not {identity.role}")
+
+    def _read_checkpoint(self, request: web.Request) -> Checkpoint | None:
+        require(
+            request.headers.get(protocol.LEDGER_HEADER, self._ledger_id) == self._ledger_id,
+            ErrorCode.DIVERGED,
+            f"operator {self._service.name!r} serves a ledger with another genesis hash",
+        )
+        text = request.headers.get(protocol.CHECKPOINT_HEADER)
+        try:
+            return None if text is None else protocol.parse_checkpoint(text)
+        except ValueError as error:
+            raise HttpError(HttpErrorCode.BAD_REQUEST, str(error)) from error
+
+    async def _read_body(self, request: web.Request) -> bytes:
+        max_bytes = self._route.max_body_bytes
+        try:
+            async with asyncio.timeout(_BODY_TIMEOUT_SECONDS):
+                return await request.clone(client_max_size=max_bytes).read()
+        except web.HTTPRequestEntityTooLarge:
+            message = f"the request body exceeds {max_bytes} bytes"
+            raise HttpError(HttpErrorCode.TOO_LARGE, message) from None
+        except (OSError, web.RequestPayloadError):
+            raise HttpError(HttpErrorCode.BAD_REQUEST, "the request body is incomplete") from None
+
+    def _add_headers(
+        self, request: web.Request, response: web.StreamResponse, checkpoint: Checkpoint | None
+    ) -> None:
+        service, headers = self._service, response.headers
+        headers.setdefault("Cache-Control", "no-store")
+        headers["X-Content-Type-Options"] = "nosniff"
+        if protocol.LEDGER_HEADER not in request.headers or not service.state.applied_index:
+            return
+        # Without a read barrier this operator may be behind the client; it then reports nothing.
+        with contextlib.suppress(RejectedError):
+            if checkpoint is not None and not self._route.has_read_barrier:
+                service.require_checkpoint(checkpoint)
+            headers[protocol.CHECKPOINT_HEADER] = protocol.format_checkpoint(
+                service.get_checkpoint()
+            )
+            membership = service.state.membership
+            if request.headers.get(protocol.EPOCH_HEADER) != str(membership.epoch):
+                addresses = {member.name: member.http_address for member in membership.members}
+                directory = protocol.OperatorDirectory(membership.epoch, addresses)
+                headers[protocol.OPERATORS_HEADER] = msgspec.json.encode(directory).decode()

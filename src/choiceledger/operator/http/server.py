@@ -1,0 +1,95 @@
+"""The HTTPS listener. It keeps no access log, which would record who revoked and from where."""
+
+import importlib
+import pkgutil
+import ssl
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from aiohttp import web
+from cryptography import x509
+
+from choiceledger.operator import http
+from choiceledger.operator.http.admission import LIMITS, Limiter
+from choiceledger.operator.http.endpoint import Endpoint
+from choiceledger.operator.http.errors import convert_errors
+from choiceledger.operator.http.routing import Route
+from choiceledger.transport.addresses import parse_address
+from choiceledger.transport.credentials import Credentials
+from choiceledger.transport.identity import CredentialError
+
+if TYPE_CHECKING:
+    from choiceledger.operator.service import OperatorService
+
+
+async def serve_http(
+    service: "OperatorService", address: str, public_certificate: tuple[Path, Path] | None = None
+) -> web.AppRunner:
+    """Listen on address until the returned runner is cleaned up.
+
+    public_certificate is a (chain, private key) pair of PEM files that browsers trust.
+    """
+    ssl_context = create_ssl_context(service.credentials, public_certificate)
+    limiters = {name: Limiter(name, limits) for name, limits in LIMITS.items()}
+    application = web.Application(middlewares=[convert_errors])
+    for route in collect_routes():
+        endpoint = Endpoint(service, route, limiters[route.request_class])
+        application.router.add_route(route.method, route.path, endpoint.handle_request)
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        auto_decompress=False,
+        keepalive_timeout=75,
+        shutdown_timeout=0.5,
+    )
+    await runner.setup()
+    host, port = parse_address(address)
+    await web.TCPSite(runner, host, port, ssl_context=ssl_context, backlog=1024).start()
+    return runner
+
+
+def collect_routes() -> list[Route]:
+    return [
+        route
+        for module in pkgutil.iter_modules(http.__path__, f"{http.__name__}.")
+        if module.name.endswith("_routes")
+        for route in importlib.import_module(module.name).ROUTES
+    ]
+
+
+def create_ssl_context(
+    credentials: Credentials, public_certificate: tuple[Path, Path] | None
+) -> ssl.SSLContext:
+    """Serve the public certificate under every host name that the consortium's does not cover."""
+    context = credentials.create_server_context(require_client_certificate=False)
+    if public_certificate is None:
+        return context
+    chain_path, key_path = public_certificate
+    public_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        public_context.load_cert_chain(chain_path, key_path)
+        public_names = _read_host_names(x509.load_pem_x509_certificate(chain_path.read_bytes()))
+    except (OSError, ValueError) as error:
+        raise CredentialError(f"cannot load {chain_path} with key {key_path}: {error}") from error
+    consortium_names = _read_host_names(x509.load_der_x509_certificate(credentials.certificate_der))
+    if public_names <= consortium_names:
+        raise CredentialError(
+            f"{chain_path} must cover a host name that the operator's own certificate does not, "
+            "because the host name selects the certificate"
+        )
+
+    def select_context(connection: ssl.SSLObject, server_name: str | None, _: object) -> None:
+        if server_name is not None and server_name.lower() not in consortium_names:
+            connection.context = public_context
+
+    context.sni_callback = select_context
+    return context
+
+
+def _read_host_names(certificate: x509.Certificate) -> set[str]:
+    return {
+        name.lower()
+        for extension in certificate.extensions
+        if isinstance(extension.value, x509.SubjectAlternativeName)
+        for name in extension.value.get_values_for_type(x509.DNSName)
+    }
