@@ -1,0 +1,184 @@
+"""Offline verification of an exported ledger.
+
+Replay runs the operators' own state machine, which recomputes every eligibility check, cohort,
+charge and step decision, and repeats the checks of signatures and epsilon conversions that
+precede an append. An entry that merely lost a race is counted; an invalid one fails the audit.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterator
+from typing import BinaryIO
+
+import msgspec
+
+from choiceledger.consensus.entries import LogEntry
+from choiceledger.errors import ChoiceLedgerError
+from choiceledger.ledger import entries
+from choiceledger.ledger.export import AuditError, ExportReader, encode_head_message
+from choiceledger.ledger.jobs import Job
+from choiceledger.ledger.outcomes import ErrorCode, RejectedError
+from choiceledger.ledger.state import LedgerState
+from choiceledger.ledger.verification import verify_entry
+from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
+from choiceledger.transport.identity import (
+    CredentialError,
+    Identity,
+    Role,
+    verify_certificate,
+    verify_signature,
+)
+
+# Called with the number of entries done and the total.
+ProgressCallback = Callable[[int, int], None]
+
+
+class JobSummary(msgspec.Struct, frozen=True):
+    """parameters is the incumbent after the last step, and empty before the first."""
+
+    job_id: str
+    researcher: str
+    purpose: str
+    state: str
+    step: int
+    epsilon_spent: float
+    refused_count: int
+    parameters: dict[str, float]
+
+
+class AuditReport(msgspec.Struct, frozen=True):
+    """What a verified export holds.
+
+    Attributes:
+        effective_entry_counts: by entry type, the entries that took effect.
+        rejected_entry_count: entries that the state machine rejected, and that changed nothing.
+        vouch_count: how often an administrator vouched for disks. Entries may have been lost then.
+    """
+
+    genesis_hash: str
+    is_genesis_pinned: bool
+    head_hash: str
+    signed_by: str
+    entry_count: int
+    effective_entry_counts: dict[str, int]
+    rejected_entry_count: int
+    vouch_count: int
+    node_count: int
+    resident_count: int
+    cohort_count: int
+    step_count: int
+    jobs: list[JobSummary]
+
+
+class Replay:
+    """One replay of an export. Construction checks the hashes and the head's signature."""
+
+    def __init__(self, file: BinaryIO, expected_genesis_hash: bytes | None = None) -> None:
+        self._file = file
+        self.state = LedgerState()
+        self.rejected_entry_count = 0
+        # A first pass keeps unauthenticated entries away from the state machine.
+        reader = ExportReader(file)
+        log_entries = reader.read_entries()
+        genesis_entry = next(log_entries)
+        for _ in log_entries:
+            pass
+        if expected_genesis_hash not in (None, genesis_entry.hash):
+            raise AuditError(
+                f"the export is of another ledger: its genesis hash is {genesis_entry.hash.hex()}"
+            )
+        self.head = reader.head
+        self.signer = self._verify_signer(genesis_entry)
+
+    def apply_entries(
+        self, report_progress: ProgressCallback | None = None
+    ) -> Iterator[entries.Entry]:
+        """Yield each entry that takes effect, just after `state` has applied it."""
+        reader = ExportReader(self._file)
+        if reader.head != self.head:
+            raise AuditError("the export changed while it was being read")
+        for log_entry in reader.read_entries():
+            try:
+                entry = self._apply_entry(log_entry)
+            except (ChoiceLedgerError, msgspec.DecodeError) as error:
+                raise AuditError(f"entry {log_entry.index} is invalid: {error}") from error
+            if entry is not None:
+                yield entry
+            if report_progress:
+                report_progress(log_entry.index, self.head.index)
+        if self.signer.name not in self.state.membership.names:
+            raise AuditError(f"the export is signed by {self.signer}, which is not a member")
+
+    def _apply_entry(self, log_entry: LogEntry) -> entries.Entry | None:
+        entry = entries.decode_entry(log_entry.payload) if log_entry.payload else None
+        if entry is not None:
+            verify_entry(self.state, entry)
+        outcome = self.state.apply_entry(log_entry)
+        if outcome.error is ErrorCode.INVALID:
+            raise RejectedError(outcome.error, outcome.message)
+        if outcome.error is not None:
+            self.rejected_entry_count += 1
+            return None
+        is_repetition = outcome.index != log_entry.index
+        return None if is_repetition else entry
+
+    def _verify_signer(self, genesis_entry: LogEntry) -> Identity:
+        head = self.head
+        try:
+            genesis = msgspec.msgpack.decode(genesis_entry.payload, type=entries.Genesis)
+            signer = verify_certificate(head.certificate, genesis.authority_certificate)
+            message = encode_head_message(head.index, head.hash)
+            verify_signature(head.certificate, message, head.signature)
+        except (CredentialError, msgspec.DecodeError) as error:
+            raise AuditError(f"the export is not authentic: {error}") from error
+        if signer.role is not Role.OPERATOR:
+            raise AuditError(f"the export is signed by {signer}, which is not an operator")
+        return signer
+
+
+def verify_export(
+    file: BinaryIO,
+    expected_genesis_hash: bytes | None = None,
+    report_progress: ProgressCallback | None = None,
+) -> AuditReport:
+    """Replay an export, or raise AuditError.
+
+    Without expected_genesis_hash, a consistent ledger of any consortium passes.
+    """
+    replay = Replay(file, expected_genesis_hash)
+    counts = Counter(type(entry).__name__ for entry in replay.apply_entries(report_progress))
+    state = replay.state
+    return AuditReport(
+        genesis_hash=state.genesis_hash.hex(),
+        is_genesis_pinned=expected_genesis_hash is not None,
+        head_hash=replay.head.hash.hex(),
+        signed_by=replay.signer.name,
+        entry_count=replay.head.index,
+        effective_entry_counts=dict(counts),
+        rejected_entry_count=replay.rejected_entry_count,
+        vouch_count=state.membership.vouch_count,
+        node_count=len(state.registry.nodes),
+        resident_count=len(state.consent),
+        cohort_count=counts[entries.CohortSealed.__name__],
+        step_count=counts[entries.StepCommitted.__name__],
+        jobs=[_summarize_job(job) for job in state.jobs.jobs.values()],
+    )
+
+
+def get_incumbent(job: Job) -> dict[str, float]:
+    if not job.steps:
+        return {}
+    return dict(zip(job.submission.parameter_names, job.steps[-1].get_parameters(), strict=True))
+
+
+def _summarize_job(job: Job) -> JobSummary:
+    submission = job.submission
+    return JobSummary(
+        job_id=job.job_id,
+        researcher=submission.researcher,
+        purpose=submission.purpose,
+        state=job.state,
+        step=len(job.steps),
+        epsilon_spent=convert_rho_units_to_epsilon(job.spent_rho_units, submission.delta),
+        refused_count=len(job.refused),
+        parameters=get_incumbent(job),
+    )

@@ -1,0 +1,172 @@
+import io
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from choiceledger.errors import ChoiceLedgerError
+from choiceledger.ledger import entries
+from choiceledger.ledger.audit import Replay, verify_export
+from choiceledger.ledger.cohorts import encode_indices
+from choiceledger.ledger.export import AuditError, ExportReader, write_export
+from choiceledger.ledger.query_history import list_queries
+from choiceledger.transport.identity import Role
+from tests.audit.ledger_builder import JOB_ID, LedgerBuilder, chain_entries, export_log
+
+REVOKED_INDEX = 7
+
+
+@pytest.fixture
+def builder(tmp_path):
+    """Steps 1 and 3 accept. A revocation and a void query precede step 2."""
+    builder = LedgerBuilder(tmp_path)
+    builder.commit_step(gain=5)
+    builder.revoke_consent(REVOKED_INDEX)
+    builder.append_entry(entries.QueryVoided(builder.seal_query(), "lost keys"))
+    builder.commit_step(gain=-5)
+    builder.commit_step(gain=5)
+    return builder
+
+
+def export_ledger(builder):
+    return export_log(builder.log, builder.operator)
+
+
+def falsify_last_entry(builder, entry_type, **changes):
+    """Return the log, correctly re-hashed, with the last entry of entry_type changed."""
+    records = list(builder.records)
+    index = max(i for i, (entry, _) in enumerate(records) if isinstance(entry, entry_type))
+    records[index] = (replace(records[index][0], **changes), None)
+    return chain_entries(records)
+
+
+def test_valid_export_is_summarized(builder):
+    builder.append_entry(entries.QueryAbandoned(1, "a delayed entry"))
+    report = verify_export(export_ledger(builder), builder.state.genesis_hash)
+    assert (report.entry_count, report.head_hash) == (len(builder.log), builder.log[-1].hash.hex())
+    assert (report.cohort_count, report.step_count, report.rejected_entry_count) == (4, 3, 1)
+    assert (report.signed_by, report.is_genesis_pinned) == ("north", True)
+    assert report.jobs[0].parameters == {"b_cost": 2.0}
+
+
+def test_every_changed_byte_and_every_truncation_fails(builder):
+    data = export_ledger(builder).getvalue()
+    masks = np.random.default_rng(1).integers(1, 256, len(data))
+    for index, mask in enumerate(masks):
+        changed = data[:index] + bytes([data[index] ^ mask]) + data[index + 1 :]
+        for damaged in (changed, data[:index]):
+            with pytest.raises(AuditError):
+                verify_export(io.BytesIO(damaged))
+
+
+def test_appended_byte_fails(builder):
+    with pytest.raises(AuditError, match="checksum"):
+        verify_export(io.BytesIO(export_ledger(builder).getvalue() + b"\0"))
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_rehashed_forgery_fails_without_an_operator_key(builder, is_truncated):
+    head = ExportReader(export_ledger(builder)).head
+    log = (
+        builder.log[:-1]
+        if is_truncated
+        else falsify_last_entry(builder, entries.QueryVoided, reason="")
+    )
+    forgery = io.BytesIO()
+    write_export(forgery, replace(head, index=log[-1].index, hash=log[-1].hash), log)
+    with pytest.raises(AuditError, match="signature of operator north is invalid"):
+        verify_export(forgery)
+
+
+@pytest.mark.parametrize(
+    ("role", "message"), [(Role.AUDITOR, "not an operator"), (Role.OPERATOR, "not a member")]
+)
+def test_only_a_member_can_sign_an_export(builder, role, message):
+    signer = builder.factory.issue_credentials(role, "south")
+    with pytest.raises(AuditError, match=message):
+        verify_export(export_log(builder.log, signer))
+
+
+def test_another_consortium_can_neither_sign_nor_substitute_a_ledger(builder, tmp_path):
+    other = LedgerBuilder(tmp_path / "other")
+    with pytest.raises(AuditError, match="not issued by this consortium"):
+        verify_export(export_log(builder.log, other.operator))
+    with pytest.raises(AuditError, match="another ledger"):
+        verify_export(export_ledger(other), builder.state.genesis_hash)
+
+
+@pytest.mark.parametrize(
+    ("entry_type", "changes", "message"),
+    [
+        (entries.StepCommitted, {"accepted_index": 0}, "the rule gives 1"),
+        (entries.StepCommitted, {"sums": bytes(24)}, "check words"),
+        (
+            entries.CohortSealed,
+            {"cohort_delta": encode_indices(np.array([REVOKED_INDEX]))},
+            "ineligible resident",
+        ),
+        (
+            entries.CohortSealed,
+            {"cohort_delta": encode_indices(np.arange(10, 20))},
+            "cohort_size=499",
+        ),
+        (entries.JobSubmitted, {"epsilon": 0.99}, "exceeds epsilon=0.99"),
+        (entries.JobSubmitted, {"rho_units": 3500}, "rho_units=1000 is outside"),
+        (entries.ResidentSigned, {"signature": bytes(64)}, "resident's signature"),
+        (entries.NodeSigned, {"signature": b""}, "signature of node"),
+        (entries.NodeRegistered, {"certificate": b"certificate"}, "malformed"),
+    ],
+)
+def test_invalid_entry_fails_even_under_an_operator_signature(
+    builder, entry_type, changes, message
+):
+    log = falsify_last_entry(builder, entry_type, **changes)
+    with pytest.raises(AuditError, match=rf"entry \d+ is invalid: .*{message}"):
+        verify_export(export_log(log, builder.operator))
+
+
+def test_download_that_misses_the_head_is_rejected(builder):
+    head = ExportReader(export_ledger(builder)).head
+    with pytest.raises(AuditError, match=f"entry {head.index} is missing"):
+        write_export(io.BytesIO(), head, builder.log[:-1])
+    with pytest.raises(AuditError, match="do not lead to the signed hash"):
+        write_export(
+            io.BytesIO(), head, falsify_last_entry(builder, entries.QueryVoided, reason="")
+        )
+
+
+def test_queries_report_steps_and_membership(builder):
+    records = list_queries(Replay(export_ledger(builder)), JOB_ID, f"r{REVOKED_INDEX}")
+    assert [(r.step, r.cohort_size, r.accepted, r.parameters, r.included) for r in records] == [
+        (1, 510, True, {"b_cost": 1.0}, True),
+        (None, 509, None, None, False),
+        (2, 509, False, {"b_cost": 1.0}, False),
+        (3, 509, True, {"b_cost": 2.0}, False),
+    ]
+    assert [r.opened_index for r in records if r.step] == [
+        s.opened_index for s in builder.job.steps
+    ]
+
+
+@pytest.mark.parametrize(
+    ("job_id", "resident_id", "message"),
+    [("job-2", None, "unknown job 'job-2'"), (JOB_ID, "r999", "unknown resident 'r999'")],
+)
+def test_unknown_job_or_resident_is_named(builder, job_id, resident_id, message):
+    with pytest.raises(ChoiceLedgerError, match=message):
+        list_queries(Replay(export_ledger(builder)), job_id, resident_id)
+
+
+def test_identifier_on_two_nodes_needs_a_node_name(builder):
+    node = builder.factory.issue_credentials(Role.NODE, "node-2")
+    builder.append_entry(entries.NodeRegistered(node.certificate_der))
+    rules = (entries.Rule(("planning",), 0.0),)
+    enrolment = entries.ResidentsEnrolled(("r1",), (b"k" * 32,), (0,), rules, (0,))
+    builder.append_node_statement(enrolment, node)
+    file = export_ledger(builder)
+    with pytest.raises(ChoiceLedgerError, match="enrolled on nodes node-1, node-2"):
+        list_queries(Replay(file), JOB_ID, "r1")
+    for node_name, expected in [("node-1", True), ("node-2", False)]:
+        assert {r.included for r in list_queries(Replay(file), JOB_ID, "r1", node_name)} == {
+            expected
+        }
