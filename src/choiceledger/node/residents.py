@@ -1,6 +1,13 @@
-"""One row of a residents file."""
+"""One row of a residents file, and the CSV files that a node writes about its residents."""
+
+import csv
+import io
+from collections.abc import Iterable, Sequence
 
 import msgspec
+
+# A spreadsheet evaluates a cell that starts with one of these.
+FORMULA_PREFIXES = ("=", "+", "-", "@")
 
 
 class ResidentRow(msgspec.Struct, frozen=True):
@@ -9,6 +16,7 @@ class ResidentRow(msgspec.Struct, frozen=True):
     Attributes:
         node: the data node that holds the diary, in a file that covers several nodes.
         public_key: the Ed25519 key of an earlier enrolment.
+        is_erased: whether the resident's diary must not be stored.
     """
 
     resident_id: str
@@ -19,3 +27,16 @@ class ResidentRow(msgspec.Struct, frozen=True):
     columns: tuple[str, ...] | None = None
     expires_at_ms: int | None = None
     public_key: bytes | None = None
+    is_erased: bool = False
+
+
+def format_csv(header: Sequence[str], rows: Iterable[Iterable[object]]) -> str:
+    """Return CSV in which every str stays text in a spreadsheet."""
+    text = io.StringIO()
+    writer = csv.writer(text, lineterminator="\n")
+    for row in (header, *rows):
+        writer.writerow(
+            f"'{value}" if isinstance(value, str) and value.startswith(FORMULA_PREFIXES) else value
+            for value in row
+        )
+    return text.getvalue()

@@ -5,7 +5,7 @@ the true values checks both.
 """
 
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 import numpy as np
@@ -55,9 +55,9 @@ class Alternative:
     availability_column: str | None = None
 
 
-@dataclass(frozen=True, eq=False)
+@dataclass(frozen=True)
 class GeneratingModel:
-    coefficients: Mapping[str, Coefficient]
+    coefficients: Mapping[str, Coefficient] = field(hash=False)
     alternatives: tuple[Alternative, ...]
     draw_columns: ColumnSampler
 

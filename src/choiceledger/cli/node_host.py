@@ -1,0 +1,176 @@
+"""The commands with which a host manages a data node's diaries. They work on a running node."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from choiceledger.cli.options import directory_argument, json_option, print_result
+
+if TYPE_CHECKING:
+    from choiceledger.node.importer import ImportSummary
+    from choiceledger.node.residents import ResidentRow
+    from choiceledger.node.store import StoreSnapshot
+
+_INPUT_FILE = click.Path(dir_okay=False, path_type=Path)
+
+
+@click.command("import")
+@directory_argument
+@click.argument("diary_paths", metavar="[DIARY]...", nargs=-1, type=_INPUT_FILE)
+@click.option(
+    "--residents",
+    "residents_path",
+    type=_INPUT_FILE,
+    help="Residents and their consent rules. Not needed for residents imported before.",
+)
+@click.option(
+    "--mapping", "mapping_path", type=_INPUT_FILE, help="Column names, mode labels and layout."
+)
+@click.option(
+    "--node",
+    "node_name",
+    metavar="NAME",
+    help="Take only the residents whose node column holds NAME.",
+)
+@click.option("--replace", "replace_trips", is_flag=True, help="Discard the stored trips first.")
+@click.option(
+    "--link-address",
+    "operator_address",
+    metavar="HOST:PORT",
+    help="The operator in new private links.  [default: the first in the node's credentials]",
+)
+@json_option
+def import_command(
+    directory: Path,
+    diary_paths: tuple[Path, ...],
+    residents_path: Path | None,
+    mapping_path: Path | None,
+    node_name: str | None,
+    replace_trips: bool,
+    operator_address: str | None,
+    as_json: bool,
+) -> None:
+    """Add residents and trips from CSV, TSV or Parquet files, all or nothing."""
+    import msgspec
+
+    from choiceledger.errors import ChoiceLedgerError
+    from choiceledger.node.importer import import_diaries
+    from choiceledger.node.inputs.mapping import DiaryMapping, read_mapping
+
+    if not diary_paths and (replace_trips or not residents_path):
+        raise ChoiceLedgerError("name at least one diary file")
+    summary = import_diaries(
+        directory,
+        diary_paths,
+        _select_residents(residents_path, node_name) if residents_path else [],
+        mapping=read_mapping(mapping_path) if mapping_path else DiaryMapping(),
+        operator_address=operator_address,
+        replace_trips=replace_trips,
+    )
+    print_result(msgspec.to_builtins(summary), _format_summary(summary), as_json)
+
+
+def _select_residents(path: Path, node_name: str | None) -> list["ResidentRow"]:
+    from choiceledger.node.inputs.errors import InputError
+    from choiceledger.node.tables import read_residents
+
+    residents = read_residents(path)
+    node_names = {resident.node for resident in residents}
+    if node_name is None and len(node_names) > 1:
+        raise InputError(f"{path} covers {len(node_names)} nodes; select one with --node")
+    if node_name is not None and node_name not in node_names:
+        raise InputError(f"{path} has no row whose column node holds {node_name!r}")
+    return [resident for resident in residents if node_name in (None, resident.node)]
+
+
+def _format_summary(summary: "ImportSummary") -> str:
+    details = {
+        "Trips already stored": summary.duplicate_trip_count,
+        "Trips skipped for their mode": summary.skipped_trip_count,
+        "Trips of erased diaries left out": summary.erased_trip_count,
+        "Changed rules (the ledger keeps the rule of anyone enrolled)": summary.changed_rule_count,
+        "Text columns": ", ".join(summary.text_columns),
+        "Private links to hand out, then delete": summary.links_path,
+    }
+    return "\n".join(
+        [
+            f"Residents: {summary.resident_count} ({summary.new_resident_count} new)",
+            f"Trips: {summary.trip_count} ({summary.new_trip_count} new)",
+            *(f"{label}: {value}" for label, value in details.items() if value),
+        ]
+    )
+
+
+@click.command("status")
+@directory_argument
+@json_option
+def status_command(directory: Path, as_json: bool) -> None:
+    """Verify the store's checksums and describe its content."""
+    import msgspec
+
+    from choiceledger.node.exports import inspect_store
+
+    status = inspect_store(_load_snapshot(directory))
+    columns = (
+        name if kind == "number" else f"{name} ({kind})" for name, kind in status.columns.items()
+    )
+    text = (
+        f"Residents: {status.resident_count} ({status.erased_resident_count} erased)\n"
+        f"Trips: {status.trip_count}\n"
+        f"Columns: {', '.join(columns)}\n"
+        f"Import counter: {status.import_counter}"
+    )
+    print_result(msgspec.to_builtins(status), text, as_json)
+
+
+@click.command("export")
+@directory_argument
+@click.argument("resident_id")
+@json_option
+def export_command(directory: Path, resident_id: str, as_json: bool) -> None:
+    """Print one resident's diary as CSV."""
+    from choiceledger.node.exports import export_diary, format_records
+
+    trips = export_diary(_load_snapshot(directory), resident_id)
+    text = format_records([{"resident_id": resident_id, **trip} for trip in trips])
+    print_result({"resident_id": resident_id, "trips": trips}, text, as_json)
+
+
+@click.command("residents")
+@directory_argument
+@json_option
+def residents_command(directory: Path, as_json: bool) -> None:
+    """Print a residents file with public keys and erasures, to keep against a lost disk."""
+    from choiceledger.node.exports import export_residents, format_records
+
+    residents = export_residents(_load_snapshot(directory))
+    print_result({"residents": residents}, format_records(residents), as_json)
+
+
+@click.command("erase")
+@directory_argument
+@click.argument("resident_id")
+@json_option
+def erase_command(directory: Path, resident_id: str, as_json: bool) -> None:
+    """Delete one resident's diary, and keep it out of later imports."""
+    from choiceledger.node.importer import erase_diary
+
+    trip_count = erase_diary(directory, resident_id)
+    print_result(
+        {"resident_id": resident_id, "erased_trip_count": trip_count},
+        f"Erased {trip_count} trips of {resident_id}. Delete them from your own files too.",
+        as_json,
+    )
+
+
+def _load_snapshot(directory: Path) -> "StoreSnapshot":
+    from choiceledger.node.store import DiaryStore, StoreError
+
+    snapshot = DiaryStore(directory).load_snapshot()
+    if not snapshot.import_counter:
+        raise StoreError(f"{directory} holds no diaries; run choiceledger node import")
+    return snapshot
+
+
+HOST_COMMANDS = [import_command, status_command, export_command, residents_command, erase_command]

@@ -1,0 +1,80 @@
+"""The synth command."""
+
+import re
+from pathlib import Path
+from typing import Literal
+
+import click
+
+from choiceledger.cli.options import json_option, print_result
+
+
+def _parse_node_range(
+    _context: click.Context, _option: click.Parameter, text: str | None
+) -> range | None:
+    if text is None:
+        return None
+    if not (match := re.fullmatch(r"(\d+):(\d+)", text)):
+        raise click.BadParameter(f"expected START:STOP, such as 0:10; got {text!r}")
+    return range(int(match[1]), int(match[2]))
+
+
+@click.command("synth")
+@click.option("--preset", type=click.Choice(["town", "city", "metro"]), required=True)
+@click.option(
+    "--output",
+    "output_directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    required=True,
+    help="The population directory to write.",
+)
+@click.option("--seed", type=click.IntRange(min=0), default=0, show_default=True)
+@click.option(
+    "--nodes",
+    "node_indices",
+    metavar="START:STOP",
+    callback=_parse_node_range,
+    help="Write only these nodes (STOP excluded), exactly as in the whole population.",
+)
+@click.option(
+    "--format",
+    "file_format",
+    type=click.Choice(["parquet", "csv"]),
+    default="parquet",
+    show_default=True,
+)
+@click.option(
+    "--processes",
+    "process_count",
+    type=click.IntRange(min=1),
+    help="Worker processes.  [default: one per core]",
+)
+@json_option
+def synth_command(
+    preset: str,
+    output_directory: Path,
+    seed: int,
+    node_indices: range | None,
+    file_format: Literal["parquet", "csv"],
+    process_count: int | None,
+    as_json: bool,
+) -> None:
+    """Write a synthetic population with its model and generating values."""
+    from choiceledger.simulation.populations import PRESETS
+    from choiceledger.simulation.synth import write_population
+
+    spec = PRESETS[preset]
+    trip_count = write_population(
+        spec, seed, output_directory, node_indices, file_format, process_count
+    )
+    node_count = len(node_indices) if node_indices else spec.node_count
+    print_result(
+        {
+            "directory": str(output_directory),
+            "node_count": node_count,
+            "trip_count": trip_count,
+            "epsilon": spec.epsilon,
+        },
+        f"Wrote {trip_count:,} trips on {node_count:,} nodes to {output_directory}",
+        as_json,
+    )

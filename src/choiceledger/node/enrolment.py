@@ -1,0 +1,108 @@
+"""Gives residents their keys, and hands the private ones to the host as links."""
+
+import base64
+import secrets
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import msgspec
+from nacl.signing import SigningKey
+
+from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.table_files import TableFile
+from choiceledger.node.residents import ResidentRow, format_csv
+from choiceledger.node.store import StoredResident
+from choiceledger.transport.credentials import Credentials
+from choiceledger.transport.files import write_file_atomically
+
+_SEED_BYTES = 32
+
+
+class LinkFile:
+    """DIRECTORY/links.csv, which the host deletes once every resident has their link.
+
+    Links are saved before the store that holds their public keys. An import that is repeated after
+    an interruption finds them here, so no resident is enrolled under a lost key or gets two links.
+    """
+
+    def __init__(self, directory: Path, operator_address: str | None) -> None:
+        self.path = directory / "links.csv"
+        self._directory = directory
+        self._operator_address = operator_address
+        self._links: dict[str, str] = {}
+        self.issued_count = 0
+        if self.path.exists():
+            table = TableFile(self.path, "resident_id")
+            table.require_columns(["link"])
+            for batch in table.read_batches():
+                resident_ids = batch.get_cells("resident_id").parse_values(str)
+                links = batch.get_cells("link").parse_values(_validate_link)
+                self._links.update(zip(resident_ids, links, strict=True))
+
+    def issue_seed(self, resident_id: str) -> bytes:
+        """Return the resident's private key, from an unsaved new link unless there is a link."""
+        if resident_id not in self._links:
+            if self._operator_address is None:
+                self._operator_address = Credentials.load(self._directory).operators[0].http_address
+            fragment = secrets.token_urlsafe(_SEED_BYTES)
+            self._links[resident_id] = f"https://{self._operator_address}/resident#{fragment}"
+        self.issued_count += 1
+        return _decode_seed(self._links[resident_id])
+
+    def save_links(self) -> None:
+        if self.issued_count:
+            text = format_csv(("resident_id", "link"), self._links.items())
+            write_file_atomically(self.path, text.encode())
+
+
+def _decode_seed(link: str) -> bytes:
+    return base64.urlsafe_b64decode(link.partition("#")[2] + "=")
+
+
+def _validate_link(link: str) -> str:
+    if len(_decode_seed(link)) != _SEED_BYTES:
+        raise ValueError(f"the link does not end with a key of {_SEED_BYTES} bytes")
+    return link
+
+
+def merge_residents(
+    stored: Sequence[StoredResident],
+    rows: Sequence[ResidentRow],
+    get_seed: Callable[[str], bytes],
+) -> list[StoredResident]:
+    """Return the stored residents, updated from rows, and then the new ones.
+
+    A stored resident keeps the row, the key and the erasure. get_seed supplies the private key of
+    a new resident whose row has no public key.
+    """
+    residents = {resident.resident_id: resident for resident in stored}
+    for row in rows:
+        previous = residents.get(row.resident_id)
+        if previous and row.public_key not in (None, previous.public_key):
+            raise InputError(
+                f"resident {row.resident_id!r} is stored with another public_key, and a key "
+                "cannot change"
+            )
+        public_key = previous.public_key if previous else row.public_key
+        residents[row.resident_id] = StoredResident(
+            row.resident_id,
+            public_key or bytes(SigningKey(get_seed(row.resident_id)).verify_key),
+            row.purposes,
+            row.epsilon_allowance,
+            row.institutions,
+            row.columns,
+            row.expires_at_ms,
+            row.is_erased or bool(previous and previous.is_erased),
+        )
+    owners: dict[bytes, str] = {}
+    for resident_id, resident in residents.items():
+        if (owner := owners.setdefault(resident.public_key, resident_id)) != resident_id:
+            raise InputError(f"residents {owner!r} and {resident_id!r} have the same public_key")
+    return list(residents.values())
+
+
+def count_changed_rules(before: Sequence[StoredResident], after: Sequence[StoredResident]) -> int:
+    return sum(
+        msgspec.structs.replace(new, is_erased=old.is_erased) != old
+        for old, new in zip(before, after, strict=False)
+    )

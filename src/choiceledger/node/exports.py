@@ -1,0 +1,98 @@
+"""Reads a node's store back for its host."""
+
+import datetime
+import math
+
+import msgspec
+
+from choiceledger.errors import ChoiceLedgerError
+from choiceledger.node.residents import format_csv
+from choiceledger.node.store import StoredColumn, StoreSnapshot
+
+ExportedValue = str | int | float | None
+
+
+class UnknownResidentError(ChoiceLedgerError):
+    """The store has no resident with that identifier."""
+
+
+class StoreStatus(msgspec.Struct, frozen=True):
+    import_counter: int
+    resident_count: int
+    erased_resident_count: int
+    trip_count: int
+    columns: dict[str, str]
+
+
+def find_resident_row(snapshot: StoreSnapshot, resident_id: str) -> int:
+    for row, resident in enumerate(snapshot.residents):
+        if resident.resident_id == resident_id:
+            return row
+    raise UnknownResidentError(f"the node has no resident {resident_id!r}")
+
+
+def inspect_store(snapshot: StoreSnapshot) -> StoreStatus:
+    """Read every trip, so that a corrupt chunk raises StoreError, and describe the store."""
+    return StoreStatus(
+        import_counter=snapshot.import_counter,
+        resident_count=len(snapshot.residents),
+        erased_resident_count=sum(resident.is_erased for resident in snapshot.residents),
+        trip_count=sum(len(resident_rows) for resident_rows, _ in snapshot.read_row_groups()),
+        columns={column.name: column.kind or "empty" for column in _list_public_columns(snapshot)},
+    )
+
+
+def export_diary(snapshot: StoreSnapshot, resident_id: str) -> list[dict[str, ExportedValue]]:
+    """Return the resident's trips, with None for a missing value."""
+    row = find_resident_row(snapshot, resident_id)
+    start, stop = snapshot.diaries.offsets[row : row + 2]
+    trips: list[dict[str, ExportedValue]] = [{} for _ in range(start, stop)]
+    for column in _list_public_columns(snapshot):
+        values = snapshot.diaries.columns[column.name][start:stop].tolist()
+        for trip, value in zip(trips, values, strict=True):
+            trip[column.name] = _decode_value(column, value)
+    return trips
+
+
+def export_residents(snapshot: StoreSnapshot) -> list[dict[str, ExportedValue]]:
+    """Return the rows of a residents file that enrols the same people under the same keys."""
+    return [
+        {
+            "resident_id": resident.resident_id,
+            "purposes": ";".join(resident.purposes),
+            "epsilon_allowance": resident.epsilon_allowance,
+            "institutions": ";".join(resident.institutions or ()),
+            "columns": ";".join(resident.columns or ()),
+            "expires_at": None
+            if resident.expires_at_ms is None
+            else _format_time(resident.expires_at_ms / 1000),
+            "public_key": resident.public_key.hex(),
+            "erased": int(resident.is_erased),
+        }
+        for resident in snapshot.residents
+    ]
+
+
+def format_records(records: list[dict[str, ExportedValue]]) -> str:
+    """Return records as CSV, without a final line break."""
+    if not records:
+        return ""
+    return format_csv(list(records[0]), (record.values() for record in records)).rstrip("\n")
+
+
+def _list_public_columns(snapshot: StoreSnapshot) -> list[StoredColumn]:
+    return [column for column in snapshot.columns if column.name in snapshot.column_names]
+
+
+def _decode_value(column: StoredColumn, value: float) -> ExportedValue:
+    if math.isnan(value):
+        return None
+    if column.kind == "text":
+        return column.labels[int(value)]
+    if column.kind == "time":
+        return _format_time(value)
+    return int(value) if value.is_integer() else value
+
+
+def _format_time(seconds: float) -> str:
+    return datetime.datetime.fromtimestamp(seconds, datetime.UTC).isoformat()

@@ -1,0 +1,129 @@
+"""Changes a node's store: imports diaries and residents, and erases diaries."""
+
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from choiceledger.node.enrolment import LinkFile, count_changed_rules, merge_residents
+from choiceledger.node.exports import find_resident_row
+from choiceledger.node.inputs.diary_files import ERASED_ROW
+from choiceledger.node.inputs.mapping import POPULATION_MAPPING, DiaryMapping
+from choiceledger.node.inputs.merger import TripMerger
+from choiceledger.node.residents import ResidentRow
+from choiceledger.node.store import DiaryStore, StoredResident, StoreWriter
+
+
+class ImportSummary(msgspec.Struct, frozen=True):
+    """What an import did. It describes diaries, so it is for the host only.
+
+    Attributes:
+        changed_rule_count: stored residents whose rule differs in the residents file. The ledger
+            keeps the rule of a resident who is enrolled already.
+        duplicate_trip_count: trips that the store or an earlier file already held.
+        skipped_trip_count: trips left out for their mode.
+        erased_trip_count: trips left out because their resident's diary is erased.
+        links_path: the file with the new residents' private links, if any were issued.
+    """
+
+    import_counter: int
+    resident_count: int
+    new_resident_count: int
+    changed_rule_count: int
+    trip_count: int
+    new_trip_count: int
+    duplicate_trip_count: int
+    skipped_trip_count: int
+    erased_trip_count: int
+    text_columns: list[str]
+    links_path: str | None
+
+
+def import_diaries(
+    directory: Path,
+    diary_paths: Iterable[Path],
+    residents: Sequence[ResidentRow],
+    *,
+    mapping: DiaryMapping | None = None,
+    derive_seed: Callable[[str], bytes] | None = None,
+    operator_address: str | None = None,
+    replace_trips: bool = False,
+) -> ImportSummary:
+    """Add residents and trips to the node's store. On any failure the store is unchanged.
+
+    Args:
+        residents: this node's residents. Those already stored may be left out.
+        mapping: None reads the diaries of a population directory.
+        derive_seed: returns a simulated resident's private key. Without it, keys are random and
+            go to the links file.
+        operator_address: the host and port in new links; by default, the first operator in the
+            node's credentials.
+        replace_trips: whether to discard the stored trips.
+    """
+    store = DiaryStore(directory)
+    with store.open_writer() as writer, TripMerger(store.path.parent) as merger:
+        previous = writer.previous
+        links = LinkFile(directory, operator_address)
+        merged = merge_residents(previous.residents, residents, derive_seed or links.issue_seed)
+        resident_rows = {
+            resident.resident_id: ERASED_ROW if resident.is_erased else row
+            for row, resident in enumerate(merged)
+        }
+
+        def find_row(resident_id: str) -> int:
+            if resident_id not in resident_rows:
+                raise ValueError(
+                    f"unknown resident {resident_id!r}; add a row to the residents file"
+                )
+            return resident_rows[resident_id]
+
+        if not replace_trips:
+            merger.add_snapshot(previous, _list_erased_rows(merged))
+        retained_trip_count = merger.input_trip_count
+        merger.add_files(diary_paths, mapping or POPULATION_MAPPING, find_row)
+        trip_count = _write_store(writer, merger, merged)
+        links.save_links()
+    return ImportSummary(
+        import_counter=writer.import_counter,
+        resident_count=len(merged),
+        new_resident_count=len(merged) - len(previous.residents),
+        changed_rule_count=count_changed_rules(previous.residents, merged),
+        trip_count=trip_count,
+        new_trip_count=trip_count - retained_trip_count,
+        duplicate_trip_count=merger.input_trip_count - trip_count,
+        skipped_trip_count=merger.skipped_trip_count,
+        erased_trip_count=merger.erased_trip_count,
+        text_columns=[column.name for column in merger.describe_columns() if column.kind == "text"],
+        links_path=str(links.path) if links.issued_count else None,
+    )
+
+
+def erase_diary(directory: Path, resident_id: str) -> int:
+    """Rewrite the store without the resident's trips, and return their number.
+
+    The resident's row stays, marked as erased, so that later imports leave the diary out.
+    """
+    store = DiaryStore(directory)
+    # Checked before the writer creates a store in what may be a mistyped directory.
+    row = find_resident_row(store.load_snapshot(), resident_id)
+    with store.open_writer() as writer, TripMerger(store.path.parent) as merger:
+        residents = list(writer.previous.residents)
+        residents[row] = msgspec.structs.replace(residents[row], is_erased=True)
+        merger.add_snapshot(writer.previous, [row])
+        return writer.previous.diaries.trip_count - _write_store(writer, merger, residents)
+
+
+def _list_erased_rows(residents: Sequence[StoredResident]) -> list[int]:
+    return [row for row, resident in enumerate(residents) if resident.is_erased]
+
+
+def _write_store(
+    writer: StoreWriter, merger: TripMerger, residents: Sequence[StoredResident]
+) -> int:
+    trip_counts = np.zeros(len(residents), np.int64)
+    for group in merger.read_groups():
+        writer.write_row_group(len(group), group.columns.values())
+        trip_counts += np.bincount(group.resident_rows, minlength=len(residents))
+    writer.write_manifest(residents, trip_counts.tolist(), merger.describe_columns())
+    return int(trip_counts.sum())

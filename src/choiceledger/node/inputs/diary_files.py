@@ -1,0 +1,226 @@
+"""Reads one diary file as blocks of trips, and checks each row."""
+
+import hashlib
+import re
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.mapping import DiaryMapping
+from choiceledger.node.inputs.modes import (
+    ModeResolver,
+    find_availability_keys,
+    format_mode_key,
+    is_mode_column,
+)
+from choiceledger.node.inputs.sorter import TripBlock
+from choiceledger.node.inputs.table_files import (
+    Batch,
+    TableFile,
+    compute_column_key,
+    normalize_column_name,
+)
+from choiceledger.node.inputs.values import ColumnEncoder, ValueParser
+from choiceledger.node.store import TRIP_ID_COLUMN
+
+CHOICE_COLUMN = "choice"
+ERASED_ROW = -1
+
+_WHOLE_NUMBER = re.compile(r"(\d+)\.0+")
+
+
+def parse_identifier(text: str) -> str:
+    """Return an identifier without the '.0' that a whole number gains in a float column."""
+    if not text:
+        raise ValueError("the value is missing")
+    return match[1] if (match := _WHOLE_NUMBER.fullmatch(text)) else text
+
+
+def _hash_trip_id(trip_id: str) -> float:
+    """Return 53 bits. Two of one resident's 5,000 trips collide with probability 1e-9."""
+    return int.from_bytes(hashlib.blake2b(trip_id.encode(), digest_size=8).digest()) >> 11
+
+
+def _list_names(names: str | list[str]) -> list[str]:
+    return [names] if isinstance(names, str) else names
+
+
+@dataclass(frozen=True)
+class ImportContext:
+    """What the files of one import share.
+
+    Attributes:
+        find_resident_row: returns a resident's row or ERASED_ROW, or raises ValueError.
+        encoders: by stored column key; it creates missing ones.
+    """
+
+    mapping: DiaryMapping
+    find_resident_row: Callable[[str], int]
+    encoders: Mapping[str, ColumnEncoder]
+    spill_directory: Path | None
+
+
+class DiaryFile:
+    """The steps that wide and long files share. A key is a source key if it refers to the file.
+
+    Attributes:
+        column_names: stored key -> stored name, for the columns of the blocks.
+        source_keys: stored key -> source key, for the columns that hold values.
+    """
+
+    def __init__(self, path: Path, context: ImportContext, special_names: Iterable[str]) -> None:
+        mapping = context.mapping
+        self.context = context
+        self.erased_trip_count = 0
+        self.skipped_trip_count = 0
+        resident_names = _list_names(mapping.resident_id)
+        self.table = TableFile(path, resident_names[0], mapping.encoding)
+        self.parser = ValueParser(
+            self.table.delimiter, mapping.decimal_separator, mapping.missing_values
+        )
+        self._resident_keys = self.find_keys(resident_names)
+        self._text_keys = self.find_keys(mapping.text)
+        self._optional_keys = self.find_keys(mapping.optional)
+        ignored_keys = list(map(compute_column_key, mapping.ignore))
+        has_trip_ids = TRIP_ID_COLUMN in self.table.column_names.keys() - ignored_keys
+        self.trip_id_keys = self.find_keys(
+            _list_names(mapping.trip_id or ([TRIP_ID_COLUMN] if has_trip_ids else []))
+        )
+
+        new_names = dict(
+            zip(self.find_keys(mapping.columns.values()), mapping.columns, strict=True)
+        )
+        excluded_keys = {*self._resident_keys, *self.trip_id_keys, *self.find_keys(special_names)}
+        self.column_names = {TRIP_ID_COLUMN: TRIP_ID_COLUMN} if self.trip_id_keys else {}
+        self.source_keys: dict[str, str] = {}
+        for source_key, name in self.table.column_names.items():
+            if source_key in new_names or source_key not in (*excluded_keys, *ignored_keys):
+                self.source_keys[self.add_column(new_names.get(source_key, name))] = source_key
+
+    def find_keys(self, names: Iterable[str]) -> list[str]:
+        """Return the source keys of columns that the mapping file names."""
+        names = list(names)
+        self.table.require_columns(names)
+        return [compute_column_key(name) for name in names]
+
+    def add_column(self, name: str) -> str:
+        key = compute_column_key(name)
+        if key in (TRIP_ID_COLUMN, "resident_id"):
+            raise InputError(
+                f"{self.table.path}: a stored column cannot be named {name}; in the mapping file, "
+                f'name the identifier with {key} = "COLUMN", and list an unused one under ignore'
+            )
+        if key in self.column_names:
+            raise InputError(f"{self.table.path}: two columns would be stored as {name}")
+        self.column_names[key] = normalize_column_name(name)
+        return key
+
+    def read_blocks(self) -> Iterator[TripBlock]:
+        raise NotImplementedError
+
+    def read_batches(self) -> Iterator[tuple[Batch, NDArray[np.int64]]]:
+        """Yield batches with each row's resident."""
+        for batch in self.table.read_batches():
+            rows = self._parse_identifiers(
+                batch, self._resident_keys, self.context.find_resident_row
+            )
+            yield batch, rows.astype(np.int64)
+
+    def encode_trip_ids(self, batch: Batch) -> NDArray[np.float64]:
+        return self._parse_identifiers(batch, self.trip_id_keys, _hash_trip_id)
+
+    def encode_column(self, batch: Batch, key: str, encoder: ColumnEncoder) -> NDArray[np.float64]:
+        source_key = self.source_keys[key]
+        cells = batch.get_cells(source_key)
+        return encoder.encode_cells(cells, self.parser, source_key in self._text_keys)
+
+    def check_present(self, batch: Batch, key: str, is_missing: NDArray[np.bool_]) -> None:
+        source_key = self.source_keys[key]
+        if is_missing.any() and source_key not in self._optional_keys:
+            raise InputError(
+                f"{batch.get_cells(source_key).locate_cell(is_missing.argmax())}: the value is "
+                "missing; fill it in, or list the column under optional in the mapping file"
+            )
+
+    def _parse_identifiers(
+        self, batch: Batch, source_keys: list[str], convert: Callable[[str], float]
+    ) -> NDArray[np.float64]:
+        cells = batch.get_cells(source_keys[0])
+        if len(source_keys) > 1:
+            parts = [batch.get_cells(key).parse_values(parse_identifier) for key in source_keys]
+            cells = cells.replace_values(list(map("-".join, zip(*parts, strict=True))))
+        return cells.parse_numbers(lambda text: convert(parse_identifier(text)))
+
+
+class WideDiaryFile(DiaryFile):
+    """A file with one row per trip."""
+
+    def __init__(self, path: Path, context: ImportContext) -> None:
+        super().__init__(path, context, ())
+        self._modes = ModeResolver(context.mapping, self.source_keys)
+        self._availability_keys = find_availability_keys(self.source_keys)
+        has_choice = CHOICE_COLUMN in self.source_keys or not self.table.column_names
+        if not has_choice and context.mapping.unknown_modes != "keep":
+            raise InputError(
+                f'{path} has no column choice; name it with choice = "COLUMN" under [columns] in '
+                "the mapping file"
+            )
+
+    def read_blocks(self) -> Iterator[TripBlock]:
+        for batch, resident_rows in self.read_batches():
+            is_included = resident_rows != ERASED_ROW
+            self.erased_trip_count += int((~is_included).sum())
+            batch, resident_rows = batch.select_rows(is_included), resident_rows[is_included]
+            columns = {}
+            if CHOICE_COLUMN in self.source_keys:
+                cells = batch.get_cells(self.source_keys[CHOICE_COLUMN])
+                modes, mode_indices = cells.parse_distinct(
+                    lambda text: self._modes.resolve_label(self.parser.parse_text(text))
+                )
+                encoder = self.context.encoders[CHOICE_COLUMN]
+                choices = encoder.encode_values(cells, modes, mode_indices)
+                is_included = ~np.isnan(choices)
+                self.skipped_trip_count += int((~is_included).sum())
+                batch, resident_rows = batch.select_rows(is_included), resident_rows[is_included]
+                columns[CHOICE_COLUMN] = choices[is_included]
+            for key in self.source_keys:
+                if key != CHOICE_COLUMN:
+                    columns[key] = self.encode_column(batch, key, self.context.encoders[key])
+            self._check_missing_values(batch, columns)
+            if CHOICE_COLUMN in self.source_keys:
+                self._check_availability(batch, columns, modes, mode_indices[is_included])
+            if self.trip_id_keys:
+                columns[TRIP_ID_COLUMN] = self.encode_trip_ids(batch)
+            yield TripBlock(resident_rows, batch.row_numbers, columns)
+
+    def _check_missing_values(self, batch: Batch, columns: dict[str, NDArray[np.float64]]) -> None:
+        """Only the attributes of an unavailable mode may be missing."""
+        for key, values in columns.items():
+            is_missing = np.isnan(values)
+            for mode, availability_key in self._availability_keys.items():
+                if is_mode_column(key, mode):
+                    is_missing &= columns[availability_key] != 0
+            self.check_present(batch, key, is_missing)
+
+    def _check_availability(
+        self,
+        batch: Batch,
+        columns: dict[str, NDArray[np.float64]],
+        modes: list[str | float | None],
+        mode_indices: NDArray[np.int32],
+    ) -> None:
+        for index, mode in enumerate(modes):
+            label = f"{mode:g}" if isinstance(mode, float) else mode
+            key = self._availability_keys.get(format_mode_key(label or ""))
+            if key is None:
+                continue
+            cells = batch.get_cells(self.source_keys[key])
+            if self.context.encoders[key].kind == "text":
+                raise InputError(f"{cells.locate_cell(0)}: an availability must be 0 or 1")
+            if (is_invalid := (mode_indices == index) & (columns[key] == 0)).any():
+                location = cells.locate_cell(is_invalid.argmax())
+                raise InputError(f"{location}: {label} is chosen but unavailable")

@@ -1,0 +1,167 @@
+"""Reads a diary file with one row per trip and mode, in any order, as wide trips."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.node.inputs.diary_files import CHOICE_COLUMN, ERASED_ROW, DiaryFile, ImportContext
+from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.mapping import LongFormat
+from choiceledger.node.inputs.modes import ModeResolver
+from choiceledger.node.inputs.sorter import ResidentSorter, TripBlock
+from choiceledger.node.inputs.table_files import Batch, compute_column_key, format_location
+from choiceledger.node.inputs.values import ColumnEncoder
+from choiceledger.node.store import TRIP_ID_COLUMN
+
+# Keys of a long block's own columns. No column of a file has a key with a space.
+_MODE_INDEX, _IS_CHOSEN, _IS_AVAILABLE = "mode index", "is chosen", "is available"
+
+
+class LongDiaryFile(DiaryFile):
+    """Stores the column time as time_MODE for each mode, and adds choice and available_MODE."""
+
+    def __init__(self, path: Path, context: ImportContext, layout: LongFormat) -> None:
+        super().__init__(
+            path, context, filter(None, (layout.mode, layout.chosen, layout.available))
+        )
+        if self.table.column_names and not self.trip_id_keys:
+            raise InputError(
+                f'{path} has no column trip_id; name it with trip_id = "COLUMN" in the mapping file'
+            )
+        self._layout = layout
+        self._resolver = ModeResolver(context.mapping, ())
+        self._modes = list(context.mapping.modes)
+        trip_source_keys = self.find_keys(layout.trip_columns)
+        attribute_names = {
+            key: self.column_names.pop(key)
+            for key, source_key in self.source_keys.items()
+            if source_key not in trip_source_keys
+        }
+        self.add_column(CHOICE_COLUMN)
+        # Long key -> the stored key for each mode.
+        self._wide_keys = {
+            key: [self.add_column(f"{name}_{mode}") for mode in self._modes]
+            for key, name in {**attribute_names, _IS_AVAILABLE: "available"}.items()
+        }
+        self._encoders = {
+            key: ColumnEncoder() if key in self._wide_keys else context.encoders[key]
+            for key in (*self.source_keys, _IS_AVAILABLE)
+        }
+
+    def read_blocks(self) -> Iterator[TripBlock]:
+        with ResidentSorter(self.context.spill_directory) as sorter:
+            for batch, resident_rows in self.read_batches():
+                sorter.add_block(self._encode_batch(batch, resident_rows))
+            for group in sorter.read_groups():
+                yield self._pivot_group(group)
+
+    def _encode_batch(self, batch: Batch, resident_rows: NDArray[np.int64]) -> TripBlock:
+        is_chosen = self._parse_flags(batch, self._layout.chosen)
+        is_included = resident_rows != ERASED_ROW
+        self.erased_trip_count += int(is_chosen[~is_included].sum())
+        batch, is_chosen = batch.select_rows(is_included), is_chosen[is_included]
+        is_available = np.ones_like(is_chosen)
+        if self._layout.available:
+            is_available = self._parse_flags(batch, self._layout.available)
+            self._check_rows(
+                batch.row_numbers[is_chosen > is_available],
+                self._layout.available,
+                "the mode is chosen but unavailable",
+            )
+        mode_cells = batch.get_cells(compute_column_key(self._layout.mode))
+        mode_indices = mode_cells.parse_numbers(self._find_mode_index)
+        columns = {
+            TRIP_ID_COLUMN: self.encode_trip_ids(batch),
+            _MODE_INDEX: mode_indices,
+            _IS_CHOSEN: is_chosen,
+            _IS_AVAILABLE: is_available,
+        }
+        is_required = (is_available == 1) & (mode_indices >= 0)
+        for key in self.source_keys:
+            columns[key] = self.encode_column(batch, key, self._encoders[key])
+            self.check_present(batch, key, np.isnan(columns[key]) & is_required)
+        return TripBlock(resident_rows[is_included], batch.row_numbers, columns)
+
+    def _parse_flags(self, batch: Batch, name: str) -> NDArray[np.float64]:
+        def parse_flag(text: str) -> float:
+            if (value := self.parser.parse_value(text)) not in (0.0, 1.0):
+                raise ValueError(f"expected 0 or 1; got {text!r}")
+            return float(value == 1.0)
+
+        return batch.get_cells(compute_column_key(name)).parse_numbers(parse_flag)
+
+    def _find_mode_index(self, text: str) -> int:
+        mode = self._resolver.resolve_label(self.parser.parse_text(text))
+        return -1 if mode is None else self._modes.index(str(mode))
+
+    def _pivot_group(self, group: TripBlock) -> TripBlock:
+        """Return one row per trip, from the rows of whole residents."""
+        trip_indices, first_rows = _number_trips(group)
+        is_chosen = group.columns[_IS_CHOSEN] == 1
+        chosen_counts = np.bincount(trip_indices[is_chosen], minlength=len(first_rows))
+        self._check_rows(
+            group.row_numbers[first_rows][chosen_counts != 1],
+            self._layout.chosen,
+            "exactly one of this trip's rows must be chosen",
+        )
+        mode_indices = group.columns[_MODE_INDEX].astype(np.int64)
+        chosen_rows = np.empty(len(first_rows), np.int64)
+        chosen_rows[trip_indices[is_chosen]] = np.flatnonzero(is_chosen)
+
+        rows = np.flatnonzero(mode_indices >= 0)
+        cell_indices = (mode_indices[rows], trip_indices[rows])
+        row_table = np.full((len(self._modes), len(first_rows)), -1)
+        row_table[cell_indices] = rows
+        self._check_rows(
+            group.row_numbers[rows[row_table[cell_indices] != rows]],
+            self._layout.mode,
+            "this trip has another row for the same mode",
+        )
+
+        is_included = mode_indices[chosen_rows] >= 0
+        self.skipped_trip_count += int((~is_included).sum())
+        for key in self.source_keys.keys() - self._wide_keys.keys():
+            values = group.columns[key]
+            self._check_rows(
+                group.row_numbers[np.abs(values - values[chosen_rows][trip_indices]) > 0],
+                self.table.column_names[self.source_keys[key]],
+                "the value differs within one trip, but the column is listed under trip_columns",
+            )
+        trips = group.select_rows(chosen_rows[is_included])
+        columns = {key: trips.columns[key] for key in self.column_names if key in trips.columns}
+        columns[CHOICE_COLUMN] = self.context.encoders[CHOICE_COLUMN].recode_values(
+            trips.columns[_MODE_INDEX], "text", self._modes, f"{self.table.path}, column choice"
+        )
+        columns |= self._spread_attributes(group, row_table[:, is_included])
+        return TripBlock(trips.resident_rows, trips.row_numbers, columns)
+
+    def _spread_attributes(
+        self, group: TripBlock, row_table: NDArray[np.int64]
+    ) -> dict[str, NDArray[np.float64]]:
+        """row_table has shape (mode_count, trip_count), and is -1 where a mode has no row."""
+        columns = {}
+        for key, wide_keys in self._wide_keys.items():
+            is_availability = key == _IS_AVAILABLE
+            values = np.append(group.columns[key], 0.0 if is_availability else np.nan)
+            column = self._encoders[key].describe_column(key)
+            for wide_key, rows in zip(wide_keys, row_table, strict=True):
+                origin = f"{self.table.path}, column {wide_key}"
+                columns[wide_key] = self.context.encoders[wide_key].recode_values(
+                    values[rows], column.kind or "number", column.labels, origin
+                )
+        return columns
+
+    def _check_rows(self, invalid_row_numbers: NDArray[np.int64], name: str, problem: str) -> None:
+        if len(invalid_row_numbers):
+            location = format_location(self.table.path, invalid_row_numbers.min(), name)
+            raise InputError(f"{location}: {problem}")
+
+
+def _number_trips(group: TripBlock) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return each row's trip index and each trip's first row, with trips in order of appearance."""
+    identities = group.pack_rows([TRIP_ID_COLUMN])
+    _, first_rows, indices = np.unique(identities, return_index=True, return_inverse=True)
+    first_rows, ranks = np.unique(first_rows, return_inverse=True)
+    return ranks[indices], first_rows

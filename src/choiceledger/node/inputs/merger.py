@@ -1,0 +1,152 @@
+"""Merges stored trips and diary files, so that no trip is counted twice.
+
+With trip identifiers, a trip is its (resident, identifier), and its latest version wins. Without,
+a trip is its resident, its values and its ordinal among the equal rows of its source: two equal
+rows in one file are two trips, and importing that file again adds none.
+"""
+
+import collections
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.node.inputs.diary_files import ImportContext, WideDiaryFile
+from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.long_format import LongDiaryFile
+from choiceledger.node.inputs.mapping import DiaryMapping
+from choiceledger.node.inputs.sorter import ResidentSorter, TripBlock
+from choiceledger.node.inputs.values import ColumnEncoder
+from choiceledger.node.store import TRIP_ID_COLUMN, StoredColumn, StoreSnapshot
+
+# No column of a file has a key with a space.
+_SOURCE_INDEX = "source index"
+_STORE_SOURCE = "the store"
+
+
+class TripMerger(ResidentSorter):
+    """Add sources from oldest to newest, then call read_groups and describe_columns.
+
+    Attributes:
+        input_trip_count: the trips that all sources supplied, duplicates included.
+    """
+
+    def __init__(self, spill_directory: Path | None = None) -> None:
+        super().__init__(spill_directory)
+        self.input_trip_count = 0
+        self.erased_trip_count = 0
+        self.skipped_trip_count = 0
+        self._spill_directory = spill_directory
+        self._encoders: dict[str, ColumnEncoder] = collections.defaultdict(ColumnEncoder)
+        self._sources: list[str] = []
+        self._column_names: dict[str, str] = {}
+        self._column_source = ""
+
+    def add_snapshot(self, snapshot: StoreSnapshot, excluded_rows: Sequence[int] = ()) -> None:
+        def read_blocks() -> Iterator[TripBlock]:
+            for resident_rows, arrays in snapshot.read_row_groups():
+                is_included = ~np.isin(resident_rows, excluded_rows)
+                columns = {
+                    key: self._encoders[key].recode_values(
+                        values[is_included], column.kind, column.labels, _STORE_SOURCE
+                    )
+                    for key, column, values in zip(names, snapshot.columns, arrays, strict=True)
+                }
+                resident_rows = resident_rows[is_included]
+                yield TripBlock(resident_rows, np.zeros_like(resident_rows), columns)
+
+        names = {column.name.casefold(): column.name for column in snapshot.columns}
+        self._add_source(_STORE_SOURCE, names, read_blocks())
+
+    def add_files(
+        self, paths: Iterable[Path], mapping: DiaryMapping, find_resident_row: Callable[[str], int]
+    ) -> None:
+        context = ImportContext(mapping, find_resident_row, self._encoders, self._spill_directory)
+        for path in paths:
+            file = (
+                LongDiaryFile(path, context, mapping.long)
+                if mapping.long
+                else WideDiaryFile(path, context)
+            )
+            if file.table.column_names:
+                self._add_source(str(path), file.column_names, file.read_blocks())
+            self.erased_trip_count += file.erased_trip_count
+            self.skipped_trip_count += file.skipped_trip_count
+
+    def describe_columns(self) -> list[StoredColumn]:
+        return [
+            self._encoders[key].describe_column(name) for key, name in self._column_names.items()
+        ]
+
+    def read_groups(self) -> Iterator[TripBlock]:
+        """Yield the distinct trips by resident, with columns in the order of describe_columns."""
+        for group in super().read_groups():
+            if TRIP_ID_COLUMN in self._column_names:
+                is_duplicate = self._find_superseded_trips(group)
+            else:
+                is_duplicate = self._find_repeated_trips(group)
+            group = replace(group, columns={key: group.columns[key] for key in self._column_names})
+            yield group.select_rows(~is_duplicate) if is_duplicate.any() else group
+
+    def _add_source(
+        self, source: str, column_names: dict[str, str], blocks: Iterable[TripBlock]
+    ) -> None:
+        if not self.input_trip_count:
+            self._column_names, self._column_source = column_names, source
+        for block in filter(len, blocks):
+            self._check_columns(source, column_names)
+            block.columns[_SOURCE_INDEX] = np.full(len(block), len(self._sources), np.float64)
+            self.add_block(block)
+            self.input_trip_count += len(block)
+        self._sources.append(source)
+
+    def _check_columns(self, source: str, column_names: dict[str, str]) -> None:
+        """With other columns, a trip could not be recognized and a model would see gaps."""
+        for key in sorted(column_names.keys() ^ self._column_names.keys()):
+            owner, other = source, self._column_source
+            if key not in column_names:
+                owner, other = other, owner
+            name = (column_names | self._column_names)[key]
+            remedy = "; to change columns, import every file with --replace"
+            raise InputError(
+                f"{owner} has a column {name}, but {other} does not"
+                + (remedy if self._column_source == _STORE_SOURCE else "")
+            )
+
+    def _find_superseded_trips(self, group: TripBlock) -> NDArray[np.bool_]:
+        trip_ids, sources = group.columns[TRIP_ID_COLUMN], group.columns[_SOURCE_INDEX]
+        order = np.lexsort((trip_ids, group.resident_rows))
+        is_same = (np.diff(trip_ids[order]) == 0) & (np.diff(group.resident_rows[order]) == 0)
+        earlier, later = order[:-1][is_same], order[1:][is_same]
+        for pair in np.flatnonzero(sources[earlier] == sources[later])[:1]:
+            raise InputError(
+                f"{self._sources[int(sources[later[pair]])]}, row {group.row_numbers[later[pair]]}"
+                f", column trip_id: row {group.row_numbers[earlier[pair]]} has the same resident "
+                "and trip_id; if several columns identify a trip, list them all under trip_id in "
+                "the mapping file"
+            )
+        is_superseded = np.zeros(len(group), bool)
+        is_superseded[earlier] = True
+        return is_superseded
+
+    def _find_repeated_trips(self, group: TripBlock) -> NDArray[np.bool_]:
+        is_repeated = np.zeros(len(group), bool)
+        # Only a resident who appears in several sources can have duplicates.
+        changes_source = np.diff(group.columns[_SOURCE_INDEX]) != 0
+        shared_rows = group.resident_rows[1:][changes_source & (np.diff(group.resident_rows) == 0)]
+        indices = np.flatnonzero(np.isin(group.resident_rows, shared_rows))
+        shared = group.select_rows(indices)
+        _, contents = np.unique(shared.pack_rows(self._column_names), return_inverse=True)
+        sources = shared.columns[_SOURCE_INDEX].astype(np.int64)
+        ordinals = _count_earlier_occurrences(contents * len(self._sources) + sources)
+        is_repeated[indices] = _count_earlier_occurrences(contents * len(shared) + ordinals) > 0
+        return is_repeated
+
+
+def _count_earlier_occurrences(values: NDArray[np.int64]) -> NDArray[np.int64]:
+    order = np.argsort(values, kind="stable")
+    counts = np.empty_like(order)
+    counts[order] = np.arange(len(values)) - np.searchsorted(values[order], values[order])
+    return counts

@@ -1,0 +1,107 @@
+"""Reads a residents file."""
+
+import difflib
+import re
+from pathlib import Path
+from typing import Any
+
+from choiceledger.node.inputs.diary_files import parse_identifier
+from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.table_files import TableFile, format_location, normalize_column_name
+from choiceledger.node.inputs.values import ValueParser, parse_time
+from choiceledger.node.residents import FORMULA_PREFIXES, ResidentRow
+
+MAX_RESIDENT_ID_LENGTH = 128
+
+_REQUIRED_COLUMNS = ("resident_id", "purposes", "epsilon_allowance")
+# A misspelled restriction that was ignored would widen a resident's consent.
+_RESTRICTION_COLUMNS = ("institutions", "columns", "expires_at", "public_key", "erased")
+
+
+def read_residents(path: Path) -> list[ResidentRow]:
+    """Return the rows of a residents file, or raise InputError. Other columns are ignored."""
+    table = TableFile(path, "resident_id")
+    table.require_columns(_REQUIRED_COLUMNS)
+    parser = ValueParser(table.delimiter)
+    # Column -> (field of ResidentRow, parser).
+    fields: dict[str, tuple[str, Any]] = {
+        "resident_id": ("resident_id", _parse_resident_id),
+        "node": ("node", parse_identifier),
+        "purposes": ("purposes", _parse_purposes),
+        "epsilon_allowance": ("epsilon_allowance", lambda text: _parse_allowance(text, parser)),
+        "institutions": ("institutions", lambda text: _split_list(text) or None),
+        "columns": ("columns", _parse_column_names),
+        "expires_at": ("expires_at_ms", _parse_expiry),
+        "public_key": ("public_key", _parse_public_key),
+        "erased": ("is_erased", lambda text: _parse_flag(text, parser)),
+    }
+    for key in table.column_names.keys() - fields.keys():
+        for expected in difflib.get_close_matches(key, _RESTRICTION_COLUMNS, 1, cutoff=0.62):
+            if expected not in table.column_names:
+                raise InputError(
+                    f"{path} has a column {table.column_names[key]}; name it {expected} if that "
+                    "is what it holds, and otherwise remove it"
+                )
+
+    residents = []
+    row_numbers: dict[tuple[str | None, str], int] = {}
+    for batch in table.read_batches():
+        columns = {
+            field: batch.get_cells(key).parse_values(parse)
+            for key, (field, parse) in fields.items()
+            if key in table.column_names
+        }
+        for row_number, *values in zip(batch.row_numbers.tolist(), *columns.values(), strict=True):
+            resident = ResidentRow(**dict(zip(columns, values, strict=True)))
+            first_row = row_numbers.setdefault((resident.node, resident.resident_id), row_number)
+            if first_row != row_number:
+                location = format_location(path, row_number, "resident_id")
+                raise InputError(f"{location}: {resident.resident_id!r} is also in row {first_row}")
+            residents.append(resident)
+    return residents
+
+
+def _parse_resident_id(text: str) -> str:
+    if len(text) > MAX_RESIDENT_ID_LENGTH or text.startswith(FORMULA_PREFIXES):
+        raise ValueError(
+            f"{text[:40]!r} must have at most {MAX_RESIDENT_ID_LENGTH} characters, and not start "
+            f"with one of {' '.join(FORMULA_PREFIXES)}"
+        )
+    return parse_identifier(text)
+
+
+def _split_list(text: str) -> tuple[str, ...]:
+    return tuple(dict.fromkeys(filter(None, map(str.strip, text.split(";")))))
+
+
+def _parse_purposes(text: str) -> tuple[str, ...]:
+    if "," in text or "|" in text:
+        raise ValueError(f"separate the names in {text!r} with semicolons")
+    return _split_list(text)
+
+
+def _parse_column_names(text: str) -> tuple[str, ...] | None:
+    return tuple(map(normalize_column_name, _parse_purposes(text))) or None
+
+
+def _parse_allowance(text: str, parser: ValueParser) -> float:
+    allowance = parser.parse_number(text)
+    if allowance is None or allowance < 0:
+        raise ValueError(f"expected a number of at least 0; got {text!r}")
+    return allowance
+
+
+def _parse_expiry(text: str) -> int | None:
+    return round(parse_time(text).timestamp() * 1000) if text else None
+
+
+def _parse_public_key(text: str) -> bytes | None:
+    if not re.fullmatch("(?:[0-9a-fA-F]{64})?", text):
+        raise ValueError(f"expected 64 hexadecimal digits; got {text!r}")
+    return bytes.fromhex(text) or None
+
+
+def _parse_flag(text: str, parser: ValueParser) -> bool:
+    if (value := parser.parse_value(text)) not in (None, 0.0, 1.0):
+        raise ValueError(f"expected 0 or 1; got {text!r}")
+    return value == 1.0

@@ -1,0 +1,119 @@
+"""An external merge sort by resident, which bounds the memory of an import."""
+
+import itertools
+import tempfile
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+BUFFER_BYTES = 2**25
+
+
+@dataclass(frozen=True)
+class TripBlock:
+    """Rows in the order of their source.
+
+    Attributes:
+        resident_rows: each row's resident.
+        row_numbers: each row's position in its file, for error messages.
+        columns: column key -> values.
+    """
+
+    resident_rows: NDArray[np.int64]
+    row_numbers: NDArray[np.int64]
+    columns: dict[str, NDArray[np.float64]]
+
+    def __len__(self) -> int:
+        return len(self.resident_rows)
+
+    def select_rows(self, selection: NDArray[np.bool_] | NDArray[np.intp]) -> "TripBlock":
+        columns = {key: values[selection] for key, values in self.columns.items()}
+        return TripBlock(self.resident_rows[selection], self.row_numbers[selection], columns)
+
+    def pack_rows(self, keys: Iterable[str]) -> NDArray[np.void]:
+        """Return byte strings that are equal for rows with the same resident and values at keys."""
+        matrix = np.column_stack([self.resident_rows, *(self.columns[key] for key in keys)]) + 0.0
+        # Adding zero removed -0.0; this removes the other encodings of NaN.
+        matrix[np.isnan(matrix)] = np.nan
+        packed: NDArray[np.void] = matrix.view(f"V{matrix.shape[1] * matrix.itemsize}")
+        return packed.reshape(-1)
+
+
+class ResidentSorter:
+    """Collects blocks with the same columns, and returns their rows stably sorted by resident."""
+
+    def __init__(self, spill_directory: Path | None) -> None:
+        self._keys: list[str] = []
+        # Shape (2 + column_count, row_count): resident row, row number, then the columns.
+        self._buffer: list[NDArray[np.float64]] = []
+        self._run_lengths: list[int] = []
+        self._row_counts = np.zeros(0, np.int64)
+        # The file has no name, so a killed import leaves no copy of a diary behind.
+        self._file = tempfile.TemporaryFile(dir=spill_directory)  # noqa: SIM115
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._file.close()
+
+    def add_block(self, block: TripBlock) -> None:
+        if not len(block):
+            return
+        self._keys = self._keys or list(block.columns)
+        columns = [block.columns[key] for key in self._keys]
+        self._buffer.append(np.array([block.resident_rows, block.row_numbers, *columns], float))
+        if sum(matrix.nbytes for matrix in self._buffer) >= BUFFER_BYTES:
+            self._write_run()
+
+    def read_groups(self) -> Iterator[TripBlock]:
+        """Yield blocks of about BUFFER_BYTES. All rows of a resident are in one block."""
+        if not self._run_lengths:
+            if self._buffer:
+                yield self._create_block(self._take_buffer())
+            return
+        if self._buffer:
+            self._write_run()
+        row_bytes = 8 * (2 + len(self._keys))
+        group_indices = np.cumsum(self._row_counts) * row_bytes // BUFFER_BYTES
+        boundaries = [0, *np.flatnonzero(np.diff(group_indices)) + 1, len(group_indices)]
+        run_starts = itertools.accumulate(self._run_lengths, initial=0)
+        # Shape (run_count, group_count + 1): the row of the file at which each group starts.
+        positions = [
+            start + np.searchsorted(self._read_rows(start, stop)[0], boundaries)
+            for start, stop in itertools.pairwise(run_starts)
+        ]
+        for group in range(len(boundaries) - 1):
+            self._buffer = [self._read_rows(run[group], run[group + 1]) for run in positions]
+            if len(block := self._create_block(self._take_buffer())):
+                yield block
+
+    def _take_buffer(self) -> NDArray[np.float64]:
+        matrix = self._buffer[0] if len(self._buffer) == 1 else np.hstack(self._buffer)
+        self._buffer = []
+        if (np.diff(matrix[0]) >= 0).all():
+            return matrix
+        return matrix[:, np.argsort(matrix[0], kind="stable")]
+
+    def _write_run(self) -> None:
+        matrix = self._take_buffer()
+        row_counts = np.bincount(matrix[0].astype(np.int64), minlength=len(self._row_counts))
+        row_counts[: len(self._row_counts)] += self._row_counts
+        self._row_counts = row_counts
+        self._file.write(np.ascontiguousarray(matrix.T).data)
+        self._run_lengths.append(matrix.shape[1])
+
+    def _read_rows(self, start: int, stop: int) -> NDArray[np.float64]:
+        rows = np.empty((stop - start, 2 + len(self._keys)))
+        self._file.seek(start * rows.shape[1] * rows.itemsize)
+        self._file.readinto(rows.reshape(-1).data)
+        return rows.T
+
+    def _create_block(self, matrix: NDArray[np.float64]) -> TripBlock:
+        matrix = np.ascontiguousarray(matrix)
+        resident_rows, row_numbers = matrix[:2].astype(np.int64)
+        return TripBlock(resident_rows, row_numbers, dict(zip(self._keys, matrix[2:], strict=True)))

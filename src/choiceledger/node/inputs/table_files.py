@@ -1,0 +1,290 @@
+"""Streams a delimited text file or a Parquet file as batches that know their row numbers."""
+
+import csv
+import itertools
+import re
+import unicodedata
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+import pyarrow.parquet
+from numpy.typing import NDArray
+
+from choiceledger.node.inputs.errors import InputError
+
+MAX_COLUMN_COUNT = 2048
+MAX_TEXT_LENGTH = 1000
+
+_DELIMITERS = ",;\t|"
+_CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
+_MAX_HEADER_ROW = 100
+_CSV_BLOCK_BYTES = 2**21
+_PARQUET_BATCH_CELL_COUNT = 2**20
+
+_Result = TypeVar("_Result")
+
+
+def normalize_column_name(name: str) -> str:
+    """Return the name under which a column is stored: ' Time Drive' becomes 'Time_Drive'."""
+    return "_".join(unicodedata.normalize("NFKC", name).split())
+
+
+def compute_column_key(name: str) -> str:
+    """Return the key by which a column is looked up."""
+    return normalize_column_name(name).casefold()
+
+
+def format_location(path: Path, row_number: float, column_name: str) -> str:
+    return f"{path}, row {row_number:.0f}, column {column_name}"
+
+
+@dataclass(frozen=True)
+class Cells:
+    """One column of a batch of rows."""
+
+    path: Path
+    column_name: str
+    values: pa.Array
+    row_numbers: NDArray[np.int64]
+
+    def locate_cell(self, index: int | np.intp) -> str:
+        return format_location(self.path, self.row_numbers[index], self.column_name)
+
+    def replace_values(self, texts: Sequence[str]) -> "Cells":
+        return replace(self, values=pa.array(texts, pa.string()))
+
+    def parse_distinct(
+        self, parse: Callable[[str], _Result]
+    ) -> tuple[list[_Result], NDArray[np.int32]]:
+        """Apply parse once to each distinct text, and return each cell's index in the results.
+
+        An empty cell is passed as "". A ValueError becomes an InputError that locates the cell.
+        """
+        try:
+            encoded = self.values.dictionary_encode(null_encoding="encode")
+        except pa.ArrowNotImplementedError:
+            raise InputError(
+                f"{self.path}, column {self.column_name}: values of type {self.values.type} are "
+                "not supported; list the column under ignore in the mapping file"
+            ) from None
+        indices = encoded.indices.to_numpy()
+        results = []
+        for position, value in enumerate(encoded.dictionary.to_pylist()):
+            try:
+                results.append(parse(_format_cell(value)))
+            except ValueError as error:
+                location = self.locate_cell(np.argmax(indices == position))
+                raise InputError(f"{location}: {error}") from None
+        return results, indices
+
+    def parse_numbers(self, parse: Callable[[str], float]) -> NDArray[np.float64]:
+        results, indices = self.parse_distinct(parse)
+        return np.array(results, np.float64)[indices]
+
+    def parse_values(self, parse: Callable[[str], _Result]) -> list[_Result]:
+        results, indices = self.parse_distinct(parse)
+        return [results[index] for index in indices.tolist()]
+
+
+def _format_cell(value: object) -> str:
+    if value is None:
+        return ""
+    if isinstance(value, float) and value.is_integer():
+        value = int(value)
+    text = value.decode(errors="backslashreplace") if isinstance(value, bytes) else str(value)
+    text = unicodedata.normalize("NFKC", text).strip()
+    if _CONTROL_CHARACTER.search(text):
+        raise ValueError(f"{text[:40]!r} has a line break or another control character")
+    if len(text) > MAX_TEXT_LENGTH:
+        raise ValueError(f"the value is longer than {MAX_TEXT_LENGTH} characters")
+    return text
+
+
+@dataclass(frozen=True)
+class Batch:
+    """Consecutive rows. Row numbers are a spreadsheet's; in Parquet, the first data row is 1."""
+
+    table: "TableFile"
+    records: pa.RecordBatch
+    row_numbers: NDArray[np.int64]
+
+    def get_cells(self, key: str) -> Cells:
+        values = self.records.column(self.table.column_indices[key])
+        if pa.types.is_dictionary(values.type):
+            values = values.dictionary_decode()
+        if pa.types.is_null(values.type) or pa.types.is_string_view(values.type):
+            values = values.cast(pa.string())
+        return Cells(self.table.path, self.table.column_names[key], values, self.row_numbers)
+
+    def select_rows(self, mask: NDArray[np.bool_]) -> "Batch":
+        if mask.all():
+            return self
+        return Batch(self.table, self.records.filter(mask), self.row_numbers[mask])
+
+
+class TableFile:
+    """A file with a header row, which is recognized by identifier_column.
+
+    Attributes:
+        column_names: column key -> stored name. It is empty for an empty file, and leaves out
+            columns without a name, such as the row index that R and pandas write.
+        delimiter: None for Parquet.
+    """
+
+    def __init__(self, path: Path, identifier_column: str, encoding: str = "utf-8-sig") -> None:
+        self.path = path
+        self.delimiter: str | None = None
+        self._identifier_key = compute_column_key(identifier_column)
+        self._encoding = encoding
+        self._header_row = 0
+        self._has_data_rows = False
+        with path.open("rb") as file:
+            self._is_parquet = file.read(4) == b"PAR1"
+        try:
+            self._header = self._read_parquet_header() if self._is_parquet else self._find_header()
+        except (pa.ArrowException, UnicodeError, csv.Error) as error:
+            raise self._describe_failure(error) from None
+        if len(self._header) > MAX_COLUMN_COUNT:
+            raise InputError(f"{path} has more than {MAX_COLUMN_COUNT} columns")
+        self.column_names: dict[str, str] = {}
+        self.column_indices: dict[str, int] = {}
+        for index, name in enumerate(map(normalize_column_name, self._header)):
+            key = name.casefold()
+            if key in self.column_names:
+                raise InputError(f"{path} has two columns named {name}")
+            if key and not key.startswith(("__index_level_", "unnamed:_")):
+                self.column_names[key], self.column_indices[key] = name, index
+        self.require_columns([identifier_column])
+
+    def require_columns(self, names: Sequence[str]) -> None:
+        """Raise InputError unless the file has every column, or is empty."""
+        for name in names:
+            if self._header and compute_column_key(name) not in self.column_names:
+                raise InputError(f"{self.path} has no column {name}")
+
+    def read_batches(self) -> Iterator[Batch]:
+        if not self._has_data_rows:
+            return
+        try:
+            yield from self._read_parquet() if self._is_parquet else self._read_delimited()
+        except (pa.ArrowException, UnicodeError, OSError) as error:
+            raise self._describe_failure(error) from None
+
+    def _describe_failure(self, error: Exception) -> InputError:
+        if isinstance(error, UnicodeError) or "invalid UTF8" in str(error):
+            return InputError(
+                f"{self.path} is neither Parquet nor {self._encoding.removesuffix('-sig')} text; "
+                "save it as CSV in UTF-8, or set a diary's encoding in the mapping file"
+            )
+        return InputError(f"cannot read {self.path}: {str(error).splitlines()[0]}")
+
+    def _read_parquet_header(self) -> list[str]:
+        with pyarrow.parquet.ParquetFile(self.path) as file:
+            self._has_data_rows = file.metadata.num_rows > 0
+            return list(file.schema_arrow.names)
+
+    def _read_parquet(self) -> Iterator[Batch]:
+        batch_size = _PARQUET_BATCH_CELL_COUNT // len(self._header)
+        # Without a buffer size, a whole row group is read at once.
+        with pyarrow.parquet.ParquetFile(self.path, buffer_size=2**16, pre_buffer=False) as file:
+            row_number = 1
+            for records in file.iter_batches(batch_size, use_threads=False):
+                yield Batch(self, records, np.arange(row_number, row_number + len(records)))
+                row_number += len(records)
+
+    def _find_header(self) -> list[str]:
+        """Return the first row that names the identifier column. Rows above it are a title."""
+        with self.path.open(encoding=self._encoding) as file:
+            lines = iter(lambda: file.readline(_CSV_BLOCK_BYTES), "")
+            is_blank = True
+            for row_number, line in enumerate(itertools.islice(lines, _MAX_HEADER_ROW), 1):
+                is_blank = is_blank and not line.strip()
+                for delimiter in _DELIMITERS:
+                    fields = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+                    if len(fields) > 1 and self._identifier_key in map(compute_column_key, fields):
+                        self.delimiter, self._header_row = delimiter, row_number
+                        self._has_data_rows = any(map(str.strip, lines))
+                        return fields
+            if is_blank and not any(map(str.strip, lines)):
+                return []
+        raise InputError(
+            f"{self.path} has no header with a column {self._identifier_key} in its first "
+            f"{_MAX_HEADER_ROW} rows, separated by commas, semicolons or tabs"
+        )
+
+    def _read_delimited(self) -> Iterator[Batch]:
+        # Row number -> field count, or 0 for a blank row. The parser drops these rows.
+        irregular_rows: dict[int, int] = {}
+
+        def record_irregular_row(row: pyarrow.csv.InvalidRow) -> str:
+            is_blank = not row.text.strip(f"{self.delimiter} \t")
+            irregular_rows[row.number] = 0 if is_blank else row.actual_columns
+            return "skip"
+
+        names = [str(index) for index in range(len(self._header))]
+        # Every value is read as text, so that no cell decides how another is interpreted.
+        with (
+            pa.OSFile(str(self.path)) as file,
+            pyarrow.csv.open_csv(
+                file,
+                pyarrow.csv.ReadOptions(
+                    use_threads=False,
+                    block_size=_CSV_BLOCK_BYTES,
+                    skip_rows=self._header_row,
+                    column_names=names,
+                    encoding="utf8" if self._encoding == "utf-8-sig" else self._encoding,
+                ),
+                pyarrow.csv.ParseOptions(
+                    delimiter=self.delimiter,
+                    newlines_in_values=True,
+                    ignore_empty_lines=False,
+                    invalid_row_handler=record_irregular_row,
+                ),
+                pyarrow.csv.ConvertOptions(
+                    column_types=dict.fromkeys(names, pa.string()),
+                    null_values=[""],
+                    strings_can_be_null=True,
+                ),
+            ) as reader,
+        ):
+            next_row = self._header_row + 1
+            last_value = None
+            for records in reader:
+                self._check_field_counts(irregular_rows)
+                if not len(records):
+                    continue
+                row_numbers = np.arange(next_row, next_row + len(records) + len(irregular_rows))
+                is_dropped = np.isin(row_numbers, list(irregular_rows))
+                row_numbers = row_numbers[~is_dropped][: len(records)]
+                next_row = int(row_numbers[-1]) + 1
+                for row_number in [number for number in irregular_rows if number < next_row]:
+                    del irregular_rows[row_number]
+                last_value = records.column(names[-1])[-1].as_py()
+                yield self._drop_blank_rows(Batch(self, records, row_numbers))
+        self._check_field_counts(irregular_rows)
+        # The parser accepts a quote that is never closed, and takes the rest of the file as text.
+        if last_value and any(self.delimiter in line for line in last_value.splitlines()[1:]):
+            raise InputError(f"{self.path}, row {next_row - 1}: a quotation mark is not closed")
+
+    def _check_field_counts(self, irregular_rows: dict[int, int]) -> None:
+        for row_number, field_count in list(irregular_rows.items()):
+            if field_count:
+                raise InputError(
+                    f"{self.path}, row {row_number}: {field_count} fields, but the header has "
+                    f"{len(self._header)}; a value that contains {self.delimiter!r} needs quotes"
+                )
+
+    def _drop_blank_rows(self, batch: Batch) -> Batch:
+        is_blank = np.ones(len(batch.records), bool)
+        for values in batch.records.columns:
+            is_empty = pc.or_kleene(values.is_null(), pc.utf8_is_space(values))
+            is_blank &= is_empty.to_numpy(zero_copy_only=False)
+            if not is_blank.any():
+                break
+        return batch.select_rows(~is_blank)

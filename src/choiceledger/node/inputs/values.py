@@ -1,0 +1,236 @@
+"""Turns cells into stored values.
+
+What a cell means follows from its own content, the header and the mapping file, never from another
+row. Otherwise one resident's diary could change the others' contributions, and the sensitivity of
+a query would not be bounded. Cells that disagree therefore stop the import.
+"""
+
+import datetime
+import math
+import re
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.table_files import Cells
+from choiceledger.node.store import ColumnKind, StoredColumn
+
+MAX_LABEL_COUNT = 100_000
+
+_MISSING_TEXTS = frozenset({"", "na", "n/a", "#n/a", "nan", "null"})
+_BOOLEANS = {"true": 1.0, "yes": 1.0, "false": 0.0, "no": 0.0}
+_NUMBER = re.compile(r"[-+]?(?:\d+[.,]?\d*|[.,]\d+)(?:[eE][-+]?\d+)?|[-+]?(?i:inf|infinity)")
+_GROUPED_NUMBER = re.compile(r"[-+]?[1-9]\d{0,2}([.,' ])\d{3}(?:\1\d{3})*(?!\1)(?:([.,])\d*)?")
+# A number with a unit, a currency or brackets: 12 min, $1.50, CHF 3, (0.8).
+_QUANTITY = re.compile(r"\W{0,3}(?:[A-Z]{3} )?\d[\d.,' ]*\D*")
+_ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
+_KIND_DESCRIPTIONS = {"number": "a number", "time": "a date", "text": "text"}
+
+Value = float | datetime.datetime | str | None
+
+
+def parse_time(text: str) -> datetime.datetime:
+    """Parse an ISO 8601 date or time, which is in UTC unless it has an offset."""
+    try:
+        time = datetime.datetime.fromisoformat(text) if _ISO_DATE.match(text) else None
+    except ValueError:
+        time = None
+    if time is None:
+        raise ValueError(f"{text!r} is not a date such as 2027-12-31 or 2027-12-31T08:15:00")
+    return time if time.tzinfo else time.replace(tzinfo=datetime.UTC)
+
+
+class ValueParser:
+    """Parses the cells of one file, which must not mix decimal points and decimal commas."""
+
+    def __init__(
+        self,
+        delimiter: str | None,
+        decimal_separator: str | None = None,
+        missing_values: Sequence[str | float] = (),
+    ) -> None:
+        self._delimiter = delimiter
+        self._declared_separator = decimal_separator
+        self._observed_separator = decimal_separator
+        self._missing_texts = _MISSING_TEXTS | {str(value).casefold() for value in missing_values}
+        self._missing_numbers = [
+            float(text)
+            for text in self._missing_texts
+            if _NUMBER.fullmatch(text) and "," not in text
+        ]
+
+    def is_missing(self, text: str) -> bool:
+        return text.casefold() in self._missing_texts
+
+    def parse_text(self, text: str) -> str | None:
+        return None if self.is_missing(text) else text
+
+    def parse_value(self, text: str) -> Value:
+        if self.is_missing(text):
+            return None
+        number = _BOOLEANS.get(text.casefold(), self.parse_number(text))
+        if number is not None:
+            return None if number in self._missing_numbers else number
+        if _ISO_DATE.match(text):
+            return parse_time(text)
+        if _QUANTITY.fullmatch(text):
+            raise ValueError(
+                f"{text!r} is not a number; write the number alone, or list the column under "
+                "text or ignore in the mapping file"
+            )
+        return text
+
+    def parse_number(self, text: str) -> float | None:
+        """Return the finite number that text spells, or None if it spells no number."""
+        digits = text.replace("\N{MINUS SIGN}", "-")
+        if grouped := _GROUPED_NUMBER.fullmatch(digits):
+            digits = self._remove_grouping(digits, grouped[1])
+        if not _NUMBER.fullmatch(digits):
+            return None
+        for separator in ".,":
+            if separator in digits:
+                self._observe_separator(separator, text)
+        number = float(digits.replace(",", "."))
+        if not math.isfinite(number):
+            raise ValueError(f"{text!r} is not a finite number")
+        return number
+
+    def convert_numbers(self, cells: Cells) -> NDArray[np.float64] | None:
+        """Do what parse_value does, vectorized, if the cells are plain numbers; else None."""
+        values, value_type = cells.values, cells.values.type
+        if pa.types.is_string(value_type) and self._observed_separator != ",":
+            try:
+                # A cast does not stop at its first failure, and each failure is slow.
+                values[:8].cast(pa.float64())
+                values = values.cast(pa.float64())
+            except pa.ArrowInvalid:
+                return None
+            if (
+                not self._observed_separator
+                and pc.any(pc.match_substring(cells.values, ".")).as_py()
+            ):
+                self._observed_separator = "."
+        elif pa.types.is_decimal(value_type):
+            # A direct cast is not correctly rounded, so it would differ from the same CSV value.
+            values = values.cast(pa.string()).cast(pa.float64())
+        elif pa.types.is_integer(value_type) or pa.types.is_floating(value_type):
+            values = values.cast(pa.float64(), safe=False)
+        else:
+            return None
+        numbers: NDArray[np.float64] = values.to_numpy(zero_copy_only=False)
+        if np.isinf(numbers).any():
+            return None
+        if self._missing_numbers:
+            return np.where(np.isin(numbers, self._missing_numbers), np.nan, numbers)
+        return numbers
+
+    def _remove_grouping(self, digits: str, grouping: str) -> str:
+        """Remove thousands separators, unless the only one is really a decimal separator."""
+        ungrouped = digits.replace(grouping, "")
+        if grouping not in ".,":
+            return ungrouped
+        if self._declared_separator:
+            return digits if grouping == self._declared_separator else ungrouped
+        if not _NUMBER.fullmatch(digits):
+            self._observe_separator("." if grouping == "," else ",", digits)
+            return ungrouped
+        # Spreadsheets separate fields with semicolons where the comma is the decimal separator.
+        if grouping == "," and self._delimiter != ";":
+            raise ValueError(
+                f"{digits!r} could be {ungrouped} or {digits.replace(',', '.')}; write one of "
+                "these, or set decimal_separator in the mapping file"
+            )
+        return digits
+
+    def _observe_separator(self, separator: str, text: str) -> None:
+        if self._observed_separator not in (None, separator):
+            raise ValueError(
+                f"{text!r} does not use the file's decimal separator "
+                f"{self._observed_separator!r}; correct it, or set decimal_separator in the "
+                "mapping file"
+            )
+        self._observed_separator = separator
+
+
+class ColumnEncoder:
+    """The kind and labels of one stored column, across the store and the files of an import."""
+
+    def __init__(self) -> None:
+        self.kind: ColumnKind | None = None
+        self._kind_origin = ""
+        self._label_indices: dict[str, int] = {}
+
+    def describe_column(self, name: str) -> StoredColumn:
+        return StoredColumn(name, self.kind, tuple(self._label_indices))
+
+    def encode_cells(self, cells: Cells, parser: ValueParser, is_text: bool) -> NDArray[np.float64]:
+        numbers = None if is_text else parser.convert_numbers(cells)
+        if numbers is None:
+            return self.encode_values(
+                cells, *cells.parse_distinct(parser.parse_text if is_text else parser.parse_value)
+            )
+        if self.kind != "number" and not np.isnan(numbers).all():
+            index = np.isnan(numbers).argmin()
+            self._declare_kind("number", f"{numbers[index]:g}", cells.locate_cell(index))
+        return numbers
+
+    def encode_values(
+        self, cells: Cells, distinct: Sequence[Value], indices: NDArray[np.int32]
+    ) -> NDArray[np.float64]:
+        """Encode cells whose values are distinct[indices]."""
+        codes = np.full(len(distinct), np.nan)
+        # Numbers go first, so that an error names the stray text in a numeric column.
+        positions = sorted(range(len(distinct)), key=lambda at: isinstance(distinct[at], str))
+        for position in positions:
+            kind: ColumnKind
+            match value := distinct[position]:
+                case float():
+                    kind, codes[position] = "number", value
+                case datetime.datetime():
+                    kind, codes[position] = "time", value.timestamp()
+                case str():
+                    kind, codes[position] = "text", self._intern_label(value)
+                case None:
+                    continue
+            if kind != self.kind:
+                location = cells.locate_cell(np.argmax(indices == position))
+                self._declare_kind(kind, repr(str(value)), location)
+        if len(self._label_indices) > MAX_LABEL_COUNT:
+            raise InputError(
+                f"{cells.path}, column {cells.column_name}: more than {MAX_LABEL_COUNT} different "
+                "texts; list the column under ignore or trip_id in the mapping file"
+            )
+        return codes[indices]
+
+    def recode_values(
+        self,
+        values: NDArray[np.float64],
+        kind: ColumnKind | None,
+        labels: Sequence[str],
+        origin: str,
+    ) -> NDArray[np.float64]:
+        """Encode values of another encoder in place. Labels that they do not use are left out."""
+        is_present = ~np.isnan(values)
+        if kind and kind != self.kind and is_present.any():
+            self._declare_kind(kind, "the value", origin)
+        if kind == "text":
+            used, indices = np.unique(values[is_present].astype(np.int64), return_inverse=True)
+            codes = np.array([self._intern_label(labels[index]) for index in used])
+            values[is_present] = codes[indices]
+        return values
+
+    def _intern_label(self, label: str) -> int:
+        return self._label_indices.setdefault(label, len(self._label_indices))
+
+    def _declare_kind(self, kind: ColumnKind, subject: str, location: str) -> None:
+        if self.kind:
+            raise InputError(
+                f"{location}: {subject} is {_KIND_DESCRIPTIONS[kind]}, but {self._kind_origin} "
+                f"holds {_KIND_DESCRIPTIONS[self.kind]}; correct the value, or use "
+                "missing_values, text or ignore in the mapping file"
+            )
+        self.kind, self._kind_origin = kind, location

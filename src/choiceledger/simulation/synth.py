@@ -1,0 +1,112 @@
+"""Writes a population directory."""
+
+import functools
+import json
+import multiprocessing
+import os
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import Literal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet
+
+from choiceledger.errors import ChoiceLedgerError
+from choiceledger.node.residents import format_csv
+from choiceledger.simulation.populations import (
+    PopulationSpec,
+    format_node_name,
+    generate_node,
+    generate_residents,
+)
+from choiceledger.transport.files import write_file_atomically
+
+FileFormat = Literal["parquet", "csv"]
+
+# Below this many trips, starting a process costs more time than it saves.
+_MIN_TRIPS_PER_PROCESS = 1_000_000
+
+
+class SynthError(ChoiceLedgerError):
+    """The population cannot be written as requested."""
+
+
+def write_population(
+    spec: PopulationSpec,
+    seed: int,
+    output_directory: Path,
+    node_indices: range | None = None,
+    file_format: FileFormat = "parquet",
+    process_count: int | None = None,
+) -> int:
+    """Write the nodes in node_indices (default: all), and return their number of trips.
+
+    residents.csv lists those nodes' residents only. It is written last, so a directory that has it
+    is complete.
+    """
+    node_indices = range(spec.node_count) if node_indices is None else node_indices
+    if not 0 <= node_indices.start < node_indices.stop <= spec.node_count:
+        raise SynthError(
+            f"nodes {node_indices.start}:{node_indices.stop} is not a non-empty range "
+            f"within 0:{spec.node_count}"
+        )
+    paths = [
+        output_directory / "diaries" / f"{format_node_name(index)}.{file_format}"
+        for index in node_indices
+    ]
+    _prepare_directory(output_directory, paths)
+
+    write_node = functools.partial(_write_node, spec, seed)
+    expected_trip_count = spec.trip_count * len(node_indices) // spec.node_count
+    process_count = min(
+        process_count or os.cpu_count() or 1, expected_trip_count // _MIN_TRIPS_PER_PROCESS
+    )
+    if process_count < 2:
+        trip_count = sum(map(write_node, node_indices, paths))
+    else:
+        with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
+            trip_count = sum(pool.map(write_node, node_indices, paths, chunksize=4))
+
+    (output_directory / "model.toml").write_text(spec.model_text, "utf-8")
+    (output_directory / "truth.json").write_text(json.dumps(spec.truth, indent=2) + "\n", "utf-8")
+    residents_text = _format_residents(spec, seed, node_indices)
+    write_file_atomically(output_directory / "residents.csv", residents_text.encode(), 0o666)
+    return trip_count
+
+
+def _prepare_directory(output_directory: Path, diary_paths: list[Path]) -> None:
+    """Refuse a directory that holds other diaries: they would mix with this population's."""
+    diary_directory = output_directory / "diaries"
+    diary_directory.mkdir(parents=True, exist_ok=True)
+    residents_path = output_directory / "residents.csv"
+    if other_paths := set(diary_directory.iterdir()) - set(diary_paths):
+        raise SynthError(f"{min(other_paths)} belongs to another population; use a new directory")
+    if residents_path.exists() and not (output_directory / "truth.json").exists():
+        raise SynthError(f"{residents_path} was not written by synth; use a new directory")
+    residents_path.unlink(missing_ok=True)
+
+
+def _write_node(spec: PopulationSpec, seed: int, node_index: int, path: Path) -> int:
+    residents, diaries = generate_node(spec, seed, node_index)
+    resident_rows = np.repeat(np.arange(len(residents)), np.diff(diaries.offsets))
+    resident_ids = pa.array([resident.resident_id for resident in residents])
+    columns = {"resident_id": resident_ids.take(resident_rows), **diaries.columns}
+    for name, labels in diaries.labels.items():
+        columns[name] = pa.array(labels).take(diaries.columns[name].astype(np.int64))
+    table = pa.table(columns)
+    if path.suffix == ".csv":
+        pyarrow.csv.write_csv(table, path, pyarrow.csv.WriteOptions(quoting_style="none"))
+    else:
+        pyarrow.parquet.write_table(table, path)
+    return diaries.trip_count
+
+
+def _format_residents(spec: PopulationSpec, seed: int, node_indices: range) -> str:
+    rows = (
+        (row.resident_id, row.node, ";".join(row.purposes), row.epsilon_allowance)
+        for node_index in node_indices
+        for row in generate_residents(spec, seed, node_index)
+    )
+    return format_csv(("resident_id", "node", "purposes", "epsilon_allowance"), rows)
