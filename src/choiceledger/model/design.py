@@ -1,0 +1,252 @@
+"""Evaluates a model's expressions on diaries.
+
+Whether a trip is usable, and its values, depend on that trip alone. No diary content raises.
+"""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from functools import reduce
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.model.diaries import Diaries
+from choiceledger.model.expressions import Column, Expression, LabelMatch, Number, Operation
+from choiceledger.model.structure import Model, normalize_label
+
+# Leaves room for products of values in float32.
+MAX_FEATURE_MAGNITUDE = 1e15
+
+
+@dataclass(frozen=True)
+class Terms:
+    """The utilities as a sparse sum: alternative += coefficient * feature, for each term.
+
+    Coefficients are indexed with the random ones first. The last index stands for the constant 1,
+    which multiplies the part of a utility that has no parameter. Terms are sorted by alternative,
+    then by coefficient.
+
+    Attributes:
+        expressions: one per feature; terms with equal expressions share a feature.
+        value_indexes: for each location and then each spread, its index in a parameter vector
+            extended by constants.
+        exponential_signs: per random coefficient, as `Coefficient.exponential_sign`.
+    """
+
+    expressions: tuple[Expression, ...]
+    alternatives: NDArray[np.int64]
+    coefficients: NDArray[np.int64]
+    features: NDArray[np.int64]
+    value_indexes: NDArray[np.int64]
+    constants: NDArray[np.float64]
+    exponential_signs: NDArray[np.float64]
+
+    @property
+    def random_count(self) -> int:
+        return len(self.exponential_signs)
+
+    @property
+    def coefficient_count(self) -> int:
+        return len(self.value_indexes) - self.random_count
+
+    @property
+    def parameter_coefficients(self) -> NDArray[np.int64]:
+        """For each free parameter, the index of its coefficient."""
+        value_positions = np.argsort(self.value_indexes)[: -len(self.constants)]
+        return value_positions % self.coefficient_count
+
+    def expand_parameters(
+        self, parameters: NDArray[np.floating]
+    ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return locations (..., coefficient_count) and spreads (..., random_count)."""
+        constants = np.broadcast_to(self.constants, (*parameters.shape[:-1], len(self.constants)))
+        values = np.concatenate([parameters, constants], axis=-1).astype(np.float64)[
+            ..., self.value_indexes
+        ]
+        return values[..., : self.coefficient_count], values[..., self.coefficient_count :]
+
+
+@dataclass(frozen=True)
+class Design:
+    """The usable trips of some diaries.
+
+    Attributes:
+        offsets: shape (resident_count + 1,), as in `Diaries`.
+        features: shape (feature_count, trip_count); 0 where no available alternative uses one.
+        available: shape (alternative_count, trip_count).
+        chosen: shape (trip_count,), alternative indexes.
+        dropped_counts: cause -> number of trips. Derived from diaries, so it must not leave a node.
+    """
+
+    offsets: NDArray[np.int64]
+    features: NDArray[np.floating]
+    available: NDArray[np.bool]
+    chosen: NDArray[np.int8]
+    dropped_counts: dict[str, int]
+
+    def compute_null_log_likelihoods(self) -> NDArray[np.float64]:
+        """Return each resident's log-likelihood if available alternatives are equally likely."""
+        return -self._sum_by_resident(np.log(self.available.sum(axis=0)))
+
+    def compute_attribute_variances(self, terms: Terms) -> NDArray[np.float64]:
+        """Return shape (resident_count, coefficient_count - 1): information at equal shares.
+
+        That is the sum over trips of the variance, across available alternatives, of the value
+        that a coefficient multiplies.
+        """
+        shares = self.available / self.available.sum(axis=0)
+        columns = []
+        for coefficient in range(terms.coefficient_count - 1):
+            is_member = terms.coefficients == coefficient
+            values = self.features[terms.features[is_member]]
+            weights = shares[terms.alternatives[is_member]]
+            mean = np.einsum("jt,jt->t", weights, values)
+            variances = np.einsum("jt,jt->t", weights, np.square(values - mean))
+            variances += np.maximum(1 - weights.sum(axis=0), 0) * np.square(mean)
+            columns.append(self._sum_by_resident(variances))
+        return np.stack(columns, axis=1)
+
+    def _sum_by_resident(self, values: NDArray[np.float64]) -> NDArray[np.float64]:
+        has_trips = np.diff(self.offsets) > 0
+        totals = np.zeros(len(has_trips))
+        totals[has_trips] = np.add.reduceat(values, self.offsets[:-1][has_trips])
+        return totals
+
+
+def build_terms(model: Model) -> Terms:
+    ordered = sorted(model.coefficients, key=lambda coefficient: coefficient.spread is None)
+    feature_indexes: dict[Expression, int] = {}
+    terms = [
+        (alternative_index, index, feature_indexes.setdefault(expression, len(feature_indexes)))
+        for alternative_index, alternative in enumerate(model.alternatives)
+        for index, name in enumerate([*(coefficient.name for coefficient in ordered), None])
+        if (expression := alternative.utility.get(name)) is not None
+    ]
+    locations = [coefficient.location for coefficient in ordered]
+    spreads = [coefficient.spread for coefficient in ordered if coefficient.spread]
+    fixed = [parameter for parameter in locations + spreads if parameter.is_fixed]
+    extended = [*model.parameters, *fixed, None]
+    alternatives, coefficients, features = np.array(terms).T.copy()
+    return Terms(
+        tuple(feature_indexes),
+        alternatives,
+        coefficients,
+        features,
+        np.array([extended.index(parameter) for parameter in (*locations, None, *spreads)]),
+        np.array([*(parameter.value for parameter in fixed), 1.0]),
+        np.array([item.exponential_sign for item in model.random_coefficients], np.float64),
+    )
+
+
+def build_design(model: Model, diaries: Diaries, dtype: type[np.floating] = np.float64) -> Design:
+    terms, reader = build_terms(model), _ColumnReader(diaries)
+    is_usable = np.ones(diaries.trip_count, np.bool)
+    dropped_counts: dict[str, int] = {}
+
+    def drop_trips(is_dropped: NDArray[np.bool], cause: str) -> None:
+        if count := int(np.count_nonzero(is_dropped & is_usable)):
+            dropped_counts[cause] = dropped_counts.get(cause, 0) + count
+            is_usable[is_dropped] = False
+
+    def evaluate_condition(expression: Expression | None, noun: str) -> NDArray[np.bool]:
+        values = reader.evaluate_expression(expression or Number(1.0))
+        drop_trips(np.isnan(values), f"missing value in {noun}")
+        is_true: NDArray[np.bool] = values != 0
+        return is_true
+
+    drop_trips(~evaluate_condition(model.filter, "the filter"), "excluded by the filter")
+    chosen = reader.match_labels(
+        model.choice_column,
+        {
+            normalize_label(label): index
+            for index, alternative in enumerate(model.alternatives)
+            for label in alternative.labels
+        },
+    )
+    drop_trips(chosen < 0, "missing or unknown choice")
+    available = np.array(
+        [
+            evaluate_condition(alternative.available, f"the availability of {alternative.name}")
+            for alternative in model.alternatives
+        ]
+    )
+    drop_trips(~available[chosen, np.arange(len(chosen))], "chosen alternative is unavailable")
+    features = np.empty((len(terms.expressions), diaries.trip_count), dtype)
+    for index, expression in enumerate(terms.expressions):
+        users = terms.alternatives[terms.features == index]
+        values = np.where(available[users].any(axis=0), reader.evaluate_expression(expression), 0)
+        is_invalid = ~(np.abs(values) <= MAX_FEATURE_MAGNITUDE)
+        name = model.alternatives[users[0]].name
+        drop_trips(is_invalid, f"missing or invalid value in the utility of {name}")
+        values[is_invalid] = 0
+        features[index] = values
+    if not dropped_counts:
+        return Design(diaries.offsets, features, available, chosen, dropped_counts)
+    offsets = np.cumulative_sum(is_usable.astype(np.int64), include_initial=True)[diaries.offsets]
+    features, available = features.compress(is_usable, 1), available.compress(is_usable, 1)
+    return Design(offsets, features, available, chosen[is_usable], dropped_counts)
+
+
+class _ColumnReader:
+    """Reads values so that they do not depend on whether other trips made a column text."""
+
+    def __init__(self, diaries: Diaries) -> None:
+        self._diaries = diaries
+        self._names = {name.casefold(): name for name in diaries.columns}
+
+    def evaluate_expression(self, expression: Expression) -> NDArray[np.float64]:
+        """Return shape (trip_count,), NaN where an input is missing or the result undefined."""
+        with np.errstate(all="ignore"):
+            return np.broadcast_to(self._evaluate_node(expression), self._diaries.trip_count)
+
+    def match_labels(self, name: str, indexes: Mapping[str | float, int]) -> NDArray[np.int8]:
+        """Return the index of each trip's normalized label, or -1."""
+        if self._names.get(name.casefold()) in self._diaries.labels:
+            matches = self._read_column(name, lambda key: indexes.get(key, -1))
+            return np.where(np.isnan(matches), -1, matches).astype(np.int8)
+        values, result = self._read_column(name), np.full(self._diaries.trip_count, -1, np.int8)
+        for key, index in indexes.items():
+            if isinstance(key, float):
+                result[values == key] = index
+        return result
+
+    def _read_column(
+        self,
+        name: str,
+        convert_label: Callable[[str | float], float] = lambda key: (
+            key if isinstance(key, float) else np.nan
+        ),
+    ) -> NDArray[np.float64]:
+        if name.casefold() not in self._names:
+            return np.full(self._diaries.trip_count, np.nan)
+        name = self._names[name.casefold()]
+        values = np.asarray(self._diaries.columns[name], np.float64)
+        if name not in self._diaries.labels:
+            return values
+        table = [convert_label(normalize_label(label)) for label in self._diaries.labels[name]]
+        return np.array([*table, np.nan])[np.where(np.isnan(values), -1, values).astype(np.intp)]
+
+    def _evaluate_node(self, expression: Expression) -> NDArray[np.float64]:
+        match expression:
+            case Number(value):
+                return np.array(value)
+            case Column(name):
+                return self._read_column(name)
+            case LabelMatch(name, label):
+                is_missing = np.isnan(self._read_column(name, lambda _: 0.0))
+                is_match = self.match_labels(name, {normalize_label(label): 0}) == 0
+                return np.where(is_missing, np.nan, is_match)
+            case Operation(operator, (operand,)):
+                return _apply_ufunc(getattr(np, operator), self._evaluate_node(operand))
+        return reduce(
+            lambda left, right: _apply_ufunc(getattr(np, expression.operator), left, right),
+            map(self._evaluate_node, expression.operands),
+        )
+
+
+def _apply_ufunc(ufunc: np.ufunc, *operands: NDArray[np.float64]) -> NDArray[np.float64]:
+    result: NDArray[np.float64] = ufunc(*operands)
+    if result.dtype != np.bool:
+        return result
+    # A comparison with a missing value is missing, not false.
+    return np.where(reduce(np.logical_or, map(np.isnan, operands)), np.nan, result)

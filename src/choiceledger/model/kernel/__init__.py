@@ -1,0 +1,1 @@
+"""The compiled likelihood kernel. docs/models.md describes the method."""

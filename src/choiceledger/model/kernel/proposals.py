@@ -1,0 +1,234 @@
+"""Each candidate's Gaussian approximation of one resident's posterior.
+
+A random coefficient is location + spread * u, or plus or minus its exponential, with u standard
+normal. Working in u keeps every formula valid at a spread of zero. The diary's log-likelihood is
+expanded to second order at candidate 0's posterior mode, including its mixed derivatives in the
+other coefficients, so the posterior under any candidate follows without another pass over trips.
+
+The approximation only places the draws. Its errors add variance, not bias.
+"""
+
+import math
+
+from choiceledger.model.kernel.simd import (
+    LANE_COUNT,
+    Pointer,
+    Tile,
+    add_lanes,
+    compile_function,
+    equal,
+    exp,
+    fill_tile,
+    log,
+    maximum,
+    minimum,
+    sqrt,
+)
+from choiceledger.model.kernel.workspace import (
+    BLOCK_SIZE,
+    WIDE,
+    WIDTH,
+    Layout,
+    Workspace,
+    add_to_vector,
+    load_vector,
+    load_wide,
+    store_vector,
+    store_wide,
+)
+
+# With features below 1e15, a lognormal coefficient up to exp(40) keeps utilities finite.
+_MAX_EXPONENT = 40.0
+_MAX_NEWTON_EVALUATION_COUNT = 60
+# The squared distance to the mode, in posterior standard deviations, that ends the iteration.
+_NEWTON_TOLERANCE = 0.02
+_MAX_NEWTON_STEP = 3.0
+_MAX_WARM_START = 8.0
+
+
+@compile_function
+def fit_proposals(
+    layout: Layout, work: Workspace, blocks: Pointer, block_count: int, mode: Pointer
+) -> None:
+    """Find the mode by damped Newton steps from `mode` (location + spread * u), and update it."""
+    random_count = layout.random_count
+    point, step = work.newton_state, work.newton_state + random_count
+    for k in range(random_count):
+        start = (mode[k] - work.locations[k * WIDTH]) / work.spreads[k * WIDTH]
+        point[k] = min(max(start, -_MAX_WARM_START), _MAX_WARM_START) if abs(start) < 1e30 else 0
+        step[k] = 0
+    best_value = -math.inf
+    for evaluation in range(_MAX_NEWTON_EVALUATION_COUNT):
+        value = 0.0
+        for k in range(random_count):
+            mode[k] = work.locations[k * WIDTH] + work.spreads[k * WIDTH] * point[k]
+            sign = layout.exponential_signs[k]
+            work.coefficients[k] = sign * math.exp(min(mode[k], _MAX_EXPONENT)) if sign else mode[k]
+            value -= 0.5 * point[k] * point[k]
+        value += _expand_log_likelihood(layout, work, blocks, block_count)
+        if value < best_value and evaluation + 1 < _MAX_NEWTON_EVALUATION_COUNT:
+            for k in range(random_count):
+                point[k] -= 0.7 * step[k]
+                step[k] *= 0.3
+            continue
+        best_value = value
+        _factorize_posteriors(layout, work, mode)
+        transform_draw(layout, work, work.origin, work.centres)
+        decrement, largest_step = 0.0, _MAX_NEWTON_STEP
+        for k in range(random_count):
+            step[k] = work.standardized[k * WIDTH] - point[k]
+            slope = work.jacobians[k * WIDTH] * work.gradient[k] - point[k]
+            decrement += step[k] * slope
+            largest_step = max(largest_step, abs(step[k]))
+        if not decrement > _NEWTON_TOLERANCE:
+            return
+        for k in range(random_count):
+            step[k] *= _MAX_NEWTON_STEP / largest_step
+            point[k] += step[k]
+
+
+@compile_function
+def transform_draw(layout: Layout, work: Workspace, draw: Pointer, coefficients: Pointer) -> Tile:
+    """Write each candidate's coefficients (K, WIDTH) for a draw, and return their log-prior."""
+    random_count = layout.random_count
+    squared_norm = fill_tile(0, WIDE)
+    for k in range(random_count - 1, -1, -1):
+        value = load_wide(work.whitened_means, k) + draw[k]
+        for m in range(random_count - 1, k, -1):
+            value -= load_wide(work.factor, m * random_count + k) * load_wide(work.standardized, m)
+        value *= load_wide(work.factor, k * random_count + k)
+        store_wide(work.standardized, k, value)
+        squared_norm += value * value
+        value = load_wide(work.locations, k) + load_wide(work.spreads, k) * value
+        if layout.exponential_signs[k]:
+            value = layout.exponential_signs[k] * exp(minimum(value, _MAX_EXPONENT))
+        store_wide(coefficients, k, value)
+    return -0.5 * squared_norm
+
+
+@compile_function
+def compute_log_determinants(layout: Layout, work: Workspace) -> Tile:
+    """Return the logarithm of the Jacobian determinant of u by the draw."""
+    total = fill_tile(0, WIDE)
+    for k in range(layout.random_count):
+        total += log(load_wide(work.factor, k * layout.random_count + k))
+    return total
+
+
+@compile_function
+def _factorize_posteriors(layout: Layout, work: Workspace, mode: Pointer) -> None:
+    random_count = layout.random_count
+    for k in range(random_count):
+        gradient = fill_tile(0, WIDE)
+        for m in range(random_count, layout.coefficient_count - 1):
+            gradient -= work.information[m * random_count + k] * load_wide(work.changes, m)
+        store_wide(work.gradient_changes, k, gradient)
+        gradient += work.gradient[k]
+        for m in range(random_count):
+            slope = work.coefficients[m] if layout.exponential_signs[m] else 1
+            distance = mode[m] - load_wide(work.locations, m)
+            gradient += work.information[m * random_count + k] * slope * distance
+        slope = work.coefficients[k] if layout.exponential_signs[k] else 1
+        jacobian = load_wide(work.spreads, k) * slope
+        store_wide(work.jacobians, k, jacobian)
+        gradient *= jacobian
+        row = work.factor + k * random_count * WIDTH
+        for m in range(k + 1):
+            other_row = work.factor + m * random_count * WIDTH
+            value = jacobian * load_wide(work.jacobians, m) * work.information[m * random_count + k]
+            for i in range(m):
+                value -= load_wide(row, i) * load_wide(other_row, i)
+            if m < k:
+                value *= load_wide(other_row, m)
+                gradient -= value * load_wide(work.whitened_means, m)
+            else:
+                # The prior adds 1, and the remainder is negative only through rounding.
+                value = 1 / sqrt(1 + maximum(value, 0))
+                store_wide(work.whitened_means, k, gradient * value)
+            store_wide(row, m, value)
+
+
+@compile_function
+def compute_base_utilities(
+    layout: Layout, work: Workspace, block: Pointer, term_starts: Pointer
+) -> None:
+    """Sum each alternative's terms from term_starts on at the expansion point; trips in lanes."""
+    for j in range(layout.alternative_count):
+        utility = fill_tile(0, 1)
+        for term in range(term_starts[j], layout.term_starts[j + 1]):
+            coefficient = work.coefficients[layout.term_coefficients[term]]
+            utility += coefficient * load_vector(block + layout.term_offsets[term], 0)
+        store_vector(work.base_utilities, j, utility)
+
+
+@compile_function
+def _expand_log_likelihood(
+    layout: Layout, work: Workspace, blocks: Pointer, block_count: int
+) -> float:
+    """Return the log-likelihood at work.coefficients and fill in its derivatives."""
+    random_count = layout.random_count
+    information_size = layout.coefficient_count * random_count
+    for index in range(information_size + 2 * random_count):
+        store_vector(work.partial_sums, index, fill_tile(0, 1))
+    value = 0.0
+    for index in range(block_count):
+        block = blocks + index * layout.block_length
+        value += _compute_block_probabilities(layout, work, block)
+        _accumulate_derivatives(layout, work, block)
+    for index in range(information_size):
+        work.information[index] = add_lanes(load_vector(work.partial_sums, index))
+    for k in range(random_count):
+        chosen_totals = load_vector(work.partial_sums, information_size + k)
+        expected_totals = load_vector(work.partial_sums, information_size + random_count + k)
+        work.chosen_totals[k] = add_lanes(chosen_totals)
+        work.gradient[k] = add_lanes(chosen_totals - expected_totals)
+    return value
+
+
+@compile_function
+def _compute_block_probabilities(layout: Layout, work: Workspace, block: Pointer) -> float:
+    compute_base_utilities(layout, work, block, layout.term_starts)
+    chosen = load_vector(block + (layout.block_length - BLOCK_SIZE), 0)
+    peak = load_vector(work.base_utilities, 0)
+    for j in range(1, layout.alternative_count):
+        peak = maximum(peak, load_vector(work.base_utilities, j))
+    total = chosen_utility = fill_tile(0, 1)
+    for j in range(layout.alternative_count):
+        utility = load_vector(work.base_utilities, j) - peak
+        chosen_utility += equal(chosen, j) * utility
+        odds = exp(utility)
+        total += odds
+        store_vector(work.probabilities, j, odds)
+    reciprocal = 1 / total
+    for j in range(layout.alternative_count):
+        store_vector(work.probabilities, j, load_vector(work.probabilities, j) * reciprocal)
+    return float(add_lanes(chosen_utility - log(total)))
+
+
+@compile_function
+def _accumulate_derivatives(layout: Layout, work: Workspace, block: Pointer) -> None:
+    random_count = layout.random_count
+    row_length = random_count * LANE_COUNT
+    means = work.deviations + layout.alternative_count * row_length
+    chosen_totals = work.partial_sums + layout.coefficient_count * row_length
+    chosen = load_vector(block + (layout.block_length - BLOCK_SIZE), 0)
+    for index in range((layout.alternative_count + 1) * random_count):
+        store_vector(work.deviations, index, fill_tile(0, 1))
+    for j in range(layout.alternative_count):
+        for term in range(layout.term_starts[j], layout.random_stops[j]):
+            k = layout.term_coefficients[term]
+            feature = load_vector(block + layout.term_offsets[term], 0)
+            store_vector(work.deviations + j * row_length, k, feature)
+            add_to_vector(means, k, feature * load_vector(work.probabilities, j))
+            add_to_vector(chosen_totals, k, feature * equal(chosen, j))
+    for k in range(random_count):
+        add_to_vector(chosen_totals, random_count + k, load_vector(means, k))
+        for j in range(layout.alternative_count):
+            deviation = load_vector(work.deviations + j * row_length, k) - load_vector(means, k)
+            deviation *= load_vector(work.probabilities, j)
+            sums = work.partial_sums + k * LANE_COUNT
+            for term in range(layout.term_starts[j], layout.parameter_stops[j]):
+                feature = load_vector(block + layout.term_offsets[term], 0)
+                add_to_vector(
+                    sums, layout.term_coefficients[term] * random_count, deviation * feature
+                )

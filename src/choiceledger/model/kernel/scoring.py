@@ -1,0 +1,174 @@
+"""The kernel's entry point: scores 64 candidates for each of a list of residents.
+
+Numba's cache notices changes to this file only. After editing another module of this package,
+touch this one.
+"""
+
+import math
+from typing import NamedTuple
+
+from numba import njit
+
+from choiceledger.model.kernel.draws import draw_uniform, generate_draws
+from choiceledger.model.kernel.proposals import (
+    compute_log_determinants,
+    fit_proposals,
+    transform_draw,
+)
+from choiceledger.model.kernel.simd import (
+    Pointer,
+    absolute,
+    compile_function,
+    exp,
+    fill_tile,
+    get_pointers,
+    log,
+    maximize_lanes,
+    maximize_vectors,
+    maximum,
+)
+from choiceledger.model.kernel.trips import (
+    add_direct_log_likelihoods,
+    add_factorized_log_likelihoods,
+)
+from choiceledger.model.kernel.workspace import (
+    WIDE,
+    WIDTH,
+    Layout,
+    Workspace,
+    load_wide,
+    store_wide,
+)
+
+# The factorized loop serves candidates that rescale no posterior by more than this fraction,
+_MAX_SCALE_CHANGE = 0.35
+# unless the rescaling changes the log-likelihood by less than about half of this.
+_NEGLIGIBLE_RESIDUAL = 1e-5
+
+
+class Residents(NamedTuple):
+    """Trips and sampler state, by row."""
+
+    blocks: Pointer
+    block_offsets: Pointer
+    trip_counts: Pointer
+    modes: Pointer  # (resident_count, K)
+    retained_draws: Pointer  # (resident_count, K): quantiles; NaN before the first query.
+
+
+class Batch(NamedTuple):
+    """The inputs and outputs of one call, by position in `rows`."""
+
+    row_count: int
+    rows: Pointer
+    draw_counts: Pointer  # Multiples of 16 if may_factorize is set.
+    may_factorize: Pointer
+    random_states: Pointer
+    differences: Pointer  # (row_count, WIDTH)
+    log_likelihoods: Pointer
+
+
+@compile_function
+def _has_small_residuals(layout: Layout, work: Workspace) -> bool:
+    for k in range(layout.random_count):
+        diagonal = k * layout.random_count + k
+        scale = load_wide(work.spreads, k) * load_wide(work.factor, diagonal)
+        if layout.exponential_signs[k]:
+            scale *= absolute(load_wide(work.centres, k))
+        store_wide(work.lane_values, 0, scale)
+        change = maximize_lanes(maximize_vectors(absolute(scale - work.lane_values[0])))
+        if (
+            change > _MAX_SCALE_CHANGE * work.lane_values[0]
+            and change * change * work.information[diagonal] > _NEGLIGIBLE_RESIDUAL
+        ):
+            return False
+    return True
+
+
+@compile_function
+def _compute_log_weights(
+    layout: Layout, work: Workspace, residents: Residents, batch: Batch, index: int, factorize: bool
+) -> bool:
+    row, draw_count, random_count = batch.rows[index], batch.draw_counts[index], layout.random_count
+    retained = residents.retained_draws + row * random_count
+    generate_draws(work, random_count, draw_count, retained, batch.random_states + index)
+    log_determinants = compute_log_determinants(layout, work)
+    for draw in range(draw_count):
+        coefficients = work.draw_coefficients + draw * random_count * WIDTH
+        log_priors = transform_draw(layout, work, work.draws + draw * random_count, coefficients)
+        store_wide(work.log_weights, draw, log_priors + log_determinants)
+    blocks = residents.blocks + residents.block_offsets[row] * layout.block_length
+    trip_count = residents.trip_counts[row]
+    if factorize:
+        return bool(add_factorized_log_likelihoods(layout, work, blocks, trip_count, draw_count))
+    add_direct_log_likelihoods(layout, work, blocks, trip_count, draw_count)
+    return True
+
+
+@compile_function
+def _reduce_log_weights(work: Workspace, batch: Batch, index: int) -> int:
+    """Write a resident's results, and return a draw chosen by its weight under candidate 0."""
+    draw_count = batch.draw_counts[index]
+    shared_peak = -math.inf
+    for draw in range(draw_count):
+        shared_peak = max(shared_peak, work.shared_log_weights[draw])
+    peak = fill_tile(-3e38, WIDE)
+    for draw in range(draw_count):
+        log_weight = load_wide(work.log_weights, draw) + (
+            work.shared_log_weights[draw] - shared_peak
+        )
+        store_wide(work.log_weights, draw, log_weight)
+        peak = maximum(peak, log_weight)
+    total = fill_tile(0, WIDE)
+    for draw in range(draw_count):
+        total += exp(load_wide(work.log_weights, draw) - peak)
+        store_wide(work.log_weights, draw, total)
+    store_wide(work.lane_values, 0, peak + log(total) + 0 * total)  # log drops a NaN.
+    batch.log_likelihoods[index] = shared_peak + work.lane_values[0]
+    store_wide(batch.differences, index, load_wide(work.lane_values, 0) - work.lane_values[0])
+    threshold = (
+        draw_uniform(batch.random_states + index) * work.log_weights[(draw_count - 1) * WIDTH]
+    )
+    selected = 0
+    for draw in range(draw_count - 1):
+        selected += work.log_weights[draw * WIDTH] < threshold
+    return selected
+
+
+@compile_function
+def _score_resident(
+    layout: Layout, work: Workspace, residents: Residents, batch: Batch, index: int
+) -> None:
+    row, random_count = batch.rows[index], layout.random_count
+    retained = residents.retained_draws + row * random_count
+    pass_count = 1
+    if random_count:
+        first_block = residents.block_offsets[row]
+        blocks = residents.blocks + first_block * layout.block_length
+        block_count = residents.block_offsets[row + 1] - first_block
+        fit_proposals(layout, work, blocks, block_count, residents.modes + row * random_count)
+        # Without a retained draw, a first pass supplies one.
+        pass_count += math.isnan(retained[0])
+    factorize = batch.may_factorize[index] != 0 and _has_small_residuals(layout, work)
+    while pass_count:
+        if _compute_log_weights(layout, work, residents, batch, index, factorize):
+            selected = _reduce_log_weights(work, batch, index)
+            for k in range(random_count):
+                retained[k] = work.quantiles[selected * random_count + k]
+            pass_count -= 1
+        else:
+            factorize = False
+
+
+@njit(cache=True, nogil=True, error_model="numpy")
+def score_residents(layout: Layout, work: Workspace, residents: Residents, batch: Batch) -> None:
+    """Fill in the batch's outputs. A resident's depend on no other resident's data or state."""
+    pointers = (
+        get_pointers(layout),
+        get_pointers(work),
+        get_pointers(residents),
+        get_pointers(batch),
+    )
+    for index in range(batch.row_count):
+        if residents.trip_counts[batch.rows[index]]:
+            _score_resident(*pointers, index)

@@ -1,0 +1,197 @@
+"""The memory layout that the kernel's functions share.
+
+Compiled code sees each array as a pointer to its C-ordered elements. In the shapes below, J counts
+alternatives, K random coefficients, C all coefficients and R draws.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.model.design import Design, Terms
+from choiceledger.model.kernel.simd import (
+    LANE_COUNT,
+    Pointer,
+    Tile,
+    compile_function,
+    load_tile,
+    store_tile,
+)
+
+WIDTH = 64  # Candidates per query.
+WIDE = WIDTH // LANE_COUNT  # Vectors in a tile that holds one value per candidate.
+BLOCK_SIZE = LANE_COUNT  # Trips per block.
+_UNAVAILABLE_UTILITY = -1e37
+
+
+class Layout(NamedTuple):
+    """A model's terms. A block holds one row of 16 trips per feature, then the chosen indexes.
+
+    Alternative j has terms term_starts[j]:term_starts[j + 1]: those of random coefficients up to
+    random_stops[j], of other coefficients up to parameter_stops[j], and then constant offsets.
+    """
+
+    alternative_count: int
+    random_count: int
+    coefficient_count: int
+    block_length: int
+    term_starts: Pointer
+    random_stops: Pointer
+    parameter_stops: Pointer
+    term_offsets: Pointer  # Of the term's row within a block.
+    term_coefficients: Pointer
+    exponential_signs: Pointer
+
+
+class Workspace(NamedTuple):
+    """One query's candidates, and scratch memory for one resident at a time."""
+
+    locations: Pointer  # (C, WIDTH)
+    spreads: Pointer  # (K, WIDTH)
+    changes: Pointer  # (C, WIDTH): coefficients minus candidate 0's, at the proposal's centre.
+    # The expansion of the diary's log-likelihood in the coefficients, under candidate 0.
+    coefficients: Pointer  # (C,): the expansion point.
+    gradient: Pointer  # (K,)
+    chosen_totals: Pointer  # (K,): the part of the gradient that is constant.
+    information: Pointer  # (C, K): minus the second derivatives.
+    partial_sums: Pointer  # (C + 2, K, 16): the three above, by lane.
+    deviations: Pointer  # (J + 1, K, 16)
+    newton_state: Pointer  # (2, K)
+    # Each candidate's Gaussian approximation of the posterior, in standardized variables.
+    gradient_changes: Pointer  # (K, WIDTH)
+    jacobians: Pointer  # (K, WIDTH): coefficients by standardized variables.
+    factor: Pointer  # (K, K, WIDTH): Cholesky factor of the precision, with inverted diagonal.
+    whitened_means: Pointer  # (K, WIDTH)
+    standardized: Pointer  # (K, WIDTH): of the latest transformed draw.
+    centres: Pointer  # (K, WIDTH): the coefficients of the draw 0.
+    origin: Pointer  # (K,): zeros.
+    # Draws.
+    strata: Pointer  # (R,)
+    quantiles: Pointer  # (R, K)
+    draws: Pointer  # (R, K)
+    draw_coefficients: Pointer  # (R, K, WIDTH)
+    shared_log_weights: Pointer  # (R,): the part of the log-weight that all candidates share.
+    log_weights: Pointer  # (R, WIDTH): the rest.
+    # The loops over trips.
+    base_utilities: Pointer  # (J, 16)
+    fixed_utilities: Pointer  # (16, J, WIDTH)
+    probabilities: Pointer  # (16, J, 16)
+    lane_values: Pointer  # (2, WIDTH)
+    products: Pointer  # (R, WIDTH)
+    incumbent_draws: Pointer  # (R / 16, K, 16)
+    draw_gradients: Pointer  # (R / 16, K, 16)
+
+
+def build_layout(terms: Terms, alternative_count: int) -> Layout:
+    # Availability is one more offset per alternative: 0, or a utility that is never chosen.
+    indexes = np.arange(alternative_count)
+    offset_coefficient = terms.coefficient_count - 1
+    keys = np.concatenate([terms.alternatives, indexes]) * terms.coefficient_count
+    keys += np.concatenate([terms.coefficients, np.full(alternative_count, offset_coefficient)])
+    rows = np.concatenate([terms.features, len(terms.expressions) + indexes])
+    order = np.argsort(keys, kind="stable")
+    keys, first_keys = keys[order], np.arange(alternative_count + 1) * terms.coefficient_count
+    return Layout(
+        alternative_count,
+        terms.random_count,
+        terms.coefficient_count,
+        (len(terms.expressions) + alternative_count + 1) * BLOCK_SIZE,
+        np.searchsorted(keys, first_keys),
+        np.searchsorted(keys, first_keys + terms.random_count),
+        np.searchsorted(keys, first_keys + offset_coefficient),
+        rows[order] * BLOCK_SIZE,
+        keys % terms.coefficient_count,
+        terms.exponential_signs.astype(np.float32),
+    )
+
+
+def pack_blocks(design: Design) -> tuple[NDArray[np.float32], NDArray[np.int64]]:
+    """Return the blocks, shape (block_count, row_count, 16), and each resident's first block.
+
+    A diary's last block is padded with trips that have one alternative, and so probability 1.
+    """
+    trip_counts = np.diff(design.offsets)
+    block_offsets = np.cumulative_sum(-(-trip_counts // BLOCK_SIZE), include_initial=True)
+    shifts = block_offsets[:-1] * BLOCK_SIZE - design.offsets[:-1]
+    slots = np.arange(len(design.chosen)) + np.repeat(shifts, trip_counts)
+    feature_count = len(design.features)
+    row_count = feature_count + len(design.available) + 1
+    blocks = allocate_aligned(int(block_offsets[-1]), row_count, BLOCK_SIZE)
+    blocks[:, feature_count + 1 : -1] = _UNAVAILABLE_UTILITY
+    positions = slots // BLOCK_SIZE * row_count * BLOCK_SIZE + slots % BLOCK_SIZE
+    penalties = ~design.available * np.float32(_UNAVAILABLE_UTILITY)
+    for index, row in enumerate([*design.features, *penalties, design.chosen]):
+        blocks.reshape(-1)[index * BLOCK_SIZE :][positions] = row
+    return blocks, block_offsets
+
+
+def allocate_aligned(*shape: int) -> NDArray[np.float32]:
+    """Return zeros that start on a cache line, so that no vector straddles two."""
+    size = math.prod(shape)
+    buffer = np.zeros(size + LANE_COUNT, np.float32)
+    start = -buffer.ctypes.data // buffer.itemsize % LANE_COUNT
+    return buffer[start : start + size].reshape(shape)
+
+
+def allocate_workspace(layout: Layout, draw_count: int) -> Workspace:
+    alternative_count, random_count, coefficient_count = layout[:3]
+    return Workspace(
+        locations=allocate_aligned(coefficient_count, WIDTH),
+        spreads=allocate_aligned(random_count, WIDTH),
+        changes=allocate_aligned(coefficient_count, WIDTH),
+        coefficients=allocate_aligned(coefficient_count),
+        gradient=allocate_aligned(random_count),
+        chosen_totals=allocate_aligned(random_count),
+        information=allocate_aligned(coefficient_count, random_count),
+        partial_sums=allocate_aligned(coefficient_count + 2, random_count, LANE_COUNT),
+        deviations=allocate_aligned(alternative_count + 1, random_count, LANE_COUNT),
+        newton_state=allocate_aligned(2, random_count),
+        gradient_changes=allocate_aligned(random_count, WIDTH),
+        jacobians=allocate_aligned(random_count, WIDTH),
+        factor=allocate_aligned(random_count, random_count, WIDTH),
+        whitened_means=allocate_aligned(random_count, WIDTH),
+        standardized=allocate_aligned(random_count, WIDTH),
+        centres=allocate_aligned(random_count, WIDTH),
+        origin=allocate_aligned(random_count),
+        strata=np.zeros(draw_count, np.int64),
+        quantiles=np.zeros((draw_count, random_count)),
+        draws=allocate_aligned(draw_count, random_count),
+        draw_coefficients=allocate_aligned(draw_count, random_count, WIDTH),
+        shared_log_weights=np.zeros(draw_count),
+        log_weights=allocate_aligned(draw_count, WIDTH),
+        base_utilities=allocate_aligned(alternative_count, BLOCK_SIZE),
+        fixed_utilities=allocate_aligned(BLOCK_SIZE, alternative_count, WIDTH),
+        probabilities=allocate_aligned(BLOCK_SIZE, alternative_count, LANE_COUNT),
+        lane_values=allocate_aligned(2, WIDTH),
+        products=allocate_aligned(draw_count, WIDTH),
+        incumbent_draws=allocate_aligned(draw_count, random_count),
+        draw_gradients=allocate_aligned(draw_count, random_count),
+    )
+
+
+@compile_function
+def load_vector(pointer: Pointer, index: int) -> Tile:
+    return load_tile(pointer + index * LANE_COUNT, 1, 0)
+
+
+@compile_function
+def store_vector(pointer: Pointer, index: int, vector: Tile) -> None:
+    store_tile(pointer + index * LANE_COUNT, 0, vector)
+
+
+@compile_function
+def add_to_vector(pointer: Pointer, index: int, vector: Tile) -> None:
+    store_vector(pointer, index, load_vector(pointer, index) + vector)
+
+
+@compile_function
+def load_wide(pointer: Pointer, index: int) -> Tile:
+    """Load row `index` of an array with one column per candidate."""
+    return load_tile(pointer + index * WIDTH, WIDE, LANE_COUNT)
+
+
+@compile_function
+def store_wide(pointer: Pointer, index: int, tile: Tile) -> None:
+    store_tile(pointer + index * WIDTH, LANE_COUNT, tile)

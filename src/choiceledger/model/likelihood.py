@@ -1,0 +1,121 @@
+"""Scores candidate parameter sets against each resident's diary."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from choiceledger.model.design import build_design, build_terms
+from choiceledger.model.diaries import Diaries
+from choiceledger.model.kernel.scoring import Batch, Residents, score_residents
+from choiceledger.model.kernel.simd import LANE_COUNT
+from choiceledger.model.kernel.workspace import (
+    WIDTH,
+    allocate_aligned,
+    allocate_workspace,
+    build_layout,
+    pack_blocks,
+)
+from choiceledger.model.specification import parse_model
+from choiceledger.model.structure import Model
+
+MAX_DRAW_COUNT = 4096
+# A short diary has a skewed posterior and is cheap, so it gets the direct loop and more draws.
+_MAX_SHORT_TRIP_COUNT = 32
+_SHORT_DRAW_FACTOR = 2
+
+
+@dataclass(frozen=True)
+class Scores:
+    """Per-resident results. They must not leave a node except through the private path.
+
+    Attributes:
+        differences: shape (row_count, candidate_count), log-likelihoods minus candidate 0's.
+        log_likelihoods: shape (row_count,), at candidate 0.
+    """
+
+    differences: NDArray[np.float32]
+    log_likelihoods: NDArray[np.float64]
+
+
+class LikelihoodEvaluator:
+    """Holds one node's trips for one model, and each resident's sampler state. Not thread-safe.
+
+    A resident's scores depend only on that resident's diary, the candidates so far and
+    `generator`. They are zeros without usable trips, or if they are not finite.
+
+    Attributes:
+        trip_counts: usable trips by row.
+        null_log_likelihoods: by row, with equal probabilities for available alternatives.
+    """
+
+    def __init__(self, model: Model, diaries: Diaries, generator: np.random.Generator) -> None:
+        design = build_design(model, diaries, np.float32)
+        self.trip_counts = np.diff(design.offsets).astype(np.int64)
+        self.null_log_likelihoods = design.compute_null_log_likelihoods()
+        self._parameter_count = len(model.parameters)
+        self._terms = build_terms(model)
+        self._layout = build_layout(self._terms, len(model.alternatives))
+        self._attribute_variances = design.compute_attribute_variances(self._terms)
+        self._generator = generator
+        state_shape = (diaries.resident_count, self._terms.random_count)
+        self._residents = Residents(
+            *pack_blocks(design),
+            self.trip_counts,
+            np.full(state_shape, np.nan, np.float32),
+            np.full(state_shape, np.nan),
+        )
+
+    def compute_attribute_variances(self, rows: ArrayLike) -> NDArray[np.float64]:
+        """Return `Design.compute_attribute_variances` with shape (row_count, parameter_count)."""
+        variances = self._attribute_variances[np.asarray(rows, np.int64)]
+        return variances[:, self._terms.parameter_coefficients]
+
+    def score_candidates(
+        self, candidates: NDArray[np.floating], rows: ArrayLike, draw_count: int = 16
+    ) -> Scores:
+        """Score candidates, shape (at most 64, parameter_count) in reported units, for rows.
+
+        draw_count is rounded up to a multiple of 16; short diaries get more.
+        """
+        candidate_count = len(candidates)
+        if candidates.shape[1:] != (self._parameter_count,) or not 0 < candidate_count <= WIDTH:
+            raise ValueError(f"{candidates.shape=} is not (1 to {WIDTH}, {self._parameter_count})")
+        if not 0 < draw_count <= MAX_DRAW_COUNT:
+            raise ValueError(f"{draw_count=} is outside [1, {MAX_DRAW_COUNT}]")
+        # Indexing checks the bounds, which the kernel does not.
+        rows = np.arange(len(self.trip_counts))[np.asarray(rows, np.int64)]
+        is_long = (self.trip_counts[rows] > _MAX_SHORT_TRIP_COUNT) & bool(self._terms.random_count)
+        draw_count = -(-draw_count // LANE_COUNT) * LANE_COUNT
+        short_draw_count = _SHORT_DRAW_FACTOR * draw_count if self._terms.random_count else 1
+        batch = Batch(
+            len(rows),
+            rows,
+            np.where(is_long, draw_count, short_draw_count),
+            is_long.view(np.uint8),
+            self._generator.integers(2**64, size=len(rows), dtype=np.uint64),
+            allocate_aligned(len(rows), WIDTH),
+            np.zeros(len(rows)),
+        )
+        work = allocate_workspace(self._layout, max(draw_count, short_draw_count))
+        padding = np.repeat(candidates[:1], WIDTH - candidate_count, axis=0)
+        locations, spreads = self._terms.expand_parameters(np.concatenate([candidates, padding]))
+        work.locations[:] = locations.T
+        work.spreads[:] = np.abs(spreads.T)
+        work.changes[:] = (locations - locations[0]).T
+        work.coefficients[:] = locations[0]
+        score_residents(self._layout, work, self._residents, batch)
+        is_invalid = ~(np.isfinite(batch.differences).all(1) & np.isfinite(batch.log_likelihoods))
+        batch.differences[is_invalid] = batch.log_likelihoods[is_invalid] = 0
+        return Scores(batch.differences[:, :candidate_count], batch.log_likelihoods)
+
+
+def compile_kernels() -> None:
+    """Compile the kernel or load it from Numba's cache. One compilation serves every model."""
+    model = parse_model(
+        'choice = "choice"\nparameters.asc = {}\n'
+        'alternatives = { first.utility = "asc", second.utility = "0" }'
+    )
+    diaries = Diaries(np.zeros(1, np.int64), {})
+    evaluator = LikelihoodEvaluator(model, diaries, np.random.default_rng(0))
+    evaluator.score_candidates(model.start_values[np.newaxis], [])
