@@ -1,0 +1,107 @@
+import pytest
+
+from choiceledger.consensus.log import ForkError
+from choiceledger.consensus.membership import MembershipError
+from tests.consensus.helpers import restart_operator, start_cluster
+from tests.deterministic.disk import EMPTY_IMAGE
+from tests.deterministic.log_checker import LogChecker
+
+
+def vouch_for(survivors):
+    for operator in survivors:
+        operator.start()
+        operator.vouch([survivor.name for survivor in survivors])
+
+
+@pytest.mark.parametrize("operator_count", [3, 5, 7])
+def test_vouching_for_a_majority_commits_a_new_epoch(operator_count):
+    cluster, _, followers = start_cluster(operator_count)
+    entry = cluster.commit_payload(b"saved")
+    cluster.crash(cluster.members)
+    vouch_for(followers[: operator_count // 2 + 1])
+    replica = cluster.wait_for_leader().replica
+    assert replica.get_hash(entry.index) == entry.hash
+    assert (replica.membership.epoch, replica.membership.vouch_count) == (2, 1)
+
+
+def test_vouching_works_beside_an_operator_that_never_stopped():
+    cluster, leader, (restarted, dead) = start_cluster(3)
+    cluster.crash([restarted, dead])
+    vouch_for([leader, restarted])
+    cluster.wait_until(lambda: cluster.log.memberships[-1].vouch_count == 1, "vouched epoch")
+
+
+def test_vouching_needs_a_majority_of_disks_that_are_not_empty():
+    cluster, _, _ = start_cluster(3)
+    a, b, c = cluster.members
+    c.crash()
+    b.restore_disk(EMPTY_IMAGE)
+    restart_operator(a)
+    with pytest.raises(MembershipError, match="at least 2 of the 3"):
+        a.vouch(["A"])
+    with pytest.raises(MembershipError, match="Z: not an operator"):
+        a.vouch(["A", "Z"])
+    a.vouch(["A", "B"])
+    b.start()
+    cluster.run_for(5000)
+    assert not a.replica.is_recovered
+    for operator in (a, b):
+        with pytest.raises(MembershipError, match="B: its ledger is empty"):
+            operator.vouch(["A", "B"])
+
+
+def fork_by_vouching_for_old_disks(has_absent_commits: bool):
+    """Return a vouched cluster, and an absent operator with a longer log of later terms."""
+    cluster, _, _ = start_cluster(3)
+    images = {operator: operator.disk.image for operator in cluster.members}
+    commit_index = cluster.log.commit_index
+    if has_absent_commits:
+        for _ in range(3):
+            restart_operator(cluster.wait_for_leader())
+    absent = cluster.wait_for_leader()
+    cluster.wait_for_convergence()
+    survivors = cluster.get_followers(absent)
+    cluster.crash(survivors)
+    for _ in range(20):
+        absent.handle_event(absent.replica.propose, b"conflicting")
+    absent.pause()
+    cluster.partition([absent], survivors)
+
+    # The administrator accepts the loss of later commits, so the checker forgets them too.
+    disks, cluster.log = cluster.log.disks, LogChecker(cluster.genesis_entry)
+    cluster.log.disks = disks
+    for survivor in survivors:
+        survivor.restore_disk(images[survivor])
+    vouch_for(survivors)
+    assert cluster.commit_payload(b"vouched").index == commit_index + 2
+    cluster.network.heal()
+    return cluster, absent
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_longer_uncommitted_log_yields_to_the_vouched_ledger(is_restarted):
+    cluster, absent = fork_by_vouching_for_old_disks(has_absent_commits=False)
+    if is_restarted:
+        restart_operator(absent)
+    absent.resume()
+    cluster.wait_for_convergence()
+    assert list(absent.disk.image.entries) == cluster.log.entries
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_operator_with_commits_that_the_vouched_ledger_lacks_stops_and_keeps_them(is_restarted):
+    cluster, absent = fork_by_vouching_for_old_disks(has_absent_commits=True)
+    leader, entries = cluster.find_leader(), absent.disk.image.entries
+    absent.check_replica = lambda: None
+    if is_restarted:
+        restart_operator(absent)
+    absent.resume()
+    with pytest.raises(ForkError, match="restart the operator without it"):
+        cluster.run_for(5000)
+    assert absent.disk.image.entries == entries
+    assert leader.replica.is_leader
+
+    absent.restore_disk(EMPTY_IMAGE)
+    absent.start()
+    cluster.wait_for_convergence()
+    assert list(absent.disk.image.entries) == cluster.log.entries

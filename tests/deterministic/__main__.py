@@ -1,0 +1,67 @@
+"""Run a range of seeds: python -m tests.deterministic --operators 5 --seeds 0:1000."""
+
+import functools
+import json
+import multiprocessing
+import os
+import sys
+import time
+import traceback
+from collections import Counter
+from collections.abc import Callable
+
+import click
+
+from tests.deterministic.consensus_run import run_consensus_seed
+from tests.deterministic.report import RunReport
+
+RUNNERS = {"consensus": run_consensus_seed}
+
+
+def run_seed(runner: Callable, operator_count: int, seed: int) -> tuple[int, RunReport | str]:
+    """Return the seed with its report, or with the traceback of its failure."""
+    try:
+        return seed, runner(operator_count, seed)
+    except Exception:
+        return seed, traceback.format_exc()
+
+
+def parse_seed_range(text: str) -> range:
+    start, _, stop = text.partition(":")
+    return range(int(start), int(stop or int(start) + 1))
+
+
+@click.command()
+@click.option("--operators", "operator_count", type=click.IntRange(1, 7), default=5)
+@click.option("--seeds", type=parse_seed_range, default="0:1000", help="START:STOP, or one seed.")
+@click.option("--processes", "process_count", type=click.IntRange(1), default=os.cpu_count())
+@click.option("--scope", type=click.Choice(list(RUNNERS)), default="consensus", show_default=True)
+def run_seeds(operator_count: int, seeds: range, process_count: int, scope: str) -> None:
+    """Print a JSON summary. Exit with status 1 if any seed fails."""
+    start_seconds = time.monotonic()
+    totals: Counter[str] = Counter()
+    failed_seeds = []
+    run = functools.partial(run_seed, RUNNERS[scope], operator_count)
+    with multiprocessing.Pool(process_count) as pool:
+        for seed, outcome in pool.imap_unordered(run, seeds, chunksize=4):
+            if isinstance(outcome, RunReport):
+                totals += outcome.counts
+            else:
+                failed_seeds.append(seed)
+                detail = outcome if len(seeds) == 1 else outcome.splitlines()[-1]
+                click.echo(f"seed {seed} failed: {detail}", err=True)
+    summary = {
+        "scope": scope,
+        "operators": operator_count,
+        "seeds": f"{seeds.start}:{seeds.stop}",
+        "passed_count": len(seeds) - len(failed_seeds),
+        "failed_seeds": sorted(failed_seeds),
+        "wall_seconds": round(time.monotonic() - start_seconds, 1),
+        "totals": dict(sorted(totals.items())),
+    }
+    click.echo(json.dumps(summary))
+    sys.exit(1 if failed_seeds else 0)
+
+
+if __name__ == "__main__":
+    run_seeds()

@@ -1,0 +1,95 @@
+"""A simulated process: an event loop around a production core that can crash, pause and stall."""
+
+from collections.abc import Callable
+
+from tests.deterministic.disk import PowerLossError
+from tests.deterministic.scheduler import Scheduler
+
+
+class Process:
+    """Subclasses create their core in boot(), and drive it in tick() and flush()."""
+
+    def __init__(self, name: str, scheduler: Scheduler) -> None:
+        self.name = name
+        self.scheduler = scheduler
+        self.is_running = False
+        self.start_count = 0
+        self.clock_offset_ms = 0.0
+        self.tick_interval_ms = 20.0
+        # The events within this time of the first one share a flush, as in a busy event loop.
+        self.flush_delay_ms = 0.0
+        self._is_flush_scheduled = False
+        self._paused_events: list[tuple] | None = None
+
+    @property
+    def is_active(self) -> bool:
+        return self.is_running and self._paused_events is None
+
+    @property
+    def now_ms(self) -> int:
+        return int(self.scheduler.now_ms + self.clock_offset_ms)
+
+    def boot(self) -> None:
+        raise NotImplementedError
+
+    def tick(self) -> None:
+        raise NotImplementedError
+
+    def flush(self) -> None:
+        raise NotImplementedError
+
+    def start(self) -> None:
+        if not self.is_running:
+            self.is_running = True
+            self.start_count += 1
+            self.boot()
+            self._schedule_timer(self.scheduler.random.random() * 10, self._run_tick)
+
+    def crash(self) -> None:
+        self.is_running = self._is_flush_scheduled = False
+        self._paused_events = None
+
+    def pause(self) -> None:
+        if self.is_active:
+            self._paused_events = []
+
+    def resume(self) -> None:
+        events, self._paused_events = self._paused_events, None
+        for callback, arguments in events or ():
+            self._run_callback(callback, *arguments)
+
+    def handle_event(self, callback: Callable, *arguments: object) -> None:
+        """Run callback in this process and flush. A stopped process loses the event."""
+        self._run_callback(self._run_and_flush, callback, *arguments)
+
+    def _run_callback(self, callback: Callable, *arguments: object) -> None:
+        if self._paused_events is not None:
+            self._paused_events.append((callback, arguments))
+        elif self.is_running:
+            try:
+                callback(*arguments)
+            except PowerLossError:
+                self.crash()
+
+    def _run_and_flush(self, callback: Callable, *arguments: object) -> None:
+        callback(*arguments)
+        if not self.flush_delay_ms:
+            self.flush()
+        elif not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self._schedule_timer(self.flush_delay_ms, self._run_delayed_flush)
+
+    def _run_delayed_flush(self) -> None:
+        self._is_flush_scheduled = False
+        self.flush()
+
+    def _run_tick(self) -> None:
+        self._schedule_timer(self.tick_interval_ms, self._run_tick)
+        self._run_and_flush(self.tick)
+
+    def _schedule_timer(self, delay_ms: float, callback: Callable) -> None:
+        self.scheduler.schedule(delay_ms, self._fire_timer, self.start_count, callback)
+
+    def _fire_timer(self, start_count: int, callback: Callable) -> None:
+        if start_count == self.start_count:
+            self._run_callback(callback)
