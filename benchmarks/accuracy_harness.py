@@ -1,0 +1,106 @@
+"""Runs a private job in one process, without a ledger or a network.
+
+The planner, the resident vectors, the clipping and the step rule are the production code. The
+noise is a seeded continuous Gaussian with the variance that the nodes' noise adds up to.
+"""
+
+import math
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.model.diaries import Diaries
+from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
+from choiceledger.privacy.clipping import sum_clipped_vectors
+from choiceledger.privacy.units import MAX_JOB_RHO_UNITS, QUANTIZED_NORM, RHO_UNIT
+from choiceledger.search.records import Estimate, JobContext, QueryPlan, StepResult, Task
+from choiceledger.search.resident_vectors import VectorSource, create_vector_source
+from choiceledger.search.step_rule import decide_step
+from choiceledger.search.tasks import create_planner, describe_task
+
+NOISE_INFLATION = 1.3
+_CHUNK_ROW_COUNT = 4096
+
+Rows = NDArray[np.int64]
+
+
+@dataclass(frozen=True)
+class HarnessResult:
+    parameter_names: tuple[str, ...]
+    parameters: NDArray[np.float64]
+    estimate: Estimate
+    context: JobContext
+    steps: list[StepResult]
+    planner_seconds: float
+
+    @property
+    def standard_errors(self) -> NDArray[np.float64]:
+        """NaN where the estimate has none."""
+        return np.array(self.estimate.standard_errors, float)
+
+    @property
+    def spent_share(self) -> float:
+        return 1 - self.steps[-1].remaining_rho_units / self.context.rho_units
+
+
+def sum_cohort(source: VectorSource, plan: QueryPlan, cohort: Rows) -> NDArray[np.int64]:
+    chunks = np.array_split(cohort, math.ceil(len(cohort) / _CHUNK_ROW_COUNT))
+    return sum(
+        sum_clipped_vectors(source.compute_vectors(plan, rows), plan.clip_norm) for rows in chunks
+    )
+
+
+def run_job(
+    task: Task,
+    diaries: Diaries,
+    epsilon: float,
+    seed: int,
+    *,
+    rows: Rows | None = None,
+    offline_fraction: float = 0.03,
+    sum_vectors: Callable[[QueryPlan, Rows], NDArray[np.int64]] | None = None,
+) -> HarnessResult:
+    """Run task to its end over the residents in rows (default: all).
+
+    sum_vectors replaces the in-process nodes, and diaries is then not read.
+    """
+    generator = np.random.default_rng([seed, 1])
+    if rows is None:
+        rows = np.arange(diaries.resident_count)
+    if sum_vectors is None:
+        source = create_vector_source(task, diaries, np.random.default_rng([seed, 2]))
+
+        def sum_vectors(plan: QueryPlan, cohort: Rows) -> NDArray[np.int64]:
+            return sum_cohort(source, plan, cohort)
+
+    remaining_units = min(convert_epsilon_to_rho_units(epsilon, DEFAULT_DELTA), MAX_JOB_RHO_UNITS)
+    context = JobContext(seed, remaining_units, len(rows), NOISE_INFLATION)
+    planner = create_planner(task, context)
+    steps: list[StepResult] = []
+    estimate, planner_seconds = Estimate(0.0), 0.0
+    while estimate.progress < 1:
+        planner_seconds -= time.perf_counter()
+        plan = planner.propose_query(remaining_units)
+        planner_seconds += time.perf_counter()
+        remaining_units -= plan.rho_units
+        assert remaining_units >= 0, f"the planner overspent by {-remaining_units} units"
+        cohort = rows[generator.random(len(rows)) >= offline_fraction]
+        noise = 2 * QUANTIZED_NORM * math.sqrt(NOISE_INFLATION / (2 * RHO_UNIT * plan.rho_units))
+        sums = sum_vectors(plan, cohort)
+        sums += np.rint(generator.normal(0, noise, plan.word_count)).astype(np.int64)
+        accepted_index = decide_step(plan, sums.tolist(), seed, len(steps) + 1)
+        unit = plan.clip_norm / QUANTIZED_NORM
+        steps.append(
+            StepResult(
+                plan, len(cohort), unit * sums, unit * noise, accepted_index, remaining_units
+            )
+        )
+        planner_seconds -= time.perf_counter()
+        estimate = planner.record_result(steps[-1])
+        planner_seconds += time.perf_counter()
+    parameters = plan.get_candidates()[accepted_index].astype(np.float64)
+    names = describe_task(task).parameter_names
+    return HarnessResult(names, parameters, estimate, context, steps, planner_seconds)

@@ -1,0 +1,37 @@
+"""Plans a fit: the scale query, and then the steps of the chosen proposer."""
+
+import numpy as np
+
+from choiceledger.model.specification import parse_model
+from choiceledger.search.fit_statistics import decode_statistic, unpack_blocks
+from choiceledger.search.plain_search import PlainSearch
+from choiceledger.search.records import Estimate, FitTask, JobContext, QueryPlan, StepResult
+from choiceledger.search.scales import estimate_scales, propose_scale_query
+from choiceledger.search.surrogate_search import SurrogateSearch
+from choiceledger.search.verdict import create_unconverged_estimate
+
+
+class FitPlanner:
+    def __init__(self, task: FitTask, context: JobContext) -> None:
+        self._task, self._context = task, context
+        self._model = parse_model(task.model_text)
+        self._incumbent = self._model.start_values
+        self._search: SurrogateSearch | PlainSearch | None = None
+
+    def propose_query(self, remaining_rho_units: int) -> QueryPlan:
+        if self._search is None:
+            return propose_scale_query(self._model, self._task, self._context, remaining_rho_units)
+        return self._search.propose_query(self._incumbent, remaining_rho_units)
+
+    def record_result(self, result: StepResult) -> Estimate:
+        self._incumbent = result.plan.get_candidates()[result.accepted_index].astype(np.float64)
+        if self._search is not None:
+            return self._search.record_result(result, self._incumbent)
+        model, task = self._model, self._task
+        measurements = unpack_blocks(decode_statistic(result.plan.statistic).blocks, result)
+        scales = estimate_scales(model, task, measurements["histograms"])
+        search_type = PlainSearch if task.proposer == "plain" else SurrogateSearch
+        self._search = search_type(model, task, self._context, scales)
+        if task.iteration_count == 1 or result.remaining_rho_units == 0:
+            return create_unconverged_estimate(model, {})
+        return Estimate(1 / task.iteration_count if task.iteration_count else 0.01)

@@ -1,0 +1,120 @@
+"""What a fit asks of each resident: the contents of `QueryPlan.statistic`.
+
+A resident's vector is a sequence of blocks. The node clips each block to its own bound and rescales
+it to its share of the unit ball, so an outlier in one block cannot distort another.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from choiceledger.search.arrays import FloatArray, limit_row_norms
+from choiceledger.search.records import StepResult
+
+# The centres of the histogram bins of the scale query, as natural logarithms.
+SCALE_BIN_CENTRES = np.arange(-10.5, 14.0, 1.5)
+# The tail block counts residents whose root mean square slope exceeds each of these.
+TAIL_THRESHOLDS = np.array([1.4, 2.0, 2.8, 4.0, 5.6])
+
+# In a probe query, candidate 1 is both the move and the centre of the probes. The slope probes
+# follow it, and then the curvature probes. Radii are in standard errors of a single resident.
+CENTRE_INDEX = 1
+SLOPE_RADIUS = 0.01
+CURVATURE_RADIUS = 0.1
+
+
+class Block(msgspec.Struct, frozen=True, array_like=True):
+    """A run of words with its own L2 bound.
+
+    Attributes:
+        amplitude: the norm in the vector of a block at its bound. The squares add up to 1.
+    """
+
+    name: str
+    word_count: int
+    bound: float
+    amplitude: float
+
+
+class ScaleStatistic(msgspec.Struct, frozen=True, tag="scale/1"):
+    """Block `histograms`: the resident's spread of each attribute, and then the trip count."""
+
+    blocks: tuple[Block, ...]
+
+
+class ProbeStatistic(msgspec.Struct, frozen=True, tag="probe/1"):
+    """Derivatives of the resident's log-likelihood at the centre, by finite differences.
+
+    Blocks, in any selection:
+        gain: the centre's gain over the incumbent.
+        slopes: one per slope probe, and a last word that fills the block up to its bound.
+        products: the lower triangle of the slopes' outer product, with its Frobenius norm.
+        curvature_level: the resident's curvatures as a multiple of expected_curvatures, minus 1.
+        curvature_shape: what that multiple leaves unexplained, one word per curvature probe.
+        tail: +-1 for each of TAIL_THRESHOLDS.
+        simulation: the mean simulation variance of the slopes.
+        likelihoods: the log-likelihood at the centre and the null log-likelihood.
+
+    Attributes:
+        variance_offsets: defines the `Coordinates` of the derivatives.
+        trip_limit: the derivatives of a longer diary are weighted by trip_limit / trip count.
+        is_replicated: score twice with separate draws, to cancel the simulation variance that
+            would otherwise inflate products and curvatures.
+    """
+
+    blocks: tuple[Block, ...]
+    phase: str
+    variance_offsets: tuple[float, ...]
+    trip_limit: float
+    draw_count: int
+    is_replicated: bool
+    slope_count: int
+    expected_curvatures: tuple[float, ...]
+
+
+class GainStatistic(msgspec.Struct, frozen=True, tag="gain/1"):
+    """Block `gains`: the gain of every further candidate over the incumbent."""
+
+    blocks: tuple[Block, ...]
+
+
+FitStatistic = ScaleStatistic | ProbeStatistic | GainStatistic
+
+_DECODER = msgspec.msgpack.Decoder(FitStatistic)
+
+
+def decode_statistic(data: bytes) -> FitStatistic:
+    statistic: FitStatistic = _DECODER.decode(data)
+    return statistic
+
+
+@dataclass(frozen=True)
+class Measurement:
+    """The cohort's mean of a block, with the standard deviation of the noise in each word."""
+
+    means: FloatArray
+    noise: float
+    bound: float
+
+
+def pack_blocks(blocks: tuple[Block, ...], values: Mapping[str, FloatArray]) -> FloatArray:
+    """Return the residents' vectors from the values of each block, shape (row_count, words)."""
+    parts = []
+    for block in blocks:
+        rows = values[block.name].reshape(-1, block.word_count)
+        rows = np.where(np.isfinite(rows).all(axis=1, keepdims=True), rows, 0.0)
+        parts.append(limit_row_norms(rows, block.bound) * (block.amplitude / block.bound))
+    return np.hstack(parts)
+
+
+def unpack_blocks(blocks: tuple[Block, ...], result: StepResult) -> dict[str, Measurement]:
+    measurements = {}
+    start = 0
+    for block in blocks:
+        scale = block.bound / block.amplitude / result.cohort_size
+        means = scale * result.sums[start : start + block.word_count]
+        measurements[block.name] = Measurement(means, scale * result.noise_stddev, block.bound)
+        start += block.word_count
+    return measurements

@@ -1,0 +1,69 @@
+"""Predicts a fit's precision from public counts alone."""
+
+import math
+
+import msgspec
+import numpy as np
+
+from choiceledger.search.fit_statistics import TAIL_THRESHOLDS
+from choiceledger.search.records import JobContext
+from choiceledger.search.schedule import CALIBRATION_COUNT, Schedule
+from choiceledger.search.verdict import MAX_WHITENED_NOISE
+
+_TYPICAL_APPROACH_COUNT = 10
+_TYPICAL_QUERY_VARIANCE = 0.1
+
+
+class Forecast(msgspec.Struct, frozen=True):
+    """The expected outcome of a fit of a typical, correctly specified model.
+
+    Attributes:
+        noise_ratio: the privacy noise in an estimate over its sampling standard error.
+        standard_error_ratio: the reported standard error over that of a non-private fit.
+        effective_resident_count: the size of a non-private survey of the same precision.
+        budget_share: the part of the requested budget that the fit will spend.
+    """
+
+    iteration_count: int
+    noise_ratio: float
+    standard_error_ratio: float
+    effective_resident_count: int
+    budget_share: float
+    warnings: tuple[str, ...] = ()
+
+
+def forecast_fit(
+    context: JobContext, parameter_count: int, iteration_count: int | None
+) -> Forecast:
+    """Follow the schedule's own allocations through a typical number of queries."""
+    schedule = Schedule(context, parameter_count)
+    approach_count = round(_TYPICAL_APPROACH_COUNT * schedule.queries_per_gradient)
+    calibration_count = round(CALIBRATION_COUNT * schedule.queries_per_gradient**2)
+    remaining_units = int(0.99 * context.rho_units)
+    for _ in range(approach_count):
+        remaining_units -= schedule.allocate_approach(1.0, remaining_units).rho_units
+    for _ in range(calibration_count):
+        remaining_units -= schedule.allocate_calibration(1.0, remaining_units).rho_units
+    unknown_tail = np.zeros(len(TAIL_THRESHOLDS))
+    refinement = schedule.plan_refinement(
+        unknown_tail, 1.0, _TYPICAL_QUERY_VARIANCE, remaining_units
+    )
+    variance = refinement.clip.noise_variance + refinement.clip.bias_variance
+    variance += _TYPICAL_QUERY_VARIANCE / refinement.query_count
+    required_count = 2 + approach_count + calibration_count + refinement.query_count
+    warnings = []
+    if variance / context.resident_count > MAX_WHITENED_NOISE**2:
+        warnings.append(
+            "the fit will be too noisy to interpret; raise epsilon or use fewer parameters"
+        )
+    if iteration_count is not None and iteration_count < required_count:
+        warnings.append(f"{iteration_count} iterations may be too few; expect {required_count}")
+    unspent_share = refinement.reserved_units / max(context.rho_units, 1)
+    return Forecast(
+        iteration_count=iteration_count or required_count,
+        noise_ratio=math.sqrt(variance),
+        standard_error_ratio=math.sqrt(1 + variance),
+        effective_resident_count=round(context.resident_count / (1 + variance)),
+        budget_share=min(1.0, 1.02 - unspent_share),
+        warnings=tuple(warnings),
+    )

@@ -1,0 +1,78 @@
+"""Places the probes of a query around its centre.
+
+Short one-sided probes along a whitened basis give a resident's slopes. A longer probe in the span
+of that basis then gives a curvature, from how far it falls below the tangent plane. Mirrored pairs
+would need twice the candidates, and could not cover 40 parameters in one query.
+"""
+
+import numpy as np
+
+from choiceledger.search.arrays import FloatArray, compute_quadratic_forms, compute_whitening
+from choiceledger.search.fit_statistics import CURVATURE_RADIUS, SLOPE_RADIUS
+from choiceledger.search.records import CANDIDATE_COUNT
+from choiceledger.search.scales import Scales
+
+PROBE_COUNT = CANDIDATE_COUNT - 2
+_MAX_SLOPE_COUNT = 48
+# No probe changes a logarithmic coordinate by more, however flat the likelihood is.
+_MAX_LOGARITHMIC_OFFSET = 0.3
+
+
+def count_slope_probes(parameter_count: int) -> int:
+    """A larger model is probed in a different random subspace by each query."""
+    return min(parameter_count, _MAX_SLOPE_COUNT)
+
+
+def create_slope_offsets(
+    scales: Scales, information: FloatArray, generator: np.random.Generator, sign: int
+) -> FloatArray:
+    """Return offsets, one per row, along which residents' slopes are uncorrelated.
+
+    Alternating sign between queries cancels what remains of the error of a one-sided difference.
+    """
+    directions = compute_whitening(information).T
+    slope_count = count_slope_probes(len(directions))
+    if slope_count < len(directions):
+        directions = _draw_orthonormal_rows(generator, slope_count, len(directions)) @ directions
+    return _limit_offsets(scales, sign * SLOPE_RADIUS * directions)
+
+
+def create_curvature_offsets(
+    scales: Scales,
+    curvature: FloatArray,
+    slope_offsets: FloatArray,
+    priority_directions: FloatArray,
+    generator: np.random.Generator,
+) -> FloatArray:
+    """Return offsets of equal expected curvature: priority_directions, and then random ones."""
+    slope_count = len(slope_offsets)
+    basis = compute_whitening(slope_offsets @ curvature @ slope_offsets.T).T @ slope_offsets
+    projected = priority_directions @ curvature @ basis.T
+    projected = projected[np.linalg.norm(projected, axis=1) > 1e-9]
+    rotations = [
+        _draw_orthonormal_rows(generator, slope_count, slope_count)
+        for _ in range(PROBE_COUNT // slope_count)
+    ]
+    directions = np.vstack([projected, *rotations])[: PROBE_COUNT - slope_count] @ basis
+    lengths = np.sqrt(compute_quadratic_forms(curvature, directions))
+    return _limit_offsets(scales, CURVATURE_RADIUS * directions / lengths[:, None])
+
+
+def compute_probe_coefficients(slope_offsets: FloatArray, offsets: FloatArray) -> FloatArray:
+    """Return the matrix that expresses offsets as combinations of slope_offsets."""
+    scales = np.maximum(np.linalg.norm(slope_offsets, axis=0), 1e-300)
+    coefficients: FloatArray = np.linalg.lstsq((slope_offsets / scales).T, (offsets / scales).T)[0]
+    return coefficients.T
+
+
+def _draw_orthonormal_rows(generator: np.random.Generator, count: int, size: int) -> FloatArray:
+    columns, triangle = np.linalg.qr(generator.standard_normal((size, count)))
+    rows: FloatArray = (columns * np.sign(np.diag(triangle))).T
+    return rows
+
+
+def _limit_offsets(scales: Scales, offsets: FloatArray) -> FloatArray:
+    limits = np.where(scales.is_logarithmic, _MAX_LOGARITHMIC_OFFSET, np.inf)
+    limits = np.minimum(limits, (scales.upper - scales.lower) / 2.5)
+    excess: FloatArray = np.maximum(np.max(np.abs(offsets) / limits, axis=1, keepdims=True), 1)
+    return offsets / excess

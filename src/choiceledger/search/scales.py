@@ -1,0 +1,139 @@
+"""A fit's first query finds the units of the attributes, and from them the starting point."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.model.structure import Model
+from choiceledger.search.arrays import FloatArray, invert_information, unpack_triangle
+from choiceledger.search.budget import BlockRequest, allocate_blocks, create_plan, round_candidates
+from choiceledger.search.coordinates import Coordinates
+from choiceledger.search.fit_statistics import SCALE_BIN_CENTRES, Measurement, ScaleStatistic
+from choiceledger.search.records import FitTask, JobContext, QueryPlan
+
+# A starting coefficient or standard deviation moves the utility of a typical trip by this much.
+_START_UTILITY = 0.5
+_START_SIGMA = 0.5
+# A histogram's peak counts when it is this many standard deviations above the noise.
+_SIGNIFICANCE = 3.5
+_DEFAULT_TRIP_COUNT = 20.0
+
+
+@dataclass(frozen=True)
+class Scales:
+    """The scale of the problem. Arrays are per parameter, in `coordinates`.
+
+    Attributes:
+        trip_count: the geometric mean of the trips per resident.
+        long_trip_count: a length that few diaries exceed.
+        units: a change that alters a typical utility by about 1, or a lognormal coefficient or a
+            variance by a factor of e.
+        is_logarithmic: whether the coordinate is a logarithm.
+        information: a rough guess of one resident's information about each coordinate alone.
+    """
+
+    coordinates: Coordinates
+    lower: FloatArray
+    upper: FloatArray
+    start: FloatArray
+    units: FloatArray
+    is_logarithmic: NDArray[np.bool_]
+    information: FloatArray
+    trip_count: float
+    long_trip_count: float
+
+
+def propose_scale_query(
+    model: Model, task: FitTask, context: JobContext, remaining_units: int
+) -> QueryPlan:
+    histogram_count = len(model.parameters) + 1
+    word_count = histogram_count * len(SCALE_BIN_CENTRES)
+    request = BlockRequest("histograms", word_count, math.sqrt(histogram_count), 0.02, 1e-3)
+    allocation = allocate_blocks(context, [request], 0.025 * remaining_units)
+    start = [task.start_values.get(item.name, item.value) for item in model.parameters]
+    candidates = round_candidates(model, np.array([start]))
+    return create_plan(candidates, ScaleStatistic(allocation.blocks), allocation.rho_units)
+
+
+def estimate_scales(model: Model, task: FitTask, histograms: Measurement) -> Scales:
+    *spread_masses, trip_masses = histograms.means.reshape(-1, len(SCALE_BIN_CENTRES))
+    trip_count = max(_locate_peak(trip_masses, histograms.noise) or _DEFAULT_TRIP_COUNT, 1.0)
+    occupied_bins = SCALE_BIN_CENTRES[trip_masses > max(_SIGNIFICANCE * histograms.noise, 1e-3)]
+    long_trip_count = max(4 * trip_count, math.exp(occupied_bins.max(initial=0.0)))
+
+    count = len(model.parameters)
+    start, units, offsets, information = np.zeros((4, count))
+    random_names = {item.location.name for item in model.random_coefficients}
+    for index, (parameter, masses) in enumerate(zip(model.parameters, spread_masses, strict=True)):
+        # An attribute that too few residents have is most often an indicator.
+        spread = _locate_peak(masses, histograms.noise) or 0.4 / (parameter.scale or 1.0)
+        is_lognormal = parameter.kind in ("mu", "sigma")
+        unit = 1 / _START_UTILITY if is_lognormal else 1 / spread
+        own_variance = 2 * unit**2 / trip_count
+        start_sd = _START_SIGMA if is_lognormal else _START_UTILITY / spread
+        units[index] = 1.0 if is_lognormal or parameter.is_spread else unit
+        if parameter.is_spread:
+            start[index], offsets[index], information[index] = start_sd, own_variance, 0.5
+        else:
+            start[index] = math.log(_START_UTILITY / spread) if is_lognormal else 0.0
+            information[index] = 1 / (own_variance + (parameter.name in random_names) * start_sd**2)
+        if parameter.has_start:
+            start[index] = parameter.value
+        start[index] = task.start_values.get(parameter.name, start[index])
+
+    coordinates = Coordinates(offsets)
+    return Scales(
+        coordinates=coordinates,
+        lower=coordinates.convert_to_points(model.lower_bounds),
+        upper=coordinates.convert_to_points(model.upper_bounds),
+        start=coordinates.convert_to_points(round_candidates(model, start)),
+        units=units,
+        is_logarithmic=np.array([item.kind in ("sd", "mu", "sigma") for item in model.parameters]),
+        information=information,
+        trip_count=trip_count,
+        long_trip_count=long_trip_count,
+    )
+
+
+def _locate_peak(masses: FloatArray, noise: float) -> float | None:
+    """Return the geometric mean around the fullest pair of bins, or None if noise hides it."""
+    pair_masses = masses[:-1] + masses[1:]
+    peak_index = int(pair_masses.argmax())
+    if pair_masses[peak_index] <= max(_SIGNIFICANCE * math.sqrt(2) * noise, 1e-6):
+        return None
+    window = slice(max(peak_index - 1, 0), peak_index + 3)
+    weights = np.maximum(masses[window] - noise, 0)
+    return math.exp(weights @ SCALE_BIN_CENTRES[window] / weights.sum())
+
+
+def create_start_information(
+    model: Model, task: FitTask, scales: Scales, resident_count: int
+) -> FloatArray:
+    """Return the guess of one resident's information matrix, from an earlier fit if given."""
+    information = np.diag(scales.information)
+    covariance = unpack_triangle(np.frombuffer(task.start_covariance, "<f8"))
+    if len(covariance) == 0 or not np.isfinite(covariance).all():
+        return information
+    variances = np.diag(covariance)
+    if variances.min() <= 0:
+        return information
+    if np.linalg.eigvalsh(covariance / np.sqrt(np.outer(variances, variances)))[0] < 1e-8:
+        return information
+    earlier_indices = {name: index for index, name in enumerate(task.start_values)}
+    parameters = scales.coordinates.convert_to_parameters(scales.start)
+    # The delta method does not hold for a standard deviation that is close to zero.
+    indices = [
+        index
+        for index, item in enumerate(model.parameters)
+        if item.name in earlier_indices
+        and not (
+            item.is_spread and parameters[index] ** 2 < 16 * variances[earlier_indices[item.name]]
+        )
+    ]
+    matched = [earlier_indices[model.parameter_names[index]] for index in indices]
+    derivatives = scales.coordinates.compute_derivatives(scales.start)[indices]
+    precision = invert_information(covariance)[np.ix_(matched, matched)] / resident_count
+    information[np.ix_(indices, indices)] = precision * np.outer(derivatives, derivatives)
+    return information
