@@ -11,8 +11,7 @@
 The quorum intersects every majority that counted a vote or acknowledgement of an earlier
 incarnation. The operator in the intersection either acted before reporting, so its report covers
 what this replica forgot, or acted afterwards, so its message carries the new incarnation and
-cancels the earlier one (Michael, Ports, Sharma and Szekeres, "Recovering Shared Objects Without
-Stable Storage", DISC 2017).
+cancels the earlier one.
 """
 
 from collections.abc import Collection, Sequence

@@ -1,0 +1,48 @@
+# Recovery from old and empty disks
+
+**Problem.** Raft assumes that a disk never goes back in time. A restored backup breaks that, and
+here a lost entry can undo a revocation. An old disk looks valid to its owner, so every start has to
+be treated as a possible restore. With recovery skipped for non-empty disks, as in plain Raft, 59 of
+400 simulated seeds lost a committed entry or forked with 3 operators, and 16 of 400 with 5.
+
+## One round instead of two
+
+The first plan was to read a quorum's incarnation vectors, choose a higher number, and announce it
+under a separate nonce. Putting the nonce in the low 40 bits of the incarnation merges the rounds: a
+reply that carries exactly the announced value proves that it is fresh and that the responder knows
+nothing higher. An intact disk recovers in one round trip, an old one in two.
+
+The cost: a start that reached only one operator and was then forgotten can leave a higher
+incarnation there. The owner recovers again when it hears of it. Adopting the number without
+recovering was rejected, because no quorum would have stored it and a later start could fall below it.
+
+## Quorum size
+
+For an even membership, `N/2` other operators already intersect every majority, which would let a
+successor join three operators of which one is dead. It was rejected on paper: with four operators
+and a fifth being added, the recovering operator, one other and the newcomer are a majority of five
+that the two remaining operators know nothing of. The quorum stays `N/2 + 1`, and a dead operator is
+removed before its successor is added. The leader refuses the other order when it would stall.
+
+The same argument found a hole at size two, which every replacement among three passes through. A
+and the newcomer can commit the addition without B; A, restored from before it, then recovers from B
+alone. An addition therefore also needs a majority of the earlier membership.
+
+Accepting any majority of reports, recovered or not, failed 16 of 400 seeds with 3 operators and 4 of
+400 with 5. "All the others" is further refused when a majority of the logs is empty, since that
+loss is visible and outside the fault model.
+
+## Vouching
+
+An operator that returns after a vouch may have a longer log, a higher term, or may still believe
+that it leads. Ordering logs by `(vouch_count, term, index)` handles votes but needs a second rule
+for appends and a third for terms. Moving the term to the next multiple of 10^9 covers all three
+with Raft's existing comparisons, and tells any later leader that it must write the vouched epoch.
+
+## Stalls
+
+Timeouts run on a clock that advances at most 100 ms per reading. A process that was stalled has not
+read its sockets yet, so the gap is no evidence against its peers. The same rule absorbs clock jumps.
+In simulated time, over 500 leader crashes each, the first commit of the next leader came after a
+median of 760 ms with 3 operators (99th percentile 1,140 ms, worst 2,020 ms) and 670 ms with 5
+(1,020 ms, worst 1,050 ms).
