@@ -57,9 +57,12 @@ def import_command(
     from choiceledger.errors import ChoiceLedgerError
     from choiceledger.node.importer import import_diaries
     from choiceledger.node.inputs.mapping import DiaryMapping, read_mapping
+    from choiceledger.transport.addresses import parse_address
 
-    if not diary_paths and (replace_trips or not residents_path):
-        raise ChoiceLedgerError("name at least one diary file")
+    if not diary_paths and not residents_path:
+        raise ChoiceLedgerError("name at least one diary file, or --residents")
+    if operator_address is not None:
+        parse_address(operator_address)
     summary = import_diaries(
         directory,
         diary_paths,

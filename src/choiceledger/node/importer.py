@@ -9,6 +9,7 @@ import numpy as np
 from choiceledger.node.enrolment import LinkFile, count_changed_rules, merge_residents
 from choiceledger.node.exports import find_resident_row
 from choiceledger.node.inputs.diary_files import ERASED_ROW
+from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.mapping import POPULATION_MAPPING, DiaryMapping
 from choiceledger.node.inputs.merger import TripMerger
 from choiceledger.node.residents import ResidentRow
@@ -82,6 +83,8 @@ def import_diaries(
             merger.add_snapshot(previous, _list_erased_rows(merged))
         retained_trip_count = merger.input_trip_count
         merger.add_files(diary_paths, mapping or POPULATION_MAPPING, find_row)
+        if replace_trips and previous.diaries.trip_count and not merger.input_trip_count:
+            raise InputError("the files hold no trips, so --replace would discard every diary")
         trip_count = _write_store(writer, merger, merged)
         links.save_links()
     return ImportSummary(

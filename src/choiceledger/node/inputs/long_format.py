@@ -85,12 +85,7 @@ class LongDiaryFile(DiaryFile):
         return TripBlock(resident_rows[is_included], batch.row_numbers, columns)
 
     def _parse_flags(self, batch: Batch, name: str) -> NDArray[np.float64]:
-        def parse_flag(text: str) -> float:
-            if (value := self.parser.parse_value(text)) not in (0.0, 1.0):
-                raise ValueError(f"expected 0 or 1; got {text!r}")
-            return float(value == 1.0)
-
-        return batch.get_cells(compute_column_key(name)).parse_numbers(parse_flag)
+        return batch.get_cells(compute_column_key(name)).parse_numbers(self.parser.parse_flag)
 
     def _find_mode_index(self, text: str) -> int:
         mode = self._resolver.resolve_label(self.parser.parse_text(text))

@@ -3,8 +3,11 @@
 import difflib
 import re
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
+import msgspec
+
+from choiceledger.ledger.entries import Rule
 from choiceledger.node.inputs.diary_files import parse_identifier
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.table_files import TableFile, format_location, normalize_column_name
@@ -16,6 +19,8 @@ MAX_RESIDENT_ID_LENGTH = 128
 _REQUIRED_COLUMNS = ("resident_id", "purposes", "epsilon_allowance")
 # A misspelled restriction that was ignored would widen a resident's consent.
 _RESTRICTION_COLUMNS = ("institutions", "columns", "expires_at", "public_key", "erased")
+
+_Value = TypeVar("_Value")
 
 
 def read_residents(path: Path) -> list[ResidentRow]:
@@ -29,11 +34,11 @@ def read_residents(path: Path) -> list[ResidentRow]:
         "node": ("node", parse_identifier),
         "purposes": ("purposes", _parse_purposes),
         "epsilon_allowance": ("epsilon_allowance", lambda text: _parse_allowance(text, parser)),
-        "institutions": ("institutions", lambda text: _split_list(text) or None),
+        "institutions": ("institutions", _parse_institutions),
         "columns": ("columns", _parse_column_names),
         "expires_at": ("expires_at_ms", _parse_expiry),
         "public_key": ("public_key", _parse_public_key),
-        "erased": ("is_erased", lambda text: _parse_flag(text, parser)),
+        "erased": ("is_erased", lambda text: bool(text) and parser.parse_flag(text)),
     }
     for key in table.column_names.keys() - fields.keys():
         for expected in difflib.get_close_matches(key, _RESTRICTION_COLUMNS, 1, cutoff=0.62):
@@ -62,6 +67,8 @@ def read_residents(path: Path) -> list[ResidentRow]:
 
 
 def _parse_resident_id(text: str) -> str:
+    if text.casefold() in ("total", "totals", "sum"):
+        raise ValueError(f"{text!r} is not a resident; remove the row of totals")
     if len(text) > MAX_RESIDENT_ID_LENGTH or text.startswith(FORMULA_PREFIXES):
         raise ValueError(
             f"{text[:40]!r} must have at most {MAX_RESIDENT_ID_LENGTH} characters, and not start "
@@ -70,38 +77,47 @@ def _parse_resident_id(text: str) -> str:
     return parse_identifier(text)
 
 
-def _split_list(text: str) -> tuple[str, ...]:
+def _check_rule_field(name: str, value: _Value) -> _Value:
+    """Return value if the ledger accepts it, so that enrolment cannot fail later."""
+    try:
+        msgspec.convert({"purposes": (), "epsilon_allowance": 0, name: value}, Rule)
+    except msgspec.ValidationError as error:
+        raise ValueError(f"{str(value)[:40]} is out of range: {error}") from None
+    return value
+
+
+def _split_names(text: str) -> tuple[str, ...]:
     return tuple(dict.fromkeys(filter(None, map(str.strip, text.split(";")))))
+
+
+def _parse_institutions(text: str) -> tuple[str, ...] | None:
+    return _check_rule_field("institutions", _split_names(text) or None)
 
 
 def _parse_purposes(text: str) -> tuple[str, ...]:
     if "," in text or "|" in text:
         raise ValueError(f"separate the names in {text!r} with semicolons")
-    return _split_list(text)
+    return _check_rule_field("purposes", _split_names(text))
 
 
 def _parse_column_names(text: str) -> tuple[str, ...] | None:
-    return tuple(map(normalize_column_name, _parse_purposes(text))) or None
+    names = _split_names(text.replace(",", ";"))
+    return _check_rule_field("columns", tuple(map(normalize_column_name, names)) or None)
 
 
 def _parse_allowance(text: str, parser: ValueParser) -> float:
-    allowance = parser.parse_number(text)
-    if allowance is None or allowance < 0:
-        raise ValueError(f"expected a number of at least 0; got {text!r}")
-    return allowance
+    if (allowance := parser.parse_number(text)) is None:
+        raise ValueError(f"expected a number; got {text!r}")
+    return _check_rule_field("epsilon_allowance", allowance)
 
 
 def _parse_expiry(text: str) -> int | None:
-    return round(parse_time(text).timestamp() * 1000) if text else None
+    if not text:
+        return None
+    return _check_rule_field("expires_at_ms", round(parse_time(text).timestamp() * 1000))
 
 
 def _parse_public_key(text: str) -> bytes | None:
     if not re.fullmatch("(?:[0-9a-fA-F]{64})?", text):
         raise ValueError(f"expected 64 hexadecimal digits; got {text!r}")
     return bytes.fromhex(text) or None
-
-
-def _parse_flag(text: str, parser: ValueParser) -> bool:
-    if (value := parser.parse_value(text)) not in (None, 0.0, 1.0):
-        raise ValueError(f"expected 0 or 1; got {text!r}")
-    return value == 1.0

@@ -98,7 +98,7 @@ def _format_cell(value: object) -> str:
     if isinstance(value, float) and value.is_integer():
         value = int(value)
     text = value.decode(errors="backslashreplace") if isinstance(value, bytes) else str(value)
-    text = unicodedata.normalize("NFKC", text).strip()
+    text = unicodedata.normalize("NFC", text).strip()
     if _CONTROL_CHARACTER.search(text):
         raise ValueError(f"{text[:40]!r} has a line break or another control character")
     if len(text) > MAX_TEXT_LENGTH:
@@ -276,8 +276,8 @@ class TableFile:
         for row_number, field_count in list(irregular_rows.items()):
             if field_count:
                 raise InputError(
-                    f"{self.path}, row {row_number}: {field_count} fields, but the header has "
-                    f"{len(self._header)}; a value that contains {self.delimiter!r} needs quotes"
+                    f"{self.path}, row {row_number}: the header has {len(self._header)} fields "
+                    f"and this row {field_count}; quote a value that contains {self.delimiter!r}"
                 )
 
     def _drop_blank_rows(self, batch: Batch) -> Batch:

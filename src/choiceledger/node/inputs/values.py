@@ -23,11 +23,16 @@ MAX_LABEL_COUNT = 100_000
 
 _MISSING_TEXTS = frozenset({"", "na", "n/a", "#n/a", "nan", "null"})
 _BOOLEANS = {"true": 1.0, "yes": 1.0, "false": 0.0, "no": 0.0}
+_TYPOGRAPHIC_CHARACTERS = str.maketrans(
+    "\N{MINUS SIGN}\N{NO-BREAK SPACE}\N{NARROW NO-BREAK SPACE}", "-  "
+)
 _NUMBER = re.compile(r"[-+]?(?:\d+[.,]?\d*|[.,]\d+)(?:[eE][-+]?\d+)?|[-+]?(?i:inf|infinity)")
 _GROUPED_NUMBER = re.compile(r"[-+]?[1-9]\d{0,2}([.,' ])\d{3}(?:\1\d{3})*(?!\1)(?:([.,])\d*)?")
 # A number with a unit, a currency or brackets: 12 min, $1.50, CHF 3, (0.8).
 _QUANTITY = re.compile(r"\W{0,3}(?:[A-Z]{3} )?\d[\d.,' ]*\D*")
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
+# The start of a date in any order: 2026-03-02, 2/3/26, 02.03.2026, 2 Mar 2026.
+_ANY_DATE = re.compile(r"\d{1,4}([-/. ])(?:\d\d?|[A-Za-z]{3,9})\1\d{1,4}(?![\d.,])")
 _KIND_DESCRIPTIONS = {"number": "a number", "time": "a date", "text": "text"}
 
 Value = float | datetime.datetime | str | None
@@ -75,7 +80,7 @@ class ValueParser:
         number = _BOOLEANS.get(text.casefold(), self.parse_number(text))
         if number is not None:
             return None if number in self._missing_numbers else number
-        if _ISO_DATE.match(text):
+        if _ANY_DATE.match(text):
             return parse_time(text)
         if _QUANTITY.fullmatch(text):
             raise ValueError(
@@ -84,9 +89,14 @@ class ValueParser:
             )
         return text
 
+    def parse_flag(self, text: str) -> bool:
+        if (value := self.parse_value(text)) not in (0.0, 1.0):
+            raise ValueError(f"expected 0 or 1; got {text!r}")
+        return value == 1.0
+
     def parse_number(self, text: str) -> float | None:
         """Return the finite number that text spells, or None if it spells no number."""
-        digits = text.replace("\N{MINUS SIGN}", "-")
+        digits = text.translate(_TYPOGRAPHIC_CHARACTERS)
         if grouped := _GROUPED_NUMBER.fullmatch(digits):
             digits = self._remove_grouping(digits, grouped[1])
         if not _NUMBER.fullmatch(digits):

@@ -1,0 +1,61 @@
+"""A node directory that tests fill through the importer."""
+
+import functools
+import tomllib
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from choiceledger.node.exports import ExportedValue, export_diary
+from choiceledger.node.importer import ImportSummary, import_diaries
+from choiceledger.node.inputs.mapping import DiaryMapping
+from choiceledger.node.residents import ResidentRow
+from choiceledger.node.store import DiaryStore
+from choiceledger.simulation.resident_keys import derive_resident_seed
+
+EXAMPLES = Path(__file__).parents[2] / "examples" / "node-host"
+RESIDENTS = [ResidentRow(name, ("planning",), 3.0) for name in ("r001", "r002", "r003")]
+
+Trips = dict[str, list[dict[str, ExportedValue]]]
+
+
+class Host:
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir(exist_ok=True)
+        self.directory = directory
+        self.store = DiaryStore(directory)
+
+    def write_file(self, content: str | bytes | Path, name: str = "diary.csv") -> Path:
+        if isinstance(content, Path):
+            return content
+        path = self.directory / name
+        path.write_bytes(content.encode() if isinstance(content, str) else content)
+        return path
+
+    def import_files(
+        self, *contents: str | bytes | Path, mapping: str = "", **options: Any
+    ) -> ImportSummary:
+        paths = [self.write_file(text, f"diary{index}.csv") for index, text in enumerate(contents)]
+        options.setdefault("derive_seed", functools.partial(derive_resident_seed, b"secret"))
+        return import_diaries(
+            self.directory,
+            paths,
+            options.pop("residents", RESIDENTS),
+            mapping=msgspec.convert(tomllib.loads(mapping), DiaryMapping),
+            **options,
+        )
+
+    def read_trips(self) -> Trips:
+        """Return every diary, with column names in lower case."""
+        snapshot = self.store.load_snapshot()
+        return {
+            resident.resident_id: [
+                {name.lower(): value for name, value in trip.items()}
+                for trip in export_diary(snapshot, resident.resident_id)
+            ]
+            for resident in snapshot.residents
+        }
+
+    def read_column(self, name: str) -> list[ExportedValue]:
+        return [trip[name] for trips in self.read_trips().values() for trip in trips]
