@@ -22,6 +22,11 @@ _REJECTION_DELAY_SECONDS = 0.25
 class RequestClass(enum.StrEnum):
     READ = "read"
     REVOCATION = "revocation"
+    SURPLUS_REVOCATION = "surplus revocation"  # From an unknown key, or beyond one key's rate.
+    RESIDENT_READ = "resident read"
+    SURPLUS_RESIDENT = "surplus resident"  # Likewise, for grants and reads.
+    PAGE = "page"
+    MONITORING = "monitoring"
     WRITE = "write"  # Grants and cancellations.
     MODEL = "model"  # Requests that parse a model: plans and submissions.
     BULK = "bulk"  # Reads of up to a few milliseconds each: pages of the log or of a trajectory.
@@ -40,6 +45,11 @@ class Limits:
 LIMITS = {
     RequestClass.READ: Limits(4000, 400, 4096),
     RequestClass.REVOCATION: Limits(2000, 1000, 8192),
+    RequestClass.SURPLUS_REVOCATION: Limits(10, 50, 128),
+    RequestClass.RESIDENT_READ: Limits(500, 200, 1024),
+    RequestClass.SURPLUS_RESIDENT: Limits(50, 50, 128),
+    RequestClass.PAGE: Limits(500, 200, 512),
+    RequestClass.MONITORING: Limits(100, 50, 128),
     RequestClass.WRITE: Limits(200, 200, 1024),
     RequestClass.MODEL: Limits(10, 20, 32),
     RequestClass.BULK: Limits(100, 20, 64),

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Mapping
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -11,7 +12,7 @@ from choiceledger.api import protocol
 from choiceledger.api.protocol import HttpErrorCode
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
-from choiceledger.operator.http.admission import Limiter
+from choiceledger.operator.http.admission import Limiter, RequestClass
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.routing import Call, Route
 from choiceledger.transport.identity import Identity, verify_certificate
@@ -23,10 +24,12 @@ _BODY_TIMEOUT_SECONDS = 10
 
 
 class Endpoint:
-    def __init__(self, service: "OperatorService", route: Route, limiter: Limiter) -> None:
+    def __init__(
+        self, service: "OperatorService", route: Route, limiters: Mapping[RequestClass, Limiter]
+    ) -> None:
         self._service = service
         self._route = route
-        self._limiter = limiter
+        self._limiters = limiters
         self._ledger_id = service.credentials.genesis_hash.hex()
 
     async def handle_request(self, request: web.Request) -> web.StreamResponse:
@@ -35,14 +38,17 @@ class Endpoint:
         checkpoint = self._read_checkpoint(request)
         # The body comes before admission, so that a slow sender holds no slot.
         body = await self._read_body(request) if request.can_read_body else b""
-        async with self._limiter.admit_request():
+        call = Call(service, request, identity, body)
+        request_class = route.request_class
+        limiter = self._limiters[request_class(call) if callable(request_class) else request_class]
+        async with limiter.admit_request():
             if route.has_read_barrier:
                 await service.confirm_read()
                 if checkpoint is not None:
                     service.require_checkpoint(checkpoint)
             if identity is not None:
                 service.state.require_valid_credential(identity.name)
-            result = await route.handler(Call(service, request, identity, body))
+            result = await route.handler(call)
         if isinstance(result, web.StreamResponse):
             response = result
         else:

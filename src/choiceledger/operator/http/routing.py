@@ -22,6 +22,8 @@ _Document = TypeVar("_Document")
 
 # The roles of a route that needs no client certificate.
 PUBLIC: frozenset[Role] = frozenset()
+# Where browsers reach the operators, if that is not at the members' HTTP addresses.
+PUBLIC_ADDRESSES = web.AppKey("public_addresses", tuple[str, ...])
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,6 +61,7 @@ class Route:
     Attributes:
         handler: returns a response, encoded JSON as bytes, or a document to encode as JSON.
         roles: the roles whose certificates are accepted, or PUBLIC.
+        request_class: whose limits apply, or a function that decides this for each request.
         has_read_barrier: whether the server confirms a majority and the client's checkpoint
             first. If so, `service.state` is linearizable until the handler's first await.
     """
@@ -67,6 +70,6 @@ class Route:
     path: str
     handler: Callable[[Call], Awaitable[object]]
     roles: frozenset[Role]
-    request_class: RequestClass = RequestClass.READ
+    request_class: RequestClass | Callable[[Call], RequestClass] = RequestClass.READ
     has_read_barrier: bool = True
     max_body_bytes: int = 16 * 1024

@@ -13,7 +13,7 @@ from choiceledger.operator import http
 from choiceledger.operator.http.admission import LIMITS, Limiter
 from choiceledger.operator.http.endpoint import Endpoint
 from choiceledger.operator.http.errors import convert_errors
-from choiceledger.operator.http.routing import Route
+from choiceledger.operator.http.routing import PUBLIC_ADDRESSES, Route
 from choiceledger.transport.addresses import parse_address
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import CredentialError
@@ -23,17 +23,23 @@ if TYPE_CHECKING:
 
 
 async def serve_http(
-    service: "OperatorService", address: str, public_certificate: tuple[Path, Path] | None = None
+    service: "OperatorService",
+    address: str,
+    public_certificate: tuple[Path, Path] | None = None,
+    public_addresses: tuple[str, ...] = (),
 ) -> web.AppRunner:
     """Listen on address until the returned runner is cleaned up.
 
-    public_certificate is a (chain, private key) pair of PEM files that browsers trust.
+    public_certificate is a (chain, private key) pair of PEM files that browsers trust, and
+    public_addresses are all the operators' addresses under such certificates.
     """
     ssl_context = create_ssl_context(service.credentials, public_certificate)
     limiters = {name: Limiter(name, limits) for name, limits in LIMITS.items()}
     application = web.Application(middlewares=[convert_errors])
+    application[PUBLIC_ADDRESSES] = public_addresses
+    application.on_response_prepare.append(_allow_other_origins)
     for route in collect_routes():
-        endpoint = Endpoint(service, route, limiters[route.request_class])
+        endpoint = Endpoint(service, route, limiters)
         application.router.add_route(route.method, route.path, endpoint.handle_request)
     runner = web.AppRunner(
         application,
@@ -46,6 +52,12 @@ async def serve_http(
     host, port = parse_address(address)
     await web.TCPSite(runner, host, port, ssl_context=ssl_context, backlog=1024).start()
     return runner
+
+
+async def _allow_other_origins(request: web.Request, response: web.StreamResponse) -> None:
+    """Let one operator's pages read another's replies on routes that ignore certificates."""
+    if request.path.startswith("/v1/resident/") or request.path == "/v1/status":
+        response.headers["Access-Control-Allow-Origin"] = "*"
 
 
 def collect_routes() -> list[Route]:

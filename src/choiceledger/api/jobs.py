@@ -1,0 +1,169 @@
+"""The documents of the job routes."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from choiceledger.privacy.accounting import DEFAULT_DELTA
+
+JobId = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z")]
+JobKind = Literal["fit", "predict", "elasticities", "compare"]
+Proposer = Literal["surrogate", "plain"]
+
+DEFAULT_QUERY_TIMEOUT_SECONDS = 300.0
+DEFAULT_PARTICIPATION_PERCENT = 50
+
+
+class _TaskRequest(msgspec.Struct, frozen=True, tag_field="kind", forbid_unknown_fields=True):
+    pass
+
+
+class FitRequest(_TaskRequest, frozen=True, tag="fit"):
+    """model is the text of a model file, and start_from is a finished fit."""
+
+    model: str
+    iterations: int | None = None
+    proposer: Proposer = "surrogate"
+    start_from: str | None = None
+
+
+TaskRequest = FitRequest
+
+
+class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    task: TaskRequest
+    purpose: Annotated[str, Meta(min_length=1, max_length=200)]
+    epsilon: float
+    delta: float = DEFAULT_DELTA
+
+
+class JobRequest(PlanRequest, frozen=True, kw_only=True):
+    """The client chooses job_id, so repeating a request never starts a second job."""
+
+    job_id: JobId
+    name: Annotated[str, Meta(max_length=200)] = ""
+    query_timeout_seconds: Annotated[float, Meta(ge=1, le=86_400)] = DEFAULT_QUERY_TIMEOUT_SECONDS
+    participation_percent: Annotated[int, Meta(ge=0, le=100)] = DEFAULT_PARTICIPATION_PERCENT
+
+
+class Plan(msgspec.Struct, frozen=True):
+    """A forecast from consent rules alone. The counts are rounded down.
+
+    Attributes:
+        cohort_size: the residents who consent and can afford the whole job.
+        refused_count: the residents who consent but whose allowance would run out.
+        can_run: whether cohort_size reaches the minimum. If not, the fields after it are None.
+        noise_ratio: the privacy noise in an estimate over its sampling standard error.
+        standard_error_ratio: the expected standard errors over those of a non-private fit.
+        effective_resident_count: the size of a non-private survey of the same precision.
+        budget_share: the part of the budget, in zCDP, that the fit is expected to spend.
+    """
+
+    parameter_count: int
+    consenting_count: int
+    cohort_size: int
+    refused_count: int
+    can_run: bool
+    iteration_count: int | None = None
+    noise_ratio: float | None = None
+    standard_error_ratio: float | None = None
+    effective_resident_count: int | None = None
+    budget_share: float | None = None
+    warnings: tuple[str, ...] = ()
+
+
+class ParameterEstimate(msgspec.Struct, frozen=True):
+    """standard_error is None until it is known, and for a parameter that is not identified."""
+
+    estimate: float
+    standard_error: float | None
+
+
+class Statistic(msgspec.Struct, frozen=True):
+    """noise is the standard deviation of the privacy noise in value."""
+
+    value: float
+    noise: float
+
+
+class JobSummary(msgspec.Struct, frozen=True):
+    """One job in a list. reason says why it is paused or why it failed."""
+
+    job_id: str
+    kind: JobKind
+    name: str
+    purpose: str
+    state: Literal["running", "paused", "finished", "failed", "cancelled"]
+    reason: str
+    step: int
+    progress: float
+    converged: bool
+    submitted_at_ms: int
+    wall_seconds: float
+    epsilon: float
+    delta: float
+
+    @property
+    def is_active(self) -> bool:
+        return self.state in ("running", "paused")
+
+
+class JobList(msgspec.Struct, frozen=True):
+    jobs: list[JobSummary]
+
+
+class JobStatus(JobSummary, frozen=True):
+    """A job as of its latest committed step.
+
+    Attributes:
+        commit_index, step_hash: the ledger entry of that step, or at step 0 of the submission.
+        participation: cohort_size over the number of residents who were eligible.
+        refused_count: the residents whose allowance did not cover one of the job's queries.
+        parameters: empty before the first step.
+    """
+
+    commit_index: int
+    step_hash: str
+    epsilon_spent: float
+    cohort_size: int
+    participation: float
+    refused_count: int
+    parameters: dict[str, ParameterEstimate]
+    statistics: dict[str, Statistic]
+    warnings: tuple[str, ...]
+
+
+class JobDetails(msgspec.Struct, frozen=True):
+    """A job with the parts that are too large for every read.
+
+    Attributes:
+        model: the model file of a fit, and otherwise empty.
+        covariance: in the order of job.parameters; empty until a fit has finished.
+    """
+
+    job: JobStatus
+    model: str
+    covariance: list[list[float | None]]
+
+
+class StepSummary(msgspec.Struct, frozen=True):
+    """accepted is whether the step moved, and parameters is the estimate after it."""
+
+    step: int
+    commit_index: int
+    wall_seconds: float
+    accepted: bool
+    temperature: float
+    cohort_size: int
+    eligible_count: int
+    epsilon_spent: float
+    parameters: list[float]
+
+
+class StepPage(msgspec.Struct, frozen=True):
+    """Consecutive steps. next_step is where the next page starts, or None after the last."""
+
+    parameter_names: tuple[str, ...]
+    steps: list[StepSummary]
+    next_step: int | None

@@ -1,0 +1,194 @@
+"""The researcher's commands: plan, fit and job."""
+
+import functools
+from collections.abc import Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from choiceledger.cli.options import config_option, json_option, operator_option, print_result
+
+if TYPE_CHECKING:
+    from choiceledger.api.jobs import JobStatus
+    from choiceledger.client.client import Client
+
+_Command = Callable[..., None]
+_Decorator = Callable[[_Command], _Command]
+
+
+def _combine_options(*options: _Decorator) -> _Decorator:
+    return lambda command: functools.reduce(
+        lambda decorated, option: option(decorated), reversed(options), command
+    )
+
+
+def pass_client(command: _Command) -> _Command:
+    """Add the connection options, and call command with a Client and the options that are set."""
+
+    @_combine_options(config_option, operator_option, json_option)
+    @functools.wraps(command)
+    def run_command(config_path: Path | None, operator_name: str | None, **options: Any) -> None:
+        from choiceledger.client.client import Client
+
+        with Client(config_path, operator=operator_name) as client:
+            command(client, **{name: value for name, value in options.items() if value is not None})
+
+    return run_command
+
+
+_budget_options = _combine_options(
+    click.option("--purpose", required=True, help="What residents must have consented to."),
+    click.option("--epsilon", type=float, required=True, help="The job's whole privacy budget."),
+    click.option("--delta", type=float, help="The delta of that budget.  [default: 1e-7]"),
+)
+job_options = _combine_options(
+    _budget_options,
+    click.option("--name", help="A title, which residents see too."),
+    click.option("--job-id", help="Repeating a command with one ID starts only one job."),
+    click.option(
+        "--query-timeout",
+        "query_timeout_seconds",
+        type=click.FloatRange(1, 86_400),
+        metavar="SECONDS",
+        help="How long a query waits for a slow node.  [default: 300]",
+    ),
+    click.option(
+        "--participation-floor",
+        "participation_percent",
+        type=click.IntRange(0, 100),
+        metavar="PERCENT",
+        help="Pause while fewer of the eligible residents answer.  [default: 50]",
+    ),
+    click.option("--detach", is_flag=True, help="Print the job's ID and do not wait."),
+)
+_model_options = _combine_options(
+    click.argument("model", type=click.Path(path_type=Path)),
+    click.option(
+        "--iterations",
+        type=int,
+        help="Run exactly this many steps.  [default: until done]",
+    ),
+    click.option("--start-from", metavar="JOB", help="Start at the estimates of a finished fit."),
+)
+_job_argument = click.argument("job_id", metavar="JOB")
+
+
+def print_document(document: object, text: str, as_json: bool) -> None:
+    import msgspec
+
+    print_result(msgspec.to_builtins(document), text, as_json)
+
+
+def print_job(job: "JobStatus", as_json: bool) -> None:
+    from choiceledger.client.tables import format_job
+
+    print_document(job, format_job(job), as_json)
+
+
+def follow_job(client: "Client", job_id: str, as_json: bool, detach: bool = False) -> None:
+    if detach:
+        print_result({"job_id": job_id}, "", as_json=True)
+        return
+    try:
+        print_job(client.wait(job_id), as_json)
+    except KeyboardInterrupt:
+        click.echo(f"\nJob {job_id} continues; see `choiceledger job wait|cancel`.", err=True)
+        raise click.exceptions.Exit(130) from None
+
+
+@click.command("plan")
+@_model_options
+@_budget_options
+@pass_client
+def plan_command(client: "Client", as_json: bool, **options: Any) -> None:
+    """Forecast a fit's cohort and precision; spends nothing."""
+    from choiceledger.client.tables import format_plan
+
+    plan = client.plan(**options)
+    print_document(plan, format_plan(plan), as_json)
+
+
+@click.command("fit")
+@_model_options
+@job_options
+@click.option(
+    "--proposer",
+    type=click.Choice(["surrogate", "plain"]),
+    help="How moves are chosen; plain is far less accurate.  [default: surrogate]",
+)
+@pass_client
+def fit_command(client: "Client", as_json: bool, detach: bool, **options: Any) -> None:
+    """Fit MODEL on the consenting residents' diaries."""
+    follow_job(client, client.submit_fit(**options).job_id, as_json, detach)
+
+
+@click.group("job")
+def job_command() -> None:
+    """Follow, cancel and report on your jobs."""
+
+
+@job_command.command("show")
+@_job_argument
+@pass_client
+def show_job(client: "Client", job_id: str, as_json: bool) -> None:
+    """Print the latest committed step."""
+    print_job(client.get_job(job_id), as_json)
+
+
+@job_command.command("wait")
+@_job_argument
+@pass_client
+def wait_for_job(client: "Client", job_id: str, as_json: bool) -> None:
+    """Wait until the job ends, and print its result."""
+    follow_job(client, job_id, as_json)
+
+
+@job_command.command("cancel")
+@_job_argument
+@pass_client
+def cancel_job(client: "Client", job_id: str, as_json: bool) -> None:
+    """End the job and release its unspent budget."""
+    job = client.cancel(job_id)
+    print_document(job, f"Job {job_id} is {job.state}.", as_json)
+
+
+@job_command.command("list")
+@pass_client
+def list_jobs(client: "Client", as_json: bool) -> None:
+    """List your jobs."""
+    from choiceledger.client.tables import format_job_list
+
+    jobs = client.list_jobs()
+    print_document({"jobs": jobs}, format_job_list(jobs), as_json)
+
+
+@job_command.command("ratio")
+@_job_argument
+@click.argument("numerator")
+@click.argument("denominator")
+@click.option("--scale", default=1.0, help="A factor, such as 60 for minutes to hours.")
+@click.option(
+    "--statistic",
+    type=click.Choice(["mean", "median"]),
+    help="How to summarize a ratio that varies between residents.  [default: mean]",
+)
+@pass_client
+def print_ratio(client: "Client", job_id: str, as_json: bool, **options: Any) -> None:
+    """Print a ratio of coefficients, such as the value of time."""
+    ratio = client.get_result(job_id).compute_ratio(**options)
+    text = (
+        f"{ratio.statistic} of {ratio.scale:g} * {ratio.numerator} / {ratio.denominator}: "
+        f"{ratio.estimate:.4g} (95% interval {ratio.lower:.4g} to {ratio.upper:.4g})"
+    )
+    print_document(ratio, text, as_json)
+
+
+@job_command.command("report")
+@_job_argument
+@click.argument("path", metavar="FILE", type=click.Path(dir_okay=False, path_type=Path))
+@pass_client
+def write_report(client: "Client", job_id: str, path: Path, as_json: bool) -> None:
+    """Write a self-contained HTML report."""
+    client.write_report(job_id, path)
+    print_result({"path": str(path)}, f"Wrote {path}.", as_json)

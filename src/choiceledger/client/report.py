@@ -1,0 +1,53 @@
+"""A job as one HTML file that loads nothing and runs no script."""
+
+from collections.abc import Sequence
+
+import jinja2
+
+from choiceledger.api.jobs import JobDetails, JobStatus, StepSummary
+from choiceledger.client import plots, tables
+from choiceledger.client.plots import Plot, create_plot
+
+_environment = jinja2.Environment(
+    loader=jinja2.PackageLoader("choiceledger.client"),
+    autoescape=True,
+    undefined=jinja2.StrictUndefined,
+    trim_blocks=True,
+    lstrip_blocks=True,
+)
+
+
+def render_report(details: JobDetails, steps: Sequence[StepSummary]) -> str:
+    job = details.job
+    steps = steps[: job.step]  # A running job may have advanced between the two reads.
+    return _environment.get_template("report.html").render(
+        job=job,
+        model=details.model,
+        verdict=tables.describe_verdict(job),
+        is_reliable=job.state == "finished" and job.converged and not job.warnings,
+        facts=tables.list_facts(job),
+        parameter_rows=tables.tabulate_parameters(job),
+        statistic_rows=tables.tabulate_statistics(job),
+        search_plots=_plot_search(steps) if steps else [],
+        trajectory_plots=_plot_trajectories(job, steps),
+        frame=plots,
+    )
+
+
+def _plot_search(steps: Sequence[StepSummary]) -> list[Plot]:
+    return [
+        create_plot("Temperature", [step.temperature for step in steps], includes_zero=True),
+        create_plot("Cohort size", [step.cohort_size for step in steps]),
+        create_plot("Epsilon spent", [step.epsilon_spent for step in steps], includes_zero=True),
+    ]
+
+
+def _plot_trajectories(job: JobStatus, steps: Sequence[StepSummary]) -> list[Plot]:
+    trajectory_plots = []
+    for index, (name, parameter) in enumerate(job.parameters.items()):
+        error = parameter.standard_error
+        band = tables.compute_interval(name, parameter.estimate, error) if error else None
+        title = f"{name} (not identified)" if job.state == "finished" and not error else name
+        values = [step.parameters[index] for step in steps]
+        trajectory_plots.append(create_plot(title, values, band=band))
+    return trajectory_plots

@@ -1,0 +1,145 @@
+"""Jobs and plans as plain text."""
+
+import datetime
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from statistics import NormalDist
+
+from choiceledger.api.jobs import JobStatus, JobSummary, Plan
+
+NORMAL_QUANTILE_95 = NormalDist().inv_cdf(0.975)
+
+Row = Sequence[str]
+
+
+def format_table(rows: Sequence[Row], text_column_count: int = 1) -> str:
+    """Align the first text_column_count columns to the left, and the others to the right."""
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return "\n".join(
+        "  ".join(
+            cell.ljust(width) if index < text_column_count else cell.rjust(width)
+            for index, (cell, width) in enumerate(zip(row, widths, strict=True))
+        ).rstrip()
+        for row in rows
+    )
+
+
+def format_number(value: float, uncertainty: float | None = None) -> str:
+    """Show value to the third digit of its uncertainty, and to at most six digits of its own."""
+    if not uncertainty or not math.isfinite(value):
+        return f"{value:,.0f}" if abs(value) >= 1e4 else f"{value:.4g}"
+    resolution = max(uncertainty, abs(value) / 1000)
+    return f"{value:,.{max(0, 2 - math.floor(math.log10(resolution)))}f}"
+
+
+def describe_verdict(job: JobStatus) -> str:
+    if job.state != "finished":
+        reason = f" ({job.reason})" if job.reason else ""
+        return f"{job.state.upper()}{reason}: the numbers below are not a result"
+    if job.kind != "fit":
+        return "finished" if job.converged else "UNRELIABLE: do not use these numbers"
+    if not job.converged:
+        return "NOT CONVERGED: do not use these estimates"
+    return "converged, WITH WARNINGS" if job.warnings else "converged"
+
+
+def list_facts(job: JobStatus) -> list[Row]:
+    return [
+        ("Job", f"{job.job_id} {job.name}".rstrip()),
+        ("Purpose", job.purpose),
+        ("Steps", f"{job.step:,} in {job.wall_seconds:.1f} s"),
+        (
+            "Cohort",
+            f"{job.cohort_size:,} residents ({job.participation:.1%} of those eligible); "
+            f"{job.refused_count:,} refused for lack of allowance",
+        ),
+        ("Epsilon", f"{job.epsilon_spent:.4g} spent of {job.epsilon:g} at delta {job.delta:g}"),
+    ]
+
+
+def tabulate_parameters(job: JobStatus, truth: Mapping[str, float] | None = None) -> Sequence[Row]:
+    """Return a header and one row per parameter. An unidentified parameter gets no numbers."""
+    rows = [["Parameter", "Estimate", "Std. error", "t-ratio", "95% lower", "95% upper"]]
+    for name, parameter in job.parameters.items():
+        value, error = parameter.estimate, parameter.standard_error
+        if error:
+            lower, upper = compute_interval(name, value, error)
+            cells = [format_number(number, error) for number in (value, error, lower, upper)]
+            cells.insert(2, f"{value / error:.1f}")
+        else:
+            cells = ["not identified" if job.state == "finished" else format_number(value)]
+            cells += ["-"] * 4
+        rows.append([name, *cells])
+    if truth is not None:
+        rows[0].append("Truth")
+        for row, (name, parameter) in zip(rows[1:], job.parameters.items(), strict=True):
+            row.append(format_number(truth[name], parameter.standard_error))
+    return rows
+
+
+def compute_interval(parameter_name: str, estimate: float, error: float) -> tuple[float, float]:
+    """Return the 95% interval. That of a standard deviation ends at 0."""
+    lower, upper = estimate - NORMAL_QUANTILE_95 * error, estimate + NORMAL_QUANTILE_95 * error
+    return max(lower, 0.0) if parameter_name.endswith((".sd", ".sigma")) else lower, upper
+
+
+def tabulate_statistics(job: JobStatus) -> Sequence[Row]:
+    return [("Statistic", "Value", "Noise")] + [
+        (
+            name,
+            format_number(statistic.value, statistic.noise),
+            format_number(statistic.noise, max(statistic.noise, abs(statistic.value) / 1000)),
+        )
+        for name, statistic in job.statistics.items()
+    ]
+
+
+def format_job(job: JobStatus, truth: Mapping[str, float] | None = None) -> str:
+    """truth adds a column of generating values."""
+    verdict = [("Verdict", describe_verdict(job)), *(("WARNING", text) for text in job.warnings)]
+    sections = [format_table([*list_facts(job), *verdict], text_column_count=2)]
+    if job.parameters:
+        sections.append(format_table(tabulate_parameters(job, truth)))
+    if job.statistics:
+        sections.append(format_table(tabulate_statistics(job)))
+    return "\n\n".join(sections)
+
+
+def format_job_list(jobs: Iterable[JobSummary]) -> str:
+    rows = [("Job", "Submitted (UTC)", "Kind", "State", "Name", "Purpose", "Steps", "Epsilon")]
+    for job in jobs:
+        submitted_at = datetime.datetime.fromtimestamp(job.submitted_at_ms / 1000, datetime.UTC)
+        is_unreliable = job.state == "finished" and not job.converged
+        rows.append(
+            (
+                job.job_id,
+                f"{submitted_at:%Y-%m-%d %H:%M}",
+                job.kind,
+                "finished, not converged" if is_unreliable else job.state,
+                job.name,
+                job.purpose,
+                f"{job.step:,}",
+                f"{job.epsilon:g}",
+            )
+        )
+    return format_table(rows, text_column_count=6)
+
+
+def format_plan(plan: Plan) -> str:
+    rows = [
+        ("Parameters", str(plan.parameter_count)),
+        ("Consenting", f"about {plan.consenting_count:,} residents"),
+        ("Cohort", f"about {plan.cohort_size:,} can afford the whole job"),
+        ("Refusals", f"about {plan.refused_count:,} would run out of allowance"),
+    ]
+    if plan.can_run:
+        precision = (
+            f"standard errors {plan.standard_error_ratio:.2f} times those of a non-private fit, "
+            f"as in a survey of {plan.effective_resident_count:,} people"
+        )
+        rows.append(("Steps", f"about {plan.iteration_count:,}"))
+        rows.append(("Spending", f"about {plan.budget_share:.0%} of the budget"))
+        rows.append(("Precision", precision))
+    else:
+        rows.append(("WARNING", "the cohort is below the minimum, so the job would be refused"))
+    return format_table(rows + [("WARNING", text) for text in plan.warnings], text_column_count=2)

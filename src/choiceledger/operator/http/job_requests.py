@@ -1,0 +1,64 @@
+"""Turns a researcher's request into a task and a budget."""
+
+from choiceledger.api import jobs as api
+from choiceledger.api.protocol import HttpErrorCode
+from choiceledger.ledger.jobs import Job, JobState
+from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
+from choiceledger.operator.http.errors import HttpError
+from choiceledger.operator.http.routing import Call
+from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
+from choiceledger.privacy.units import MAX_JOB_RHO_UNITS
+from choiceledger.search.records import FitTask, Task
+
+
+def get_own_job(call: Call, job_id: str) -> Job:
+    """Another researcher's job is reported exactly as a job that does not exist."""
+    job = call.service.state.jobs.jobs.get(job_id)
+    if job is None or job.submission.researcher != call.caller.name:
+        raise RejectedError(ErrorCode.UNKNOWN_JOB, f"unknown job {job_id!r}")
+    return job
+
+
+def compute_budget(request: api.PlanRequest) -> int:
+    """Return the job's rho units. The cap is an epsilon of tens of millions."""
+    rho_units = convert_epsilon_to_rho_units(request.epsilon, request.delta)
+    if rho_units == 0:
+        raise HttpError(
+            HttpErrorCode.BAD_REQUEST, f"epsilon={request.epsilon:g} is too small for one query"
+        )
+    return min(rho_units, MAX_JOB_RHO_UNITS)
+
+
+def validate_label(field_name: str, text: str) -> str:
+    """Return text without surrounding space. Residents read it, also in terminals."""
+    if not text.isprintable():
+        raise HttpError(
+            HttpErrorCode.BAD_REQUEST, f"{field_name} {text!r} contains an unprintable character"
+        )
+    return text.strip()
+
+
+def create_task(call: Call, request: api.TaskRequest) -> Task:
+    start_values, start_covariance = {}, b""
+    if request.start_from is not None:
+        job, _ = _get_finished_fit(call, request.start_from)
+        assert job.estimate is not None
+        values = job.steps[-1].get_parameters()
+        start_values = dict(zip(job.submission.parameter_names, values, strict=True))
+        start_covariance = job.estimate.covariance
+    return FitTask(
+        request.model, request.iterations, request.proposer, start_values, start_covariance
+    )
+
+
+def _get_finished_fit(call: Call, job_id: str) -> tuple[Job, FitTask]:
+    job = get_own_job(call, job_id)
+    task = job.submission.task
+    if not isinstance(task, FitTask):
+        raise HttpError(HttpErrorCode.BAD_REQUEST, f"job {job_id!r} is not a fit")
+    require(
+        job.state is JobState.FINISHED,
+        ErrorCode.STALE,
+        f"job {job_id!r} is {job.state}; expected a finished fit",
+    )
+    return job, task

@@ -1,0 +1,181 @@
+"""The researcher's routes: plan, submit, read and cancel jobs."""
+
+import asyncio
+import secrets
+import time
+import weakref
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Annotated, TypeVar
+
+import msgspec
+
+from choiceledger.api import jobs as api
+from choiceledger.ledger.consent import DataUse
+from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE, JobCancelled, JobSubmitted
+from choiceledger.ledger.jobs import Job
+from choiceledger.operator.http import job_documents
+from choiceledger.operator.http.admission import RequestClass
+from choiceledger.operator.http.job_requests import (
+    compute_budget,
+    create_task,
+    get_own_job,
+    validate_label,
+)
+from choiceledger.operator.http.routing import Call, Route
+from choiceledger.search.records import JobContext
+from choiceledger.search.tasks import describe_task, forecast_precision
+from choiceledger.transport.identity import Role
+
+# A plan is free, so exact counts would let a researcher watch single residents' rules change.
+_PLAN_COUNT_MULTIPLE = 100
+_STEP_PAGE_SIZE = 50
+_MAX_REQUEST_BYTES = 512 * 1024
+
+_Result = TypeVar("_Result")
+
+_model_executor = ThreadPoolExecutor(1, "model")
+# By service, then by job: the job's version and its encoded status.
+_status_caches: weakref.WeakKeyDictionary[object, dict[str, tuple[object, bytes]]] = (
+    weakref.WeakKeyDictionary()
+)
+
+
+class _StepQuery(msgspec.Struct, forbid_unknown_fields=True):
+    start: Annotated[int, msgspec.Meta(ge=1, le=2**31)] = 1
+
+
+async def plan_job(call: Call) -> api.Plan:
+    request = call.decode_body(api.PlanRequest)
+    rho_units = compute_budget(request)
+    task = create_task(call, request.task)
+    description = await _run_in_model_thread(lambda: describe_task(task))
+    purpose = validate_label("purpose", request.purpose)
+    use = DataUse(purpose, call.caller.institution, description.column_names)
+    cohort = call.service.state.jobs.forecast_cohort(use, rho_units, call.service.get_time_ms())
+    consenting_count, cohort_size = (
+        count - count % _PLAN_COUNT_MULTIPLE
+        for count in (cohort.consenting_count, cohort.funded_count)
+    )
+    plan = api.Plan(
+        len(description.parameter_names),
+        consenting_count,
+        cohort_size,
+        consenting_count - cohort_size,
+        can_run=cohort_size >= MINIMUM_COHORT_SIZE,
+    )
+    if not plan.can_run:
+        return plan
+    context = JobContext(0, rho_units, cohort_size, cohort.noise_inflation)
+    forecast = await _run_in_model_thread(lambda: forecast_precision(task, context))
+    return msgspec.structs.replace(plan, **msgspec.structs.asdict(forecast))
+
+
+async def submit_job(call: Call) -> bytes:
+    request = call.decode_body(api.JobRequest)
+    rho_units = compute_budget(request)
+    task = create_task(call, request.task)
+    description = await _run_in_model_thread(lambda: describe_task(task))
+    await call.service.submit(
+        JobSubmitted(
+            job_id=request.job_id,
+            researcher=call.caller.name,
+            institution=call.caller.institution,
+            name=validate_label("name", request.name),
+            purpose=validate_label("purpose", request.purpose),
+            task=task,
+            parameter_names=description.parameter_names,
+            column_names=description.column_names,
+            epsilon=request.epsilon,
+            delta=request.delta,
+            rho_units=rho_units,
+            seed=secrets.randbits(63),
+            time_ms=call.service.get_time_ms(),
+            timeout_ms=round(1000 * request.query_timeout_seconds),
+            participation_percent=request.participation_percent,
+        )
+    )
+    return _encode_status(call, get_own_job(call, request.job_id))
+
+
+async def list_jobs(call: Call) -> api.JobList:
+    return api.JobList(
+        [
+            job_documents.create_summary(job)
+            for job in call.service.state.jobs.jobs.values()
+            if job.submission.researcher == call.caller.name
+        ]
+    )
+
+
+async def show_job(call: Call) -> bytes:
+    return _encode_status(call, _get_addressed_job(call))
+
+
+async def show_details(call: Call) -> api.JobDetails:
+    job = _get_addressed_job(call)
+    return job_documents.create_details(job, _get_step_hash(call, job))
+
+
+async def list_steps(call: Call) -> api.StepPage:
+    first_step = call.decode_query(_StepQuery).start
+    return job_documents.create_step_page(_get_addressed_job(call), first_step, _STEP_PAGE_SIZE)
+
+
+async def cancel_job(call: Call) -> bytes:
+    job, service = _get_addressed_job(call), call.service
+    if job.job_id in service.state.jobs.active:
+        await service.submit(JobCancelled(job.job_id, call.caller.name, service.get_time_ms()))
+    return _encode_status(call, _get_addressed_job(call))
+
+
+def _get_addressed_job(call: Call) -> Job:
+    return get_own_job(call, call.request.match_info["job_id"])
+
+
+def _get_step_hash(call: Call, job: Job) -> bytes:
+    step_hash = call.service.get_hash(job_documents.get_commit_index(job))
+    assert step_hash is not None, "an applied entry is missing from the log"
+    return step_hash
+
+
+def _encode_status(call: Call, job: Job) -> bytes:
+    cache = _status_caches.setdefault(call.service, {})
+    version = (len(job.steps), job.state, job.reason, job.spent_rho_units, len(job.refused))
+    cached = cache.get(job.job_id)
+    if cached is None or cached[0] != version:
+        status = job_documents.create_status(job, _get_step_hash(call, job))
+        cached = cache[job.job_id] = version, msgspec.json.encode(status)
+    return cached[1]
+
+
+async def _run_in_model_thread(function: Callable[[], _Result]) -> _Result:
+    """The thread competes with consensus for the GIL, so it works at most a third of the time."""
+    loop = asyncio.get_running_loop()
+    elapsed_seconds = 0.0
+
+    def run_timed() -> _Result:
+        nonlocal elapsed_seconds
+        start_time = time.thread_time()
+        try:
+            return function()
+        finally:
+            elapsed_seconds = time.thread_time() - start_time
+
+    result = loop.run_in_executor(_model_executor, run_timed)
+    _model_executor.submit(lambda: time.sleep(2 * elapsed_seconds))
+    return await result
+
+
+_RESEARCHER = frozenset({Role.RESEARCHER})
+_MODEL = RequestClass.MODEL
+
+ROUTES = (
+    Route("POST", "/v1/plan", plan_job, _RESEARCHER, _MODEL, max_body_bytes=_MAX_REQUEST_BYTES),
+    Route("POST", "/v1/jobs", submit_job, _RESEARCHER, _MODEL, max_body_bytes=_MAX_REQUEST_BYTES),
+    Route("GET", "/v1/jobs", list_jobs, _RESEARCHER, RequestClass.BULK),
+    Route("GET", "/v1/jobs/{job_id}", show_job, _RESEARCHER),
+    Route("GET", "/v1/jobs/{job_id}/details", show_details, _RESEARCHER, RequestClass.BULK),
+    Route("GET", "/v1/jobs/{job_id}/steps", list_steps, _RESEARCHER, RequestClass.BULK),
+    Route("POST", "/v1/jobs/{job_id}/cancel", cancel_job, _RESEARCHER, RequestClass.WRITE),
+)
