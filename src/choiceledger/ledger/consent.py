@@ -63,7 +63,10 @@ class ConsentTable:
 
     def __init__(self) -> None:
         self.resident_ids: list[str] = []
-        self._columns = {name: np.zeros(0, dtype) for name, dtype in _COLUMN_TYPES.items()}
+        self.public_keys: list[bytes] = []
+        self._columns: dict[str, NDArray[Any]] = {
+            name: np.zeros(0, dtype) for name, dtype in _COLUMN_TYPES.items()
+        }
         self._scope_indices: dict[_Scope, int] = {}
         self._scopes: list[_Scope] = []
         self._rows_by_key: dict[bytes, int] = {}
@@ -117,6 +120,7 @@ class ConsentTable:
                 tombstone_rows.append(len(self))
             roster[resident_id] = self._rows_by_key[public_key] = len(self)
             self.resident_ids.append(resident_id)
+            self.public_keys.append(public_key)
             rule_indices.append(rule_index)
         self._grow_columns()
         self["node_index"][first_row:] = node_index

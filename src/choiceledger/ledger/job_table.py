@@ -250,7 +250,7 @@ class JobTable:
         require(
             entry.accepted_index == accepted_index,
             ErrorCode.INVALID,
-            f"the step accepts candidate {entry.accepted_index}, but the rule gives {accepted_index}",
+            f"accepted_index={entry.accepted_index}, but the step rule gives {accepted_index}",
         )
         job.steps.append(
             Step(

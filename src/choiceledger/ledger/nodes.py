@@ -40,6 +40,7 @@ class NodeRegistry:
         operator_keys: each operator's encryption key in this epoch, in membership order; empty
             until the operator has published one.
         key_version: the log index at which operator_keys last changed.
+        session_revision: a counter that advances whenever sessions changes.
     """
 
     def __init__(self) -> None:
@@ -48,6 +49,7 @@ class NodeRegistry:
         self.sessions: dict[int, Session] = {}
         self.operator_keys: dict[str, bytes] = {}
         self.key_version = 0
+        self.session_revision = 0
         self._usable_nodes: dict[tuple[str, ...], NDArray[np.bool_]] = {}
 
     @property
@@ -92,6 +94,7 @@ class NodeRegistry:
     def revoke_node(self, node: Node) -> None:
         node.is_revoked = True
         self.sessions.pop(node.index, None)
+        self.session_revision += 1
         self._usable_nodes.clear()
 
     def record_import(self, node: Node, statement: DiariesImported) -> None:
@@ -119,6 +122,7 @@ class NodeRegistry:
         )
         node.last_session_index = index
         self.sessions[node.index] = Session(index, statement.sealed_keys)
+        self.session_revision += 1
 
     def publish_operator_key(self, entry: OperatorKeyPublished, index: int) -> None:
         if self.operator_keys[entry.operator_name] != entry.public_key:
@@ -131,3 +135,4 @@ class NodeRegistry:
         self.operator_keys = operator_keys
         self.key_version = index
         self.sessions = {}
+        self.session_revision += 1

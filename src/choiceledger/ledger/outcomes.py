@@ -17,6 +17,8 @@ class ErrorCode(StrEnum):
     TOO_FEW_RESIDENTS = "too_few_residents"
     TOO_MANY_JOBS = "too_many_jobs"
     VERSION_CONFLICT = "version_conflict"
+    DIVERGED = "diverged"  # The ledger does not extend what the sender has seen committed.
+    MEMBERSHIP = "membership"
     REFUSED = "refused"  # The entry was never appended.
     UNCONFIRMED = "unconfirmed"  # The entry may have been appended, and may still take effect.
 

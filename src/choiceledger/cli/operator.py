@@ -1,0 +1,49 @@
+"""The operator command group."""
+
+from pathlib import Path
+
+import click
+
+from choiceledger.cli.operator_admin import ADMINISTRATION_COMMANDS
+from choiceledger.cli.options import directory_argument
+
+_EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+
+
+@click.group("operator", commands=ADMINISTRATION_COMMANDS)
+def operator_command() -> None:
+    """Run an operator, or change the set of operators."""
+
+
+@operator_command.command("run")
+@directory_argument
+@click.option("--listen", metavar="HOST:PORT", help="Where operators and relays connect.")
+@click.option("--http", metavar="HOST:PORT", help="Where clients and browsers connect.")
+@click.option(
+    "--public-certificate",
+    type=(_EXISTING_FILE, _EXISTING_FILE),
+    metavar="CHAIN KEY",
+    help="PEM files of a publicly trusted certificate, for residents' browsers.",
+)
+@click.option(
+    "--public-address",
+    "public_addresses",
+    multiple=True,
+    metavar="HOST:PORT",
+    help="The address of an operator under its public certificate. Repeat for each operator.",
+)
+def run_operator_command(
+    directory: Path,
+    listen: str | None,
+    http: str | None,
+    public_certificate: tuple[Path, Path] | None,
+    public_addresses: tuple[str, ...],
+) -> None:
+    """Run the operator whose credentials are in DIRECTORY, in the foreground.
+
+    --listen and --http default to the operator's addresses in the consortium.
+    """
+    from choiceledger.operator.process import run_operator
+    from choiceledger.runtime import run_process
+
+    run_process(run_operator(directory, listen, http, public_certificate, public_addresses))

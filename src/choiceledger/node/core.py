@@ -1,0 +1,187 @@
+"""All of a data node's protocol logic, without sockets, threads or a clock of its own.
+
+The driver reports events and calls tick() every TICK_INTERVAL_MS. It takes one task at a time with
+start_task(), has a Scorer compute it, and passes the result to finish_task().
+
+Invariant: no mask covers two values. Mask keys live in this process only; a query is answered only
+if it was opened after their session started; and each job's queries are answered in increasing
+order, once each, a repeat getting the same bytes.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.ledger.checkpoints import Checkpoint
+from choiceledger.ledger.cohorts import compute_cohort_checksum
+from choiceledger.ledger.entries import QueryOpened, decode_entry
+from choiceledger.node.scoring import ScoringTask
+from choiceledger.node.store import StoreSnapshot
+from choiceledger.node.sync import LedgerSync, Readiness, Signer
+from choiceledger.privacy.masks import sum_masks
+from choiceledger.protocol import (
+    NodeAnswer,
+    NodeHeartbeat,
+    NodeQuery,
+    NodeToRelay,
+    RelayToNode,
+    SyncReply,
+    View,
+)
+
+TICK_INTERVAL_MS = 500
+_HEARTBEAT_INTERVAL_MS = 700
+# These count ticks, so that a node that was itself paused does not blame its relay.
+_RELAY_TIMEOUT_TICKS = 10
+_LEADERLESS_TIMEOUT_TICKS = 40
+
+# Given the number of residents in the store, returns which of them are online.
+Presence = Callable[[int], NDArray[np.bool_]]
+
+
+@dataclass
+class _Query:
+    """The latest query of one job. answer is None until it has been computed."""
+
+    message: NodeQuery
+    entry: QueryOpened
+    readiness: Readiness
+    included: NDArray[np.bool_] | None = None
+    answer: NodeAnswer | None = None
+
+
+class NodeCore:
+    def __init__(
+        self,
+        name: str,
+        signer: Signer,
+        store: StoreSnapshot,
+        checkpoint: Checkpoint | None,
+        send: Callable[[NodeToRelay], None],
+        random_bytes: Callable[[int], bytes],
+        presence: Presence | None = None,
+    ) -> None:
+        self.sync = LedgerSync(name, signer, store, checkpoint, send, random_bytes)
+        self.active_job_ids: tuple[str, ...] = ()
+        self._send = send
+        self._presence = presence
+        self._queries: dict[str, _Query] = {}
+        self._running: _Query | None = None
+        self._heartbeat = NodeHeartbeat(b"", 0)
+        self._heartbeat_due_ms = 0.0
+        self._silent_tick_count = self._leaderless_tick_count = 0
+
+    @property
+    def should_change_relay(self) -> bool:
+        return (
+            self._silent_tick_count >= _RELAY_TIMEOUT_TICKS
+            or self._leaderless_tick_count >= _LEADERLESS_TIMEOUT_TICKS
+        )
+
+    def connect_relay(self, now_ms: float) -> None:
+        """Start afresh on a new link. Queries that another relay delivered are never answered."""
+        self._silent_tick_count = self._leaderless_tick_count = 0
+        self._queries = {}
+        self.sync.set_view(b"", now_ms)
+        self._send_heartbeat_if_due(now_ms)
+
+    def set_store(self, store: StoreSnapshot, now_ms: float) -> None:
+        self._queries = {}
+        self.sync.set_store(store, now_ms)
+        self._send_heartbeat_if_due(now_ms)
+
+    def receive(self, message: RelayToNode, now_ms: float) -> None:
+        self._silent_tick_count = 0
+        match message:
+            case NodeQuery():
+                self._accept_query(message)
+                self._leaderless_tick_count = 0
+            case SyncReply():
+                self.sync.handle_reply(message, now_ms)
+            case View():
+                self.sync.set_view(message.view_id, now_ms)
+                if message.view_id:
+                    self._leaderless_tick_count = 0
+                    self.active_job_ids = message.active_job_ids
+                    for job_id in self._queries.keys() - message.active_job_ids:
+                        del self._queries[job_id]
+        self._send_heartbeat_if_due(now_ms)
+
+    def tick(self, now_ms: float) -> None:
+        self._silent_tick_count += 1
+        self._leaderless_tick_count += 1
+        self.sync.tick(now_ms)
+        self._send_heartbeat_if_due(now_ms)
+
+    def start_task(self) -> ScoringTask | None:
+        """Return the oldest unanswered query's task, unless a task is running."""
+        waiting = [query for query in self._queries.values() if query.included is None]
+        if self._running or not waiting:
+            return None
+        self._running = query = min(waiting, key=lambda each: each.message.query.index)
+        readiness = query.readiness
+        # A resident who was enrolled after the query opened may have no bit.
+        bits = np.frombuffer(query.message.eligibility.ljust(len(readiness.rows), b"\0"), np.uint8)
+        included = np.unpackbits(bits, count=len(readiness.rows)).view(np.bool_)
+        included &= readiness.rows >= 0
+        if self._presence and included.any():
+            included &= self._presence(len(readiness.store.residents))[readiness.rows]
+        query.included = included
+        job_payload = query.message.query.job_payload
+        return ScoringTask(query.entry, job_payload, readiness.store, readiness.rows[included])
+
+    def finish_task(self, noised_sum: NDArray[np.int64] | None) -> None:
+        """Mask and send the running task's result, or decline the query if it is None."""
+        query, self._running = self._running, None
+        assert query and query.included is not None
+        if self._queries.get(query.entry.job_id) is not query:
+            return
+        message, readiness = query.message, query.readiness
+        query.answer = _create_decline(message)
+        if noised_sum is not None:
+            cohort = readiness.resident_indices[query.included]
+            check_words = np.array([len(cohort), compute_cohort_checksum(cohort)], np.uint64)
+            words = np.concatenate([noised_sum.view(np.uint64), check_words])
+            words += sum_masks(readiness.session.keystreams, message.query.hash, len(words))
+            size = len(message.eligibility)
+            included = np.packbits(query.included).tobytes()[:size].ljust(size, b"\0")
+            query.answer = NodeAnswer(
+                message.query.hash, message.session_index, included, words.tobytes()
+            )
+        self._send(query.answer)
+
+    def _accept_query(self, message: NodeQuery) -> None:
+        committed, readiness = message.query, self.sync.readiness
+        entry = decode_entry(committed.payload)
+        assert isinstance(entry, QueryOpened)
+        latest = self._queries.get(entry.job_id)
+        if latest and latest.message == message:
+            if latest.answer:
+                self._send(latest.answer)
+            return
+        if (
+            readiness is None
+            or readiness.view_id != committed.view_id
+            or not readiness.session_index == message.session_index < committed.index
+            or committed.index <= readiness.session.accepted_indices.get(entry.job_id, 0)
+        ):
+            self._send(_create_decline(message))
+            return
+        readiness.session.accepted_indices[entry.job_id] = committed.index
+        self._queries[entry.job_id] = _Query(message, entry, readiness)
+        self.sync.record_commit(committed.index, committed.hash)
+
+    def _send_heartbeat_if_due(self, now_ms: float) -> None:
+        readiness = self.sync.readiness
+        heartbeat = NodeHeartbeat(b"", 0)
+        if readiness:
+            heartbeat = NodeHeartbeat(readiness.view_id, readiness.session_index)
+        if heartbeat != self._heartbeat or now_ms >= self._heartbeat_due_ms:
+            self._heartbeat, self._heartbeat_due_ms = heartbeat, now_ms + _HEARTBEAT_INTERVAL_MS
+            self._send(heartbeat)
+
+
+def _create_decline(message: NodeQuery) -> NodeAnswer:
+    return NodeAnswer(message.query.hash, message.session_index, b"", b"")

@@ -1,0 +1,267 @@
+"""Brings the ledger's record of this node up to date, one statement at a time.
+
+Each reply from the leader shows the record, and the node sends the first statement that is still
+missing: its certificate, its import counter, new residents, then a session. With none missing, the
+node is ready for that view.
+"""
+
+import itertools
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.ledger import entries
+from choiceledger.ledger.checkpoints import Checkpoint
+from choiceledger.ledger.outcomes import ErrorCode
+from choiceledger.node.store import StoredResident, StoreSnapshot
+from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
+from choiceledger.privacy.masks import Keystream, create_session_keys
+from choiceledger.protocol import NodeRecord, SyncReply, SyncRequest
+
+logger = logging.getLogger(__name__)
+
+_RETRY_INTERVAL_MS = 1500
+_BLOCKED_INTERVAL_MS = 5000
+# A ready node syncs now and then, to notice that another process has replaced its session.
+_REFRESH_INTERVAL_MS = 60_000
+_ENROLMENT_BATCH_SIZE = 1000
+
+
+class Signer(Protocol):
+    certificate_der: bytes
+    genesis_hash: bytes
+
+    def sign(self, message: bytes) -> bytes: ...
+
+
+@dataclass(frozen=True)
+class NodeSession:
+    """Mask keys that exist in this process only, and the statement that commits them.
+
+    accepted_indices holds, for each job, the latest query for which the keys may have been used.
+    """
+
+    statement: entries.NodeSessionStarted
+    keystreams: list[Keystream]
+    accepted_indices: dict[str, int] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Readiness:
+    """What a node needs to answer queries.
+
+    Attributes:
+        resident_indices: the ledger's index of each enrolled resident, in enrolment order.
+        rows: the row of each of them in store, or -1 if the store has no diary to use.
+    """
+
+    view_id: bytes
+    session_index: int
+    session: NodeSession
+    store: StoreSnapshot
+    resident_indices: NDArray[np.int64]
+    rows: NDArray[np.int64]
+
+
+class _BlockedError(Exception):
+    """The node must stay out of queries until its host or an administrator acts."""
+
+
+class LedgerSync:
+    """readiness is None until the ledger and this process agree."""
+
+    def __init__(
+        self,
+        name: str,
+        signer: Signer,
+        store: StoreSnapshot,
+        checkpoint: Checkpoint | None,
+        send: Callable[[SyncRequest], None],
+        random_bytes: Callable[[int], bytes],
+    ) -> None:
+        self.readiness: Readiness | None = None
+        self.checkpoint = checkpoint
+        self._name = name
+        self._signer = signer
+        self._store = store
+        self._send = send
+        self._random_bytes = random_bytes
+        self._view_id = b""
+        self._request: SyncRequest | None = None
+        self._due_ms = 0.0
+        self._session: NodeSession | None = None
+        self._roster: list[tuple[str, int, bytes]] = []
+        # Residents that an enrolment has covered. The ledger skips one whose key it knows already.
+        self._submitted_ids: set[str] = set()
+        self._batch_ids: tuple[str, ...] = ()
+        self._last_warning = ""
+
+    def set_view(self, view_id: bytes, now_ms: float) -> None:
+        if view_id != self._view_id:
+            self._view_id, self.readiness = view_id, None
+            self._start_request(None, now_ms)
+
+    def set_store(self, store: StoreSnapshot, now_ms: float) -> None:
+        self._store, self.readiness = store, None
+        self._start_request(None, now_ms)
+
+    def record_commit(self, index: int, entry_hash: bytes) -> None:
+        """Advance the checkpoint to an entry of the view in which the node is ready."""
+        if self.checkpoint and index > self.checkpoint.index:
+            self.checkpoint = Checkpoint(index, entry_hash, self.checkpoint.vouch_count)
+
+    def tick(self, now_ms: float) -> None:
+        if now_ms < self._due_ms or not self._view_id:
+            return
+        if self._request is None:
+            self._start_request(None, now_ms)
+        else:
+            self._due_ms = now_ms + _RETRY_INTERVAL_MS
+            self._send(self._request)
+
+    def handle_reply(self, reply: SyncReply, now_ms: float) -> None:
+        request = self._request
+        if not request or (reply.request_id, reply.view_id) != (request.request_id, self._view_id):
+            return
+        self._request = None
+        try:
+            record = self._accept_record(reply)
+            entry = self._create_missing_entry(record)
+        except _BlockedError as error:
+            self._warn(f"Staying out of queries: {error}")
+            self.readiness, self._due_ms = None, now_ms + _BLOCKED_INTERVAL_MS
+            return
+        if entry:
+            self.readiness = None
+            self._start_request(entry, now_ms)
+        elif self._session and record.sealed_keys == self._session.statement.sealed_keys:
+            self.readiness = self._create_readiness(record.last_session_index, self._session)
+            jitter = 1 + self._random_bytes(1)[0] / 256
+            self._due_ms = now_ms + _REFRESH_INTERVAL_MS * jitter
+        else:
+            self.readiness, self._due_ms = None, now_ms + _RETRY_INTERVAL_MS
+
+    def _start_request(
+        self, entry: entries.NodeRegistered | entries.NodeSigned | None, now_ms: float
+    ) -> None:
+        if entry is None:
+            self._batch_ids = ()
+        self._request = SyncRequest(
+            self._random_bytes(8), self.checkpoint, len(self._roster), entry
+        )
+        self._due_ms = now_ms
+        self.tick(now_ms)
+
+    def _accept_record(self, reply: SyncReply) -> NodeRecord:
+        record, outcome = reply.record, reply.outcome
+        if record is None or outcome.error not in (None, ErrorCode.STALE):
+            raise _BlockedError(outcome.message)
+        if record.genesis_hash != self._signer.genesis_hash:
+            raise _BlockedError("the ledger's genesis hash is not the one in the credentials")
+        if not self.checkpoint or self.checkpoint.vouch_count != record.checkpoint.vouch_count:
+            self.checkpoint, self._submitted_ids, self._session = record.checkpoint, set(), None
+        self.record_commit(record.checkpoint.index, record.checkpoint.hash)
+        if outcome.error is None:
+            self._submitted_ids.update(self._batch_ids)
+        self._batch_ids = ()
+        self._roster[record.roster_start :] = record.roster
+        return record
+
+    def _create_missing_entry(
+        self, record: NodeRecord
+    ) -> entries.NodeRegistered | entries.NodeSigned | None:
+        store = self._store
+        if store.import_counter < record.import_counter:
+            raise _BlockedError(
+                f"the diary store (import {store.import_counter}) is behind the ledger "
+                f"(import {record.import_counter}); run `choiceledger node import` again"
+            )
+        if self._signer.certificate_der not in record.certificates:
+            return entries.NodeRegistered(self._signer.certificate_der)
+        statement: entries.NodeStatement | None
+        if store.import_counter > record.import_counter:
+            statement = entries.DiariesImported(store.import_counter, tuple(store.column_names))
+        else:
+            statement = self._create_enrolment(record.delta) or self._create_session(record)
+        if statement is None:
+            return None
+        message = entries.encode_entry(statement)
+        return entries.NodeSigned(self._name, message, self._signer.sign(message))
+
+    def _create_enrolment(self, delta: float) -> entries.ResidentsEnrolled | None:
+        known_ids = self._submitted_ids.union(resident_id for resident_id, _, _ in self._roster)
+        unenrolled = (
+            resident
+            for resident in self._store.residents
+            if resident.resident_id not in known_ids and not resident.is_erased
+        )
+        batch = list(itertools.islice(unenrolled, _ENROLMENT_BATCH_SIZE))
+        if not batch:
+            return None
+        self._batch_ids = tuple(resident.resident_id for resident in batch)
+        rules: dict[entries.Rule, int] = {}
+        rule_indices = [rules.setdefault(_create_rule(each), len(rules)) for each in batch]
+        return entries.ResidentsEnrolled(
+            self._batch_ids,
+            tuple(resident.public_key for resident in batch),
+            tuple(rule_indices),
+            tuple(rules),
+            tuple(convert_epsilon_to_rho_units(rule.epsilon_allowance, delta) for rule in rules),
+        )
+
+    def _create_session(self, record: NodeRecord) -> entries.NodeSessionStarted | None:
+        """Return None if this process's session is current, or if none can be started yet."""
+        pending = self._session and self._session.statement
+        if not record.operator_keys or (pending and pending.sealed_keys == record.sealed_keys):
+            return None
+        position = record.last_session_index, record.key_version
+        if pending and (pending.replaces_index, pending.key_version) == position:
+            return pending
+        keystreams, sealed_keys = create_session_keys(record.operator_keys, self._random_bytes)
+        self._session = NodeSession(entries.NodeSessionStarted(*position, sealed_keys), keystreams)
+        return self._session.statement
+
+    def _create_readiness(self, session_index: int, session: NodeSession) -> Readiness:
+        residents = self._store.residents
+        rows_by_id = {
+            resident.resident_id: row
+            for row, resident in enumerate(residents)
+            if not resident.is_erased
+        }
+        rows = [rows_by_id.get(resident_id, -1) for resident_id, _, _ in self._roster]
+        matching_count = sum(
+            row >= 0 and residents[row].public_key == public_key
+            for row, (_, _, public_key) in zip(rows, self._roster, strict=True)
+        )
+        if matching_count < len(rows_by_id):
+            self._warn(
+                f"{len(rows_by_id) - matching_count} residents or their keys were enrolled before; "
+                "their original links and rules stay valid, and links from this store do not work"
+            )
+        return Readiness(
+            self._view_id,
+            session_index,
+            session,
+            self._store,
+            np.array([index for _, index, _ in self._roster], np.int64),
+            np.array(rows, np.int64),
+        )
+
+    def _warn(self, message: str) -> None:
+        if message != self._last_warning:
+            self._last_warning = message
+            logger.warning("%s", message)
+
+
+def _create_rule(resident: StoredResident) -> entries.Rule:
+    return entries.Rule(
+        resident.purposes,
+        resident.epsilon_allowance,
+        resident.institutions,
+        resident.columns,
+        resident.expires_at_ms,
+    )

@@ -1,0 +1,231 @@
+"""Drives each active job through its queries. It runs on the leader, for one term.
+
+What happens next follows from the applied state, so a new leader continues where the ledger is: it
+finishes a sealed query, and abandons an open one, whose replies went to its predecessor.
+"""
+
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from choiceledger.ledger import entries
+from choiceledger.ledger.job_table import has_valid_check_words
+from choiceledger.ledger.jobs import Job, JobState, Query, Seal
+from choiceledger.ledger.outcomes import ErrorCode, Outcome
+from choiceledger.operator.fleet import Fleet
+from choiceledger.operator.local_ledger import LocalLedger
+from choiceledger.operator.messages import PeerMessage, ShareReply
+from choiceledger.operator.peers import PeerMonitor
+from choiceledger.operator.planners import PlannerCache, PlannerError
+from choiceledger.operator.query_rounds import ShareCollection, SumCollection
+from choiceledger.protocol import OperatorToRelay, PartialSum
+
+logger = logging.getLogger(__name__)
+
+_MIN_BACKOFF_MS = 500
+_MAX_BACKOFF_MS = 30_000
+_VOID_BACKOFF_MS = 15_000
+
+
+@dataclass
+class _JobRun:
+    """The leader's volatile state for one job.
+
+    Attributes:
+        proposed_index: nothing happens until this index is applied.
+        opened_index: the latest query that this leader opened.
+        shortfall_count: consecutive queries that had too few nodes or residents.
+        backoff_started_ms, backoff_ms: the wait before the next query.
+        invalid_message: why the state machine called one of this leader's entries invalid.
+    """
+
+    proposed_index: int = 0
+    opened_index: int = 0
+    sums: SumCollection | None = None
+    shares: ShareCollection | None = None
+    shortfall_count: int = 0
+    backoff_started_ms: float = 0
+    backoff_ms: float = 0
+    invalid_message: str = ""
+
+
+class Coordinator:
+    def __init__(
+        self,
+        ledger: LocalLedger,
+        fleet: Fleet,
+        peers: PeerMonitor,
+        planners: PlannerCache,
+        send_to_peer: Callable[[str, PeerMessage], None],
+        send_to_relay: Callable[[str, OperatorToRelay], None],
+    ) -> None:
+        self._ledger = ledger
+        self._fleet = fleet
+        self._peers = peers
+        self._planners = planners
+        self._send_to_peer = send_to_peer
+        self._send_to_relay = send_to_relay
+        self._runs: dict[str, _JobRun] = {}
+        self._may_open_queries = True
+
+    def add_partial_sum(self, relay_name: str, partial: PartialSum) -> None:
+        for run in self._runs.values():
+            if run.sums:
+                run.sums.add_partial_sum(relay_name, partial)
+
+    def add_shares(self, sender_name: str, reply: ShareReply) -> None:
+        for run in self._runs.values():
+            if run.shares and run.shares.query_hash == reply.query_hash:
+                run.shares.add_shares(sender_name, reply)
+
+    def tick(self) -> None:
+        for job_id, run in list(self._runs.items()):
+            if job_id not in self._ledger.state.jobs.active:
+                del self._runs[job_id]
+            elif run.sums:
+                run.sums.tick()
+
+    def advance(self, may_open_queries: bool) -> None:
+        self._may_open_queries = may_open_queries
+        state = self._ledger.state
+        for job in state.jobs.active.values():
+            run = self._runs.get(job.job_id) or self._runs.setdefault(job.job_id, _JobRun())
+            if run.proposed_index > state.applied_index:
+                continue
+            time_ms = self._peers.compute_time_ms()
+            if time_ms is None:
+                return
+            try:
+                self._advance_job(job, run, time_ms)
+            except PlannerError as error:
+                self._propose(run, entries.JobFailed(job.job_id, str(error), time_ms))
+
+    def _advance_job(self, job: Job, run: _JobRun, time_ms: int) -> None:
+        query = job.query
+        if run.invalid_message:
+            reason = f"the ledger rejected the search's entry: {run.invalid_message}"
+            self._propose(run, entries.JobFailed(job.job_id, reason, time_ms))
+        elif query is None:
+            self._open_query_if_ready(job, run, time_ms)
+        elif query.seal:
+            self._unmask_query(job, run, query, query.seal, time_ms)
+        elif query.index == run.opened_index:
+            self._collect_sums(job, run, query, time_ms)
+        else:
+            self._abandon_query(run, query, "the leader changed")
+
+    def _open_query_if_ready(self, job: Job, run: _JobRun, time_ms: int) -> None:
+        run.sums = run.shares = None
+        is_backing_off = self._ledger.now_ms < run.backoff_started_ms + run.backoff_ms
+        have_nodes_arrived = self._fleet.arrival_ms > run.backoff_started_ms
+        if is_backing_off and not have_nodes_arrived:
+            return
+        self._fleet.get_assignments()
+        if not self._fleet.is_settled or not self._planners.catch_up(job):
+            return
+        if not self._fleet.summary.ready_node_count:
+            self._pause_job(job, run, "cohort too small: no data node is reachable")
+        else:
+            self._open_query(job, run, len(job.steps) + 1, time_ms)
+
+    def _open_query(self, job: Job, run: _JobRun, step: int, time_ms: int) -> None:
+        if job.remaining_rho_units <= 0:
+            reason = "void results used up the job's privacy budget"
+            self._propose(run, entries.JobFailed(job.job_id, reason, time_ms))
+            return
+        ready_count = self._fleet.summary.ready_node_count
+        if not self._may_open_queries or not ready_count:
+            return
+        # A margin for nodes that fail in mid-query costs noise, so it grows only when needed.
+        margin_percent = min(32, 2 * 4 ** min(run.shortfall_count, 2))
+        entry = entries.QueryOpened(
+            job.job_id,
+            step,
+            self._planners.propose_query(job),
+            ready_count - ready_count * margin_percent // 100,
+            self._ledger.state.registry.collusion_bound,
+            time_ms,
+        )
+        run.sums = run.shares = None
+        run.opened_index = self._propose(run, entry)
+
+    def _collect_sums(self, job: Job, run: _JobRun, query: Query, time_ms: int) -> None:
+        if run.sums is None:
+            run.sums = SumCollection(self._ledger, self._fleet, self._send_to_relay, job, query)
+            run.shares = self._request_shares(query)
+        sums = run.sums
+        if sums.view_id != self._fleet.view.view_id:
+            self._abandon_query(run, query, "the operators' keys changed")
+        elif sums.is_complete:
+            self._seal_or_abandon_query(job, run, query, sums, time_ms)
+
+    def _seal_or_abandon_query(
+        self, job: Job, run: _JobRun, query: Query, sums: SumCollection, time_ms: int
+    ) -> None:
+        minimum_size = job.compute_minimum_cohort_size(query.eligible_count)
+        if sums.cohort_size < minimum_size:
+            reason = f"cohort too small: fewer than {minimum_size} eligible residents answered"
+        elif len(sums.node_indices) < query.entry.minimum_node_count:
+            reason = f"fewer than {query.entry.minimum_node_count} nodes answered"
+        else:
+            self._propose(run, sums.create_seal(job, time_ms))
+            # If the seal is rejected as late, the query is abandoned like an inherited one.
+            run.opened_index, run.shortfall_count, run.sums = 0, 0, None
+            return
+        self._abandon_query(run, query, reason)
+        run.shortfall_count += 1
+        # One shortfall is usually a failure in mid-query, which the next query no longer waits for.
+        if run.shortfall_count > 1:
+            self._pause_job(job, run, reason)
+            self._back_off(run, _MIN_BACKOFF_MS * 2 ** min(run.shortfall_count - 2, 16))
+
+    def _unmask_query(self, job: Job, run: _JobRun, query: Query, seal: Seal, time_ms: int) -> None:
+        if run.shares is None or run.shares.query_hash != query.hash:
+            run.shares = self._request_shares(query)
+        if not run.shares.is_complete:
+            if run.shares.has_failed:
+                self._void_query(job, run, query, "the mask keys are lost")
+            else:
+                run.shares.retry_requests()
+            return
+        sums = run.shares.unmask_sum(seal)
+        if not has_valid_check_words(job, sums):
+            self._void_query(job, run, query, "the check words do not match the cohort")
+        elif self._planners.catch_up(job):
+            step = self._planners.create_step(job, sums, time_ms)
+            self._propose(run, step)
+            # The next query commits in the same batch as this step.
+            if step.estimate.progress < 1 and self._fleet.is_settled:
+                self._open_query(job, run, query.entry.step + 1, time_ms)
+
+    def _request_shares(self, query: Query) -> ShareCollection:
+        reachable_peers = self._peers.list_reachable_peers()
+        return ShareCollection(self._ledger, self._send_to_peer, query, reachable_peers)
+
+    def _abandon_query(self, run: _JobRun, query: Query, reason: str) -> None:
+        logger.info("Abandoning query %d: %s", query.index, reason)
+        self._propose(run, entries.QueryAbandoned(query.index, reason))
+        run.sums = run.shares = None
+
+    def _void_query(self, job: Job, run: _JobRun, query: Query, reason: str) -> None:
+        logger.warning("Voiding query %d: %s", query.index, reason)
+        self._propose(run, entries.QueryVoided(query.index, reason))
+        self._back_off(run, _VOID_BACKOFF_MS * job.void_count)
+
+    def _pause_job(self, job: Job, run: _JobRun, reason: str) -> None:
+        if job.state is not JobState.PAUSED or job.reason.split(":")[0] != reason.split(":")[0]:
+            self._propose(run, entries.JobPaused(job.job_id, reason))
+
+    def _back_off(self, run: _JobRun, backoff_ms: float) -> None:
+        """Delay the next query by backoff_ms, or until more nodes are ready."""
+        run.backoff_started_ms = self._ledger.now_ms
+        run.backoff_ms = min(backoff_ms, _MAX_BACKOFF_MS)
+
+    def _propose(self, run: _JobRun, entry: entries.Entry) -> int:
+        def record_outcome(outcome: Outcome) -> None:
+            if outcome.error is ErrorCode.INVALID:
+                logger.error("Entry %d is invalid: %s", outcome.index, outcome.message)
+                run.invalid_message = outcome.message
+
+        run.proposed_index = self._ledger.propose(entry, record_outcome)
+        return run.proposed_index

@@ -1,0 +1,240 @@
+"""All of an operator's logic, without sockets, threads or a clock of its own.
+
+The driver reports events, calls tick() every TICK_INTERVAL_MS, and calls flush() after each batch
+of events and for as long as flush() returns True. A StorageError must stop the process.
+"""
+
+import logging
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from random import Random
+
+from choiceledger.consensus.entries import Member
+from choiceledger.consensus.messages import Message
+from choiceledger.consensus.replica import Replica
+from choiceledger.consensus.storage import LogStorage
+from choiceledger.ledger.state import LedgerState
+from choiceledger.operator.commands import CommandRouter
+from choiceledger.operator.coordinator import Coordinator
+from choiceledger.operator.fleet import Fleet
+from choiceledger.operator.keys import KeyKeeper, KeyStore
+from choiceledger.operator.local_ledger import LocalLedger, OutcomeCallback
+from choiceledger.operator.messages import (
+    Command,
+    CommandReply,
+    ForwardedCommand,
+    PeerHeartbeat,
+    PeerMessage,
+    ShareReply,
+    ShareRequest,
+)
+from choiceledger.operator.node_sync import NodeSyncServer
+from choiceledger.operator.peers import PEER_HEARTBEAT_INTERVAL_MS, PeerMonitor
+from choiceledger.operator.planners import PlannerCache, PlannerFactory
+from choiceledger.operator.shares import ShareHolder
+from choiceledger.operator.status import OperatorStatus
+from choiceledger.protocol import (
+    OperatorList,
+    OperatorToRelay,
+    PartialSum,
+    RelayedSyncRequest,
+    RelayStatus,
+    RelayToOperator,
+)
+
+logger = logging.getLogger(__name__)
+
+TICK_INTERVAL_MS = 20
+_OPERATOR_LIST_INTERVAL_MS = 2000
+
+
+@dataclass(frozen=True)
+class OperatorEnvironment:
+    """Everything outside the core. Sending never blocks, and may lose the message."""
+
+    storage: LogStorage
+    key_store: KeyStore
+    random: Random
+    read_wall_clock_ms: Callable[[], int]
+    create_planner: PlannerFactory
+    send_to_operator: Callable[[str, PeerMessage], None]
+    send_to_relay: Callable[[str, OperatorToRelay], None]
+
+
+@dataclass(frozen=True)
+class _LeaderDuties:
+    term: int
+    fleet: Fleet
+    node_sync: NodeSyncServer
+    coordinator: Coordinator
+
+
+class OperatorCore:
+    def __init__(
+        self,
+        name: str,
+        genesis_hash: bytes,
+        bootstrap_members: Sequence[Member],
+        environment: OperatorEnvironment,
+        now_ms: float,
+        snapshot: LedgerState | None = None,
+    ) -> None:
+        random = environment.random
+        self.name = name
+        self.replica = Replica(
+            name, genesis_hash, bootstrap_members, environment.storage, random, now_ms
+        )
+        self.ledger = LocalLedger(self.replica, now_ms, snapshot)
+        self._environment = environment
+        self._peers = PeerMonitor(self.ledger, environment.read_wall_clock_ms)
+        self._commands = CommandRouter(self.ledger, self._send_to_operator, random.randbytes)
+        self._keys = KeyKeeper(self.ledger, self._commands, environment.key_store, random.randbytes)
+        self._shares = ShareHolder(self.ledger, self._keys, self._send_to_operator)
+        self._planners = PlannerCache(self.ledger, environment.create_planner)
+        self._relay_names: set[str] = set()
+        self._duties: _LeaderDuties | None = None
+        # The term that this operator has won, and the index that it must apply before it acts.
+        self._election = (0, 0)
+        self._has_local_messages = False
+        self._heartbeat_due_ms = self._operator_list_due_ms = now_ms
+
+    def submit(self, command: Command, callback: OutcomeCallback, now_ms: float) -> None:
+        self.ledger.now_ms = now_ms
+        self._commands.submit(command, callback)
+
+    def confirm_read(self, callback: Callable[[bool], None], now_ms: float) -> None:
+        self.ledger.now_ms = now_ms
+        self.ledger.confirm_read(callback)
+
+    def get_time_ms(self) -> int:
+        return self._peers.compute_time_ms() or self._environment.read_wall_clock_ms()
+
+    def get_status(self) -> OperatorStatus:
+        state, membership = self.ledger.state, self.replica.membership
+        fleet = self._duties.fleet.summary if self._duties else self._peers.get_leader_fleet()
+        return OperatorStatus(
+            self.name,
+            self.replica.get_status(),
+            state.applied_index,
+            membership.members if membership else self.replica.peers,
+            tuple(sorted([self.name, *self._peers.list_reachable_peers()])),
+            len(state.registry.nodes),
+            len(state.consent),
+            fleet.relay_count,
+            fleet.ready_node_count,
+            fleet.ready_resident_count,
+        )
+
+    def connect_relay(self, relay_name: str) -> None:
+        self._relay_names.add(relay_name)
+        self._operator_list_due_ms = self.ledger.now_ms
+
+    def disconnect_relay(self, relay_name: str) -> None:
+        self._relay_names.discard(relay_name)
+        if self._duties:
+            self._duties.fleet.remove_relay(relay_name)
+
+    def receive_from_operator(self, sender_name: str, message: PeerMessage, now_ms: float) -> None:
+        self.ledger.now_ms = now_ms
+        if sender_name in self.ledger.state.revoked_names:
+            return
+        match message:
+            case Message():
+                self.replica.receive(sender_name, message, now_ms)
+            case PeerHeartbeat():
+                self._peers.record_heartbeat(sender_name, message)
+            case ForwardedCommand():
+                self._commands.handle_forwarded_command(sender_name, message)
+            case CommandReply():
+                self._commands.record_outcome(message.request_id, message.outcome)
+            case ShareRequest():
+                self._shares.handle_request(sender_name, message)
+            case ShareReply() if self._duties:
+                self._duties.coordinator.add_shares(sender_name, message)
+
+    def receive_from_relay(self, relay_name: str, message: RelayToOperator, now_ms: float) -> None:
+        self.ledger.now_ms = now_ms
+        if self._duties is None or relay_name in self.ledger.state.revoked_names:
+            return
+        match message:
+            case PartialSum():
+                self._duties.coordinator.add_partial_sum(relay_name, message)
+            case RelayStatus():
+                self._duties.fleet.record_status(relay_name, message)
+            case RelayedSyncRequest():
+                self._duties.node_sync.enqueue_request(relay_name, message)
+
+    def tick(self, now_ms: float) -> None:
+        self.ledger.now_ms = now_ms
+        self.replica.tick(now_ms)
+        self._commands.tick()
+        self._keys.tick()
+        if not self.ledger.needs_flush:
+            self._shares.tick()
+        if self.ledger.state.applied_index >= self.replica.commit_index:
+            self._planners.tick()
+        if duties := self._update_duties():
+            duties.fleet.tick()
+            duties.coordinator.tick()
+        self._send_heartbeats(now_ms)
+
+    def flush(self, now_ms: float) -> bool:
+        """Write, send, apply and react. Return whether another flush has work to do."""
+        self.ledger.now_ms = now_ms
+        self._has_local_messages = False
+        self.ledger.flush(self._environment.send_to_operator)
+        self._commands.advance()
+        self._shares.advance()
+        if duties := self._update_duties():
+            duties.fleet.update_view()
+            duties.node_sync.advance()
+            duties.coordinator.advance(not self._commands.is_changing_membership)
+        return self.ledger.needs_flush or self._has_local_messages
+
+    def _send_to_operator(self, name: str, message: PeerMessage) -> None:
+        if name == self.name:
+            self._has_local_messages = True
+            self.receive_from_operator(name, message, self.ledger.now_ms)
+        else:
+            self._environment.send_to_operator(name, message)
+
+    def _send_heartbeats(self, now_ms: float) -> None:
+        environment = self._environment
+        if now_ms >= self._heartbeat_due_ms:
+            self._heartbeat_due_ms = now_ms + PEER_HEARTBEAT_INTERVAL_MS
+            fleet = self._duties.fleet.summary if self._duties else None
+            heartbeat = PeerHeartbeat(environment.read_wall_clock_ms(), fleet)
+            for member in self.replica.peers:
+                environment.send_to_operator(member.name, heartbeat)
+        if now_ms >= self._operator_list_due_ms and (membership := self.replica.membership):
+            self._operator_list_due_ms = now_ms + _OPERATOR_LIST_INTERVAL_MS
+            for relay_name in sorted(self._relay_names):
+                environment.send_to_relay(relay_name, OperatorList(membership.members))
+
+    def _update_duties(self) -> _LeaderDuties | None:
+        """Lead the search once every entry of earlier terms has been applied."""
+        replica = self.replica
+        if self._duties and not (replica.is_leader and replica.term == self._duties.term):
+            logger.info("No longer the leader of term %d", self._duties.term)
+            self._duties = None
+        if self._duties or not replica.is_leader:
+            return self._duties
+        if self._election[0] != replica.term:
+            self._election = (replica.term, replica.last_index)
+        if self.ledger.state.applied_index >= self._election[1]:
+            logger.info("Leading term %d from index %d", *self._election)
+            self._duties = self._create_duties()
+        return self._duties
+
+    def _create_duties(self) -> _LeaderDuties:
+        ledger, send_to_relay = self.ledger, self._environment.send_to_relay
+        leadership_id = self._environment.random.randbytes(8)
+        fleet = Fleet(ledger, send_to_relay, self._relay_names, leadership_id)
+        return _LeaderDuties(
+            self.replica.term,
+            fleet,
+            NodeSyncServer(ledger, fleet, send_to_relay),
+            Coordinator(
+                ledger, fleet, self._peers, self._planners, self._send_to_operator, send_to_relay
+            ),
+        )

@@ -1,0 +1,175 @@
+"""The leader's directory of relays and of the nodes that are ready at each."""
+
+import itertools
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.operator.local_ledger import LocalLedger
+from choiceledger.operator.messages import FleetSummary
+from choiceledger.protocol import OperatorToRelay, RelayStatus, View
+
+_VIEW_INTERVAL_MS = 250
+_RELAY_TIMEOUT_MS = 2500
+# In a new view, queries wait while nodes are still arriving, so that cohorts stay large.
+_ARRIVAL_PAUSE_MS = 300
+_MAX_ARRIVAL_WAIT_MS = 5000
+_PADDING_INDEX = -1
+
+
+@dataclass(frozen=True)
+class Assignment:
+    """The nodes that one relay queries. No node is in two assignments at once.
+
+    Attributes:
+        nodes: (name, session index, eligibility bytes) of each node.
+        resident_indices: the resident for each bit of the batch, or -1 for padding.
+    """
+
+    nodes: tuple[tuple[str, int, int], ...]
+    node_indices: NDArray[np.intp]
+    resident_indices: NDArray[np.intp]
+    resident_count: int
+
+
+@dataclass
+class _Relay:
+    heard_ms: float
+    ready_nodes: tuple[tuple[str, int], ...] = ()
+
+
+class Fleet:
+    """Exists for one term of leadership.
+
+    Attributes:
+        arrival_ms: when the number of ready nodes last rose.
+    """
+
+    def __init__(
+        self,
+        ledger: LocalLedger,
+        send: Callable[[str, OperatorToRelay], None],
+        relay_names: set[str],
+        leadership_id: bytes,
+    ) -> None:
+        self.view = View(0, b"", ())
+        self.summary = FleetSummary()
+        self.arrival_ms = self.view_started_ms = ledger.now_ms
+        self._ledger = ledger
+        self._send = send
+        self._connected_names = relay_names
+        self._leadership_id = leadership_id
+        self._view_sent_ms = ledger.now_ms
+        self._relays: dict[str, _Relay] = {}
+        self._assignments: dict[str, Assignment] = {}
+        self._assigned_revision: tuple[int, int] | None = None
+        self._padded_rosters: dict[int, tuple[int, NDArray[np.intp]]] = {}
+
+    @property
+    def is_settled(self) -> bool:
+        now_ms, ready_count = self._ledger.now_ms, self.summary.ready_node_count
+        return (
+            50 * ready_count >= 49 * len(self._ledger.state.registry.nodes)
+            or (ready_count > 0 and now_ms >= self.arrival_ms + _ARRIVAL_PAUSE_MS)
+            or now_ms >= self.view_started_ms + _MAX_ARRIVAL_WAIT_MS
+        )
+
+    def is_relay_alive(self, relay_name: str) -> bool:
+        return relay_name in self._relays
+
+    def record_status(self, relay_name: str, status: RelayStatus) -> None:
+        if status.view_id != self.view.view_id:
+            return
+        relay = self._relays.get(relay_name)
+        if relay is None or relay.ready_nodes != status.ready_nodes:
+            self._assigned_revision = None
+        self._relays[relay_name] = _Relay(self._ledger.now_ms, status.ready_nodes)
+
+    def remove_relay(self, relay_name: str) -> None:
+        if self._relays.pop(relay_name, None):
+            self._assigned_revision = None
+
+    def tick(self) -> None:
+        now_ms = self._ledger.now_ms
+        for name, relay in list(self._relays.items()):
+            if now_ms > relay.heard_ms + _RELAY_TIMEOUT_MS:
+                self.remove_relay(name)
+        if now_ms >= self._view_sent_ms + _VIEW_INTERVAL_MS:
+            self._broadcast_view()
+        self.get_assignments()
+
+    def update_view(self) -> None:
+        state = self._ledger.state
+        view_id = self._leadership_id + state.registry.key_version.to_bytes(8, "big")
+        view = View(self._ledger.replica.term, view_id, tuple(state.jobs.active))
+        if view_id != self.view.view_id:
+            self._relays, self._assigned_revision, self.summary = {}, None, FleetSummary()
+            self.arrival_ms = self.view_started_ms = self._ledger.now_ms
+        if view != self.view:
+            self.view = view
+            self._broadcast_view()
+
+    def get_assignments(self) -> dict[str, Assignment]:
+        """Return the nodes whose reported session is their current one, by relay name."""
+        state = self._ledger.state
+        revision = (state.registry.session_revision, len(state.consent))
+        if revision != self._assigned_revision:
+            self._assigned_revision = revision
+            self._assignments = self._assign_nodes()
+            node_count = sum(len(each.nodes) for each in self._assignments.values())
+            if node_count > self.summary.ready_node_count:
+                self.arrival_ms = self._ledger.now_ms
+            resident_count = sum(each.resident_count for each in self._assignments.values())
+            self.summary = FleetSummary(len(self._relays), node_count, resident_count)
+        return self._assignments
+
+    def _broadcast_view(self) -> None:
+        self._view_sent_ms = self._ledger.now_ms
+        for relay_name in sorted(self._connected_names - self._ledger.state.revoked_names):
+            self._send(relay_name, self.view)
+
+    def _assign_nodes(self) -> dict[str, Assignment]:
+        registry, consent = self._ledger.state.registry, self._ledger.state.consent
+        assignments = {}
+        assigned: set[int] = set()
+        for relay_name, relay in self._relays.items():
+            nodes, node_indices, resident_count = [], [], 0
+            for name, session_index in relay.ready_nodes:
+                node = registry.nodes_by_name.get(name)
+                session = node and registry.sessions.get(node.index)
+                if (
+                    node
+                    and session
+                    and session.index == session_index
+                    and node.index not in assigned
+                ):
+                    assigned.add(node.index)
+                    roster_size = len(consent.get_roster(node.index))
+                    nodes.append((name, session_index, (roster_size + 7) // 8))
+                    node_indices.append(node.index)
+                    resident_count += roster_size
+            previous = self._assignments.get(relay_name)
+            if previous and (previous.nodes, previous.resident_count) == (
+                tuple(nodes),
+                resident_count,
+            ):
+                assignments[relay_name] = previous
+            elif nodes:
+                assignments[relay_name] = Assignment(
+                    tuple(nodes),
+                    np.array(node_indices, np.intp),
+                    np.concatenate([self._get_padded_roster(index) for index in node_indices]),
+                    resident_count,
+                )
+        return assignments
+
+    def _get_padded_roster(self, node_index: int) -> NDArray[np.intp]:
+        roster = self._ledger.state.consent.get_roster(node_index)
+        cached = self._padded_rosters.get(node_index)
+        if cached is None or cached[0] != len(roster):
+            padding = itertools.repeat(_PADDING_INDEX, -len(roster) % 8)
+            cached = len(roster), np.fromiter(itertools.chain(roster.values(), padding), np.intp)
+            self._padded_rosters[node_index] = cached
+        return cached[1]

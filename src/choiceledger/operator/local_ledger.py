@@ -1,0 +1,129 @@
+"""One operator's copy of the ledger: a consensus replica and the state machine that follows it."""
+
+import itertools
+from collections.abc import Callable
+from typing import NamedTuple
+
+from choiceledger.consensus.entries import LogEntry
+from choiceledger.consensus.replica import Replica
+from choiceledger.consensus.state import Send
+from choiceledger.ledger.checkpoints import Checkpoint
+from choiceledger.ledger.entries import Entry, encode_entry
+from choiceledger.ledger.outcomes import ErrorCode, Outcome, require
+from choiceledger.ledger.state import LedgerState
+
+READ_TIMEOUT_MS = 3000
+# One flush applies this much at most, so that an operator keeps responding while it catches up.
+_APPLY_BATCH_ENTRY_COUNT = 256
+_APPLY_BATCH_BYTES = 128 * 1024
+
+OutcomeCallback = Callable[[Outcome], None]
+
+
+class _Read(NamedTuple):
+    deadline_ms: float
+    callback: Callable[[bool], None]
+
+
+class LocalLedger:
+    """Callbacks run inside flush(), and may propose entries or start reads."""
+
+    def __init__(self, replica: Replica, now_ms: float, snapshot: LedgerState | None) -> None:
+        self.replica = replica
+        self.state = LedgerState()
+        self.now_ms = now_ms
+        self._snapshot = snapshot
+        self._has_unflushed_requests = False
+        self._read_ids = itertools.count()
+        self._unconfirmed_reads: dict[int, _Read] = {}
+        self._unapplied_reads: list[tuple[int, _Read]] = []
+        self._proposals: dict[int, tuple[bytes, OutcomeCallback]] = {}
+
+    @property
+    def needs_flush(self) -> bool:
+        is_behind = self.state.applied_index < self.replica.commit_index
+        return self._has_unflushed_requests or (is_behind and self._snapshot is None)
+
+    def get_checkpoint(self) -> Checkpoint:
+        state = self.state
+        return Checkpoint(state.applied_index, state.applied_hash, state.membership.vouch_count)
+
+    def require_checkpoint(self, checkpoint: Checkpoint) -> None:
+        """Raise RejectedError unless this ledger extends checkpoint. Confirm a read first."""
+        require(
+            checkpoint.vouch_count < self.state.membership.vouch_count
+            or (
+                0 < checkpoint.index <= self.state.applied_index
+                and self.replica.get_hash(checkpoint.index) == checkpoint.hash
+            ),
+            ErrorCode.DIVERGED,
+            f"the ledger lacks entry {checkpoint.index} with hash {checkpoint.hash.hex()[:16]}, "
+            "which was committed: it has been rolled back or replaced",
+        )
+
+    def read_entry(self, index: int) -> LogEntry:
+        return self.replica.read_entries(index, index + 1, 1)[0]
+
+    def propose(self, entry: Entry, callback: OutcomeCallback | None = None) -> int:
+        """Append entry on the leader and return its index. See watch_entry for callback."""
+        return self.watch_entry(self.replica.propose(encode_entry(entry)), callback)
+
+    def watch_entry(self, log_entry: LogEntry, callback: OutcomeCallback | None) -> int:
+        """Call callback when log_entry is applied, and never if another entry replaces it."""
+        self._has_unflushed_requests = True
+        if callback:
+            self._proposals[log_entry.index] = (log_entry.hash, callback)
+        return log_entry.index
+
+    def confirm_read(
+        self, callback: Callable[[bool], None], timeout_ms: float = READ_TIMEOUT_MS
+    ) -> None:
+        """Call callback(True) once state includes all that was committed before this call.
+
+        Call callback(False) if no majority confirms that within timeout_ms.
+        """
+        self._start_read(_Read(self.now_ms + timeout_ms, callback))
+
+    def flush(self, send: Send) -> None:
+        self._has_unflushed_requests = False
+        for result in self.replica.flush(self.now_ms, send):
+            read = self._unconfirmed_reads.pop(result.request_id)
+            if result.index is not None:
+                self._unapplied_reads.append((result.index, read))
+            elif self.now_ms < read.deadline_ms:
+                self._start_read(read)
+            else:
+                read.callback(False)
+        self._apply_committed_entries()
+        reads, self._unapplied_reads = self._unapplied_reads, []
+        for index, read in reads:
+            if index <= self.state.applied_index:
+                read.callback(True)
+            elif self.now_ms < read.deadline_ms:
+                self._unapplied_reads.append((index, read))
+            else:
+                read.callback(False)
+
+    def _start_read(self, read: _Read) -> None:
+        read_id = next(self._read_ids)
+        self._unconfirmed_reads[read_id] = read
+        self.replica.request_read(read_id, self.now_ms)
+        self._has_unflushed_requests = True
+
+    def _apply_committed_entries(self) -> None:
+        commit_index = self.replica.commit_index
+        if snapshot := self._snapshot:
+            if self.replica.get_hash(snapshot.applied_index) == snapshot.applied_hash:
+                if commit_index < snapshot.applied_index:
+                    return
+                self.state = snapshot
+            self._snapshot = None
+        start_index = self.state.applied_index + 1
+        if start_index > commit_index:
+            return
+        stop_index = min(commit_index + 1, start_index + _APPLY_BATCH_ENTRY_COUNT)
+        for log_entry in self.replica.read_entries(start_index, stop_index, _APPLY_BATCH_BYTES):
+            outcome = self.state.apply_entry(log_entry)
+            proposed_hash, callback = self._proposals.pop(log_entry.index, (None, None))
+            if callback and proposed_hash == log_entry.hash:
+                callback(outcome)

@@ -1,0 +1,51 @@
+"""Which operators are reachable, and the time on which a majority of them agree."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from choiceledger.operator.local_ledger import LocalLedger
+from choiceledger.operator.messages import FleetSummary, PeerHeartbeat
+
+PEER_HEARTBEAT_INTERVAL_MS = 200
+_PEER_TIMEOUT_MS = 1000
+
+
+class _Reading(NamedTuple):
+    received_ms: float
+    heartbeat: PeerHeartbeat
+
+
+class PeerMonitor:
+    def __init__(self, ledger: LocalLedger, read_wall_clock_ms: Callable[[], int]) -> None:
+        self._ledger = ledger
+        self._read_wall_clock_ms = read_wall_clock_ms
+        self._readings: dict[str, _Reading] = {}
+
+    def record_heartbeat(self, name: str, heartbeat: PeerHeartbeat) -> None:
+        self._readings[name] = _Reading(self._ledger.now_ms, heartbeat)
+
+    def list_reachable_peers(self) -> list[str]:
+        return list(self._get_fresh_readings())
+
+    def get_leader_fleet(self) -> FleetSummary:
+        reading = self._get_fresh_readings().get(self._ledger.replica.leader_name or "")
+        return (reading and reading.heartbeat.fleet) or FleetSummary()
+
+    def compute_time_ms(self) -> int | None:
+        """Return the median of the members' clocks, or None without a majority of readings.
+
+        Of two middle readings it takes the later, which errs toward expiring consent.
+        """
+        member_names = self._ledger.state.membership.names
+        readings = [self._read_wall_clock_ms()] + [
+            reading.heartbeat.time_ms + int(self._ledger.now_ms - reading.received_ms)
+            for name, reading in self._get_fresh_readings().items()
+            if name in member_names
+        ]
+        if 2 * len(readings) <= len(member_names):
+            return None
+        return sorted(readings)[len(readings) // 2]
+
+    def _get_fresh_readings(self) -> dict[str, _Reading]:
+        oldest_ms = self._ledger.now_ms - _PEER_TIMEOUT_MS
+        return {name: each for name, each in self._readings.items() if each.received_ms > oldest_ms}

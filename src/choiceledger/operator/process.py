@@ -1,0 +1,55 @@
+"""Runs one operator on its directory."""
+
+import contextlib
+import gc
+import logging
+from pathlib import Path
+
+from choiceledger.consensus.sqlite_storage import SqliteLogStorage
+from choiceledger.errors import ChoiceLedgerError
+from choiceledger.operator.core import TICK_INTERVAL_MS
+from choiceledger.operator.http.server import serve_http
+from choiceledger.operator.service import OperatorService
+from choiceledger.runtime import run_periodically
+from choiceledger.transport.credentials import Credentials
+from choiceledger.transport.files import lock_directory
+from choiceledger.transport.identity import Role
+from choiceledger.transport.links import serve_links
+
+logger = logging.getLogger(__name__)
+
+LEDGER_FILE_NAME = "ledger.sqlite"
+
+
+async def run_operator(
+    directory: Path,
+    peer_address: str | None = None,
+    http_address: str | None = None,
+    public_certificate: tuple[Path, Path] | None = None,
+    public_addresses: tuple[str, ...] = (),
+) -> None:
+    """Run until cancelled. The addresses default to those in the operator's credentials."""
+    credentials = Credentials.load(directory, Role.OPERATOR)
+    name = credentials.identity.name
+    for member in credentials.operators:
+        if member.name == name:
+            peer_address = peer_address or member.peer_address
+            http_address = http_address or member.http_address
+    if not peer_address or not http_address:
+        raise ChoiceLedgerError(
+            f"the credentials give no address for operator {name}; pass --listen and --http"
+        )
+    async with contextlib.AsyncExitStack() as stack:
+        stack.enter_context(lock_directory(directory))
+        storage = SqliteLogStorage(directory / LEDGER_FILE_NAME)
+        stack.callback(storage.close)
+        service = OperatorService(directory, credentials, storage)
+        server = await serve_links(peer_address, credentials, {Role.OPERATOR, Role.RELAY}, service)
+        stack.callback(server.close)
+        runner = await serve_http(service, http_address, public_certificate, public_addresses)
+        stack.push_async_callback(runner.cleanup)
+        stack.callback(service.stop)
+        # A full collection that visits every imported module would stall consensus.
+        gc.freeze()
+        logger.info("Operator %s listens on %s and https://%s", name, peer_address, http_address)
+        await run_periodically(TICK_INTERVAL_MS, service.tick)

@@ -1,0 +1,194 @@
+"""The two exchanges of a query: collecting the relays' sums, and collecting the mask's shares."""
+
+from collections.abc import Callable, Collection
+
+import numpy as np
+
+from choiceledger.ledger.cohorts import CHECK_WORD_COUNT, compute_session_digest, encode_indices
+from choiceledger.ledger.entries import CohortSealed
+from choiceledger.ledger.job_table import SEAL_GRACE_MS
+from choiceledger.ledger.jobs import Job, Query, Seal
+from choiceledger.operator.fleet import Fleet
+from choiceledger.operator.local_ledger import LocalLedger
+from choiceledger.operator.messages import PeerMessage, ShareReply, ShareRequest
+from choiceledger.privacy.masks import list_key_holders
+from choiceledger.protocol import CommittedQuery, OperatorToRelay, PartialSum, QueryBatch
+
+_BATCH_RETRY_INTERVAL_MS = 2000
+_SHARE_RETRY_INTERVAL_MS = 250
+_SHARE_TIMEOUT_MS = 30_000
+
+
+class SumCollection:
+    """Sends a committed query to the relays and adds their partial sums.
+
+    Each node is in one relay's batch, and each relay's sum is added once.
+    """
+
+    def __init__(
+        self,
+        ledger: LocalLedger,
+        fleet: Fleet,
+        send: Callable[[str, OperatorToRelay], None],
+        job: Job,
+        query: Query,
+    ) -> None:
+        self.view_id = fleet.view.view_id
+        self.node_indices: list[int] = []
+        self._ledger, self._fleet, self._send, self._query = ledger, fleet, send, query
+        self._assignments = fleet.get_assignments()
+        self._retry_ms = ledger.now_ms + _BATCH_RETRY_INTERVAL_MS
+        self._deadline_ms = ledger.now_ms + job.submission.timeout_ms + SEAL_GRACE_MS / 2
+        word_count = query.entry.plan.word_count + CHECK_WORD_COUNT
+        self._masked_sum = np.zeros(word_count, np.uint64)
+        # The last element is for the padding index. Later enrolments are not eligible.
+        self._included = np.zeros(len(ledger.state.consent) + 1, np.bool_)
+        eligible = np.zeros_like(self._included)
+        eligible[: len(query.eligible)] = query.eligible
+        committed = CommittedQuery(
+            self.view_id,
+            query.index,
+            query.hash,
+            ledger.read_entry(query.index).payload,
+            ledger.read_entry(job.submitted_index).payload,
+        )
+        self._unanswered: dict[str, QueryBatch] = {}
+        for relay_name, assignment in self._assignments.items():
+            self._unanswered[relay_name] = batch = QueryBatch(
+                committed,
+                job.job_id,
+                word_count,
+                job.submission.timeout_ms,
+                assignment.nodes,
+                np.packbits(eligible.take(assignment.resident_indices)).tobytes(),
+            )
+            send(relay_name, batch)
+
+    @property
+    def is_complete(self) -> bool:
+        return not self._unanswered
+
+    @property
+    def cohort_size(self) -> int:
+        return int(np.count_nonzero(self._included))
+
+    def tick(self) -> None:
+        now_ms = self._ledger.now_ms
+        self._unanswered = {
+            relay_name: batch
+            for relay_name, batch in self._unanswered.items()
+            if self._fleet.is_relay_alive(relay_name) and now_ms < self._deadline_ms
+        }
+        if now_ms >= self._retry_ms:
+            self._retry_ms = now_ms + _BATCH_RETRY_INTERVAL_MS
+            for relay_name, batch in self._unanswered.items():
+                self._send(relay_name, batch)
+
+    def add_partial_sum(self, relay_name: str, partial: PartialSum) -> None:
+        if partial.query_hash != self._query.hash or relay_name not in self._unanswered:
+            return
+        batch, assignment = self._unanswered.pop(relay_name), self._assignments[relay_name]
+        sizes = len(partial.has_answered), len(partial.included), len(partial.masked_sum)
+        if sizes != (len(batch.nodes), len(batch.eligibility), self._masked_sum.nbytes):
+            return
+        self._masked_sum += np.frombuffer(partial.masked_sum, "<u8")
+        included = np.unpackbits(np.frombuffer(partial.included, np.uint8))
+        self._included[assignment.resident_indices] = included.view(np.bool_)
+        has_answered = np.frombuffer(partial.has_answered, np.bool_)
+        self.node_indices += assignment.node_indices[has_answered].tolist()
+
+    def create_seal(self, job: Job, time_ms: int) -> CohortSealed:
+        self.node_indices.sort()
+        sessions = self._query.sessions
+        return CohortSealed(
+            self._query.index,
+            encode_indices(np.flatnonzero(self._included[: len(job.cohort)] != job.cohort)),
+            encode_indices(np.array(self.node_indices)),
+            compute_session_digest(sessions[index].index for index in self.node_indices),
+            self._masked_sum.tobytes(),
+            time_ms,
+        )
+
+
+class ShareCollection:
+    """Obtains one share of the cohort's mask per mask key.
+
+    Each key is first requested from one holder, before the seal, so that the holders divide the
+    work and do it while the nodes compute. Keys still missing after the seal are requested from
+    all their holders.
+    """
+
+    def __init__(
+        self,
+        ledger: LocalLedger,
+        send: Callable[[str, PeerMessage], None],
+        query: Query,
+        reachable_peers: Collection[str],
+    ) -> None:
+        self.query_hash = query.hash
+        self._ledger, self._send, self._query = ledger, send, query
+        self._shares: list[bytes] = []
+        self._retry_ms: float | None = None
+        self._deadline_ms = float("inf")
+        names = list(query.operator_keys)
+        # For each missing key, the operators that may still supply it.
+        self._holders = {
+            key_index: [names[index] for index in holders if query.operator_keys[names[index]]]
+            for key_index, holders in enumerate(list_key_holders(len(names)))
+        }
+        requests: dict[str, list[int]] = {name: [] for name in names}
+
+        def rank_holder(name: str) -> tuple[bool, bool, int]:
+            # The leader is the last resort: it has other work.
+            return name not in reachable_peers, name != ledger.replica.name, len(requests[name])
+
+        for key_index, holders in self._holders.items():
+            if holders:
+                requests[min(holders, key=rank_holder)].append(key_index)
+        self._send_requests(requests)
+
+    @property
+    def is_complete(self) -> bool:
+        return not self._holders
+
+    @property
+    def has_failed(self) -> bool:
+        return not all(self._holders.values()) or self._ledger.now_ms >= self._deadline_ms
+
+    def retry_requests(self) -> None:
+        """Call this repeatedly once the query is sealed."""
+        now_ms = self._ledger.now_ms
+        if self._retry_ms is None:
+            self._deadline_ms = now_ms + _SHARE_TIMEOUT_MS
+        elif now_ms < self._retry_ms:
+            return
+        else:
+            requests: dict[str, list[int]] = {}
+            for key_index, holders in self._holders.items():
+                for name in holders:
+                    requests.setdefault(name, []).append(key_index)
+            self._send_requests(requests)
+        self._retry_ms = now_ms + _SHARE_RETRY_INTERVAL_MS
+
+    def add_shares(self, sender_name: str, reply: ShareReply) -> None:
+        expected_size = 8 * (self._query.entry.plan.word_count + CHECK_WORD_COUNT)
+        for key_index, share in reply.shares.items():
+            if sender_name not in self._holders.get(key_index, ()):
+                continue
+            if len(share) == expected_size:
+                self._shares.append(share)
+                del self._holders[key_index]
+            else:
+                self._holders[key_index].remove(sender_name)
+
+    def unmask_sum(self, seal: Seal) -> bytes:
+        shares = np.frombuffer(b"".join(self._shares), "<u8").reshape(len(self._shares), -1)
+        sums: bytes = (np.frombuffer(seal.masked_sum, "<u8") - shares.sum(axis=0)).tobytes()
+        return sums
+
+    def _send_requests(self, requests: dict[str, list[int]]) -> None:
+        for name, key_indices in requests.items():
+            if key_indices:
+                self._send(
+                    name, ShareRequest(self._query.index, self.query_hash, tuple(key_indices))
+                )

@@ -1,0 +1,21 @@
+"""What an operator can say about itself without a majority."""
+
+import msgspec
+
+from choiceledger.consensus.entries import Member
+from choiceledger.consensus.replica import ReplicaStatus
+
+
+class OperatorStatus(msgspec.Struct, frozen=True):
+    """The last three counts are as reported by the leader, and 0 without one."""
+
+    name: str
+    replica: ReplicaStatus
+    applied_index: int
+    members: tuple[Member, ...]
+    reachable_operators: tuple[str, ...]
+    registered_node_count: int
+    resident_count: int
+    relay_count: int
+    ready_node_count: int
+    ready_resident_count: int

@@ -1,0 +1,161 @@
+"""The messages between the leader, the relays and the data nodes.
+
+Any message may be lost, delayed, duplicated or reordered. Senders repeat themselves, and a repeat
+has no second effect.
+
+A node's residents are ordered as they were enrolled. Sets of them travel as one bit per resident
+in that order (`numpy.packbits`), so each node's part of a batch is a whole number of bytes.
+"""
+
+import msgspec
+
+from choiceledger.consensus.entries import Member
+from choiceledger.ledger.checkpoints import Checkpoint
+from choiceledger.ledger.entries import NodeRegistered, NodeSigned
+from choiceledger.ledger.outcomes import Outcome
+
+
+def _create_tag(class_name: str) -> str:
+    return f"{class_name}/1"
+
+
+class WireMessage(msgspec.Struct, frozen=True, array_like=True, tag=_create_tag):
+    """The base of all messages. The tag carries the protocol version."""
+
+
+class View(WireMessage, frozen=True):
+    """Announces the leader to the relays, and through them to the nodes.
+
+    view_id changes with the leader and with the operators' keys. A node answers in a view only
+    after a sync in it has shown that the ledger extends the node's checkpoint. A relay without a
+    leader announces an empty view_id.
+    """
+
+    term: int
+    view_id: bytes
+    active_job_ids: tuple[str, ...]
+
+
+class OperatorList(WireMessage, frozen=True):
+    """Tells a relay whom to connect to. Every operator sends it."""
+
+    members: tuple[Member, ...]
+
+
+class NodeHeartbeat(WireMessage, frozen=True):
+    """session_index is 0 unless the node is ready to answer in the view."""
+
+    view_id: bytes
+    session_index: int
+
+
+class RelayStatus(WireMessage, frozen=True):
+    """The name and session index of each node that is ready at a relay."""
+
+    view_id: bytes
+    ready_nodes: tuple[tuple[str, int], ...]
+
+
+class SyncRequest(WireMessage, frozen=True):
+    """Asks the leader to append entry, if any, and then to report the node's ledger record."""
+
+    request_id: bytes
+    checkpoint: Checkpoint | None
+    roster_size: int
+    entry: NodeRegistered | NodeSigned | None
+
+
+class NodeRecord(msgspec.Struct, frozen=True, array_like=True):
+    """What the ledger holds for one node.
+
+    Attributes:
+        certificates: those registered for the node; none before it has registered.
+        sealed_keys: those of the node's current session; none if it has no session.
+        operator_keys: the keys to seal a session to; none while too few are published.
+        roster: (identifier, resident index, public key), from position roster_start on.
+    """
+
+    genesis_hash: bytes
+    checkpoint: Checkpoint
+    delta: float
+    certificates: tuple[bytes, ...]
+    import_counter: int
+    last_session_index: int
+    sealed_keys: tuple[bytes, ...]
+    key_version: int
+    operator_keys: tuple[bytes, ...]
+    roster_start: int
+    roster: tuple[tuple[str, int, bytes], ...]
+
+
+class SyncReply(WireMessage, frozen=True):
+    """record is None if the node is refused; outcome then says why."""
+
+    node_name: str
+    request_id: bytes
+    view_id: bytes
+    outcome: Outcome
+    record: NodeRecord | None
+
+
+class RelayedSyncRequest(WireMessage, frozen=True):
+    """node_name is the name in the certificate of the link that the request arrived on."""
+
+    node_name: str
+    request: SyncRequest
+
+
+class CommittedQuery(msgspec.Struct, frozen=True, array_like=True):
+    """A committed QueryOpened entry and its JobSubmitted entry, which relays do not decode."""
+
+    view_id: bytes
+    index: int
+    hash: bytes
+    payload: bytes
+    job_payload: bytes
+
+
+class QueryBatch(WireMessage, frozen=True):
+    """A query for one relay's nodes, each given as (name, session index, eligibility bytes).
+
+    masked_word_count includes the check words.
+    """
+
+    query: CommittedQuery
+    job_id: str
+    masked_word_count: int
+    timeout_ms: int
+    nodes: tuple[tuple[str, int, int], ...]
+    eligibility: bytes
+
+
+class NodeQuery(WireMessage, frozen=True):
+    query: CommittedQuery
+    session_index: int
+    eligibility: bytes
+
+
+class NodeAnswer(WireMessage, frozen=True):
+    """A node's masked vector (little-endian uint64); empty if the node declines the query."""
+
+    query_hash: bytes
+    session_index: int
+    included: bytes
+    masked_words: bytes
+
+
+class PartialSum(WireMessage, frozen=True):
+    """The sum of a batch's answers. has_answered holds one byte per node of the batch."""
+
+    query_hash: bytes
+    has_answered: bytes
+    included: bytes
+    masked_sum: bytes
+
+
+OperatorToRelay = View | OperatorList | SyncReply | QueryBatch
+RelayToOperator = RelayStatus | RelayedSyncRequest | PartialSum
+RelayToNode = View | SyncReply | NodeQuery
+NodeToRelay = NodeHeartbeat | SyncRequest | NodeAnswer
+
+encode_message = msgspec.msgpack.Encoder().encode

@@ -1,0 +1,67 @@
+"""Adds the masked answers of one relay's nodes to one query."""
+
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from choiceledger.protocol import NodeAnswer, NodeQuery, PartialSum, QueryBatch
+
+
+class _Part(NamedTuple):
+    """A node's position in the batch, and the offset of its bits in bytes."""
+
+    position: int
+    offset: int
+    query: NodeQuery
+
+
+class Aggregation:
+    """Each node is added at most once, and none is added after the last pending one has left."""
+
+    def __init__(self, batch: QueryBatch, sessions: Mapping[str, int], deadline_ms: float) -> None:
+        self.batch = batch
+        self.deadline_ms = deadline_ms
+        self.pending: dict[str, _Part] = {}
+        self._has_answered = bytearray(len(batch.nodes))
+        self._included = bytearray(len(batch.eligibility))
+        self._masked_vectors: list[bytes] = []
+        offset = 0
+        for position, (name, session_index, size) in enumerate(batch.nodes):
+            if sessions.get(name) == session_index < batch.query.index:
+                eligibility = batch.eligibility[offset : offset + size]
+                query = NodeQuery(batch.query, session_index, eligibility)
+                self.pending[name] = _Part(position, offset, query)
+            offset += size
+
+    def add_answer(self, name: str, answer: NodeAnswer) -> bool:
+        """Add answer, unless it would spoil the seal. Return whether it was the last one."""
+        part = self.pending.pop(name, None)
+        if part is None:
+            return False
+        eligibility = part.query.eligibility
+        if (
+            answer.session_index == part.query.session_index
+            and len(answer.masked_words) == 8 * self.batch.masked_word_count
+            and len(answer.included) == len(eligibility)
+            and not int.from_bytes(answer.included) & ~int.from_bytes(eligibility)
+        ):
+            self._has_answered[part.position] = 1
+            self._included[part.offset : part.offset + len(eligibility)] = answer.included
+            self._masked_vectors.append(answer.masked_words)
+        return not self.pending
+
+    def drop_nodes(self, names: Iterable[str]) -> bool:
+        """Stop waiting for names. Return whether they were the last ones."""
+        dropped = [self.pending.pop(name, None) for name in names]
+        return any(dropped) and not self.pending
+
+    def create_partial_sum(self) -> PartialSum:
+        vectors = np.frombuffer(b"".join(self._masked_vectors), "<u8")
+        masked_sum = vectors.reshape(-1, self.batch.masked_word_count).sum(axis=0)
+        return PartialSum(
+            self.batch.query.hash,
+            bytes(self._has_answered),
+            bytes(self._included),
+            masked_sum.tobytes(),
+        )

@@ -1,0 +1,177 @@
+"""All of a relay's logic, without sockets or a clock of its own. It stores nothing.
+
+The driver reports events and calls tick() every TICK_INTERVAL_MS.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from choiceledger.consensus.entries import Member
+from choiceledger.consensus.timing import RunningClock
+from choiceledger.protocol import (
+    NodeAnswer,
+    NodeHeartbeat,
+    NodeToRelay,
+    OperatorList,
+    OperatorToRelay,
+    QueryBatch,
+    RelayedSyncRequest,
+    RelayStatus,
+    RelayToNode,
+    RelayToOperator,
+    SyncReply,
+    SyncRequest,
+    View,
+)
+from choiceledger.relay.aggregation import Aggregation
+
+TICK_INTERVAL_MS = 50
+NODE_TIMEOUT_MS = 3000
+_LEADER_TIMEOUT_MS = 2500
+_STATUS_INTERVAL_MS = 500
+_KEEPALIVE_INTERVAL_MS = 1500
+_NO_VIEW = View(0, b"", ())
+
+
+@dataclass(slots=True)
+class _Node:
+    """session_index is 0 unless the node is ready in the current view."""
+
+    heard_ms: float
+    sent_ms: float
+    session_index: int = 0
+
+
+class RelayCore:
+    """operator_lists holds the membership as each connected operator reports it."""
+
+    def __init__(
+        self,
+        send_to_operator: Callable[[str, RelayToOperator], None],
+        send_to_node: Callable[[str, RelayToNode], None],
+        now_ms: float,
+    ) -> None:
+        self.operator_lists: dict[str, tuple[Member, ...]] = {}
+        self._send_to_operator = send_to_operator
+        self._send = send_to_node
+        self._clock = RunningClock(now_ms)
+        self._nodes: dict[str, _Node] = {}
+        self._view = _NO_VIEW
+        self._leader_name: str | None = None
+        self._leader_heard_ms = 0.0
+        self._status_due_ms = 0.0
+        # The latest query of each job. A finished one stays, to answer a repeated batch.
+        self._aggregations: dict[str, Aggregation] = {}
+
+    def connect_node(self, name: str) -> None:
+        self.disconnect_node(name)
+        self._nodes[name] = _Node(self._clock.elapsed_ms, self._clock.elapsed_ms)
+        self._send(name, self._view)
+
+    def disconnect_node(self, name: str) -> None:
+        if name in self._nodes:
+            self._set_session(name, 0)
+            del self._nodes[name]
+
+    def disconnect_operator(self, name: str) -> None:
+        self.operator_lists.pop(name, None)
+        if name == self._leader_name:
+            self._follow_leader(None, _NO_VIEW)
+
+    def receive_from_node(self, name: str, message: NodeToRelay) -> None:
+        node = self._nodes.get(name)
+        if node is None:
+            return
+        node.heard_ms = self._clock.elapsed_ms
+        match message:
+            case NodeAnswer():
+                for aggregation in self._aggregations.values():
+                    if aggregation.batch.query.hash == message.query_hash:
+                        self._report_if(aggregation.add_answer(name, message), aggregation)
+            case NodeHeartbeat():
+                is_current = message.view_id == self._view.view_id
+                self._set_session(name, message.session_index if is_current else 0)
+            case SyncRequest():
+                self._send_to_leader(RelayedSyncRequest(name, message))
+
+    def receive_from_operator(self, name: str, message: OperatorToRelay) -> None:
+        match message:
+            case QueryBatch() if message.query.view_id == self._view.view_id:
+                self._handle_batch(message)
+            case View() if self._leader_name in (None, name) or message.term > self._view.term:
+                self._follow_leader(name, message)
+            case SyncReply() if message.node_name in self._nodes:
+                self._send(message.node_name, message)
+            case OperatorList():
+                self.operator_lists[name] = message.members
+
+    def tick(self, now_ms: float) -> None:
+        self._clock.advance(now_ms)
+        elapsed_ms = self._clock.elapsed_ms
+        if self._leader_name and elapsed_ms > self._leader_heard_ms + _LEADER_TIMEOUT_MS:
+            self._follow_leader(None, _NO_VIEW)
+        for name, node in self._nodes.items():
+            if node.session_index and elapsed_ms > node.heard_ms + NODE_TIMEOUT_MS:
+                self._set_session(name, 0)
+            if elapsed_ms > node.sent_ms + _KEEPALIVE_INTERVAL_MS:
+                self._send_to_node(name, self._view)
+        for aggregation in self._aggregations.values():
+            if elapsed_ms >= aggregation.deadline_ms:
+                self._report_if(aggregation.drop_nodes(list(aggregation.pending)), aggregation)
+        if elapsed_ms >= self._status_due_ms:
+            self._send_status()
+
+    def _follow_leader(self, leader_name: str | None, view: View) -> None:
+        self._leader_name, self._leader_heard_ms = leader_name, self._clock.elapsed_ms
+        if view == self._view:
+            return
+        if view.view_id != self._view.view_id:
+            self._aggregations, self._status_due_ms = {}, 0
+            for node in self._nodes.values():
+                node.session_index = 0
+        for job_id in self._aggregations.keys() - view.active_job_ids:
+            del self._aggregations[job_id]
+        self._view = view
+        for name in self._nodes:
+            self._send_to_node(name, view)
+
+    def _handle_batch(self, batch: QueryBatch) -> None:
+        aggregation = self._aggregations.get(batch.job_id)
+        if aggregation is None or aggregation.batch.query.index < batch.query.index:
+            sessions = {name: node.session_index for name, node in self._nodes.items()}
+            aggregation = Aggregation(batch, sessions, self._clock.elapsed_ms + batch.timeout_ms)
+            self._aggregations[batch.job_id] = aggregation
+        elif aggregation.batch.query.index > batch.query.index:
+            return
+        for name, part in aggregation.pending.items():
+            self._send_to_node(name, part.query)
+        self._report_if(not aggregation.pending, aggregation)
+
+    def _set_session(self, name: str, session_index: int) -> None:
+        node = self._nodes[name]
+        if node.session_index != session_index:
+            node.session_index, self._status_due_ms = session_index, 0
+            for aggregation in self._aggregations.values():
+                self._report_if(aggregation.drop_nodes([name]), aggregation)
+
+    def _report_if(self, is_complete: bool, aggregation: Aggregation) -> None:
+        if is_complete:
+            # The leader must learn of lost nodes before it sizes the next query.
+            if not self._status_due_ms:
+                self._send_status()
+            self._send_to_leader(aggregation.create_partial_sum())
+
+    def _send_status(self) -> None:
+        self._status_due_ms = self._clock.elapsed_ms + _STATUS_INTERVAL_MS
+        ready_nodes = tuple(
+            (name, node.session_index) for name, node in self._nodes.items() if node.session_index
+        )
+        self._send_to_leader(RelayStatus(self._view.view_id, ready_nodes))
+
+    def _send_to_node(self, name: str, message: RelayToNode) -> None:
+        self._nodes[name].sent_ms = self._clock.elapsed_ms
+        self._send(name, message)
+
+    def _send_to_leader(self, message: RelayToOperator) -> None:
+        if self._leader_name:
+            self._send_to_operator(self._leader_name, message)

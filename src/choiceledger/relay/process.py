@@ -1,0 +1,67 @@
+"""Runs one relay on its directory."""
+
+import contextlib
+import itertools
+import logging
+from pathlib import Path
+
+import msgspec
+
+from choiceledger.protocol import NodeToRelay, OperatorToRelay
+from choiceledger.relay.core import TICK_INTERVAL_MS, RelayCore
+from choiceledger.runtime import LinkTable, OperatorDialer, read_monotonic_ms, run_periodically
+from choiceledger.transport.credentials import Credentials
+from choiceledger.transport.identity import Role
+from choiceledger.transport.links import Link, serve_links
+
+logger = logging.getLogger(__name__)
+
+_decode_node_message = msgspec.msgpack.Decoder(NodeToRelay).decode
+_decode_operator_message = msgspec.msgpack.Decoder(OperatorToRelay).decode
+
+
+class _RelayDriver:
+    def __init__(self, credentials: Credentials) -> None:
+        self._operator_links, self._node_links = LinkTable(), LinkTable()
+        self._dialer = OperatorDialer(credentials, self)
+        self._members = set(credentials.operators)
+        self._core = RelayCore(
+            self._operator_links.send_message, self._node_links.send_message, read_monotonic_ms()
+        )
+
+    def tick(self) -> None:
+        self._core.tick(read_monotonic_ms())
+        # An operator that is catching up reports an old membership, so none is ever dropped.
+        self._members.update(itertools.chain(*self._core.operator_lists.values()))
+        self._dialer.set_members(self._members)
+
+    def handle_connect(self, link: Link) -> None:
+        if link.peer.role is Role.OPERATOR:
+            self._operator_links.add_link(link)
+        else:
+            self._node_links.close_links(link.peer.name)
+            self._node_links.add_link(link)
+            self._core.connect_node(link.peer.name)
+
+    def handle_disconnect(self, link: Link) -> None:
+        if link.peer.role is Role.OPERATOR:
+            if self._operator_links.remove_link(link):
+                self._core.disconnect_operator(link.peer.name)
+        elif self._node_links.remove_link(link):
+            self._core.disconnect_node(link.peer.name)
+
+    def handle_frame(self, link: Link, frame: memoryview | bytes) -> None:
+        if link.peer.role is Role.OPERATOR:
+            self._core.receive_from_operator(link.peer.name, _decode_operator_message(frame))
+        else:
+            self._core.receive_from_node(link.peer.name, _decode_node_message(frame))
+
+
+async def run_relay(directory: Path, listen_address: str) -> None:
+    """Run until cancelled."""
+    credentials = Credentials.load(directory, Role.RELAY)
+    driver = _RelayDriver(credentials)
+    server = await serve_links(listen_address, credentials, {Role.NODE}, driver)
+    with contextlib.closing(server):
+        logger.info("Relay %s listens on %s", credentials.identity.name, listen_address)
+        await run_periodically(TICK_INTERVAL_MS, driver.tick)

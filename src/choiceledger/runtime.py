@@ -1,0 +1,129 @@
+"""What every server process shares: the event loop, signals, structured logs and links."""
+
+import asyncio
+import contextlib
+import json
+import logging
+import signal
+import time
+from collections.abc import Callable, Coroutine, Iterable
+from typing import Any, NoReturn
+
+import msgspec
+import uvloop
+
+from choiceledger.consensus.entries import Member
+from choiceledger.protocol import encode_message
+from choiceledger.transport.credentials import Credentials
+from choiceledger.transport.identity import Role
+from choiceledger.transport.links import Link, LinkHandler, maintain_link
+
+logger = logging.getLogger(__name__)
+
+
+class _JsonFormatter(logging.Formatter):
+    def format(self, record: logging.LogRecord) -> str:
+        document = {
+            "time": round(record.created, 3),
+            "level": record.levelname.lower(),
+            "logger": record.name,
+            "message": record.getMessage(),
+        }
+        if record.exc_info:
+            document["exception"] = self.formatException(record.exc_info)
+        return json.dumps(document)
+
+
+def read_monotonic_ms() -> float:
+    return time.monotonic() * 1000
+
+
+def run_process(main: Coroutine[Any, Any, None]) -> None:
+    """Run main until SIGTERM or SIGINT, logging JSON lines to standard error.
+
+    An exception in any event loop callback stops the process and is raised here, because the
+    process's state is then unknown, and a restart is always safe.
+    """
+    handler = logging.StreamHandler()
+    handler.setFormatter(_JsonFormatter())
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+    uvloop.run(_supervise(main))
+
+
+async def _supervise(main: Coroutine[Any, Any, None]) -> None:
+    loop, task = asyncio.get_running_loop(), asyncio.create_task(main)
+    failures: list[BaseException] = []
+
+    def handle_exception(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        error = context.get("exception")
+        # A failure that names a transport or protocol concerns one connection only.
+        if error is None or "transport" in context or "protocol" in context:
+            logger.warning("%s: %r", context["message"], error)
+        else:
+            failures.append(error)
+            task.cancel()
+
+    loop.set_exception_handler(handle_exception)
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        loop.add_signal_handler(signal_number, task.cancel)
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+    if failures:
+        raise failures[0]
+
+
+async def run_periodically(interval_ms: float, function: Callable[[], None]) -> NoReturn:
+    while True:
+        function()
+        await asyncio.sleep(interval_ms / 1000)
+
+
+class LinkTable:
+    """The open links to each peer. A peer may have several; the newest one carries messages."""
+
+    def __init__(self) -> None:
+        self._links: dict[str, list[Link]] = {}
+
+    def add_link(self, link: Link) -> None:
+        self._links.setdefault(link.peer.name, []).append(link)
+
+    def remove_link(self, link: Link) -> bool:
+        """Return whether link was the last one to its peer."""
+        links = self._links[link.peer.name]
+        links.remove(link)
+        if not links:
+            del self._links[link.peer.name]
+        return not links
+
+    def close_links(self, name: str) -> None:
+        for link in self._links.get(name, ()):
+            link.close()
+
+    def send_message(self, name: str, message: msgspec.Struct) -> None:
+        """Send message, or drop it if there is no link to name."""
+        if links := self._links.get(name):
+            links[-1].send(encode_message(message))
+
+
+class OperatorDialer:
+    """Keeps a link open to each operator of a changing membership."""
+
+    def __init__(self, credentials: Credentials, handler: LinkHandler) -> None:
+        self._credentials = credentials
+        self._handler = handler
+        self._tasks: dict[Member, asyncio.Task[NoReturn]] = {}
+
+    def set_members(self, members: Iterable[Member]) -> None:
+        expected = set(members)
+        for member in self._tasks.keys() - expected:
+            self._tasks.pop(member).cancel()
+        for member in expected - self._tasks.keys():
+            self._tasks[member] = asyncio.create_task(
+                maintain_link(
+                    [member.peer_address],
+                    self._credentials,
+                    Role.OPERATOR,
+                    self._handler,
+                    member.name,
+                )
+            )
