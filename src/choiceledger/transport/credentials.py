@@ -61,9 +61,7 @@ class Credentials:
         """Read DIRECTORY/credentials/, and reject credentials that no peer would accept."""
         source = directory / CREDENTIALS_DIRECTORY_NAME
         key = read_key(source / IDENTITY_FILE_NAME)
-        authority_der = _decode_file(
-            source / AUTHORITY_FILE_NAME, lambda pem: ssl.PEM_cert_to_DER_cert(pem.decode())
-        )
+        authority_der = read_authority(source / AUTHORITY_FILE_NAME)
         profile = read_profile(source / PROFILE_FILE_NAME)
         credentials = cls(directory, key, authority_der, profile)
         identity = credentials.identity
@@ -118,6 +116,11 @@ def write_credentials(
 
 def read_key(path: Path) -> CertifiedKey:
     return _decode_file(path, CertifiedKey.decode_pem)
+
+
+def read_authority(path: Path) -> bytes:
+    """Return the consortium's certificate in DER."""
+    return _decode_file(path, lambda pem: ssl.PEM_cert_to_DER_cert(pem.decode()))
 
 
 def read_profile(path: Path) -> ConsortiumProfile:

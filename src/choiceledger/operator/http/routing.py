@@ -11,6 +11,7 @@ import msgspec
 from aiohttp import web
 
 from choiceledger.api.protocol import HttpErrorCode
+from choiceledger.consensus.entries import Member
 from choiceledger.operator.http.admission import RequestClass
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.transport.identity import Identity, Role
@@ -39,6 +40,10 @@ class Call:
     def caller(self) -> Identity:
         assert self.identity is not None, "a public route has no caller"
         return self.identity
+
+    def get_members(self) -> tuple[Member, ...]:
+        """Return the operators; one with an empty log knows only those in its credentials."""
+        return self.service.state.membership.members or self.service.credentials.operators
 
     def decode_body(self, document_type: type[_Document]) -> _Document:
         try:

@@ -1,0 +1,146 @@
+"""A resident's requests, signed with the resident's own key."""
+
+import base64
+import re
+import secrets
+import ssl
+import time
+from pathlib import Path
+from typing import Any, NamedTuple, Self, TypeVar
+
+import httpx
+import msgspec
+from nacl.signing import SigningKey
+
+from choiceledger.api.protocol import HttpErrorCode
+from choiceledger.api.receipts import Receipt
+from choiceledger.api.residents import (
+    Confirmation,
+    Directory,
+    RecordRequest,
+    ResidentRecord,
+    SignedRequest,
+)
+from choiceledger.client.connection import Connection, create_anonymous_context
+from choiceledger.client.errors import ApiError, ConfigError, UnavailableError
+from choiceledger.consensus.entries import Member
+from choiceledger.ledger.entries import Grant, Revocation, Rule
+from choiceledger.ledger.outcomes import ErrorCode
+from choiceledger.transport.credentials import ConsortiumProfile
+
+# Leaves time within the promised 10 s for a command to start and for _DIRECTORY_TIMEOUT_SECONDS.
+_REQUEST_TIMEOUT_SECONDS = 7.0
+_DIRECTORY_TIMEOUT_SECONDS = 2.0
+_LINK_PATTERN = re.compile(r"https://(?P<address>[^/#\s]+)/resident#(?P<seed>[A-Za-z0-9_-]{43})")
+
+_Statement = TypeVar("_Statement", Confirmation, ResidentRecord)
+
+
+class PrivateLink(NamedTuple):
+    address: str
+    seed: bytes
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        match = _LINK_PATTERN.fullmatch(text.strip())
+        if match is None:
+            # The text is a secret, so the message does not repeat it.
+            raise ConfigError(
+                "the private link is not https://HOST:PORT/resident#KEY with a 43-character KEY"
+            )
+        return cls(match["address"], base64.urlsafe_b64decode(match["seed"] + "="))
+
+
+class ResidentClient:
+    """Any number of residents may share one connection, which needs no client certificate.
+
+    A request keeps its request_id on every operator that it tries, so it takes effect once. If
+    none confirms it, UnavailableError has the code "refused" or "unconfirmed".
+
+    Attributes:
+        receipt: the operator's signed form of the latest result.
+    """
+
+    def __init__(self, seed: bytes, connection: Connection) -> None:
+        self._key = SigningKey(seed)
+        self.public_key = bytes(self._key.verify_key)
+        self.connection = connection
+        self.receipt: Receipt | None = None
+
+    @classmethod
+    def from_link(cls, link: str, authority_path: Path | None = None) -> Self:
+        """Learn the other operators from the link's, trusting authority_path or else the system.
+
+        With a client configuration, pass `PrivateLink.parse(link).seed` to the constructor
+        instead: that works while the link's operator is down.
+        """
+        address, seed = PrivateLink.parse(link)
+        ssl_context = (
+            create_anonymous_context(authority_path)
+            if authority_path
+            else ssl.create_default_context()
+        )
+        return cls(seed, Connection(_fetch_profile(address, ssl_context), ssl_context))
+
+    def get_record(self) -> ResidentRecord:
+        """Return the resident's record, reflecting everything committed before the call."""
+        try:
+            request = RecordRequest(time.time_ns() // 1_000_000)
+            return self._send_request("record", request, ResidentRecord)
+        except UnavailableError as error:
+            message = "refused: no operator with a majority answered; nothing was changed"
+            raise UnavailableError(ErrorCode.REFUSED, message) from error
+
+    def revoke_consent(self, request_id: str | None = None) -> Confirmation:
+        """Exclude the resident from every query opened after the returned commit_index."""
+        request = Revocation(request_id or secrets.token_hex(16))
+        return self._send_request("revoke", request, Confirmation)
+
+    def grant_consent(self, rule: Rule, replaces_version: int) -> Confirmation:
+        """Replace the rule and end a revocation, unless replaces_version is no longer current."""
+        ledger_id = self.connection.genesis_hash.hex()
+        request = Grant(secrets.token_hex(16), ledger_id, replaces_version, rule)
+        return self._send_request("grant", request, Confirmation)
+
+    def change_rule(self, **changes: Any) -> Confirmation:
+        """Grant the current rule with the given fields of Rule replaced."""
+        record = self.get_record()
+        return self.grant_consent(msgspec.structs.replace(record.rule, **changes), record.version)
+
+    def _send_request(
+        self,
+        route_name: str,
+        request: Revocation | Grant | RecordRequest,
+        statement_type: type[_Statement],
+    ) -> _Statement:
+        message = msgspec.json.encode(request)
+        content = self.connection.request_bytes(
+            "POST",
+            f"/v1/resident/{route_name}",
+            SignedRequest(self.public_key, message, self._key.sign(message).signature),
+            timeout_seconds=_REQUEST_TIMEOUT_SECONDS,
+        )
+        try:
+            self.receipt = receipt = msgspec.json.decode(content, type=Receipt)
+            return msgspec.json.decode(receipt.statement, type=statement_type)
+        except msgspec.DecodeError as error:
+            cause = f"the receipt is from an incompatible release: {error}"
+            raise ApiError(HttpErrorCode.INTERNAL, cause) from error
+
+
+def _fetch_profile(address: str, ssl_context: ssl.SSLContext) -> ConsortiumProfile:
+    try:
+        response = httpx.get(
+            f"https://{address}/v1/resident/directory",
+            verify=ssl_context,
+            trust_env=False,
+            timeout=_DIRECTORY_TIMEOUT_SECONDS / 2,  # Once to connect and once to read.
+        )
+        directory = msgspec.json.decode(response.content, type=Directory)
+    except (httpx.HTTPError, httpx.InvalidURL, msgspec.DecodeError) as error:
+        raise UnavailableError(
+            ErrorCode.REFUSED, f"refused: the link's operator at {address} is unusable: {error}"
+        ) from error
+    addresses = dict.fromkeys([address, *directory.addresses])
+    members = tuple(Member(address, "", address) for address in addresses)
+    return ConsortiumProfile(1, directory.ledger_id, members, ())

@@ -1,0 +1,73 @@
+"""Operators' statements to a resident, as terminal text and as JSON documents."""
+
+import datetime
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from choiceledger.api.residents import Confirmation, ResidentRecord, Study
+from choiceledger.ledger.entries import Grant, Rule
+
+_LATEST_PRINTABLE_TIME_MS = 253_402_300_799_000  # The end of the year 9999.
+
+
+def create_document(statement: Confirmation | ResidentRecord) -> dict[str, Any]:
+    document: dict[str, Any] = msgspec.json.decode(msgspec.json.encode(statement))
+    if isinstance(statement, ResidentRecord):
+        document["refusals"] = msgspec.to_builtins(statement.refusals)
+    return document
+
+
+def format_statement(statement: Confirmation | ResidentRecord) -> str:
+    """Names are quoted with repr, which escapes the control characters in other people's text."""
+    if isinstance(statement, ResidentRecord):
+        return "\n".join(_format_record(statement))
+    subject = repr(statement.resident_id) if statement.is_enrolled else "a key that is not enrolled"
+    if isinstance(statement.request, Grant):
+        heading = f"Granted for {subject} at index {statement.commit_index}."
+        return "\n".join([heading, *_format_rule(statement.request.rule)])
+    return f"Revoked for {subject} at index {statement.commit_index}. No later query includes them."
+
+
+def _format_record(record: ResidentRecord) -> list[str]:
+    state = "revoked" if record.is_revoked else "expired" if record.is_expired else "in force"
+    return [
+        f"Resident {record.resident_id!r} on node {record.node}, at index {record.commit_index} "
+        f"({_format_time(record.time_ms)})",
+        f"Consent:       {state} (rule version {record.version})",
+        *_format_rule(record.rule),
+        f"Spent:         epsilon {record.epsilon_spent:.4g} ({record.spent_fraction:.1%})",
+        f"Left:          enough for one study of epsilon {record.epsilon_left:.4g}",
+        f"Studies:       {len(record.studies)}, of which {len(record.refusals)} refused",
+        *map(_format_study, record.studies),
+    ]
+
+
+def _format_rule(rule: Rule) -> list[str]:
+    expiry = "never" if rule.expires_at_ms is None else _format_time(rule.expires_at_ms)
+    return [
+        f"Purposes:      {_format_names(rule.purposes)}",
+        f"Institutions:  {_format_names(rule.institutions)}",
+        f"Columns:       {_format_names(rule.columns)}",
+        f"Expires:       {expiry}",
+        f"Allowance:     epsilon {rule.epsilon_allowance:g}",
+    ]
+
+
+def _format_study(study: Study) -> str:
+    refusal = "" if study.refused_index is None else f", refused at index {study.refused_index}"
+    return (
+        f"  {_format_time(study.submitted_at_ms)}  {study.name or study.job_id!r} by "
+        f"{study.institution or study.researcher!r} for {study.purpose!r}: "
+        f"charged epsilon {study.epsilon_charged:.4g}{refusal}"
+    )
+
+
+def _format_names(names: Sequence[str] | None) -> str:
+    return "any" if names is None else ", ".join(map(repr, names)) or "none"
+
+
+def _format_time(time_ms: int) -> str:
+    seconds = min(time_ms, _LATEST_PRINTABLE_TIME_MS) / 1000
+    return f"{datetime.datetime.fromtimestamp(seconds, datetime.UTC):%Y-%m-%d %H:%M} UTC"

@@ -1,0 +1,124 @@
+"""The consortium's status, assembled from every operator's own report."""
+
+import contextlib
+import ssl
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+import httpx
+import msgspec
+
+from choiceledger.api import protocol
+from choiceledger.api.status import JobSummary, OperatorReport
+from choiceledger.client.errors import ApiError, UnavailableError
+from choiceledger.consensus.replica import ReplicaRole
+from choiceledger.ledger.outcomes import ErrorCode
+
+_TIMEOUT_SECONDS = 2.0
+
+_Document = TypeVar("_Document")
+
+
+class OperatorProbe(msgspec.Struct, frozen=True):
+    """An operator's report, or else the reason why there is none."""
+
+    name: str
+    address: str
+    report: OperatorReport | None = None
+    error: str | None = None
+
+
+class ConsortiumStatus(msgspec.Struct, frozen=True):
+    """ready_node_count is None without a leader, and jobs if the caller may not list them."""
+
+    leader: str | None
+    registered_node_count: int
+    ready_node_count: int | None
+    resident_count: int
+    relay_count: int | None
+    job_counts: dict[str, int]
+    jobs: list[JobSummary] | None
+    operators: list[OperatorProbe]
+
+
+def fetch_status(
+    addresses: Mapping[str, str],
+    ledger_id: str,
+    ssl_context: ssl.SSLContext,
+    *,
+    follows_membership: bool = True,
+) -> ConsortiumStatus:
+    """Ask the operators at addresses, by name, and by default the members that they name."""
+    headers = {protocol.LEDGER_HEADER: ledger_id}
+    with httpx.Client(
+        verify=ssl_context, headers=headers, timeout=_TIMEOUT_SECONDS, trust_env=False
+    ) as client:
+        probes = _probe_operators(client, addresses)
+        _, report = _select_source(probes)
+        if follows_membership:
+            answered = {probe.name for probe in probes if probe.report}
+            added = {
+                name: address
+                for name, address in report.members.items()
+                if name not in answered and addresses.get(name) != address
+            }
+            kept = [p for p in probes if p.name in report.members and p.name not in added]
+            probes = kept + _probe_operators(client, added) if kept else probes
+        address, report = _select_source(probes)
+        jobs = None
+        with contextlib.suppress(ApiError):
+            jobs = _fetch_document(client, address, "/v1/status/jobs", list[JobSummary])
+    has_leader = report.role is ReplicaRole.LEADER or (
+        not follows_membership and report.leader_name is not None
+    )
+    return ConsortiumStatus(
+        leader=report.leader_name if has_leader else None,
+        registered_node_count=report.registered_node_count,
+        ready_node_count=report.ready_node_count if has_leader else None,
+        resident_count=report.resident_count,
+        relay_count=report.relay_count if has_leader else None,
+        job_counts={state.value: count for state, count in report.job_counts.items()},
+        jobs=jobs,
+        operators=probes,
+    )
+
+
+def _probe_operators(client: httpx.Client, addresses: Mapping[str, str]) -> list[OperatorProbe]:
+    def probe_operator(name: str) -> OperatorProbe:
+        address = addresses[name]
+        try:
+            report = _fetch_document(client, address, "/v1/status", OperatorReport)
+        except ApiError as error:
+            return OperatorProbe(name, address, error=str(error))
+        return OperatorProbe(name, address, report)
+
+    with ThreadPoolExecutor(max(1, len(addresses))) as executor:
+        return list(executor.map(probe_operator, addresses))
+
+
+def _select_source(probes: list[OperatorProbe]) -> tuple[str, OperatorReport]:
+    """Return the address and report of the latest term's leader, or else of the most advanced."""
+    reports = [(probe.address, probe.report) for probe in probes if probe.report]
+    if not reports:
+        cause = f"{probes[0].name} at {probes[0].address}: {probes[0].error}"
+        raise UnavailableError(ErrorCode.REFUSED, f"no operator is reachable ({cause})")
+    return max(
+        reports,
+        key=lambda item: (item[1].term, item[1].role is ReplicaRole.LEADER, item[1].applied_index),
+    )
+
+
+def _fetch_document(
+    client: httpx.Client, address: str, path: str, document_type: type[_Document]
+) -> _Document:
+    try:
+        response = client.get(f"https://{address}{path}")
+        if response.is_success:
+            return msgspec.json.decode(response.content, type=document_type)
+        detail = msgspec.json.decode(response.content, type=protocol.ErrorDocument).error
+    except httpx.TimeoutException as error:
+        raise ApiError(ErrorCode.REFUSED, f"no answer in {_TIMEOUT_SECONDS:g} s") from error
+    except (httpx.TransportError, msgspec.DecodeError) as error:
+        raise ApiError(ErrorCode.REFUSED, str(error)) from error
+    raise ApiError(detail.code, detail.message)

@@ -1,0 +1,26 @@
+"""A request rate for each of many keys."""
+
+import time
+from collections import OrderedDict
+
+
+class KeyRates:
+    """The generic cell rate algorithm, storing only the keys that were recently active."""
+
+    def __init__(self, requests_per_second: float, burst_count: int) -> None:
+        self._interval_seconds = 1 / requests_per_second
+        self._burst_seconds = burst_count / requests_per_second
+        # When each key's burst is fully restored, in order of the latest accepted request.
+        self._restore_times: OrderedDict[bytes, float] = OrderedDict()
+
+    def record_request(self, key: bytes) -> bool:
+        """Return whether the request is within the rate. One that is not leaves no trace."""
+        now, restore_times = time.monotonic(), self._restore_times
+        while restore_times and next(iter(restore_times.values())) <= now:
+            restore_times.popitem(last=False)
+        restore_time = max(now, restore_times.get(key, now)) + self._interval_seconds
+        if restore_time > now + self._burst_seconds:
+            return False
+        restore_times[key] = restore_time
+        restore_times.move_to_end(key)
+        return True

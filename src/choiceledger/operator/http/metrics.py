@@ -1,0 +1,113 @@
+"""Prometheus metrics. None is derived from a diary or concerns one resident."""
+
+import contextlib
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+
+import prometheus_client
+from aiohttp import web
+from prometheus_client.core import GaugeMetricFamily, Metric
+
+from choiceledger.api.protocol import HttpErrorCode
+from choiceledger.api.status import JobSummary, OperatorReport
+from choiceledger.consensus.replica import ReplicaRole
+from choiceledger.ledger.outcomes import RejectedError
+
+_CONSENT_CHANGE_SECONDS = prometheus_client.Histogram(
+    "choiceledger_consent_change_seconds",
+    "Time from admitting a revocation or grant to its outcome.",
+    ["action", "outcome"],
+    buckets=(0.01, 0.025, 0.1, 0.25, 1, 2.5, 10),
+    registry=None,
+)
+
+
+@dataclass
+class _FixedCollector(prometheus_client.registry.Collector):
+    families: Iterable[Metric]
+
+    def collect(self) -> Iterable[Metric]:
+        return self.families
+
+
+@contextlib.contextmanager
+def measure_consent_change(action: str) -> Iterator[None]:
+    start_time = time.monotonic()
+    outcome: str = HttpErrorCode.INTERNAL
+    try:
+        yield
+        outcome = "committed"
+    except RejectedError as error:
+        outcome = error.code
+        raise
+    finally:
+        _CONSENT_CHANGE_SECONDS.labels(action, outcome).observe(time.monotonic() - start_time)
+
+
+def collect_operator_metrics(report: OperatorReport) -> Iterator[Metric]:
+    for name, documentation, value in (
+        ("has_leader", "Whether this operator knows a leader.", report.leader_name is not None),
+        ("term", "The Raft term.", report.term),
+        ("commit_index", "The last log index known to be committed.", report.commit_index),
+        ("applied_index", "The last log index applied.", report.applied_index),
+        ("relays", "Relays connected to the leader.", report.relay_count),
+        ("registered_nodes", "Data nodes on the ledger.", report.registered_node_count),
+        ("ready_nodes", "Data nodes that can answer a query.", report.ready_node_count),
+        ("enrolled_residents", "Residents on the ledger.", report.resident_count),
+        ("ready_residents", "Residents of ready data nodes.", report.ready_resident_count),
+        (
+            "certificate_expiry_timestamp_seconds",
+            "When this operator's certificate expires.",
+            report.certificate_expires_at_ms / 1000,
+        ),
+    ):
+        yield GaugeMetricFamily(f"choiceledger_{name}", documentation, value)
+    roles = {role.value: role is report.role for role in ReplicaRole}
+    yield _create_family("role", "1 for this operator's role.", "role", roles)
+    peers = {
+        name: name in report.reachable_operators for name in report.members if name != report.name
+    }
+    yield _create_family("peer_reachable", "Whether a peer is reachable.", "operator", peers)
+    job_counts = {state.value: count for state, count in report.job_counts.items()}
+    yield _create_family("jobs", "Jobs by state.", "state", job_counts)
+    yield from _CONSENT_CHANGE_SECONDS.collect()
+    yield from prometheus_client.PROCESS_COLLECTOR.collect()
+
+
+def collect_job_metrics(jobs: Iterable[JobSummary]) -> list[Metric]:
+    information = GaugeMetricFamily(
+        "choiceledger_job_info",
+        "A job's description.",
+        labels=["job_id", "name", "researcher", "state"],
+    )
+    steps, update_times = {}, {}
+    for job in jobs:
+        information.add_metric([job.job_id, job.name, job.researcher, job.state], 1)
+        steps[job.job_id], update_times[job.job_id] = job.step, job.updated_at_ms / 1000
+    return [
+        information,
+        _create_family("job_step", "Committed steps.", "job_id", steps),
+        _create_family(
+            "job_update_timestamp_seconds",
+            "The time of the job's submission, latest step or end.",
+            "job_id",
+            update_times,
+        ),
+    ]
+
+
+def create_response(families: Iterable[Metric]) -> web.Response:
+    return web.Response(
+        body=prometheus_client.generate_latest(_FixedCollector(families)),
+        headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"},
+    )
+
+
+def _create_family(
+    name: str, documentation: str, label: str, values: Mapping[str, float]
+) -> Metric:
+    family = GaugeMetricFamily(f"choiceledger_{name}", documentation, labels=[label])
+    for label_value, value in values.items():
+        family.add_metric([label_value], value)
+    return family

@@ -1,0 +1,152 @@
+"""Residents' requests. A signature is the only credential, and every result is a receipt.
+
+A request is classified before admission. Only one that an enrolled resident has signed, within
+that key's own rate, counts against the limits that other residents depend on.
+"""
+
+import functools
+from typing import TYPE_CHECKING, TypeVar
+
+import msgspec
+
+from choiceledger.api.protocol import HttpErrorCode
+from choiceledger.api.receipts import Receipt, create_receipt
+from choiceledger.api.residents import Confirmation, RecordRequest, ResidentRecord, SignedRequest
+from choiceledger.ledger.entries import Grant, ResidentSigned, Revocation
+from choiceledger.ledger.outcomes import ErrorCode, require
+from choiceledger.ledger.verification import verify_resident_signature
+from choiceledger.operator.http.admission import RequestClass
+from choiceledger.operator.http.errors import HttpError
+from choiceledger.operator.http.key_rates import KeyRates
+from choiceledger.operator.http.metrics import measure_consent_change
+from choiceledger.operator.http.resident_records import create_resident_record, get_resident_index
+from choiceledger.operator.http.routing import PUBLIC, Call, Route
+from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
+
+if TYPE_CHECKING:
+    from choiceledger.operator.service import OperatorService
+
+_MAX_REQUEST_AGE_MS = 300_000
+# The log stores a message as it was signed, so this also bounds what one revocation appends.
+_MAX_SHORT_BODY_BYTES = 1024
+_KEY_REQUESTS_PER_SECOND = 10
+_KEY_BURST_COUNT = 100
+
+_Request = TypeVar("_Request", Revocation, Grant, RecordRequest)
+_decode_message = msgspec.json.Decoder(Revocation | Grant | RecordRequest).decode
+
+
+async def revoke_consent(call: Call) -> Receipt:
+    signed, revocation = _decode_request(call, Revocation)
+    return await _commit_request(call.service, signed, revocation, 0)
+
+
+async def grant_consent(call: Call) -> Receipt:
+    signed, grant = _decode_request(call, Grant)
+    state = call.service.state
+    get_resident_index(state, signed.public_key)  # A stranger's grant must not reach the log.
+    allowance = convert_epsilon_to_rho_units(grant.rule.epsilon_allowance, state.genesis.delta)
+    return await _commit_request(call.service, signed, grant, allowance)
+
+
+async def read_record(call: Call) -> Receipt:
+    signed, request = _decode_request(call, RecordRequest)
+    verify_resident_signature(signed.public_key, signed.message, signed.signature)
+    service = call.service
+    time_ms = service.get_time_ms()
+    require(
+        abs(request.time_ms - time_ms) <= _MAX_REQUEST_AGE_MS,
+        ErrorCode.FORBIDDEN,
+        f"the request's time_ms is more than {_MAX_REQUEST_AGE_MS // 1000} s from the ledger's "
+        f"clock, {time_ms}; check this device's clock",
+    )
+    return _sign_statement(
+        service, create_resident_record(service.state, signed.public_key, time_ms)
+    )
+
+
+def _decode_request(call: Call, request_type: type[_Request]) -> tuple[SignedRequest, _Request]:
+    signed = call.decode_body(SignedRequest)
+    try:
+        # Decoding the union makes "action" mandatory, so a signature is valid on one route only.
+        request = _decode_message(signed.message)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise HttpError(HttpErrorCode.BAD_REQUEST, f"invalid signed message: {error}") from error
+    if not isinstance(request, request_type):
+        expected_action = request_type.__struct_config__.tag
+        raise HttpError(HttpErrorCode.BAD_REQUEST, f"expected action {expected_action!r}")
+    return signed, request
+
+
+async def _commit_request(
+    service: "OperatorService", signed: SignedRequest, request: Revocation | Grant, allowance: int
+) -> Receipt:
+    entry = ResidentSigned(signed.public_key, signed.message, signed.signature, allowance)
+    with measure_consent_change(str(request.__struct_config__.tag)):
+        commit_index = await service.submit(entry)
+    entry_hash = service.get_hash(commit_index)
+    assert entry_hash is not None, f"{commit_index=} is applied but not stored"
+    consent = service.state.consent
+    resident_index = consent.find_resident(signed.public_key)
+    confirmation = Confirmation(
+        ledger_id=service.state.genesis_hash.hex(),
+        public_key=signed.public_key,
+        commit_index=commit_index,
+        entry_hash=entry_hash.hex(),
+        time_ms=service.get_time_ms(),
+        request=request,
+        resident_id=None if resident_index is None else consent.resident_ids[resident_index],
+    )
+    return _sign_statement(service, confirmation)
+
+
+def _sign_statement(
+    service: "OperatorService", statement: Confirmation | ResidentRecord
+) -> Receipt:
+    credentials = service.credentials
+    return create_receipt(statement, credentials.certificate_der, credentials.sign)
+
+
+@functools.cache
+def _get_key_rates(service: "OperatorService", request_class: RequestClass) -> KeyRates:
+    return KeyRates(_KEY_REQUESTS_PER_SECOND, _KEY_BURST_COUNT)
+
+
+def _classify_call(regular: RequestClass, surplus: RequestClass, call: Call) -> RequestClass:
+    signed = call.decode_body(SignedRequest)
+    if call.service.state.consent.find_resident(signed.public_key) is None:
+        return surplus
+    # Otherwise anyone who knows a public key could use up that resident's rate.
+    verify_resident_signature(signed.public_key, signed.message, signed.signature)
+    is_within_rate = _get_key_rates(call.service, regular).record_request(signed.public_key)
+    return regular if is_within_rate else surplus
+
+
+ROUTES = (
+    Route(
+        "POST",
+        "/v1/resident/revoke",
+        revoke_consent,
+        PUBLIC,
+        functools.partial(_classify_call, RequestClass.REVOCATION, RequestClass.SURPLUS_REVOCATION),
+        has_read_barrier=False,
+        max_body_bytes=_MAX_SHORT_BODY_BYTES,
+    ),
+    Route(
+        "POST",
+        "/v1/resident/grant",
+        grant_consent,
+        PUBLIC,
+        functools.partial(_classify_call, RequestClass.WRITE, RequestClass.SURPLUS_RESIDENT),
+    ),
+    Route(
+        "POST",
+        "/v1/resident/record",
+        read_record,
+        PUBLIC,
+        functools.partial(
+            _classify_call, RequestClass.RESIDENT_READ, RequestClass.SURPLUS_RESIDENT
+        ),
+        max_body_bytes=_MAX_SHORT_BODY_BYTES,
+    ),
+)
