@@ -50,10 +50,14 @@ class Terms:
         return len(self.value_indexes) - self.random_count
 
     @property
+    def parameter_positions(self) -> NDArray[np.int64]:
+        """For each free parameter, its position among the locations and then the spreads."""
+        return np.argsort(self.value_indexes)[: -len(self.constants)]
+
+    @property
     def parameter_coefficients(self) -> NDArray[np.int64]:
         """For each free parameter, the index of its coefficient."""
-        value_positions = np.argsort(self.value_indexes)[: -len(self.constants)]
-        return value_positions % self.coefficient_count
+        return self.parameter_positions % self.coefficient_count
 
     def expand_parameters(
         self, parameters: NDArray[np.floating]
@@ -139,7 +143,7 @@ def build_terms(model: Model) -> Terms:
 
 
 def build_design(model: Model, diaries: Diaries, dtype: type[np.floating] = np.float64) -> Design:
-    terms, reader = build_terms(model), _ColumnReader(diaries)
+    terms, reader = build_terms(model), ColumnReader(diaries)
     is_usable = np.ones(diaries.trip_count, np.bool)
     dropped_counts: dict[str, int] = {}
 
@@ -187,7 +191,7 @@ def build_design(model: Model, diaries: Diaries, dtype: type[np.floating] = np.f
     return Design(offsets, features, available, chosen[is_usable], dropped_counts)
 
 
-class _ColumnReader:
+class ColumnReader:
     """Reads values so that they do not depend on whether other trips made a column text."""
 
     def __init__(self, diaries: Diaries) -> None:

@@ -1,0 +1,218 @@
+"""The log-likelihood and its derivatives in float64, for the pooled estimator.
+
+Each resident's integral over the standardized random coefficients u uses quasi-random importance
+sampling around the posterior mode. Derivatives are taken while u follows the mode, along
+du/dparameters = velocity. That change of variables leaves the integral unchanged and keeps the
+derivatives precise for both long diaries and spreads near zero.
+
+Derivatives are by the "values" of `Terms`: every location, then every spread. In shapes, n counts
+residents, S the alternatives that were not chosen, T trips, C coefficients, K random coefficients
+and V values.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.model.design import Design, Terms
+
+Array = NDArray[np.float64]
+
+_LOGISTIC_SCALE = 0.64
+_MAX_EXPONENT = 100.0
+_MAX_NEWTON_STEP = 3.0
+_CACHED_ELEMENT_COUNT = 1 << 17
+
+
+@dataclass(frozen=True)
+class Derivatives:
+    """Sums over residents."""
+
+    log_likelihood: float
+    score: Array
+    score_products: Array
+    hessian: Array
+
+    def __add__(self, other: "Derivatives") -> "Derivatives":
+        return Derivatives(
+            self.log_likelihood + other.log_likelihood,
+            self.score + other.score,
+            self.score_products + other.score_products,
+            self.hessian + other.hessian,
+        )
+
+
+class ResidentBatch:
+    """Some residents' trips as dense arrays, padded to the longest diary, at one parameter set."""
+
+    def __init__(
+        self, terms: Terms, design: Design, rows: NDArray[np.int64], parameters: Array
+    ) -> None:
+        starts, stops = design.offsets[rows, None], design.offsets[rows + 1, None]
+        trips = starts + np.arange((stops - starts).max())
+        is_real = trips < stops
+        trips = np.minimum(trips, stops - 1)
+        alternative_count = len(design.available)
+        attributes = np.zeros((terms.coefficient_count, alternative_count, *trips.shape))
+        attributes[terms.coefficients, terms.alternatives] = design.features[:, trips][
+            terms.features
+        ]
+        chosen, slots = design.chosen[trips], np.arange(alternative_count - 1)[:, None, None]
+        others = np.where(slots < chosen, attributes[:, :-1], attributes[:, 1:])
+        others -= np.take_along_axis(attributes, chosen[None, None], axis=1)
+        # Attributes minus the chosen alternative's: (n, C, S * T).
+        self._attributes = others.transpose(2, 0, 1, 3).reshape(len(rows), len(attributes), -1)
+        is_available = design.available[slots + (slots >= chosen), trips] & is_real
+        self._locations, self._spreads = terms.expand_parameters(parameters)
+        self._signs, self._random_count = terms.exponential_signs, terms.random_count
+        fixed = self._locations[terms.random_count :] @ self._attributes[:, terms.random_count :]
+        self._fixed_utilities = np.where(  # (n, S, T)
+            is_available.swapaxes(0, 1), fixed.reshape(len(rows), len(slots), -1), -1e300
+        )
+
+    def find_modes(self, modes: Array) -> Array:
+        """Return the posterior modes of u, shape (n, K), by damped Newton steps from `modes`."""
+        steps, best_values = np.zeros_like(modes), np.full(len(modes), -np.inf)
+        for _ in range(100):
+            points = (modes + steps)[:, None]
+            values, gradients = self._evaluate_points(points, self._random_count)
+            is_better = values[:, 0] >= best_values - 1e-9
+            best_values = np.where(is_better, values[:, 0], best_values)
+            modes = np.where(is_better[:, None], points[:, 0], modes)
+            jacobians = self._transform_points(points)[1][:, 0] * self._spreads
+            information = self._compute_information(points[:, 0], self._random_count)
+            slopes = jacobians * gradients[:, 0] - points[:, 0]
+            directions = _solve_precision(information, jacobians, slopes[..., None])[..., 0]
+            lengths = np.abs(directions).max(axis=1, keepdims=True, initial=_MAX_NEWTON_STEP)
+            steps = np.where(is_better[:, None], directions * _MAX_NEWTON_STEP / lengths, steps / 3)
+            if is_better.all() and (directions * slopes).sum(axis=1).max() < 1e-3:
+                return modes + steps
+        return modes
+
+    def integrate(self, modes: Array, quantiles: Array, hessian_draw_count: int) -> Derivatives:
+        """Integrate over quantiles, shape (n, draw_count, K), which are uniform on (0, 1)."""
+        random_count, coefficient_count = self._random_count, len(self._locations)
+        slopes = self._transform_points(modes)[1]
+        information = self._compute_information(modes, coefficient_count)
+        random_information = information[:, :random_count, :random_count]
+        jacobians = slopes * self._spreads
+        mixed = -information[:, :random_count] @ self._differentiate_coefficients(modes, slopes)
+        velocities = _solve_precision(random_information, jacobians, jacobians[..., None] * mixed)
+        factors = _factorize_covariance(random_information, jacobians)
+
+        points = modes[:, None] + _LOGISTIC_SCALE * np.log(quantiles / (1 - quantiles)) @ factors.mT
+        log_weights, gradients = self._evaluate_points(points, coefficient_count)
+        densities = quantiles * (1 - quantiles) * (np.sqrt(2 * np.pi) / _LOGISTIC_SCALE)
+        log_weights -= np.log(densities.prod(axis=2) * quantiles.shape[1])
+        peaks = log_weights.max(axis=1, keepdims=True)
+        weights = np.exp(log_weights - peaks)
+        totals = weights.sum(axis=1, keepdims=True)
+        weights /= totals
+        log_likelihood = (peaks + np.log(totals)).sum() + np.linalg.slogdet(factors)[1].sum()
+
+        gradients[..., :random_count] *= self._transform_points(points)[1]
+        random_gradients = gradients[..., :random_count]
+        draw_scores = np.concatenate([gradients, random_gradients * points], axis=2)
+        draw_scores += (random_gradients * self._spreads - points) @ velocities
+        scores = (weights[:, None] @ draw_scores)[:, 0]
+        deviations = (draw_scores - scores[:, None]) * np.sqrt(weights)[..., None]
+        hessian = _sum_products(deviations, deviations) - _sum_products(velocities, velocities)
+        # Second derivatives are costly and vary little, so a systematic resample suffices.
+        cumulative_weights, residents = weights.cumsum(axis=1), np.arange(len(modes))
+        for index in range(hessian_draw_count):
+            thresholds = (index + quantiles[:, -1, :1].sum(axis=1)) / hessian_draw_count
+            draws = (cumulative_weights[:, :-1] < thresholds[:, None]).sum(axis=1)
+            point, gradient = points[residents, draws], random_gradients[residents, draws]
+            hessian += self._sum_hessians(point, gradient, velocities) / hessian_draw_count
+        return Derivatives(float(log_likelihood), scores.sum(axis=0), scores.T @ scores, hessian)
+
+    def _transform_points(self, points: Array) -> tuple[Array, Array]:
+        """Return the random coefficients at u = points, and their derivatives by their location."""
+        values = self._locations[: self._random_count] + self._spreads * points
+        exponentials = self._signs * np.exp(np.minimum(values, _MAX_EXPONENT))
+        return np.where(self._signs, exponentials, values), np.where(self._signs, exponentials, 1.0)
+
+    def _differentiate_coefficients(self, points: Array, slopes: Array) -> Array:
+        """Return the derivatives of the coefficients at fixed u, shape (n, C, V)."""
+        coefficient_count, random = len(self._locations), np.arange(self._random_count)
+        identity = np.eye(coefficient_count, coefficient_count + self._random_count)
+        derivatives = np.tile(identity, (len(points), 1, 1))
+        derivatives[:, random, random] = slopes
+        derivatives[:, random, coefficient_count + random] = slopes * points
+        return derivatives
+
+    def _compute_probabilities(self, coefficients: Array, rows: slice) -> tuple[Array, Array]:
+        """Return probabilities (n, S, T, draw_count) and log-likelihoods (n, draw_count)."""
+        fixed = self._fixed_utilities[rows, ..., None]
+        odds = self._attributes[rows, : self._random_count].mT @ coefficients.mT
+        odds = odds.reshape(*fixed.shape[:3], -1)
+        odds += fixed
+        peaks = odds.max(axis=1, keepdims=True, initial=0)
+        odds -= peaks
+        # The lower bound avoids the slow path of exp for results that underflow.
+        np.exp(np.maximum(odds, -300, out=odds), out=odds)
+        totals = odds.sum(axis=1, keepdims=True) + np.exp(-peaks)
+        odds *= 1 / totals
+        return odds, -(np.log(totals) + peaks).sum(axis=(1, 2))
+
+    def _evaluate_points(self, points: Array, column_count: int) -> tuple[Array, Array]:
+        """Return the joint log-density at points, and gradients by the first coefficients."""
+        coefficients = self._transform_points(points)[0]
+        log_densities = -0.5 * np.square(points).sum(axis=2)
+        gradients = np.empty((*log_densities.shape, column_count))
+        slot_count = self._attributes.shape[2]
+        draw_step = min(points.shape[1], max(16, _CACHED_ELEMENT_COUNT // slot_count))
+        row_step = max(1, _CACHED_ELEMENT_COUNT // (slot_count * draw_step))
+        for row in range(0, len(points), row_step):
+            for draw in range(0, points.shape[1], draw_step):
+                part = np.s_[row : row + row_step, draw : draw + draw_step]
+                probabilities, values = self._compute_probabilities(coefficients[part], part[0])
+                log_densities[part] += values
+                probabilities = probabilities.reshape(len(values), slot_count, -1)
+                gradients[part] = -(self._attributes[part[0], :column_count] @ probabilities).mT
+        return log_densities, gradients
+
+    def _compute_information(self, points: Array, column_count: int) -> Array:
+        """Return minus the second derivatives by the first column_count coefficients."""
+        coefficients = self._transform_points(points[:, None])[0]
+        probabilities = self._compute_probabilities(coefficients, slice(None))[0][..., 0]
+        attributes = self._attributes[:, :column_count]
+        weighted = attributes * probabilities.reshape(len(points), 1, -1)
+        means = weighted.reshape(*attributes.shape[:2], *probabilities.shape[1:]).sum(axis=2)
+        information: Array = weighted @ attributes.mT - means @ means.mT
+        return information
+
+    def _sum_hessians(self, points: Array, gradients: Array, velocities: Array) -> Array:
+        """Sum the Hessians of log P(diary | u) at one point each, given gradients by location."""
+        random_count, coefficient_count = self._random_count, len(self._locations)
+        slopes = self._transform_points(points)[1]
+        derivatives = self._differentiate_coefficients(points, np.ones_like(points))
+        derivatives[:, :random_count] += self._spreads[:, None] * velocities
+        exponents = derivatives[:, :random_count]
+        hessian = _sum_products(exponents, exponents * (gradients * np.abs(self._signs))[..., None])
+        mixed = (gradients[..., None] * velocities).sum(axis=0)
+        hessian[coefficient_count:] += mixed
+        hessian[:, coefficient_count:] += mixed.T
+        derivatives[:, :random_count] *= slopes[..., None]
+        information = self._compute_information(points, coefficient_count)
+        return hessian - _sum_products(derivatives, information @ derivatives)
+
+
+def _sum_products(left: Array, right: Array) -> Array:
+    """Sum the outer products of the last axes over all other axes."""
+    return left.reshape(-1, left.shape[-1]).T @ right.reshape(-1, right.shape[-1])
+
+
+def _factorize_covariance(information: Array, jacobians: Array) -> Array:
+    """Return F such that F @ F.T is the posterior covariance of u in the Laplace approximation."""
+    curvature = jacobians[:, :, None] * information * jacobians[:, None]
+    # The symmetric root is continuous in the parameters and cannot fail through rounding.
+    eigenvalues, eigenvectors = np.linalg.eigh(curvature)
+    factors: Array = eigenvectors / np.sqrt(1 + np.abs(eigenvalues[:, None])) @ eigenvectors.mT
+    return factors
+
+
+def _solve_precision(information: Array, jacobians: Array, right_sides: Array) -> Array:
+    factors = _factorize_covariance(information, jacobians)
+    return factors @ (factors.mT @ right_sides)
