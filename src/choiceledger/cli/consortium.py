@@ -5,7 +5,14 @@ from typing import TYPE_CHECKING
 
 import click
 
-from choiceledger.cli.options import directory_argument, json_option, print_result
+from choiceledger.cli.operator_admin import connect_administrator, format_operator
+from choiceledger.cli.options import (
+    config_option,
+    directory_argument,
+    json_option,
+    operator_option,
+    print_result,
+)
 from choiceledger.privacy.accounting import DEFAULT_DELTA
 
 if TYPE_CHECKING:
@@ -144,6 +151,25 @@ def issue_command(
     print_result(document, text, as_json)
 
 
+@consortium_command.command("revoke")
+@click.argument("name")
+@config_option
+@operator_option
+@json_option
+def revoke_command(
+    name: str, config_path: Path | None, operator_name: str | None, as_json: bool
+) -> None:
+    """Bar every certificate issued to NAME, for ever. Needs an administrator's credentials."""
+    from msgspec.structs import asdict
+
+    with connect_administrator(config_path, operator_name) as administrator:
+        result = administrator.revoke_credential(name)
+    text = f"Revoked the credential of {name} at entry {result.commit_index}."
+    if not result.is_known_name:
+        text += " The ledger has no node or job under this name."
+    print_result(asdict(result), text, as_json)
+
+
 def _print_consortium(consortium: "Consortium", as_json: bool) -> None:
     from msgspec.structs import asdict
 
@@ -155,10 +181,7 @@ def _print_consortium(consortium: "Consortium", as_json: bool) -> None:
     }
     lines = [
         f"genesis hash {profile.genesis_hash}",
-        *(
-            f"operator {member.name}: peers {member.peer_address}, clients {member.http_address}"
-            for member in profile.operators
-        ),
+        *map(format_operator, profile.operators),
         *(f"relay {address}" for address in profile.relay_addresses),
     ]
     print_result(document, "\n".join(lines), as_json)

@@ -1,0 +1,112 @@
+"""The administrator's subcommands of `choiceledger operator`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from choiceledger.cli.options import config_option, json_option, operator_option, print_result
+
+if TYPE_CHECKING:
+    from choiceledger.api.administration import MembershipDocument
+    from choiceledger.client.administration import Administrator
+    from choiceledger.consensus.entries import Member
+
+
+@click.command("add")
+@click.argument("name")
+@click.argument("peer_address")
+@click.argument("http_address")
+@config_option
+@operator_option
+@json_option
+def add_command(
+    name: str,
+    peer_address: str,
+    http_address: str,
+    config_path: Path | None,
+    operator_name: str | None,
+    as_json: bool,
+) -> None:
+    """Add an operator. Issue its credentials and start it first."""
+    from choiceledger.consensus.entries import Member
+
+    with connect_administrator(config_path, operator_name) as administrator:
+        membership = administrator.add_operator(Member(name, peer_address, http_address))
+    _print_membership(membership, as_json)
+
+
+@click.command("remove")
+@click.argument("name")
+@config_option
+@operator_option
+@json_option
+def remove_command(
+    name: str, config_path: Path | None, operator_name: str | None, as_json: bool
+) -> None:
+    """Remove an operator and revoke its credential, for ever."""
+    with connect_administrator(config_path, operator_name) as administrator:
+        membership = administrator.remove_operator(name)
+    _print_membership(membership, as_json)
+
+
+@click.command("replace")
+@click.argument("old_name")
+@click.argument("new_name")
+@click.argument("peer_address")
+@click.argument("http_address")
+@config_option
+@operator_option
+@json_option
+def replace_command(
+    old_name: str,
+    new_name: str,
+    peer_address: str,
+    http_address: str,
+    config_path: Path | None,
+    operator_name: str | None,
+    as_json: bool,
+) -> None:
+    """Remove OLD_NAME and add NEW_NAME. With equal names, only the addresses change."""
+    from choiceledger.consensus.entries import Member
+
+    with connect_administrator(config_path, operator_name) as administrator:
+        member = Member(new_name, peer_address, http_address)
+        membership = administrator.replace_operator(old_name, member)
+    _print_membership(membership, as_json)
+
+
+@click.command("vouch")
+@click.argument("names", nargs=-1, required=True)
+@config_option
+@click.confirmation_option(
+    prompt="Entries that these disks lack, revocations included, will be lost. Continue?"
+)
+@json_option
+def vouch_command(names: tuple[str, ...], config_path: Path | None, as_json: bool) -> None:
+    """Restart the ledger from the disks of NAMES, a running majority, without the others."""
+    with connect_administrator(config_path, None) as administrator:
+        membership = administrator.vouch_for_operators(names)
+    _print_membership(membership, as_json)
+
+
+ADMINISTRATION_COMMANDS = (add_command, remove_command, replace_command, vouch_command)
+
+
+def connect_administrator(config_path: Path | None, operator_name: str | None) -> "Administrator":
+    from choiceledger.client.administration import Administrator
+    from choiceledger.client.config import load_config
+
+    return Administrator(load_config(config_path), operator_name)
+
+
+def format_operator(member: "Member") -> str:
+    return f"operator {member.name}: peers {member.peer_address}, clients {member.http_address}"
+
+
+def _print_membership(membership: "MembershipDocument", as_json: bool) -> None:
+    from msgspec.structs import asdict
+
+    document = asdict(membership) | {"operators": [asdict(m) for m in membership.operators]}
+    lines = [f"epoch {membership.epoch}", *map(format_operator, membership.operators)]
+    print_result(document, "\n".join(lines), as_json)

@@ -1,0 +1,102 @@
+"""The administrator's requests to a running consortium."""
+
+import contextlib
+from collections.abc import Sequence
+
+from choiceledger.api import administration as api
+from choiceledger.client.config import ClientConfig
+from choiceledger.client.connection import Connection
+from choiceledger.consensus.entries import Member
+from choiceledger.consortium import ConsortiumError, validate_addresses
+from choiceledger.transport.identity import Role
+
+# A membership change waits for queries in flight, and may be followed by an election.
+_RETRY_SECONDS = 30
+
+
+class Administrator(contextlib.AbstractContextManager["Administrator"]):
+    def __init__(self, config: ClientConfig, operator_name: str | None = None) -> None:
+        self._config = config
+        self._connection = Connection.from_config(config, Role.ADMINISTRATOR, operator_name)
+
+    def __exit__(self, *exception: object) -> None:
+        self._connection.close()
+
+    def get_membership(self) -> api.MembershipDocument:
+        return self._connection.request_document(
+            "GET", api.MEMBERSHIP_PATH, api.MembershipDocument, retry_seconds=_RETRY_SECONDS
+        )
+
+    def revoke_credential(self, name: str) -> api.RevocationResult:
+        """Bar every certificate issued to name, for ever."""
+        return self._connection.request_document(
+            "POST",
+            api.REVOCATIONS_PATH,
+            api.RevocationResult,
+            api.CredentialRevocation(name),
+            retry_seconds=_RETRY_SECONDS,
+        )
+
+    def add_operator(self, member: Member) -> api.MembershipDocument:
+        membership = self.get_membership()
+        if member in membership.operators:
+            return membership
+        _validate_addition(membership, membership.operators, member)
+        return self._change_membership(membership, [*membership.operators, member])
+
+    def remove_operator(self, name: str) -> api.MembershipDocument:
+        """Remove an operator and revoke its credential, which could otherwise copy the log."""
+        membership = self.get_membership()
+        self._change_membership(membership, _exclude_operator(membership, name))
+        self.revoke_credential(name)
+        return self.get_membership()
+
+    def replace_operator(self, name: str, member: Member) -> api.MembershipDocument:
+        """Replace the operator called name, or change its addresses if member has that name.
+
+        Removal comes first: adding first would raise the majority while a dead operator counts.
+        """
+        membership = self.get_membership()
+        remaining = _exclude_operator(membership, name)
+        _validate_addition(membership, remaining, member)
+        if member not in membership.operators:
+            membership = self._change_membership(membership, remaining)
+            self._change_membership(membership, [*remaining, member])
+        if member.name != name:
+            self.revoke_credential(name)
+        return self.get_membership()
+
+    def vouch_for_operators(self, names: Sequence[str]) -> api.MembershipDocument:
+        """Let the named operators recover from one another alone, and wait until they have."""
+        for name in names:
+            with Connection.from_config(self._config, Role.ADMINISTRATOR, name) as connection:
+                connection.request_bytes("POST", api.VOUCH_PATH, api.Vouch(tuple(names)))
+        return self.get_membership()
+
+    def _change_membership(
+        self, membership: api.MembershipDocument, operators: Sequence[Member]
+    ) -> api.MembershipDocument:
+        return self._connection.request_document(
+            "POST",
+            api.MEMBERSHIP_PATH,
+            api.MembershipDocument,
+            api.MembershipChange(membership.epoch, tuple(operators)),
+            retry_seconds=_RETRY_SECONDS,
+        )
+
+
+def _exclude_operator(membership: api.MembershipDocument, name: str) -> list[Member]:
+    names = [member.name for member in membership.operators]
+    if name not in names:
+        raise ConsortiumError(f"unknown operator {name!r}; the operators are {', '.join(names)}")
+    if len(names) == 1:
+        raise ConsortiumError(f"{name!r} is the only operator; add another one first")
+    return [member for member in membership.operators if member.name != name]
+
+
+def _validate_addition(
+    membership: api.MembershipDocument, operators: Sequence[Member], member: Member
+) -> None:
+    if member.name in membership.revoked_names:
+        raise ConsortiumError(f"the credential of {member.name!r} is revoked; choose a new name")
+    validate_addresses([*operators, member], ())

@@ -1,0 +1,91 @@
+"""Credential revocation, membership changes and vouching. Each request is safe to repeat."""
+
+import logging
+
+from choiceledger.api import administration as api
+from choiceledger.consortium import validate_addresses
+from choiceledger.errors import ChoiceLedgerError
+from choiceledger.ledger.entries import CredentialRevoked
+from choiceledger.ledger.outcomes import ErrorCode, require
+from choiceledger.ledger.state import LedgerState
+from choiceledger.operator.http.admission import RequestClass
+from choiceledger.operator.http.routing import Call, Route
+from choiceledger.transport.identity import Role, validate_name
+
+_logger = logging.getLogger(__name__)
+
+_ADMINISTRATORS = frozenset({Role.ADMINISTRATOR})
+
+
+async def get_membership(call: Call) -> api.MembershipDocument:
+    return _describe_membership(call.service.state)
+
+
+async def change_membership(call: Call) -> api.MembershipDocument:
+    service = call.service
+    change = call.decode_body(api.MembershipChange)
+    validate_addresses(change.operators, ())
+
+    def is_applied() -> bool:
+        return set(service.state.membership.members) == set(change.operators)
+
+    if not is_applied():
+        epoch = service.state.membership.epoch
+        require(
+            change.replaces_epoch == epoch,
+            ErrorCode.STALE,
+            f"the change replaces epoch {change.replaces_epoch}, but the current one is {epoch}",
+        )
+        for member in change.operators:
+            service.state.require_valid_credential(member.name)
+        _logger.info("%s changes the operators to %s", call.caller, change.operators)
+        try:
+            await service.change_membership(change.operators)
+        except ChoiceLedgerError:
+            # A client repeats a slow request at other operators, and one of those may have won.
+            if not is_applied():
+                raise
+    return _describe_membership(service.state)
+
+
+async def revoke_credential(call: Call) -> api.RevocationResult:
+    name = call.decode_body(api.CredentialRevocation).name
+    validate_name(name)
+    require(
+        name != call.caller.name,
+        ErrorCode.FORBIDDEN,
+        f"{name!r} cannot revoke its own credential; use another administrator's",
+    )
+    commit_index = await call.service.submit(CredentialRevoked(name, call.caller.name))
+    state = call.service.state
+    is_known_name = name in state.registry.nodes_by_name or any(
+        job.submission.researcher == name for job in state.jobs.jobs.values()
+    )
+    return api.RevocationResult(name, commit_index, is_known_name)
+
+
+async def vouch_for_disks(call: Call) -> api.Vouch:
+    vouch = call.decode_body(api.Vouch)
+    call.service.vouch(vouch.names)
+    _logger.warning("%s vouched for the disks of %s", call.caller, ", ".join(vouch.names))
+    return vouch
+
+
+def _describe_membership(state: LedgerState) -> api.MembershipDocument:
+    membership = state.membership
+    return api.MembershipDocument(
+        membership.epoch,
+        membership.vouch_count,
+        membership.members,
+        tuple(sorted(state.revoked_names)),
+    )
+
+
+_CLASS = RequestClass.ADMINISTRATION
+ROUTES = (
+    Route("GET", api.MEMBERSHIP_PATH, get_membership, _ADMINISTRATORS, _CLASS),
+    Route("POST", api.MEMBERSHIP_PATH, change_membership, _ADMINISTRATORS, _CLASS),
+    Route("POST", api.REVOCATIONS_PATH, revoke_credential, _ADMINISTRATORS, _CLASS),
+    # Vouching is needed exactly when no majority can confirm a read.
+    Route("POST", api.VOUCH_PATH, vouch_for_disks, _ADMINISTRATORS, _CLASS, has_read_barrier=False),
+)
