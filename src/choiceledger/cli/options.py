@@ -24,3 +24,7 @@ directory_argument = click.argument("directory", type=click.Path(path_type=Path)
 def print_result(document: Any, text: str, as_json: bool) -> None:
     """Print document as JSON if as_json is set, and text otherwise."""
     click.echo(json.dumps(document, allow_nan=False) if as_json else text)
+
+
+def print_progress(message: str) -> None:
+    click.echo(message, err=True)

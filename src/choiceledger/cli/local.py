@@ -1,0 +1,136 @@
+"""The local commands, which run a whole consortium on this machine."""
+
+import math
+import signal
+from pathlib import Path
+
+import click
+
+from choiceledger.cli.options import json_option, print_progress, print_result
+
+_cluster_argument = click.argument(
+    "directory", metavar="CLUSTER", type=click.Path(file_okay=False, path_type=Path)
+)
+
+
+def _require_finite(_context: click.Context, _option: click.Parameter, value: float) -> float:
+    if not math.isfinite(value):
+        raise click.BadParameter(f"{value} is not a finite number")
+    return value
+
+
+@click.group("local")
+def local_command() -> None:
+    """Run a simulated consortium on this machine."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Roll back, as after Ctrl-C.
+
+
+@local_command.command("up")
+@_cluster_argument
+@click.option(
+    "--population",
+    "population_directory",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    required=True,
+    help="A directory with diaries/ and residents.csv.",
+)
+@click.option(
+    "--operators", "operator_count", type=click.IntRange(1, 9), default=5, show_default=True
+)
+@click.option(
+    "--offline-fraction",
+    type=click.FloatRange(0, 1),
+    default=0.0,
+    callback=_require_finite,
+    help="The share of residents that is offline in any minute.",
+)
+@click.option(
+    "--revocations-per-hour",
+    type=click.FloatRange(min=0),
+    default=0.0,
+    callback=_require_finite,
+    help="The rate at which random residents revoke their consent.",
+)
+@json_option
+def up_command(
+    directory: Path,
+    population_directory: Path,
+    operator_count: int,
+    offline_fraction: float,
+    revocations_per_hour: float,
+    as_json: bool,
+) -> None:
+    """Create a cluster, start it in the background and enrol the population."""
+    from choiceledger.simulation.launcher import launch_cluster
+
+    cluster = launch_cluster(
+        directory,
+        population_directory,
+        operator_count,
+        offline_fraction,
+        revocations_per_hour,
+        print_progress,
+    )
+    resident_count = cluster.workload.resident_count
+    print_result(
+        {
+            "config": str(cluster.config_path),
+            "process_count": len(cluster.processes),
+            "resident_count": resident_count,
+        },
+        f"{len(cluster.processes):,} processes are running with {resident_count:,} residents.\n"
+        f"Client commands take --config {cluster.config_path}",
+        as_json,
+    )
+
+
+@local_command.command("status")
+@_cluster_argument
+@json_option
+def status_command(directory: Path, as_json: bool) -> None:
+    """List the cluster's processes."""
+    import msgspec
+
+    from choiceledger.simulation.cluster import Cluster
+    from choiceledger.simulation.cluster_status import list_processes
+
+    processes = list_processes(Cluster.load(directory))
+    width = max(len(process.name) for process in processes)
+    lines = [
+        f"{process.name:<{width}}  {process.role:<8}  {process.state:<7}  {process.pid or '':>7}  "
+        f"{process.address or ''}{'  leader' if process.is_leader else ''}".rstrip()
+        for process in processes
+    ]
+    print_result({"processes": msgspec.to_builtins(processes)}, "\n".join(lines), as_json)
+
+
+@local_command.command("start")
+@_cluster_argument
+@click.argument("names", metavar="[NAME]...", nargs=-1)
+@json_option
+def start_command(directory: Path, names: tuple[str, ...], as_json: bool) -> None:
+    """Start stopped processes on their directories.
+
+    Without names, start all of them and wait for the cluster to recover.
+    """
+    from choiceledger.simulation.cluster import Cluster
+    from choiceledger.simulation.launcher import restart_cluster, start_processes
+
+    cluster = Cluster.load(directory)
+    if names:
+        started_names = start_processes(cluster, names, print_progress)
+    else:
+        started_names = restart_cluster(cluster, print_progress)
+    print_result({"started": started_names}, f"Processes started: {len(started_names):,}", as_json)
+
+
+@local_command.command("down")
+@_cluster_argument
+@json_option
+def down_command(directory: Path, as_json: bool) -> None:
+    """Stop every process. The directory is kept, for `local start`."""
+    from choiceledger.simulation.cluster import Cluster
+    from choiceledger.simulation.launcher import stop_cluster
+
+    stopped_count = stop_cluster(Cluster.load(directory))
+    print_result({"stopped_count": stopped_count}, f"Processes stopped: {stopped_count:,}", as_json)

@@ -1,0 +1,223 @@
+"""The directory of a simulated consortium.
+
+    cluster.json        the manifest: processes, addresses and settings
+    client.toml         the credentials of every client role and of the simulated residents
+    consortium/         the administrator's directory
+    credentials/NAME/   each party's credentials, which survive the loss of its data directory
+    data/NAME/          each process's data directory
+    logs/NAME.log       each process's output
+    run/                pid files, and the counter of each node's last import
+
+To spread a cluster over machines, create it with their addresses, copy the directory to each,
+and pass `launcher.start_processes` the names that run there.
+"""
+
+import math
+import random
+import secrets
+import shutil
+import socket
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Literal, Self
+
+import msgspec
+import tomli_w
+
+from choiceledger.consensus.entries import Member
+from choiceledger.consortium import CLIENT_ROLES, create_consortium
+from choiceledger.errors import ChoiceLedgerError
+from choiceledger.simulation.processes import PidFile
+from choiceledger.transport.credentials import CREDENTIALS_DIRECTORY_NAME
+from choiceledger.transport.files import write_file_atomically
+from choiceledger.transport.identity import Role
+
+INSTITUTION = "simulation"
+AGENT_NAME = "revocation-agent"
+NODE_LAUNCHER_NAME = "node-launcher"
+
+_NODES_PER_RELAY = 128
+_MIN_RELAY_COUNT = 2
+# Below the ephemeral range, so that no outgoing connection takes a stopped process's port.
+_PORT_RANGE = range(11_000, 32_768)
+_PORT_ATTEMPT_COUNT = 100
+_STATE_ENTRIES = ("cluster.json", "client.toml", "consortium", "credentials", "data", "run")
+
+
+class ClusterError(ChoiceLedgerError):
+    """A simulated cluster cannot be created, found or started."""
+
+
+class ProcessSpec(msgspec.Struct, frozen=True, omit_defaults=True):
+    """address is an operator's HTTP address or a relay's listening address."""
+
+    name: str
+    role: Role
+    address: str | None = None
+    peer_address: str | None = None
+
+
+class Workload(msgspec.Struct, frozen=True):
+    """The simulated residents and their behaviour."""
+
+    population_directory: str
+    resident_count: int
+    offline_fraction: float = 0.0
+    revocations_per_hour: float = 0.0
+
+
+class _Manifest(msgspec.Struct, frozen=True):
+    format_version: Literal[1]
+    workload: Workload
+    resident_secret: bytes
+    processes: list[ProcessSpec]
+
+
+class Cluster:
+    def __init__(self, directory: Path, manifest: _Manifest) -> None:
+        self.directory = directory.absolute()
+        self.manifest_path = self.directory / "cluster.json"
+        self.config_path = self.directory / "client.toml"
+        self.workload = manifest.workload
+        self.resident_secret = manifest.resident_secret
+        self.processes = {process.name: process for process in manifest.processes}
+
+    @classmethod
+    def load(cls, directory: Path) -> Self:
+        path = directory / "cluster.json"
+        try:
+            return cls(directory, msgspec.json.decode(path.read_bytes(), type=_Manifest))
+        except FileNotFoundError:
+            raise ClusterError(
+                f"{directory} holds no cluster; `choiceledger local up` creates one"
+            ) from None
+        except msgspec.DecodeError as error:
+            raise ClusterError(f"{path} is malformed: {error}") from error
+
+    def select_processes(self, role: Role) -> list[ProcessSpec]:
+        return [process for process in self.processes.values() if process.role == role]
+
+    def get_data_directory(self, name: str) -> Path:
+        return self.directory / "data" / name
+
+    def get_credentials_directory(self, name: str) -> Path:
+        return self.directory / "credentials" / name
+
+    def get_log_path(self, name: str) -> Path:
+        return self.directory / "logs" / f"{name}.log"
+
+    def get_pid_file(self, name: str) -> PidFile:
+        return PidFile(self.directory / "run" / f"{name}.pid")
+
+    def get_import_counter_path(self, name: str) -> Path:
+        return self.directory / "run" / f"{name}.import-counter"
+
+    def restore_credentials(self, name: str) -> None:
+        """Put the issued credentials into a data directory that has none."""
+        destination = self.get_data_directory(name) / CREDENTIALS_DIRECTORY_NAME
+        if not any(destination.glob("*")):
+            source = self.get_credentials_directory(name) / CREDENTIALS_DIRECTORY_NAME
+            shutil.copytree(source, destination, dirs_exist_ok=True)
+
+
+def require_unused_directory(directory: Path) -> None:
+    for entry in _STATE_ENTRIES:
+        if (directory / entry).exists():
+            raise ClusterError(
+                f"{directory / entry} already exists; use a new directory, "
+                "or `choiceledger local start` to restart a cluster"
+            )
+
+
+def create_cluster(
+    directory: Path,
+    workload: Workload,
+    operators: Sequence[Member],
+    relay_addresses: Sequence[str],
+    node_names: Sequence[str],
+) -> Cluster:
+    """Found a consortium and issue every party's credentials. Nothing is started."""
+    processes = [
+        *(ProcessSpec(m.name, Role.OPERATOR, m.http_address, m.peer_address) for m in operators),
+        *(ProcessSpec(f"relay-{i}", Role.RELAY, a) for i, a in enumerate(relay_addresses)),
+    ]
+    reserved_names = {
+        AGENT_NAME,
+        NODE_LAUNCHER_NAME,
+        *CLIENT_ROLES,
+        *(process.name for process in processes),
+    }
+    if conflicts := reserved_names.intersection(node_names):
+        raise ClusterError(f"the node name {min(conflicts)!r} is reserved; rename its diary file")
+    processes += [ProcessSpec(name, Role.NODE) for name in node_names]
+    manifest = _Manifest(1, workload, secrets.token_bytes(32), processes)
+    cluster = Cluster(directory, manifest)
+
+    require_unused_directory(directory)
+    for name in ("credentials", "data", "logs", "run"):
+        (directory / name).mkdir(parents=True, exist_ok=True)
+    consortium = create_consortium(directory / "consortium", operators, relay_addresses)
+
+    def issue_credentials(process: ProcessSpec) -> None:
+        output_directory = cluster.get_credentials_directory(process.name)
+        if process.role == Role.OPERATOR:
+            data_directory = cluster.get_data_directory(process.name)
+            consortium.get_operator_directory(process.name).rename(data_directory)
+            shutil.copytree(
+                data_directory / CREDENTIALS_DIRECTORY_NAME,
+                output_directory / CREDENTIALS_DIRECTORY_NAME,
+            )
+        else:
+            consortium.issue_credentials(
+                process.role, process.name, output_directory, institution=INSTITUTION
+            )
+
+    clients = [ProcessSpec(str(role), role) for role in CLIENT_ROLES]
+    with ThreadPoolExecutor() as pool:  # The time goes into fsync.
+        list(pool.map(issue_credentials, [*processes, *clients]))
+
+    config = {client.name: f"credentials/{client.name}" for client in clients}
+    config["resident_secret"] = manifest.resident_secret.hex()
+    write_file_atomically(cluster.config_path, tomli_w.dumps(config).encode())
+    write_file_atomically(cluster.manifest_path, msgspec.json.format(msgspec.json.encode(manifest)))
+    return cluster
+
+
+def delete_cluster_state(directory: Path) -> None:
+    """Delete everything that create_cluster wrote, except the logs."""
+    for entry in _STATE_ENTRIES:
+        if (directory / entry).is_dir():
+            shutil.rmtree(directory / entry)
+        else:
+            (directory / entry).unlink(missing_ok=True)
+
+
+def allocate_addresses(operator_count: int, node_count: int) -> tuple[list[Member], list[str]]:
+    """Return operators and relay addresses on free loopback ports."""
+    relay_count = max(_MIN_RELAY_COUNT, math.ceil(node_count / _NODES_PER_RELAY))
+    addresses = (f"127.0.0.1:{port}" for port in find_free_ports(2 * operator_count + relay_count))
+    operators = [
+        Member(f"operator-{index}", next(addresses), next(addresses))
+        for index in range(operator_count)
+    ]
+    return operators, list(addresses)
+
+
+def find_free_ports(port_count: int) -> range:
+    """Return consecutive free ports: one block is less likely than scattered ports to collide."""
+    for _ in range(_PORT_ATTEMPT_COUNT):
+        start = random.SystemRandom().choice(_PORT_RANGE[:-port_count])
+        ports = range(start, start + port_count)
+        if all(map(_is_port_free, ports)):
+            return ports
+    raise ClusterError(f"found no {port_count} consecutive free ports in {_PORT_RANGE}")
+
+
+def _is_port_free(port: int) -> bool:
+    with socket.socket() as probe:
+        try:
+            probe.bind(("127.0.0.1", port))
+        except OSError:
+            return False
+    return True

@@ -1,0 +1,209 @@
+"""Starts and stops the processes of a simulated cluster, with the commands of a deployment."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import subprocess
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from choiceledger.simulation.cluster import (
+    AGENT_NAME,
+    NODE_LAUNCHER_NAME,
+    Cluster,
+    ClusterError,
+    ProcessSpec,
+    Workload,
+    allocate_addresses,
+    create_cluster,
+    delete_cluster_state,
+    require_unused_directory,
+)
+from choiceledger.simulation.cluster_status import (
+    NotReadyError,
+    describe_exit,
+    wait_until_listening,
+    wait_until_ready,
+)
+from choiceledger.simulation.processes import format_command, get_state, stop_processes
+from choiceledger.transport.identity import Role
+
+if TYPE_CHECKING:
+    from choiceledger.simulation.population_files import NodeInput
+
+ReportProgress = Callable[[str], None]
+
+
+_FIRST_START_STALL_SECONDS = 180.0
+_RESTART_STALL_SECONDS = 20.0
+
+
+def launch_cluster(
+    directory: Path,
+    population_directory: Path,
+    operator_count: int,
+    offline_fraction: float,
+    revocations_per_hour: float,
+    report_progress: ReportProgress,
+) -> Cluster:
+    """Create and start a cluster, and return once every resident is enrolled.
+
+    A failure leaves no process and, apart from the logs, no file.
+    """
+    from choiceledger.simulation.population_files import read_population
+
+    require_unused_directory(directory)
+    nodes = read_population(population_directory)
+    resident_count = sum(len(node.residents) for node in nodes)
+    workload = Workload(
+        str(population_directory.absolute()), resident_count, offline_fraction, revocations_per_hour
+    )
+    with contextlib.ExitStack() as rollback:
+        rollback.callback(delete_cluster_state, directory)
+        report_progress("Issuing credentials")
+        addresses = allocate_addresses(operator_count, len(nodes))
+        cluster = create_cluster(directory, workload, *addresses, [node.name for node in nodes])
+        rollback.callback(stop_cluster, cluster)
+        start_processes(cluster, list(cluster.processes), report_progress, nodes)
+        wait_until_ready(cluster, report_progress, _FIRST_START_STALL_SECONDS)
+        start_agent(cluster)
+        rollback.pop_all()
+    return cluster
+
+
+def restart_cluster(cluster: Cluster, report_progress: ReportProgress) -> list[str]:
+    """Start every stopped process, wait for recovery if it is possible, and return their names."""
+    started_names = start_processes(cluster, list(cluster.processes), report_progress)
+    states = {get_state(cluster.get_pid_file(name).find_process()) for name in cluster.processes}
+    if "paused" not in states:
+        try:
+            wait_until_ready(cluster, report_progress, _RESTART_STALL_SECONDS)
+        except NotReadyError as error:
+            # Recovery may need an administrator, who needs the processes to be running.
+            report_progress(f"Started, but {error}")
+    start_agent(cluster)
+    return started_names
+
+
+def start_processes(
+    cluster: Cluster,
+    names: Sequence[str],
+    report_progress: ReportProgress,
+    population: "Sequence[NodeInput] | None" = None,
+) -> list[str]:
+    """Start those of names that are stopped, and return them once the servers are listening.
+
+    A lost data directory is rebuilt. population saves reading the population directory again.
+    """
+    for name in names:
+        if name not in cluster.processes:
+            raise ClusterError(f"{cluster.directory} has no process named {name!r}")
+    with _lock_cluster(cluster):
+        stopped = [
+            cluster.processes[name]
+            for name in dict.fromkeys(names)
+            if not cluster.get_pid_file(name).find_process()
+        ]
+        for process in stopped:
+            cluster.restore_credentials(process.name)
+        servers = [process for process in stopped if process.role != Role.NODE]
+        for server in servers:
+            _spawn_process(cluster, server.name, _format_server_command(cluster, server))
+        if node_names := [process.name for process in stopped if process.role == Role.NODE]:
+            _start_nodes(cluster, node_names, report_progress, population)
+    wait_until_listening(cluster, servers)
+    return [process.name for process in stopped]
+
+
+def start_agent(cluster: Cluster) -> None:
+    """Start the process that revokes consent, if the workload has one and it is stopped."""
+    with _lock_cluster(cluster):
+        is_running = cluster.get_pid_file(AGENT_NAME).find_process() is not None
+        if cluster.workload.revocations_per_hour and not is_running:
+            command = format_command("choiceledger.simulation.agents", cluster.directory)
+            _spawn_process(cluster, AGENT_NAME, command)
+
+
+def stop_cluster(cluster: Cluster) -> int:
+    """Stop every process, and return how many of the listed ones were running."""
+    with _lock_cluster(cluster):
+        if agent := cluster.get_pid_file(AGENT_NAME).find_process():
+            stop_processes([agent])
+        found = [cluster.get_pid_file(name).find_process() for name in cluster.processes]
+        processes = [process for process in found if process]
+        stop_processes(processes)
+    return len(processes)
+
+
+@contextlib.contextmanager
+def _lock_cluster(cluster: Cluster) -> Iterator[None]:
+    """Serialize commands: a process started twice would overwrite the survivor's pid file."""
+    with cluster.manifest_path.open() as manifest:
+        fcntl.flock(manifest, fcntl.LOCK_EX)
+        yield
+
+
+def _format_server_command(cluster: Cluster, server: ProcessSpec) -> list[str]:
+    if server.role == Role.OPERATOR:
+        options = ["--listen", server.peer_address, "--http", server.address]
+    else:
+        options = ["--listen", server.address]
+    directory = cluster.get_data_directory(server.name)
+    return format_command("choiceledger", server.role, "run", directory, *options)
+
+
+def _spawn_process(
+    cluster: Cluster, name: str, command: list[str], stdin: int = subprocess.DEVNULL
+) -> subprocess.Popen[bytes]:
+    with cluster.get_log_path(name).open("ab") as log:
+        process = subprocess.Popen(
+            command,
+            stdin=stdin,
+            stdout=log,
+            stderr=log,
+            env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+            start_new_session=True,
+        )
+    cluster.get_pid_file(name).record_process(process.pid)
+    return process
+
+
+def _start_nodes(
+    cluster: Cluster,
+    names: list[str],
+    report_progress: ReportProgress,
+    population: "Sequence[NodeInput] | None",
+) -> None:
+    # The launcher compiles or loads the kernels while this process imports the diaries.
+    command = format_command("choiceledger.simulation.node_launcher", cluster.directory)
+    with _spawn_process(cluster, NODE_LAUNCHER_NAME, command, subprocess.PIPE) as launcher:
+        try:
+            _import_missing_diaries(cluster, names, report_progress, population)
+            report_progress("Starting nodes (the first run compiles kernels for about a minute)")
+            launcher.communicate("\n".join(names).encode())
+            if launcher.returncode:
+                raise ClusterError(describe_exit(cluster, NODE_LAUNCHER_NAME))
+        except BaseException:
+            # The group includes any node whose pid is not recorded yet.
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(launcher.pid, signal.SIGKILL)
+            raise
+
+
+def _import_missing_diaries(
+    cluster: Cluster,
+    names: list[str],
+    report_progress: ReportProgress,
+    population: "Sequence[NodeInput] | None",
+) -> None:
+    from choiceledger.simulation.population_files import import_nodes, needs_import, read_population
+
+    if missing_names := {name for name in names if needs_import(cluster, name)}:
+        report_progress(f"Importing diaries into {len(missing_names):,} nodes")
+        directory = Path(cluster.workload.population_directory)
+        nodes = [n for n in population or read_population(directory) if n.name in missing_names]
+        if unknown_names := missing_names - {node.name for node in nodes}:
+            raise ClusterError(f"{directory} holds no diary file for node {min(unknown_names)}")
+        import_nodes(cluster, nodes)

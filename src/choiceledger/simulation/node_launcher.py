@@ -1,0 +1,61 @@
+"""Forks data nodes from one preloaded parent, so that they share its memory and compiled kernels.
+
+Run as a program with the cluster directory as its argument. It preloads, reads node names from
+standard input until end of file, forks those nodes and exits. It is a separate program because
+forking is safe only without threads, and importing diaries starts some.
+"""
+
+import gc
+import os
+import sys
+from pathlib import Path
+
+from choiceledger.errors import ChoiceLedgerError
+from choiceledger.node.process import preload_node, run_node
+from choiceledger.runtime import run_process
+from choiceledger.simulation.cluster import Cluster
+from choiceledger.simulation.presence import PresenceModel
+from choiceledger.transport.identity import Role
+
+# Thousands of computing nodes must not delay the operators' heartbeats. Where the scheduler groups
+# processes by session, niceness has no effect across sessions; there the nodes share this
+# program's session and each operator and relay has its own, with the same result.
+_NODE_NICENESS = 10
+
+
+def _fork_nodes(cluster: Cluster, names: list[str]) -> str | None:
+    """Return a node's name in that node's process, and None in the parent."""
+    gc.collect()
+    gc.freeze()  # Otherwise a child's first collection copies every shared page.
+    for name in names:
+        if (pid := os.fork()) == 0:
+            return name
+        cluster.get_pid_file(name).record_process(pid)
+    return None
+
+
+def _run_forked_node(cluster: Cluster, name: str, relay_addresses: list[str]) -> None:
+    with cluster.get_log_path(name).open("ab") as log:
+        os.dup2(log.fileno(), sys.stdout.fileno())
+        os.dup2(log.fileno(), sys.stderr.fileno())
+    os.nice(_NODE_NICENESS)
+    offline_fraction = cluster.workload.offline_fraction
+    presence = PresenceModel(offline_fraction).sample_presence if offline_fraction else None
+    run_process(run_node(cluster.get_data_directory(name), relay_addresses, presence))
+
+
+def _run_launcher(cluster: Cluster) -> None:
+    relay_addresses = [str(relay.address) for relay in cluster.select_processes(Role.RELAY)]
+    indices = {node.name: index for index, node in enumerate(cluster.select_processes(Role.NODE))}
+    preload_node()
+    if name := _fork_nodes(cluster, sys.stdin.read().split()):
+        first = indices[name] % len(relay_addresses)
+        _run_forked_node(cluster, name, relay_addresses[first:] + relay_addresses[:first])
+        os._exit(0)  # Finalizing the interpreter would copy every shared page.
+
+
+if __name__ == "__main__":
+    try:
+        _run_launcher(Cluster.load(Path(sys.argv[1])))
+    except (ChoiceLedgerError, OSError) as error:
+        sys.exit(f"Error: {error}")

@@ -1,0 +1,100 @@
+"""Reads a population directory, and imports its diaries into a cluster's nodes."""
+
+import functools
+import multiprocessing
+import os
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from choiceledger.node.importer import import_diaries
+from choiceledger.node.residents import ResidentRow
+from choiceledger.node.store import DiaryStore, StoreError
+from choiceledger.node.tables import read_residents
+from choiceledger.simulation.cluster import Cluster, ClusterError
+from choiceledger.simulation.resident_keys import derive_resident_seed
+from choiceledger.transport.identity import CredentialError, validate_name
+
+_DIARY_SUFFIXES = (".csv", ".tsv", ".parquet")
+# Below this size, starting a process costs more time than it saves.
+_MIN_BYTES_PER_PROCESS = 20_000_000
+
+
+@dataclass(frozen=True)
+class NodeInput:
+    name: str
+    diary_path: Path
+    residents: list[ResidentRow] = field(default_factory=list)
+
+
+def read_population(directory: Path) -> list[NodeInput]:
+    """Return each node's diary file and residents, ordered by node name."""
+    nodes = _find_diaries(directory / "diaries")
+    residents_path = directory / "residents.csv"
+    resident_ids: set[str] = set()
+    for resident in read_residents(residents_path):
+        description = f"{residents_path}: resident {resident.resident_id!r}"
+        if resident.node is None:
+            raise ClusterError(f"{description} has no value in column 'node'")
+        if resident.node.casefold() not in nodes:
+            raise ClusterError(
+                f"{description} is on node {resident.node!r}, "
+                f"which has no file in {directory / 'diaries'}"
+            )
+        if resident.resident_id in resident_ids:
+            raise ClusterError(f"{description} is listed twice")
+        resident_ids.add(resident.resident_id)
+        nodes[resident.node.casefold()].residents.append(resident)
+    return list(nodes.values())
+
+
+def _find_diaries(diary_directory: Path) -> dict[str, NodeInput]:
+    nodes: dict[str, NodeInput] = {}
+    for path in sorted(diary_directory.glob("[!.]*")):
+        if path.suffix.lower() not in _DIARY_SUFFIXES:
+            continue
+        try:
+            validate_name(path.stem)
+        except CredentialError as error:
+            raise ClusterError(f"{path} cannot name a node: {error}") from None
+        if other := nodes.get(path.stem.casefold()):
+            raise ClusterError(f"{other.diary_path} and {path} name the same node")
+        nodes[path.stem.casefold()] = NodeInput(path.stem, path)
+    if not nodes:
+        raise ClusterError(f"{diary_directory} holds no {', '.join(_DIARY_SUFFIXES)} file")
+    return nodes
+
+
+def needs_import(cluster: Cluster, name: str) -> bool:
+    """Return whether the node's store is missing, or older than its last import here."""
+    counter_path = cluster.get_import_counter_path(name)
+    try:
+        counter = DiaryStore(cluster.get_data_directory(name)).read_import_counter()
+    except StoreError:
+        return False  # The node reports a corrupt store itself, and no other node is held up.
+    return not counter_path.exists() or counter < int(counter_path.read_text() or 1)
+
+
+def import_nodes(cluster: Cluster, nodes: Sequence[NodeInput]) -> None:
+    sizes = {node.name: node.diary_path.stat().st_size for node in nodes}
+    tasks = [
+        (node, cluster.get_data_directory(node.name), cluster.get_import_counter_path(node.name))
+        for node in sorted(nodes, key=lambda node: -sizes[node.name])
+    ]
+    import_node = functools.partial(_import_node, cluster.resident_secret)
+    process_count = min(
+        os.cpu_count() or 1, len(nodes), sum(sizes.values()) // _MIN_BYTES_PER_PROCESS
+    )
+    if process_count < 2:
+        list(map(import_node, tasks))
+    else:
+        with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
+            list(pool.map(import_node, tasks))
+
+
+def _import_node(resident_secret: bytes, task: tuple[NodeInput, Path, Path]) -> None:
+    node, data_directory, counter_path = task
+    derive_seed = functools.partial(derive_resident_seed, resident_secret)
+    import_diaries(data_directory, [node.diary_path], node.residents, derive_seed=derive_seed)
+    counter_path.write_text(str(DiaryStore(data_directory).read_import_counter()))
