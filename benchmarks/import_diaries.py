@@ -105,7 +105,7 @@ def measure_imports(directory: Path, trip_count: int, repeat_count: int) -> None
     node = directory / "node"
     common = ["--residents", directory / "residents.csv", "--link-address", "localhost:8443"]
     # Name -> (whether it starts from an empty node, arguments).
-    cases = {
+    cases: dict[str, tuple[bool, list[object]]] = {
         "long CSV": (True, [directory / "long.csv", "--mapping", directory / "long.toml"]),
         "wide CSV": (True, [directory / "wide.csv"]),
         "wide Parquet": (True, [directory / "wide.parquet"]),

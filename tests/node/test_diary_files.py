@@ -57,6 +57,7 @@ VARIANTS = {
     "decimal_commas": WIDE.replace(",", ";").replace(".", ","),
     "spaces": WIDE.replace(",", ", "),
     "quotes": re.sub(r"[^,\n]+", r'"\g<0>"', WIDE),
+    "spaces_and_quotes": re.sub(r",([^,\n]+)", r', "\1"', WIDE),
     "title": "Travel diaries, March\n\n" + WIDE,
     "blank_rows": WIDE.replace("\nr002", "\n\n  \nr002") + "," * 13 + "\n,,\n",
     "trailing_separator": WIDE.replace("\n", ",\n"),

@@ -26,7 +26,7 @@ from choiceledger.model.diaries import Diaries
 from choiceledger.transport.files import create_directory, lock_directory, open_file_atomically
 
 FORMAT_VERSION = 1
-# Holds a hash of the trip's identifier. Only imports read it.
+# Holds the trip's identifier or a hash of it. Only imports read it.
 TRIP_ID_COLUMN = "trip_id"
 
 _MAGIC = b"CLDIARY\n"

@@ -2,9 +2,7 @@
 
 import functools
 import json
-import multiprocessing
 import os
-from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Literal
 
@@ -21,6 +19,7 @@ from choiceledger.simulation.populations import (
     generate_node,
     generate_residents,
 )
+from choiceledger.simulation.process_pool import map_in_processes
 from choiceledger.transport.files import write_file_atomically
 
 FileFormat = Literal["parquet", "csv"]
@@ -63,17 +62,13 @@ def write_population(
     process_count = min(
         process_count or os.cpu_count() or 1, expected_trip_count // _MIN_TRIPS_PER_PROCESS
     )
-    if process_count < 2:
-        trip_count = sum(map(write_node, node_indices, paths))
-    else:
-        with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
-            trip_count = sum(pool.map(write_node, node_indices, paths, chunksize=4))
+    trip_counts = map_in_processes(write_node, node_indices, paths, process_count=process_count)
 
     (output_directory / "model.toml").write_text(spec.model_text, "utf-8")
     (output_directory / "truth.json").write_text(json.dumps(spec.truth, indent=2) + "\n", "utf-8")
     residents_text = _format_residents(spec, seed, node_indices)
     write_file_atomically(output_directory / "residents.csv", residents_text.encode(), 0o666)
-    return trip_count
+    return sum(trip_counts)
 
 
 def _prepare_directory(output_directory: Path, diary_paths: list[Path]) -> None:

@@ -30,6 +30,7 @@ from choiceledger.node.store import TRIP_ID_COLUMN
 CHOICE_COLUMN = "choice"
 ERASED_ROW = -1
 
+_SERIAL_NUMBER = re.compile("0|[1-9][0-9]{0,14}")
 _WHOLE_NUMBER = re.compile(r"(\d+)\.0+")
 
 
@@ -40,9 +41,14 @@ def parse_identifier(text: str) -> str:
     return match[1] if (match := _WHOLE_NUMBER.fullmatch(text)) else text
 
 
-def _hash_trip_id(trip_id: str) -> float:
-    """Return 53 bits. Two of one resident's 5,000 trips collide with probability 1e-9."""
-    return int.from_bytes(hashlib.blake2b(trip_id.encode(), digest_size=8).digest()) >> 11
+def _encode_trip_id(trip_id: str) -> float:
+    """Return a serial number as it is, and any other identifier as a negative 53-bit hash.
+
+    Two of one resident's 5,000 trips share a hash with probability 1e-9.
+    """
+    if _SERIAL_NUMBER.fullmatch(trip_id):
+        return float(trip_id)
+    return ~(int.from_bytes(hashlib.blake2b(trip_id.encode(), digest_size=8).digest()) >> 11)
 
 
 def _list_names(names: str | list[str]) -> list[str]:
@@ -131,7 +137,12 @@ class DiaryFile:
             yield batch, rows.astype(np.int64)
 
     def encode_trip_ids(self, batch: Batch) -> NDArray[np.float64]:
-        return self._parse_identifiers(batch, self.trip_id_keys, _hash_trip_id)
+        if len(self.trip_id_keys) == 1:
+            # Nearly every cell is distinct, so a Python call for each would dominate the import.
+            serial_numbers = batch.get_cells(self.trip_id_keys[0]).cast_matching(_SERIAL_NUMBER)
+            if serial_numbers is not None:
+                return serial_numbers
+        return self._parse_identifiers(batch, self.trip_id_keys, _encode_trip_id)
 
     def encode_column(self, batch: Batch, key: str, encoder: ColumnEncoder) -> NDArray[np.float64]:
         source_key = self.source_keys[key]

@@ -59,6 +59,18 @@ class Cells:
     def replace_values(self, texts: Sequence[str]) -> "Cells":
         return replace(self, values=pa.array(texts, pa.string()))
 
+    def cast_matching(self, pattern: re.Pattern[str]) -> NDArray[np.float64] | None:
+        """Return the cells as numbers if every one matches pattern, and otherwise None."""
+        if not pa.types.is_string(self.values.type) and not pa.types.is_integer(self.values.type):
+            return None
+        matches = pc.match_substring_regex(
+            self.values.cast(pa.string()), f"^(?:{pattern.pattern})$"
+        )
+        if matches.true_count < len(matches):
+            return None
+        numbers: NDArray[np.float64] = self.values.cast(pa.float64()).to_numpy()
+        return numbers
+
     def parse_distinct(
         self, parse: Callable[[str], _Result]
     ) -> tuple[list[_Result], NDArray[np.int32]]:
@@ -98,6 +110,9 @@ def _format_cell(value: object) -> str:
     if isinstance(value, float) and value.is_integer():
         value = int(value)
     text = value.decode(errors="backslashreplace") if isinstance(value, bytes) else str(value)
+    if text.startswith(' "'):
+        # The CSV parser does not recognize a quotation mark that follows a space.
+        text = text.strip(' "')
     text = unicodedata.normalize("NFC", text).strip()
     if _CONTROL_CHARACTER.search(text):
         raise ValueError(f"{text[:40]!r} has a line break or another control character")
@@ -118,7 +133,7 @@ class Batch:
         values = self.records.column(self.table.column_indices[key])
         if pa.types.is_dictionary(values.type):
             values = values.dictionary_decode()
-        if pa.types.is_null(values.type) or pa.types.is_string_view(values.type):
+        if values.type in (pa.null(), pa.large_string(), pa.string_view()):
             values = values.cast(pa.string())
         return Cells(self.table.path, self.table.column_names[key], values, self.row_numbers)
 
