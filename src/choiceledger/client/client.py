@@ -4,6 +4,7 @@ import contextlib
 import os
 import secrets
 import time
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Required, TypedDict, TypeVar, Unpack
 from urllib.parse import quote
@@ -17,7 +18,7 @@ from choiceledger.privacy.accounting import DEFAULT_DELTA
 from choiceledger.transport.identity import Role
 
 if TYPE_CHECKING:
-    from choiceledger.client.results import FitResult
+    from choiceledger.client.results import AnalysisResult, FitResult
 
 # The path of a model file, or its text, which always has several lines.
 ModelSource = str | os.PathLike[str]
@@ -122,6 +123,29 @@ class Client(contextlib.AbstractContextManager["Client"]):
         task = api.FitRequest(read_model_source(model), iterations, proposer, start_from)
         return self.submit_task(task, **options)
 
+    def predict(
+        self, fit: str, changes: Mapping[str, str] | None = None, **options: Unpack[JobOptions]
+    ) -> "AnalysisResult":
+        """Predict the shares of the job fit, before and after changes. This is a charged job.
+
+        changes maps a column to an expression: `{"cost_transit": "0.8 * cost_transit"}`.
+        """
+        expressions = {column: str(value) for column, value in (changes or {}).items()}
+        return self._run_analysis(api.PredictionRequest(fit, expressions), options)
+
+    def estimate_elasticities(
+        self, fit: str, columns: str | Sequence[str], **options: Unpack[JobOptions]
+    ) -> "AnalysisResult":
+        """Estimate each share's elasticity with respect to columns. This is a charged job."""
+        names = (columns,) if isinstance(columns, str) else tuple(columns)
+        return self._run_analysis(api.ElasticityRequest(fit, names), options)
+
+    def compare(
+        self, first_fit: str, second_fit: str, **options: Unpack[JobOptions]
+    ) -> "AnalysisResult":
+        """Score two fits on one cohort, as second minus first. This is a charged job."""
+        return self._run_analysis(api.ComparisonRequest((first_fit, second_fit)), options)
+
     def submit_task(self, task: api.TaskRequest, **options: Unpack[JobOptions]) -> api.JobStatus:
         """Start a job of any kind and return at once."""
         job_id = options.setdefault("job_id", secrets.token_hex(6))
@@ -148,8 +172,16 @@ class Client(contextlib.AbstractContextManager["Client"]):
             "POST", path, api.JobStatus, retry_seconds=_RETRY_SECONDS
         )
 
-    def wait(self, job_id: str, *, timeout_seconds: float | None = None) -> api.JobStatus:
+    def wait(
+        self,
+        job_id: str,
+        *,
+        timeout_seconds: float | None = None,
+        on_status: ProgressCallback = lambda job: None,
+    ) -> api.JobStatus:
         """Wait, through pauses and failovers, until the job has finished.
+
+        on_status receives each reading, or None while no operator can confirm one.
 
         Raises:
             JobError: the job failed or was cancelled.
@@ -157,7 +189,7 @@ class Client(contextlib.AbstractContextManager["Client"]):
         """
         silence = contextlib.nullcontext(lambda job: None)
         with display_progress(job_id) if self._shows_progress else silence as report_progress:
-            job = self._poll_job(job_id, report_progress, timeout_seconds)
+            job = self._poll_job(job_id, (report_progress, on_status), timeout_seconds)
         if job.state != "finished":
             outcome = "failed" if job.state == "failed" else "was cancelled"
             raise JobError(f"job {job_id} {outcome}" + (f": {job.reason}" if job.reason else ""))
@@ -187,6 +219,11 @@ class Client(contextlib.AbstractContextManager["Client"]):
         details = self._read_job_document(job_id, "/details", api.JobDetails)
         Path(path).write_text(render_report(details, self.get_steps(job_id)), "utf-8")
 
+    def _run_analysis(self, task: api.TaskRequest, options: JobOptions) -> "AnalysisResult":
+        from choiceledger.client.results import AnalysisResult
+
+        return AnalysisResult(self.wait(self.submit_task(task, **options).job_id))
+
     def _read_job_document(
         self, job_id: str, suffix: str, document_type: type[_Document], retry_seconds: float = 0
     ) -> _Document:
@@ -195,7 +232,7 @@ class Client(contextlib.AbstractContextManager["Client"]):
         )
 
     def _poll_job(
-        self, job_id: str, report_progress: ProgressCallback, timeout_seconds: float | None
+        self, job_id: str, callbacks: tuple[ProgressCallback, ...], timeout_seconds: float | None
     ) -> api.JobStatus:
         start_time = time.monotonic()
         while True:
@@ -203,7 +240,8 @@ class Client(contextlib.AbstractContextManager["Client"]):
                 job = self.get_job(job_id)
             except UnavailableError:
                 job = None
-            report_progress(job)
+            for callback in callbacks:
+                callback(job)
             if job is not None and not job.is_active:
                 return job
             if timeout_seconds is not None and time.monotonic() - start_time > timeout_seconds:
