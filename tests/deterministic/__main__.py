@@ -14,8 +14,9 @@ import click
 
 from tests.deterministic.consensus_run import run_consensus_seed
 from tests.deterministic.report import RunReport
+from tests.deterministic.system_run import run_system_seed
 
-RUNNERS = {"consensus": run_consensus_seed}
+RUNNERS = {"system": run_system_seed, "consensus": run_consensus_seed}
 
 
 def run_seed(runner: Callable, operator_count: int, seed: int) -> tuple[int, RunReport | str]:
@@ -35,17 +36,22 @@ def parse_seed_range(text: str) -> range:
 @click.option("--operators", "operator_count", type=click.IntRange(1, 7), default=5)
 @click.option("--seeds", type=parse_seed_range, default="0:1000", help="START:STOP, or one seed.")
 @click.option("--processes", "process_count", type=click.IntRange(1), default=os.cpu_count())
-@click.option("--scope", type=click.Choice(list(RUNNERS)), default="consensus", show_default=True)
+@click.option("--scope", type=click.Choice(list(RUNNERS)), default="system", show_default=True)
 def run_seeds(operator_count: int, seeds: range, process_count: int, scope: str) -> None:
-    """Print a JSON summary. Exit with status 1 if any seed fails."""
+    """Print a JSON summary, and exit with status 1 if any seed fails.
+
+    The digest covers the final ledgers of all passing seeds, and is the same in every repeat.
+    """
     start_seconds = time.monotonic()
     totals: Counter[str] = Counter()
     failed_seeds = []
+    digest = 0
     run = functools.partial(run_seed, RUNNERS[scope], operator_count)
     with multiprocessing.Pool(process_count) as pool:
         for seed, outcome in pool.imap_unordered(run, seeds, chunksize=4):
             if isinstance(outcome, RunReport):
                 totals += outcome.counts
+                digest ^= int.from_bytes(outcome.final_hash[:8])
             else:
                 failed_seeds.append(seed)
                 detail = outcome if len(seeds) == 1 else outcome.splitlines()[-1]
@@ -56,6 +62,7 @@ def run_seeds(operator_count: int, seeds: range, process_count: int, scope: str)
         "seeds": f"{seeds.start}:{seeds.stop}",
         "passed_count": len(seeds) - len(failed_seeds),
         "failed_seeds": sorted(failed_seeds),
+        "digest": f"{digest:016x}",
         "wall_seconds": round(time.monotonic() - start_seconds, 1),
         "totals": dict(sorted(totals.items())),
     }

@@ -41,8 +41,8 @@ class ReplicaProcess(Process):
         self._read_ids = itertools.count()
         self._minimum_read_indexes: dict[int, int] = {}
 
-    def create_replica(self) -> Replica:
-        return Replica(
+    def boot(self) -> None:
+        self.replica = Replica(
             self.name,
             self.cluster.genesis_entry.hash,
             self.bootstrap_members,
@@ -50,9 +50,6 @@ class ReplicaProcess(Process):
             self.scheduler.create_random(),
             self.now_ms,
         )
-
-    def boot(self) -> None:
-        self.replica = self.create_replica()
 
     def tick(self) -> None:
         self.replica.tick(self.now_ms)
@@ -91,21 +88,11 @@ class ReplicaProcess(Process):
     def vouch(self, names: Sequence[str]) -> None:
         self.replica.vouch(names)
 
-    def _send_message(self, recipient_name: str, message: Message) -> None:
-        cluster = self.cluster
-        if cluster.filter_message(self.name, recipient_name, message):
-            recipient = cluster.operators[recipient_name]
-            cluster.network.transmit(
-                self.name,
-                recipient_name,
-                recipient.handle_event,
-                recipient.receive_frame,
-                self.name,
-                _encode_message(message),
-            )
+    def receive_frame(self, sender: Process, frame: bytes) -> None:
+        self.replica.receive(sender.name, _decode_message(frame), self.now_ms)
 
-    def receive_frame(self, sender_name: str, frame: bytes) -> None:
-        self.replica.receive(sender_name, _decode_message(frame), self.now_ms)
+    def _send_message(self, recipient_name: str, message: Message) -> None:
+        self.cluster.send_message(self, self.cluster.operators[recipient_name], message)
 
 
 class Cluster:
@@ -118,8 +105,8 @@ class Cluster:
         self.network = Network(self.scheduler)
         self.run_for = self.scheduler.run_for
         self.wait_until = self.scheduler.wait_until
-        # A directed test replaces this to observe, hold or drop consensus messages.
-        self.filter_message: Callable[[str, str, Message], bool] = lambda *_: True
+        # A directed test replaces this to observe, hold or drop messages.
+        self.filter_message: Callable[[str, str, object], bool] = lambda *_: True
         self.operators: dict[str, ReplicaProcess] = {}
         names = [get_operator_name(index) for index in range(operator_count)]
         self.genesis_entry = create_genesis_entry(map(create_member, names), genesis_payload)
@@ -141,6 +128,10 @@ class Cluster:
         operator = self.operators[name] = self.operator_class(name, self, image)
         self.log.disks[name] = operator.disk
         return operator
+
+    def send_message(self, sender: Process, recipient: Process, message: object) -> None:
+        if self.filter_message(sender.name, recipient.name, message):
+            self.network.transmit(sender, recipient, _encode_message(message))
 
     def start(self, processes: Iterable[Process] | None = None) -> None:
         for process in self.processes if processes is None else processes:

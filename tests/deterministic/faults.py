@@ -20,6 +20,8 @@ _MAX_OPERATOR_COUNT = 12
 class FaultInjector:
     """Each seed draws its own mix of faults, so that rare combinations dominate some runs."""
 
+    mean_intervals_ms = (100, 300, 300, 800)
+
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._random = random = cluster.scheduler.random
@@ -27,7 +29,8 @@ class FaultInjector:
         self._founder_count = len(cluster.operators)
         self._smallest_sizes_by_epoch: dict[int, int] = {}
         self._has_vouched = False
-        self._mean_interval_ms = random.choice([100, 300, 300, 800])
+        self._crashing_operator: ReplicaProcess | None = None
+        self._mean_interval_ms = random.choice(self.mean_intervals_ms)
         self._mean_duration_ms = random.choice([50, 400, 1500])
         self._write_crash_probability = random.choice([0, 0, 0.002, 0.02])
         self._tick_interval_ms = random.choice([50, 70, 100])
@@ -40,6 +43,7 @@ class FaultInjector:
         """Return the faults with their relative frequencies."""
         return {
             self.crash_process: 3,
+            self.crash_leader_at_next_write: 2,
             self.crash_all_operators: 0.3,
             self.pause_process: 2,
             self.jump_clock: 1,
@@ -49,6 +53,7 @@ class FaultInjector:
             self.flap_links: 1,
             self.heal_network: 3,
             self.degrade_network: 1,
+            self.replay_frames: 2,
             self.restore_disk: 3,
             self.restore_disk_and_crash_leader: 1,
             self.change_membership: 2,
@@ -73,6 +78,9 @@ class FaultInjector:
 
     def crash_process(self) -> None:
         self._restart_process(self._choose_process())
+
+    def crash_leader_at_next_write(self) -> None:
+        self._crashing_operator = self._cluster.find_leader()
 
     def crash_all_operators(self) -> None:
         for operator in self._cluster.operators.values():
@@ -138,6 +146,9 @@ class FaultInjector:
             delay_probability=choose([0, 0.05, 0.5]),
             max_delay_ms=choose([20, 500, 5000]),
         )
+
+    def replay_frames(self) -> None:
+        self._cluster.network.replay_frames(self._choose_process().name)
 
     def restore_disk(self) -> ReplicaProcess | None:
         """Drop an operator's last few writes, restore any older copy, or wipe its disk."""
@@ -226,13 +237,15 @@ class FaultInjector:
         return process.name not in latest.names and any(process.name in m.names for m in earlier)
 
     def _configure_process(self, process: Process) -> None:
-        process.tick_interval_ms = self._tick_interval_ms
-        process.flush_delay_ms = self._random.choice([0, 0, 0.5, 5])
         if isinstance(process, ReplicaProcess):
+            process.tick_interval_ms = self._tick_interval_ms
+            process.flush_delay_ms = self._random.choice([0, 0, 0.5, 5])
             process.disk.inject_write_fault = functools.partial(self._inject_write_fault, process)
 
     def _inject_write_fault(self, process: Process) -> None:
-        if self._is_enabled and self._random.random() < self._write_crash_probability:
+        probability = 0.3 if process is self._crashing_operator else self._write_crash_probability
+        if self._is_enabled and self._random.random() < probability:
+            self._crashing_operator = None
             self._cluster.scheduler.schedule(self._draw_duration_ms(), self._start_process, process)
             raise PowerLossError
 

@@ -1,5 +1,7 @@
 """Checks the replicated log (P1) after every flush of every operator."""
 
+from collections.abc import Callable
+
 from choiceledger.consensus.entries import LogEntry, Membership, is_successor
 from choiceledger.consensus.replica import Replica
 from tests.deterministic.disk import SimulatedDisk
@@ -13,6 +15,7 @@ class LogChecker:
         self.entries = [genesis_entry]
         self.memberships: list[Membership] = [genesis_entry.membership]
         self.disks: dict[str, SimulatedDisk] = {}
+        self.handle_commit: Callable[[LogEntry], None] = lambda _: None
         self._commit_term = 0
         self._leaders: dict[int, Replica] = {}
         self._checked_indexes: dict[Replica, int] = {}
@@ -57,6 +60,7 @@ class LogChecker:
             self.memberships.append(entry.membership)
         self.entries.append(entry)
         self._commit_term = max(self._commit_term, replica.term)
+        self.handle_commit(entry)
 
     def _check_majority_stores(self, entry: LogEntry, replica: Replica) -> None:
         def is_stored_by_majority(membership: Membership) -> bool:

@@ -1,8 +1,10 @@
 """Frames between named processes: lost, delayed, duplicated, reordered or blocked one way."""
 
-from collections.abc import Callable, Iterable
+from collections import defaultdict, deque
+from collections.abc import Iterable
 from dataclasses import dataclass
 
+from tests.deterministic.process import Process
 from tests.deterministic.scheduler import Scheduler
 
 
@@ -22,6 +24,7 @@ class Network:
         self._scheduler = scheduler
         self.conditions = NetworkConditions()
         self._blocked_pairs: set[tuple[str, str]] = set()
+        self._recent_deliveries: dict[str, deque[tuple]] = defaultdict(lambda: deque(maxlen=40))
 
     def block(self, sender_names: Iterable[str], recipient_names: Iterable[str]) -> None:
         recipient_names = list(recipient_names)
@@ -39,15 +42,22 @@ class Network:
     def is_blocked(self, sender_name: str, recipient_name: str) -> bool:
         return (sender_name, recipient_name) in self._blocked_pairs
 
-    def transmit(
-        self, sender_name: str, recipient_name: str, deliver: Callable, *arguments: object
-    ) -> None:
-        """Call deliver(*arguments) later: never, once or twice."""
+    def transmit(self, sender: Process, recipient: Process, frame: bytes) -> None:
+        """Deliver frame later: never, once or twice."""
         conditions, draw = self.conditions, self._scheduler.random.random
-        if self.is_blocked(sender_name, recipient_name) or draw() < conditions.loss_probability:
+        if self.is_blocked(sender.name, recipient.name) or draw() < conditions.loss_probability:
             return
+        delivery = recipient.handle_event, recipient.receive_frame, sender, frame
+        self._recent_deliveries[recipient.name].append(delivery)
         for _ in range(1 + (draw() < conditions.duplication_probability)):
             delay_ms = conditions.latency_ms
             if draw() < conditions.delay_probability:
                 delay_ms += conditions.max_delay_ms * draw() ** 3
-            self._scheduler.schedule(delay_ms, deliver, *arguments)
+            self._scheduler.schedule(delay_ms, *delivery)
+
+    def replay_frames(self, recipient_name: str) -> None:
+        """Deliver some of the recent frames to a process again, in random order."""
+        draw = self._scheduler.random.random
+        for delivery in self._recent_deliveries[recipient_name]:
+            if draw() < 0.5:
+                self._scheduler.schedule(20 * draw(), *delivery)

@@ -14,6 +14,7 @@ class Process:
         self.scheduler = scheduler
         self.is_running = False
         self.start_count = 0
+        self.interruption_count = 0
         self.clock_offset_ms = 0.0
         self.tick_interval_ms = 20.0
         # The events within this time of the first one share a flush, as in a busy event loop.
@@ -26,8 +27,8 @@ class Process:
         return self.is_running and self._paused_events is None
 
     @property
-    def now_ms(self) -> int:
-        return int(self.scheduler.now_ms + self.clock_offset_ms)
+    def now_ms(self) -> float:
+        return self.scheduler.now_ms + self.clock_offset_ms
 
     def boot(self) -> None:
         raise NotImplementedError
@@ -35,22 +36,27 @@ class Process:
     def tick(self) -> None:
         raise NotImplementedError
 
-    def flush(self) -> None:
+    def receive_frame(self, sender: "Process", frame: bytes) -> None:
         raise NotImplementedError
+
+    def flush(self) -> None:
+        """Runs after each batch of events."""
 
     def start(self) -> None:
         if not self.is_running:
             self.is_running = True
             self.start_count += 1
             self.boot()
-            self._schedule_timer(self.scheduler.random.random() * 10, self._run_tick)
+            self.schedule_timer(self.scheduler.random.random() * 10, self._run_tick)
 
     def crash(self) -> None:
+        self.interruption_count += 1
         self.is_running = self._is_flush_scheduled = False
         self._paused_events = None
 
     def pause(self) -> None:
         if self.is_active:
+            self.interruption_count += 1
             self._paused_events = []
 
     def resume(self) -> None:
@@ -61,6 +67,10 @@ class Process:
     def handle_event(self, callback: Callable, *arguments: object) -> None:
         """Run callback in this process and flush. A stopped process loses the event."""
         self._run_callback(self._run_and_flush, callback, *arguments)
+
+    def schedule_timer(self, delay_ms: float, callback: Callable) -> None:
+        """Run callback later, unless this process has stopped by then."""
+        self.scheduler.schedule(delay_ms, self._fire_timer, self.start_count, callback)
 
     def _run_callback(self, callback: Callable, *arguments: object) -> None:
         if self._paused_events is not None:
@@ -77,18 +87,15 @@ class Process:
             self.flush()
         elif not self._is_flush_scheduled:
             self._is_flush_scheduled = True
-            self._schedule_timer(self.flush_delay_ms, self._run_delayed_flush)
+            self.schedule_timer(self.flush_delay_ms, self._run_delayed_flush)
 
     def _run_delayed_flush(self) -> None:
         self._is_flush_scheduled = False
         self.flush()
 
     def _run_tick(self) -> None:
-        self._schedule_timer(self.tick_interval_ms, self._run_tick)
+        self.schedule_timer(self.tick_interval_ms, self._run_tick)
         self._run_and_flush(self.tick)
-
-    def _schedule_timer(self, delay_ms: float, callback: Callable) -> None:
-        self.scheduler.schedule(delay_ms, self._fire_timer, self.start_count, callback)
 
     def _fire_timer(self, start_count: int, callback: Callable) -> None:
         if start_count == self.start_count:

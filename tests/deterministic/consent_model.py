@@ -1,0 +1,69 @@
+"""An independent, row-by-row model of consent and spending, to compare the ledger with."""
+
+from dataclasses import dataclass
+
+from choiceledger.ledger import entries
+
+
+@dataclass(slots=True)
+class Resident:
+    resident_id: str
+    node_name: str
+    rule: entries.Rule
+    # Every allowance that has been in force, in order, in rho units.
+    allowances: list[int]
+    is_revoked: bool
+    version: int = 1
+    spent: int = 0
+
+
+class ConsentModel:
+    def __init__(self) -> None:
+        self.residents: list[Resident] = []
+        self.revoked_node_names: set[str] = set()
+        self._residents_by_key: dict[bytes, Resident] = {}
+        self._revoked_keys: set[bytes] = set()
+        self._applied_messages: set[bytes] = set()
+
+    def get_version(self, public_key: bytes) -> int:
+        resident = self._residents_by_key.get(public_key)
+        return resident.version if resident else 0
+
+    def enrol_residents(self, node_name: str, batch: entries.ResidentsEnrolled) -> None:
+        rows = zip(batch.resident_ids, batch.public_keys, batch.rule_indices, strict=True)
+        for resident_id, key, rule_index in rows:
+            if key not in self._residents_by_key:
+                rule, allowance = batch.rules[rule_index], batch.allowances[rule_index]
+                resident = Resident(
+                    resident_id, node_name, rule, [allowance], key in self._revoked_keys
+                )
+                self._residents_by_key[key] = resident
+                self.residents.append(resident)
+
+    def apply_request(self, entry: entries.ResidentSigned) -> None:
+        if entry.message in self._applied_messages:
+            return
+        request = entries.decode_resident_request(entry.message)
+        resident = self._residents_by_key.get(entry.public_key)
+        if isinstance(request, entries.Revocation):
+            self._revoked_keys.add(entry.public_key)
+        elif resident and request.replaces_version == resident.version:
+            resident.rule = request.rule
+            resident.allowances.append(entry.allowance_rho_units)
+        else:
+            return
+        self._applied_messages.add(entry.message)
+        if resident:
+            resident.is_revoked = isinstance(request, entries.Revocation)
+            resident.version += 1
+
+    def find_consenting(self, purpose: str, time_ms: int) -> dict[int, int]:
+        """Map each consenting resident's index to the position of its present allowance."""
+        return {
+            index: len(resident.allowances) - 1
+            for index, resident in enumerate(self.residents)
+            if not resident.is_revoked
+            and purpose in resident.rule.purposes
+            and (resident.rule.expires_at_ms is None or time_ms < resident.rule.expires_at_ms)
+            and resident.node_name not in self.revoked_node_names
+        }

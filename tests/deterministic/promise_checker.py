@@ -1,0 +1,190 @@
+"""Checks P2 to P4 on every committed entry, and on every frame that could break them.
+
+`reference` is the production state machine, and says which entries took effect. What they may do is
+judged by ConsentModel and by the nodes' own records of their noise.
+"""
+
+from collections import Counter
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from pyroaring import BitMap
+
+from choiceledger.consensus.entries import LogEntry
+from choiceledger.ledger import entries
+from choiceledger.ledger.outcomes import ErrorCode
+from choiceledger.ledger.state import LedgerState
+from choiceledger.privacy.units import QUANTIZED_NORM, RHO_UNIT
+from choiceledger.protocol import NodeAnswer
+from tests.deterministic.consent_model import ConsentModel
+from tests.deterministic.fixtures import get_secret, get_weights
+from tests.deterministic.scheduler import require
+
+_MINIMUM_COHORT_SIZE = 500
+_EXPECTED_FAILURE_REASONS = ("fewer than 500 residents", "void results used up")
+
+
+class Contribution(NamedTuple):
+    """What a node computed for one query, before masking."""
+
+    resident_ids: list[str]
+    noise_scale: float
+    noise: NDArray[np.int64]
+    noised_sum: NDArray[np.int64]
+
+
+@dataclass
+class _Query:
+    entry: entries.QueryOpened
+    consenting: dict[int, int]
+    session_indices: dict[int, int]
+    node_count: int
+    contributions: dict[int, Contribution] = field(default_factory=dict)  # By session index.
+    expected_sums: list[int] | None = None  # Set by the seal.
+
+
+@dataclass
+class _Job:
+    cohort: BitMap = field(default_factory=BitMap)
+    step_count: int = 0
+    total: float = 0.0
+
+
+class PromiseChecker:
+    def __init__(self) -> None:
+        self.reference = LedgerState()
+        self.model = ConsentModel()
+        self.counts: Counter[str] = Counter()
+        self.request_indexes: dict[bytes, int] = {}
+        self._refused_messages: set[bytes] = set()
+        self._queries: dict[int, _Query] = {}
+        self._queries_by_hash: dict[bytes, _Query] = {}
+        self._jobs: dict[str, _Job] = {}
+        self._sums_by_mask: dict[bytes, bytes] = {}
+
+    def check_entry(self, log_entry: LogEntry) -> None:
+        outcome = self.reference.apply_entry(log_entry)
+        require(outcome.error is not ErrorCode.INVALID, f"P2: replay fails: {outcome.message}")
+        entry = entries.decode_entry(log_entry.payload) if log_entry.payload else None
+        if isinstance(entry, entries.ResidentSigned):
+            require(entry.message not in self._refused_messages, "P3: a refused request committed")
+            self.request_indexes.setdefault(entry.message, log_entry.index)
+            self.model.apply_request(entry)
+        if entry is None or outcome.error:
+            return
+        self.counts[type(entry).__name__] += 1
+        match entry:
+            case entries.NodeSigned():
+                statement = entries.decode_node_statement(entry.message)
+                if isinstance(statement, entries.ResidentsEnrolled):
+                    self.model.enrol_residents(entry.node_name, statement)
+            case entries.CredentialRevoked():
+                self.model.revoked_node_names.add(entry.name)
+            case entries.QueryOpened():
+                self._check_opening(entry, log_entry)
+            case entries.CohortSealed():
+                self._check_seal(entry)
+            case entries.StepCommitted():
+                self._check_step(entry)
+            case entries.QueryVoided():
+                require("check words" not in entry.reason, "P2: a sum does not match its cohort")
+            case entries.JobFailed():
+                is_expected = entry.reason.startswith(_EXPECTED_FAILURE_REASONS)
+                require(is_expected, f"progress: job failed: {entry.reason}")
+
+    def record_refusal(self, message: bytes) -> None:
+        require(message not in self.request_indexes, "P3: a committed request was refused")
+        self._refused_messages.add(message)
+
+    def check_query_delivery(self, query_hash: bytes) -> None:
+        require(query_hash in self._queries_by_hash, "P3: a query was sent before its commit")
+
+    def check_share_release(self, query_hash: bytes) -> None:
+        query = self._queries_by_hash.get(query_hash)
+        require(query and query.expected_sums, "P4: a mask share left before the seal committed")
+
+    def check_answer(self, answer: NodeAnswer, contribution: Contribution) -> None:
+        query, residents = self._queries_by_hash[answer.query_hash], self.model.residents
+        require(
+            {residents[index].resident_id for index in query.consenting}.issuperset(
+                contribution.resident_ids
+            ),
+            "P3: a node read the diary of a resident without consent",
+        )
+        noised_sum = contribution.noised_sum
+        mask = np.frombuffer(answer.masked_words, "<i8", len(noised_sum)) - noised_sum
+        require(mask.all(), "P4: a sum left its node without a mask")
+        first_sum = self._sums_by_mask.setdefault(mask.tobytes(), noised_sum.tobytes())
+        require(first_sum == noised_sum.tobytes(), "P4: one mask covers two values")
+        query.contributions[answer.session_index] = contribution
+
+    def check_state(self, state: LedgerState) -> None:
+        """Check an operator's state at the end of the log against the model and the replay."""
+        residents = self.model.residents
+        for column_name in ("spent", "is_revoked", "version"):
+            expected = [getattr(resident, column_name) for resident in residents]
+            require(state.consent[column_name].tolist() == expected, f"P2: {column_name} differs")
+        for job_id, job in self.reference.jobs.jobs.items():
+            require(state.jobs.jobs[job_id].steps == job.steps, "P2: trajectories differ")
+
+    def _check_opening(self, entry: entries.QueryOpened, log_entry: LogEntry) -> None:
+        job = self.reference.jobs.jobs[entry.job_id]
+        if job.query is None:
+            return
+        consenting = self.model.find_consenting(job.submission.purpose, entry.time_ms)
+        eligible = set(np.flatnonzero(job.query.eligible).tolist())
+        require(eligible <= consenting.keys(), "P3: a resident without consent is eligible")
+        unfunded = consenting.keys() - eligible
+        require(unfunded <= set(job.refused), "P4: a resident was dropped without a refusal")
+        self.counts["refusals"] += len(unfunded)
+        sessions = {index: session.index for index, session in job.query.sessions.items()}
+        query = _Query(entry, consenting, sessions, len(self.reference.registry.nodes))
+        self._queries[log_entry.index] = self._queries_by_hash[log_entry.hash] = query
+
+    def _check_seal(self, seal: entries.CohortSealed) -> None:
+        query = self._queries[seal.query_index]
+        require(query.expected_sums is None, "P4: a query was sealed and charged twice")
+        plan, job = query.entry.plan, self._jobs.setdefault(query.entry.job_id, _Job())
+        job.cohort ^= BitMap.deserialize(seal.cohort_delta)
+        require(len(job.cohort) >= _MINIMUM_COHORT_SIZE, "P4: the cohort is too small")
+        require(query.consenting.keys() >= set(job.cohort), "P3: the cohort lacks consent")
+        self._check_charges(query, job.cohort)
+
+        node_indices = BitMap.deserialize(seal.node_indices)
+        parts = [query.contributions[query.session_indices[index]] for index in node_indices]
+        resident_ids = [self.model.residents[index].resident_id for index in job.cohort]
+        require(
+            sorted(resident_ids) == sorted(each for part in parts for each in part.resident_ids),
+            "P2: the recorded cohort is not the one that the nodes used",
+        )
+        honest_count = max(1, len(parts) - query.node_count // 5)
+        variance = sum(sorted(part.noise_scale**2 for part in parts)[:honest_count])
+        required_variance = (2 * QUANTIZED_NORM) ** 2 / (2 * plan.rho_units * RHO_UNIT)
+        require(variance >= required_variance, "P4: the noise is less than the charge requires")
+        true_sums = sum(map(get_secret, resident_ids)) * np.array(get_weights(plan))
+        query.expected_sums = (true_sums + sum(part.noise for part in parts)).tolist()
+
+    def _check_charges(self, query: _Query, cohort: BitMap) -> None:
+        residents, rho_units = self.model.residents, query.entry.plan.rho_units
+        for index in cohort:
+            resident = residents[index]
+            resident.spent += rho_units
+            # A grant that lowers the allowance applies to the queries opened after it.
+            if resident.spent > max(resident.allowances[query.consenting[index] :]):
+                require(False, f"P4: resident {resident.resident_id} is over the allowance")
+        require(
+            self.reference.consent["spent"].tolist() == [resident.spent for resident in residents],
+            "P4: the charges are not one per member of each sealed cohort",
+        )
+
+    def _check_step(self, step: entries.StepCommitted) -> None:
+        query = self._queries[step.query_index]
+        job = self._jobs[query.entry.job_id]
+        sums = np.frombuffer(step.sums, "<i8", query.entry.plan.word_count).tolist()
+        require(sums == query.expected_sums, "P2: the sums are not those of the sealed cohort")
+        job.step_count += 1
+        job.total += sums[0]
+        require(query.entry.step == job.step_count, "P1: a step was skipped or repeated")
+        require(step.estimate.statistics["total"][0] == job.total, "P2: the planner diverged")

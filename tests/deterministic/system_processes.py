@@ -1,0 +1,275 @@
+"""Drivers for the production cores of operators, relays and nodes, without sockets or files."""
+
+import functools
+import pickle
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger import protocol
+from choiceledger.consensus.entries import Member
+from choiceledger.consensus.messages import Message
+from choiceledger.ledger.checkpoints import Checkpoint
+from choiceledger.node import core as node_core
+from choiceledger.node.scoring import Scorer, ScoringTask
+from choiceledger.operator.core import OperatorCore, OperatorEnvironment
+from choiceledger.operator.keys import EpochKey
+from choiceledger.operator.messages import MembershipChange, PeerMessage, ShareReply
+from choiceledger.relay.core import RelayCore
+from tests.deterministic import fixtures
+from tests.deterministic.cluster import ReplicaProcess
+from tests.deterministic.disk import DiskImage
+from tests.deterministic.process import Process
+from tests.deterministic.promise_checker import Contribution
+from tests.deterministic.scheduler import require
+
+if TYPE_CHECKING:
+    from tests.deterministic.system import System
+
+_MAX_FLUSH_COUNT = 200
+_OFFLINE_PROBABILITY = 0.03
+
+
+@functools.cache
+def _get_decoder(message_type: object) -> Callable[[bytes], object]:
+    return msgspec.msgpack.Decoder(message_type).decode
+
+
+_decode_peer_message = _get_decoder(PeerMessage)
+
+
+class OperatorProcess(ReplicaProcess):
+    """Also serves as the core's KeyStore. clock_offset_ms moves only the wall clock."""
+
+    cluster: "System"
+    key: EpochKey | None = None
+    snapshot: bytes | None = None
+
+    @property
+    def now_ms(self) -> float:
+        return self.scheduler.now_ms
+
+    def boot(self) -> None:
+        environment = OperatorEnvironment(
+            self.storage,
+            self,
+            self.scheduler.create_random(),
+            self.read_wall_clock_ms,
+            fixtures.ScriptedPlanner,
+            self._send_to_operator,
+            self._send_to_relay,
+        )
+        self.core = OperatorCore(
+            self.name,
+            self.cluster.genesis_entry.hash,
+            self.bootstrap_members,
+            environment,
+            self.now_ms,
+            pickle.loads(self.snapshot) if self.snapshot else None,
+        )
+        self.replica = self.core.replica
+
+    def tick(self) -> None:
+        self.core.tick(self.now_ms)
+
+    def flush(self) -> None:
+        for _ in range(_MAX_FLUSH_COUNT):
+            has_work = self.core.flush(self.now_ms)
+            self.check_replica()
+            if not has_work:
+                return
+        require(False, f"progress: {self.name} flushes without end")
+
+    def read_wall_clock_ms(self) -> int:
+        return fixtures.START_TIME_MS + int(self.scheduler.now_ms + self.clock_offset_ms)
+
+    def load_key(self) -> EpochKey | None:
+        return self.key
+
+    def save_key(self, key: EpochKey | None) -> None:
+        self.disk.inject_write_fault()
+        self.key = key
+        self.disk.inject_write_fault()
+
+    def save_snapshot(self) -> None:
+        self.snapshot = pickle.dumps(self.core.ledger.state)
+
+    def restore_disk(self, image: DiskImage) -> None:
+        super().restore_disk(image)
+        if self.scheduler.random.random() < 0.5:
+            self.key = self.snapshot = None
+
+    def propose_membership(self, members: Sequence[Member]) -> None:
+        change = MembershipChange(self.replica.membership.epoch, tuple(members))
+        self.handle_event(self.core.submit, change, lambda _: None, self.now_ms)
+
+    def receive_frame(self, sender: Process, frame: bytes) -> None:
+        if isinstance(sender, RelayProcess):
+            message = _get_decoder(protocol.RelayToOperator)(frame)
+            self.core.receive_from_relay(sender.name, message, self.now_ms)
+        else:
+            self.core.receive_from_operator(sender.name, _decode_peer_message(frame), self.now_ms)
+
+    def _send_to_operator(self, name: str, message: Message | PeerMessage) -> None:
+        if isinstance(message, ShareReply):
+            self.check_replica()
+            self.cluster.promises.check_share_release(message.query_hash)
+        self.cluster.send_message(self, self.cluster.operators[name], message)
+
+    def _send_to_relay(self, name: str, message: protocol.OperatorToRelay) -> None:
+        if isinstance(message, protocol.QueryBatch):
+            self.check_replica()
+            self.cluster.promises.check_query_delivery(message.query.hash)
+        self.cluster.send_message(self, self.cluster.relays[name], message)
+
+
+class RelayProcess(Process):
+    """Notices a stopped peer at its next tick, and dials operators as it learns of them."""
+
+    def __init__(self, name: str, system: "System") -> None:
+        super().__init__(name, system.scheduler)
+        self.tick_interval_ms = 100
+        self._system = system
+        # Each linked process by name, with the start count at which it connected.
+        self._links: dict[str, tuple[Process, int]] = {}
+
+    def boot(self) -> None:
+        self.core = RelayCore(self._send_message, self._send_message, self.now_ms)
+        self._operator_names = dict.fromkeys(self._system.log.memberships[-1].names)
+
+    def crash(self) -> None:
+        super().crash()
+        links, self._links = self._links, {}
+        for peer, _ in links.values():
+            if isinstance(peer, OperatorProcess):
+                self._notify(peer, peer.core.disconnect_relay)
+
+    def tick(self) -> None:
+        self.core.tick(self.now_ms)
+        for peer, start_count in list(self._links.values()):
+            if not peer.is_running or peer.start_count != start_count:
+                self.disconnect_peer(peer)
+        for members in self.core.operator_lists.values():
+            self._operator_names.update((member.name, None) for member in members)
+        for name in self._operator_names:
+            operator = self._system.operators[name]
+            if name not in self._links and self._system.can_connect(self, operator):
+                self._links[name] = operator, operator.start_count
+                self._notify(operator, operator.core.connect_relay)
+
+    def is_linked(self, peer: Process) -> bool:
+        return self._links.get(peer.name) == (peer, peer.start_count)
+
+    def connect_node(self, node: "NodeProcess") -> None:
+        self._links[node.name] = node, node.start_count
+        self.core.connect_node(node.name)
+
+    def disconnect_peer(self, peer: Process) -> None:
+        del self._links[peer.name]
+        if isinstance(peer, OperatorProcess):
+            self.core.disconnect_operator(peer.name)
+        else:
+            self.core.disconnect_node(peer.name)
+
+    def receive_frame(self, sender: Process, frame: bytes) -> None:
+        if not self.is_linked(sender):
+            return
+        if isinstance(sender, OperatorProcess):
+            message = _get_decoder(protocol.OperatorToRelay)(frame)
+            self.core.receive_from_operator(sender.name, message)
+        else:
+            self.core.receive_from_node(sender.name, _get_decoder(protocol.NodeToRelay)(frame))
+
+    def _notify(self, operator: OperatorProcess, callback: Callable[[str], None]) -> None:
+        self.scheduler.schedule(0, operator.handle_event, callback, self.name)
+
+    def _send_message(self, name: str, message: object) -> None:
+        if link := self._links.get(name):
+            self._system.send_message(self, link[0], message)
+
+
+class NodeProcess(Process):
+    """store and checkpoint are the node's disk."""
+
+    def __init__(self, node_index: int, system: "System") -> None:
+        super().__init__(fixtures.get_node_name(node_index), system.scheduler)
+        self.tick_interval_ms = node_core.TICK_INTERVAL_MS
+        self.node_index = node_index
+        self.store = fixtures.Store(1, fixtures.get_residents(node_index))
+        self.checkpoint: Checkpoint | None = None
+        self.relay: RelayProcess | None = None
+        self._system = system
+        self._attempt_count = node_index
+        self._generator = np.random.default_rng(system.scheduler.random.getrandbits(64))
+
+    @property
+    def now_ms(self) -> float:
+        return self.scheduler.now_ms
+
+    def boot(self) -> None:
+        self.relay = None
+        self._scorer = Scorer(fixtures.SecretVectorSource, self._sample_noise)
+        self._contribution: Contribution | None = None
+        self.core = node_core.NodeCore(
+            self.name,
+            fixtures.NodeSigner(self.name, self._system.genesis_entry.hash),
+            self.store,
+            self.checkpoint,
+            self._send_message,
+            self.scheduler.create_random().randbytes,
+            lambda count: self._generator.random(count) >= _OFFLINE_PROBABILITY,
+        )
+
+    def tick(self) -> None:
+        self.core.tick(self.now_ms)
+        self.checkpoint = self.core.sync.checkpoint
+        if self.relay and self.relay.is_linked(self):
+            if not self.core.should_change_relay:
+                return
+            self.relay.handle_event(self._close_link, self.relay)
+        relays = list(self._system.relays.values())
+        self.relay = relays[self._attempt_count % len(relays)]
+        self._attempt_count += 1
+        if self._system.can_connect(self, self.relay):
+            self.relay.handle_event(self.relay.connect_node, self)
+            self.core.connect_relay(self.now_ms)
+        else:
+            self.relay = None
+
+    def flush(self) -> None:
+        if task := self.core.start_task():
+            delay_ms = self._system.draw_scoring_time_ms(self)
+            self.schedule_timer(delay_ms, functools.partial(self._finish_task, task))
+
+    def import_store(self, store: fixtures.Store) -> None:
+        self.store = store
+        self.handle_event(lambda: self.core.set_store(store, self.now_ms))
+
+    def receive_frame(self, sender: Process, frame: bytes) -> None:
+        if sender is self.relay:
+            self.core.receive(_get_decoder(protocol.RelayToNode)(frame), self.now_ms)
+
+    def _close_link(self, relay: RelayProcess) -> None:
+        if relay.is_linked(self):
+            relay.disconnect_peer(self)
+
+    def _sample_noise(self, scale: float, count: int) -> NDArray[np.int64]:
+        self._noise = scale, self._generator.normal(0, scale, count).astype(np.int64)
+        return self._noise[1].copy()
+
+    def _finish_task(self, task: ScoringTask) -> None:
+        noised_sum = self._scorer.compute_noised_sum(task)
+        resident_ids = [task.store.residents[row].resident_id for row in task.rows.tolist()]
+        self._contribution = Contribution(resident_ids, *self._noise, noised_sum.copy())
+        self.core.finish_task(noised_sum)
+        self._contribution = None
+        self.flush()
+
+    def _send_message(self, message: protocol.NodeToRelay) -> None:
+        if self._contribution and isinstance(message, protocol.NodeAnswer):
+            self._system.promises.check_answer(message, self._contribution)
+        if self.relay:
+            self._system.send_message(self, self.relay, message)

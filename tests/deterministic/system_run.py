@@ -1,0 +1,205 @@
+"""One seeded run of the whole system: jobs, consent changes and reads under faults."""
+
+from choiceledger.ledger import entries
+from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.outcomes import ErrorCode, Outcome
+from choiceledger.operator.messages import Command
+from tests.deterministic import fixtures
+from tests.deterministic.faults import FaultInjector
+from tests.deterministic.report import RunReport
+from tests.deterministic.scheduler import require
+from tests.deterministic.system import System
+from tests.deterministic.system_processes import NodeProcess, OperatorProcess
+
+FAULT_DURATION_MS = 10_000
+_PROGRESS_TIMEOUT_MS = 120_000
+_REVOCABLE_NODE_INDEX = 4
+_LATE_RESIDENT_COUNT = 3
+
+
+class SystemFaultInjector(FaultInjector):
+    """Adds the faults of data nodes. Its intervals are longer, so that queries get through."""
+
+    mean_intervals_ms = (200, 500, 500, 1200)
+
+    def __init__(self, system: System) -> None:
+        super().__init__(system)
+        self._system = system
+        self._import_counter = 1
+        self._founding_nodes = list(system.nodes)
+
+    def list_faults(self) -> dict:
+        return super().list_faults() | {
+            self.restart_node: 2,
+            self.restore_node: 1,
+            self.import_diaries: 1,
+            self.start_twin: 0.5,
+        }
+
+    def run_for(self, duration_ms: float) -> None:
+        super().run_for(duration_ms)
+        system = self._system
+        system.crash(system.nodes[len(self._founding_nodes) :])
+        twin_names = {twin.name for twin in system.nodes[len(self._founding_nodes) :]}
+        system.nodes = self._founding_nodes
+        for node in system.nodes:
+            record = system.promises.reference.registry.nodes_by_name.get(node.name)
+            is_complete = len(node.store.residents) == fixtures.NODE_SIZES[node.node_index]
+            if not is_complete or not record or node.store.import_counter < self._import_counter:
+                self._import_residents(node)
+            if node.name in twin_names:
+                # Otherwise it notices the twin's session only at its next refresh, in a minute.
+                node.crash()
+                node.start()
+
+    def restart_node(self) -> None:
+        """Restart a node at once, and deliver its earlier frames again when it is ready."""
+        node = self._random.choice(self._founding_nodes)
+        node.crash()
+        node.start()
+        self._system.scheduler.schedule(
+            self._random.uniform(0, 500), self._system.network.replay_frames, node.name
+        )
+
+    def restore_node(self) -> None:
+        node = self._random.choice(self._founding_nodes)
+        node.crash()
+        node.checkpoint = None
+        old_residents = fixtures.get_residents(node.node_index)[_LATE_RESIDENT_COUNT:]
+        node.store = self._random.choice([fixtures.Store(1, old_residents), fixtures.Store(0, ())])
+        self._restart_process(node)
+        self._system.scheduler.schedule(2 * self._draw_duration_ms(), self.import_diaries, node)
+
+    def import_diaries(self, node: NodeProcess | None = None) -> None:
+        if self._is_enabled:
+            self._import_residents(node or self._random.choice(self._founding_nodes))
+
+    def start_twin(self) -> None:
+        """Start a copy of a node that only seems to be dead."""
+        node = self._random.choice(self._founding_nodes)
+        node.pause()
+        self._system.scheduler.schedule(2 * self._draw_duration_ms(), node.resume)
+        twin = NodeProcess(node.node_index, self._system)
+        twin.store = node.store
+        self._system.nodes.append(twin)
+        twin.start()
+
+    def _import_residents(self, node: NodeProcess) -> None:
+        self._import_counter += 1
+        residents = fixtures.get_residents(node.node_index)
+        node.import_store(
+            fixtures.Store(self._import_counter, residents[:: self._random.choice([1, -1])])
+        )
+
+    def _start_process(self, process) -> None:
+        if self._is_enabled or process in self._system.processes:
+            super()._start_process(process)
+
+
+class Workload:
+    """Researchers, residents and an administrator, who contact operators at random."""
+
+    def __init__(self, system: System) -> None:
+        self.is_enabled = True
+        self._system = system
+        self._random = system.scheduler.random
+        self._mean_interval_ms = self._random.choice([40, 120])
+        self._max_job_count = self._random.choice([1, 2, 2, 3])
+        self._requests = {
+            self.read_steps: 8,
+            self.submit_job: 6,
+            self.revoke_consent: 2,
+            self.grant_consent: 2,
+            self.save_snapshot: 1,
+            self.cancel_job: 0.1,
+            self.revoke_node_credential: 0.02,
+        }
+
+    def send_requests(self) -> None:
+        if self.is_enabled:
+            self._random.choices(list(self._requests), self._requests.values())[0]()
+            delay_ms = self._random.expovariate(1 / self._mean_interval_ms)
+            self._system.scheduler.schedule(delay_ms, self.send_requests)
+
+    def read_steps(self) -> None:
+        self._system.read_steps(self._choose_operator())
+
+    def submit_job(self) -> None:
+        jobs = self._system.promises.reference.jobs
+        if len(jobs.active) < self._max_job_count and self._system.find_leader():
+            job = self._system.create_job(self._random.randint(1, 8))
+            self._system.submit_command(self._choose_operator(), job)
+
+    def cancel_job(self) -> None:
+        for job in list(self._system.promises.reference.jobs.active.values())[:1]:
+            self._submit(entries.JobCancelled(job.job_id, "researcher", job.updated_at_ms))
+
+    def revoke_consent(self) -> None:
+        self._submit(self._system.create_revocation(self._random.choice(fixtures.SIGNER_IDS)))
+
+    def grant_consent(self) -> None:
+        epsilon = self._random.choice([0.5, 1.0, 1.5, 2.0, fixtures.LARGE_EPSILON])
+        self._submit(self._system.create_grant(self._random.choice(fixtures.SIGNER_IDS), epsilon))
+
+    def revoke_node_credential(self) -> None:
+        name = fixtures.get_node_name(_REVOCABLE_NODE_INDEX)
+        self._submit(entries.CredentialRevoked(name, "administrator"))
+
+    def save_snapshot(self) -> None:
+        operator = self._choose_operator()
+        operator.handle_event(operator.save_snapshot)
+
+    def _submit(self, command: Command) -> None:
+        outcomes = self._system.submit_command(self._choose_operator(), command)
+        self._system.scheduler.schedule(2000, self._retry, command, outcomes)
+
+    def _retry(self, command: Command, outcomes: list[Outcome]) -> None:
+        """Repeat a command, as a client does when a reply is lost."""
+        is_confirmed = outcomes and outcomes[0].error is not ErrorCode.REFUSED
+        if self.is_enabled and is_confirmed and self._random.random() < 0.3:
+            self._system.submit_command(self._choose_operator(), command, is_first_attempt=False)
+
+    def _choose_operator(self) -> OperatorProcess:
+        return self._random.choice(list(self._system.operators.values()))
+
+
+def run_system_seed(operator_count: int, seed: int) -> RunReport:
+    system = System(operator_count, seed)
+    scheduler, random = system.scheduler, system.scheduler.random
+    mean_scoring_time_ms = random.choice([60, 150, 300])
+    system.draw_scoring_time_ms = lambda _: random.expovariate(1 / mean_scoring_time_ms)
+    for node in system.nodes:
+        if random.random() < 0.2:
+            node.store = fixtures.Store(1, node.store.residents[_LATE_RESIDENT_COUNT:])
+    faults, workload = SystemFaultInjector(system), Workload(system)
+    for process in system.processes:
+        scheduler.schedule(random.expovariate(1 / 30), process.start)
+    workload.send_requests()
+    # Most runs enrol first, so that the faults meet queries.
+    system.run_for(random.choice([0, 1200, 1200, 1200]))
+    faults.run_for(FAULT_DURATION_MS)
+    workload.is_enabled = False
+    system.draw_scoring_time_ms = lambda _: 5
+    check_progress(system)
+    return RunReport.create(system, system.promises.counts)
+
+
+def check_progress(system: System) -> None:
+    """After the faults: consent can change, every job ends, a new one finishes, and all agree."""
+    reference = system.promises.reference
+    system.commit_command(system.create_revocation(fixtures.SIGNER_IDS[0]))
+    system.wait_for_nodes(len(system.nodes) - 1)
+    job = system.create_job(step_count=2)
+    system.commit_command(job)
+    system.wait_until(lambda: not reference.jobs.active, "end of jobs", _PROGRESS_TIMEOUT_MS, 50)
+    final_job = system.get_job(job.job_id)
+    require(final_job.state is JobState.FINISHED, f"progress: job failed: {final_job.reason}")
+
+    def have_all_applied() -> bool:
+        indexes = {operator.core.ledger.state.applied_index for operator in system.members}
+        return indexes == {system.log.commit_index}
+
+    system.wait_for_convergence()
+    system.wait_until(have_all_applied, "agreement")
+    for operator in system.members:
+        system.promises.check_state(operator.core.ledger.state)
