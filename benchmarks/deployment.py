@@ -1,0 +1,94 @@
+"""Spreads a preset population over separate machines, for the benchmarks that take a client.toml.
+
+Run `create` once, copy the directory to the same path on every machine, then run `start-servers`
+on each operator or relay host and `start-nodes` on each of the others. Each node machine generates
+its own part of the population.
+"""
+
+import dataclasses
+import itertools
+from collections import defaultdict
+from pathlib import Path
+
+import click
+
+from choiceledger.consensus.entries import Member
+from choiceledger.simulation.cluster import Cluster, Workload, create_cluster
+from choiceledger.simulation.launcher import start_processes
+from choiceledger.simulation.populations import PRESETS, format_node_name
+from choiceledger.transport.addresses import parse_address
+
+FIRST_PORT = 7000
+cluster_argument = click.argument("directory", type=click.Path(path_type=Path))
+preset_option = click.option("--preset", type=click.Choice(list(PRESETS)), default="metro")
+
+
+@click.group(help=__doc__)
+def main():
+    pass
+
+
+@main.command("create")
+@cluster_argument
+@preset_option
+@click.option("--operator-hosts", required=True, help="Comma-separated; a host may repeat.")
+@click.option("--relay-hosts", required=True, help="Comma-separated; a host may repeat.")
+@click.option("--population", "population_directory", required=True, help="Where to generate it.")
+@click.option("--offline-fraction", default=0.03)
+@click.option("--no-nodes", is_flag=True, help="Leave the nodes to scripted_nodes.py.")
+def create_deployment(
+    directory, preset, operator_hosts, relay_hosts, population_directory, offline_fraction, no_nodes
+):
+    """Found the consortium and issue every credential."""
+    ports = defaultdict(lambda: itertools.count(FIRST_PORT))
+
+    def allocate_address(host):
+        return f"{host}:{next(ports[host])}"
+
+    operators = [
+        Member(f"operator-{index}", allocate_address(host), allocate_address(host))
+        for index, host in enumerate(operator_hosts.split(","))
+    ]
+    relay_addresses = [allocate_address(host) for host in relay_hosts.split(",")]
+    spec = PRESETS[preset]
+    node_names = [format_node_name(index) for index in range(0 if no_nodes else spec.node_count)]
+    workload = Workload(population_directory, spec.resident_count, offline_fraction)
+    create_cluster(directory, workload, operators, relay_addresses, node_names)
+
+
+@main.command("start-servers")
+@cluster_argument
+@click.argument("host")
+def start_servers(directory, host):
+    """Start the operators and relays whose address is on HOST."""
+    cluster = Cluster.load(directory)
+    names = [
+        process.name
+        for process in cluster.processes.values()
+        if process.address and parse_address(process.address)[0] == host
+    ]
+    start_processes(cluster, names, click.echo)
+
+
+@main.command("start-nodes")
+@cluster_argument
+@click.argument("machine_index", type=int)
+@click.argument("machine_count", type=int)
+@preset_option
+@click.option("--seed", default=1)
+@click.option("--allowance-factor", default=1.0, help="Scales allowances, to fund many fits.")
+def start_nodes(directory, machine_index, machine_count, preset, seed, allowance_factor):
+    """Generate, import and start this machine's share of the nodes."""
+    from choiceledger.simulation.synth import write_population
+
+    cluster, spec = Cluster.load(directory), PRESETS[preset]
+    start, stop = (spec.node_count * (machine_index + k) // machine_count for k in (0, 1))
+    population_directory = Path(cluster.workload.population_directory)
+    if not (population_directory / "residents.csv").exists():
+        spec = dataclasses.replace(spec, epsilon=spec.epsilon * allowance_factor)
+        write_population(spec, seed, population_directory, range(start, stop))
+    start_processes(cluster, [format_node_name(index) for index in range(start, stop)], click.echo)
+
+
+if __name__ == "__main__":
+    main()

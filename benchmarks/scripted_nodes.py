@@ -1,0 +1,123 @@
+"""Runs many data nodes that speak the whole protocol but hold no diaries, until SIGTERM.
+
+Each has its own certificate, TLS link, enrolment and masks, and answers at once with zeros plus
+Gaussian noise from NumPy. A fit against them takes only the time of coordination. They fit nothing.
+"""
+
+import asyncio
+import hashlib
+import multiprocessing
+import os
+import signal
+import tempfile
+from pathlib import Path
+from types import SimpleNamespace
+
+import click
+import msgspec
+import numpy as np
+
+from choiceledger.consortium import Consortium
+from choiceledger.model.specification import parse_model
+from choiceledger.node.core import TICK_INTERVAL_MS, NodeCore
+from choiceledger.node.store import StoredResident
+from choiceledger.privacy.noise import compute_node_noise_scale
+from choiceledger.protocol import RelayToNode, encode_message
+from choiceledger.runtime import read_monotonic_ms, run_periodically, run_process
+from choiceledger.simulation.populations import DEMO_PURPOSE, PRESETS
+from choiceledger.simulation.presence import PresenceModel
+from choiceledger.transport.credentials import Credentials
+from choiceledger.transport.identity import Role
+from choiceledger.transport.links import maintain_link
+
+COLUMN_NAMES = tuple(parse_model(PRESETS["metro"].model_text).column_names)
+decode_message = msgspec.msgpack.Decoder(RelayToNode).decode
+
+
+class ScriptedNode:
+    def __init__(self, credentials, resident_count, generator):
+        name = credentials.identity.name
+        resident_ids = [f"{name}-{row}" for row in range(resident_count)]
+        residents = [
+            StoredResident(each, hashlib.sha256(each.encode()).digest(), (DEMO_PURPOSE,), 100.0)
+            for each in resident_ids
+        ]
+        store = SimpleNamespace(import_counter=1, column_names=COLUMN_NAMES, residents=residents)
+        presence = PresenceModel(0.03).sample_presence
+        self.core = NodeCore(name, credentials, store, None, self.send, os.urandom, presence)
+        self.generator = generator
+        self.link = None
+
+    def send(self, message):
+        if self.link:
+            self.link.send(encode_message(message))
+
+    def handle_connect(self, link):
+        self.link = link
+        self.core.connect_relay(read_monotonic_ms())
+
+    def handle_disconnect(self, link):
+        self.link = None
+
+    def handle_frame(self, link, frame):
+        self.core.receive(decode_message(frame), read_monotonic_ms())
+        while task := self.core.start_task():
+            entry = task.entry
+            scale = compute_node_noise_scale(
+                entry.plan.rho_units, entry.minimum_node_count, entry.collusion_bound
+            )
+            noise = self.generator.normal(0, scale, entry.plan.word_count)
+            self.core.finish_task(noise.astype(np.int64))
+
+
+async def run_nodes(consortium, node_indices, resident_count, credentials_directory):
+    generator, tasks = np.random.default_rng(), []
+    for index in node_indices:
+        directory = credentials_directory / str(index)
+        consortium.issue_credentials(Role.NODE, f"scripted-{index}", directory, institution="none")
+        credentials = Credentials.load(directory)
+        node = ScriptedNode(credentials, resident_count, generator)
+        first = index % len(credentials.relay_addresses)
+        addresses = credentials.relay_addresses[first:] + credentials.relay_addresses[:first]
+        ticks = run_periodically(TICK_INTERVAL_MS, lambda n=node: n.core.tick(read_monotonic_ms()))
+        tasks += map(
+            asyncio.create_task, (maintain_link(addresses, credentials, Role.RELAY, node), ticks)
+        )
+        await asyncio.sleep(0)
+    await asyncio.gather(*tasks)
+
+
+def run_worker(*arguments):
+    os.nice(10)
+    with tempfile.TemporaryDirectory() as directory:
+        run_process(run_nodes(*arguments, Path(directory)))
+
+
+@click.command(help=__doc__)
+@click.argument("directory", type=click.Path(path_type=Path))
+@click.argument("first_index", type=int)
+@click.argument("stop_index", type=int)
+@click.option("--residents-per-node", default=200)
+@click.option("--processes", "process_count", default=os.cpu_count())
+def main(directory, first_index, stop_index, residents_per_node, process_count):
+    consortium = Consortium.load(directory / "consortium")
+    workers = [
+        multiprocessing.get_context("fork").Process(
+            target=run_worker,
+            args=(
+                consortium,
+                range(first_index + k, stop_index, process_count),
+                residents_per_node,
+            ),
+        )
+        for k in range(process_count)
+    ]
+    for worker in workers:
+        worker.start()
+    signal.signal(signal.SIGTERM, lambda *_: [worker.terminate() for worker in workers])
+    for worker in workers:
+        worker.join()
+
+
+if __name__ == "__main__":
+    main()
