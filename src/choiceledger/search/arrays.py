@@ -8,6 +8,23 @@ from numpy.typing import NDArray
 FloatArray = NDArray[np.float64]
 
 
+class RunningMean:
+    """The inverse-variance weighted mean of measurements; zeros before the first."""
+
+    def __init__(self, size: int) -> None:
+        self.means = np.zeros(size)
+        self._weight = 1e-12
+
+    @property
+    def noise(self) -> float:
+        return 1 / math.sqrt(self._weight)
+
+    def add(self, values: FloatArray, noise: float) -> None:
+        weight = 1 / (noise**2 + 1e-18)
+        self._weight += weight
+        self.means += (values - self.means) * weight / self._weight
+
+
 def limit_row_norms(rows: FloatArray, bound: float) -> FloatArray:
     """Return rows, each scaled down to an L2 norm of at most bound."""
     norms: FloatArray = np.sqrt(np.einsum("ij,ij->i", rows, rows))

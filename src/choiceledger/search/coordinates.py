@@ -1,6 +1,7 @@
 """The coordinates in which the search treats the log-likelihood as a quadratic."""
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from choiceledger.search.arrays import FloatArray
 
@@ -19,7 +20,7 @@ class Coordinates:
         self.is_spread = variance_offsets > 0
         self._offsets = variance_offsets[self.is_spread]
 
-    def convert_to_points(self, parameters: FloatArray) -> FloatArray:
+    def convert_to_points(self, parameters: ArrayLike) -> FloatArray:
         points = np.array(parameters, np.float64)
         points[..., self.is_spread] = np.log(points[..., self.is_spread] ** 2 + self._offsets)
         return points

@@ -15,6 +15,7 @@ from choiceledger.search.records import StepResult
 
 # The centres of the histogram bins of the scale query, as natural logarithms.
 SCALE_BIN_CENTRES = np.arange(-10.5, 14.0, 1.5)
+TRIP_BIN_CENTRES = np.arange(len(SCALE_BIN_CENTRES)) / 2
 # The tail block counts residents whose root mean square slope exceeds each of these.
 TAIL_THRESHOLDS = np.array([1.4, 2.0, 2.8, 4.0, 5.6])
 
@@ -23,6 +24,8 @@ TAIL_THRESHOLDS = np.array([1.4, 2.0, 2.8, 4.0, 5.6])
 CENTRE_INDEX = 1
 SLOPE_RADIUS = 0.01
 CURVATURE_RADIUS = 0.1
+# Log-likelihoods are all negative, so an offset halves the bound that they need.
+NULL_OFFSET = 0.7
 
 
 class Block(msgspec.Struct, frozen=True, array_like=True):
@@ -54,23 +57,21 @@ class ProbeStatistic(msgspec.Struct, frozen=True, tag="probe/1"):
         curvature_level: the resident's curvatures as a multiple of expected_curvatures, minus 1.
         curvature_shape: what that multiple leaves unexplained, one word per curvature probe.
         tail: +-1 for each of TAIL_THRESHOLDS.
-        simulation: the mean simulation variance of the slopes.
-        likelihoods: the log-likelihood at the centre and the null log-likelihood.
+        support: per slope, how far it is from zero: from -1, at zero, to 1.
+        likelihoods: the null log-likelihood plus NULL_OFFSET times the block's bound, and the
+            centre's log-likelihood minus the null one.
 
     Attributes:
         variance_offsets: defines the `Coordinates` of the derivatives.
-        trip_limit: the derivatives of a longer diary are weighted by trip_limit / trip count.
-        is_replicated: score twice with separate draws, to cancel the simulation variance that
-            would otherwise inflate products and curvatures.
+        axis_scales: the expected root mean square of each slope.
     """
 
     blocks: tuple[Block, ...]
     phase: str
     variance_offsets: tuple[float, ...]
-    trip_limit: float
     draw_count: int
-    is_replicated: bool
     slope_count: int
+    axis_scales: tuple[float, ...]
     expected_curvatures: tuple[float, ...]
 
 

@@ -11,9 +11,11 @@ from choiceledger.search.coordinates import Coordinates
 from choiceledger.search.fit_statistics import (
     CENTRE_INDEX,
     CURVATURE_RADIUS,
+    NULL_OFFSET,
     SCALE_BIN_CENTRES,
     SLOPE_RADIUS,
     TAIL_THRESHOLDS,
+    TRIP_BIN_CENTRES,
     GainStatistic,
     ProbeStatistic,
     ScaleStatistic,
@@ -50,75 +52,71 @@ class FitVectorSource:
             return pack_blocks(statistic.blocks, values)
 
     def _compute_histograms(self, rows: Rows) -> FloatArray:
-        """Split a unit mass between the two nearest bins. A value of zero has no mass."""
         trip_counts = self._evaluator.trip_counts[rows, None]
         spreads = np.sqrt(self._evaluator.compute_attribute_variances(rows) / trip_counts)
-        values = np.hstack([spreads, trip_counts])
-        positions = np.clip(np.log(values), SCALE_BIN_CENTRES[0], SCALE_BIN_CENTRES[-1])
-        distances = np.abs(positions[..., None] - SCALE_BIN_CENTRES) / np.diff(SCALE_BIN_CENTRES)[0]
-        return np.where(values[..., None] > 0, np.maximum(1 - distances, 0), 0.0)
+        return np.hstack(
+            [_assign_bins(spreads, SCALE_BIN_CENTRES), _assign_bins(trip_counts, TRIP_BIN_CENTRES)]
+        )
 
     def _compute_probe_blocks(
         self, statistic: ProbeStatistic, candidates: FloatArray, rows: Rows
     ) -> dict[str, FloatArray]:
         # The evaluator is most accurate near its first candidate, so the centre goes first.
         reordered = np.roll(candidates, -CENTRE_INDEX, axis=0)
-        replicates = [
-            self._evaluator.score_candidates(reordered, rows, statistic.draw_count)
-            for _ in range(1 + statistic.is_replicated)
-        ]
-        trip_counts = self._evaluator.trip_counts[rows]
-        weights = statistic.trip_limit / np.maximum(trip_counts, statistic.trip_limit)
-        differences = np.stack([scores.differences for scores in replicates]) * weights[:, None]
-        log_likelihoods = np.mean([scores.log_likelihoods for scores in replicates], axis=0)
-        values = {
-            "gain": -differences[:, :, -1].mean(axis=0),
-            "likelihoods": np.column_stack(
-                [log_likelihoods, self._evaluator.null_log_likelihoods[rows]]
-            ),
-        }
-        probe_differences = differences[:, :, 1:-1]
-        if statistic.slope_count:
-            slopes = probe_differences[:, :, : statistic.slope_count] / SLOPE_RADIUS
-            values |= _compute_slope_blocks(statistic, slopes)
-        if statistic.expected_curvatures:
-            values |= _compute_curvature_blocks(statistic, candidates, probe_differences, weights)
+        scores = self._evaluator.score_candidates(reordered, rows, statistic.draw_count)
+        differences = scores.differences.astype(np.float64)
+        probe_differences = differences[:, 1:-1]
+        bounds = {block.name: block.bound for block in statistic.blocks}
+        values = {"gain": -differences[:, -1]}
+        if "slopes" in bounds:
+            slopes = probe_differences[:, : statistic.slope_count] / SLOPE_RADIUS
+            values |= _compute_slope_blocks(statistic, bounds, slopes)
+        if "curvature_shape" in bounds:
+            values |= _compute_curvature_blocks(statistic, candidates, probe_differences)
+        if "likelihoods" in bounds:
+            nulls = self._evaluator.null_log_likelihoods[rows]
+            offset = NULL_OFFSET * bounds["likelihoods"]
+            # Scaling a long diary as a whole keeps the ratio of the two sums right.
+            weights = 2 * offset / np.maximum(-nulls, 2 * offset)
+            improvements = weights * (scores.log_likelihoods - nulls)
+            values["likelihoods"] = np.column_stack([weights * nulls + offset, improvements])
         return values
 
 
-def _compute_slope_blocks(statistic: ProbeStatistic, slopes: FloatArray) -> dict[str, FloatArray]:
-    """slopes has shape (replicate_count, row_count, slope_count)."""
-    bounds = {block.name: block.bound for block in statistic.blocks}
-    first, second, mean = slopes[0], slopes[-1], slopes.mean(axis=0)
-    clipped = limit_row_norms(mean, bounds["slopes"])
+def _assign_bins(values: NDArray[np.number], log_centres: FloatArray) -> FloatArray:
+    """Split a unit mass per value between the two nearest bins. A value of zero has no mass."""
+    positions = np.clip(np.log(values), log_centres[0], log_centres[-1])
+    distances = np.abs(positions[..., None] - log_centres) / (log_centres[1] - log_centres[0])
+    return np.where(values[..., None] > 0, np.maximum(1 - distances, 0), 0.0)
+
+
+def _compute_slope_blocks(
+    statistic: ProbeStatistic, bounds: dict[str, float], slopes: FloatArray
+) -> dict[str, FloatArray]:
+    clipped = limit_row_norms(slopes, bounds["slopes"])
     # A resident below the bound has unused norm, which carries the squared norm at no cost.
     slack = bounds["slopes"] - np.sum(clipped**2, axis=1) / bounds["slopes"]
-    magnitudes = np.sqrt(np.mean(mean**2, axis=1, keepdims=True))
-    values = {
-        "slopes": np.column_stack([clipped, slack]),
-        "tail": np.where(magnitudes > TAIL_THRESHOLDS, 1.0, -1.0),
-        "simulation": np.mean((first - second) ** 2, axis=1) / 2,
-    }
+    values = {"slopes": np.column_stack([clipped, slack])}
     if "products" in bounds:
         left, right = np.tril_indices(statistic.slope_count)
-        products = first[:, left] * second[:, right] + second[:, left] * first[:, right]
-        values["products"] = products * np.where(left == right, 0.5, np.sqrt(0.5))
+        weights = np.where(left == right, 1.0, np.sqrt(2))
+        values["products"] = slopes[:, left] * slopes[:, right] * weights
+    if "tail" in bounds:
+        magnitudes = np.sqrt(np.mean(slopes**2, axis=1, keepdims=True))
+        values["tail"] = np.where(magnitudes > TAIL_THRESHOLDS, 1.0, -1.0)
+        values["support"] = np.minimum(4 * np.abs(slopes) / statistic.axis_scales, 2) - 1
     return values
 
 
 def _compute_curvature_blocks(
-    statistic: ProbeStatistic, candidates: FloatArray, differences: FloatArray, weights: FloatArray
+    statistic: ProbeStatistic, candidates: FloatArray, differences: FloatArray
 ) -> dict[str, FloatArray]:
-    """differences has shape (replicate_count, row_count, probe_count)."""
     points = Coordinates(np.array(statistic.variance_offsets)).convert_to_points(candidates)
     offsets = points[CENTRE_INDEX + 1 :] - points[CENTRE_INDEX]
     slope_count = statistic.slope_count
     coefficients = compute_probe_coefficients(offsets[:slope_count], offsets[slope_count:])
-    linear_parts = differences[:, :, :slope_count] @ coefficients.T
-    shortfalls = 2 * (linear_parts - differences[:, :, slope_count:]).mean(axis=0)
-    # The logarithm of a simulated likelihood ratio is low by half its variance.
-    simulation_variances = (linear_parts[0] - linear_parts[-1]) ** 2 / (2 * weights[:, None])
-    curvatures = (shortfalls - simulation_variances) / CURVATURE_RADIUS**2
+    shortfalls = differences[:, :slope_count] @ coefficients.T - differences[:, slope_count:]
+    curvatures = 2 * shortfalls / CURVATURE_RADIUS**2
     expected = np.array(statistic.expected_curvatures)
     levels = curvatures @ expected / (expected @ expected)
     return {

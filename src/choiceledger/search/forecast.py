@@ -7,11 +7,11 @@ import numpy as np
 
 from choiceledger.search.fit_statistics import TAIL_THRESHOLDS
 from choiceledger.search.records import JobContext
-from choiceledger.search.schedule import CALIBRATION_COUNT, Schedule
+from choiceledger.search.schedule import Schedule
 from choiceledger.search.verdict import MAX_WHITENED_NOISE
 
 _TYPICAL_APPROACH_COUNT = 10
-_TYPICAL_QUERY_VARIANCE = 0.1
+_TYPICAL_QUERY_VARIANCE = 0.05
 
 
 class Forecast(msgspec.Struct, frozen=True):
@@ -38,7 +38,7 @@ def forecast_fit(
     """Follow the schedule's own allocations through a typical number of queries."""
     schedule = Schedule(context, parameter_count)
     approach_count = round(_TYPICAL_APPROACH_COUNT * schedule.queries_per_gradient)
-    calibration_count = round(CALIBRATION_COUNT * schedule.queries_per_gradient**2)
+    calibration_count = round(schedule.count_calibrations(0.0))
     remaining_units = int(0.99 * context.rho_units)
     for _ in range(approach_count):
         remaining_units -= schedule.allocate_approach(1.0, remaining_units).rho_units

@@ -19,42 +19,39 @@ _MAX_LOGARITHMIC_OFFSET = 0.3
 
 
 def count_slope_probes(parameter_count: int) -> int:
-    """A larger model is probed in a different random subspace by each query."""
+    """A larger model is probed along a different random subset of axes by each query."""
     return min(parameter_count, _MAX_SLOPE_COUNT)
 
 
 def create_slope_offsets(
-    scales: Scales, information: FloatArray, generator: np.random.Generator, sign: int
+    scales: Scales, axes: FloatArray, generator: np.random.Generator, sign: int
 ) -> FloatArray:
-    """Return offsets, one per row, along which residents' slopes are uncorrelated.
+    """Return offsets, one per row, along the rows of axes.
 
     Alternating sign between queries cancels what remains of the error of a one-sided difference.
     """
-    directions = compute_whitening(information).T
-    slope_count = count_slope_probes(len(directions))
-    if slope_count < len(directions):
-        directions = _draw_orthonormal_rows(generator, slope_count, len(directions)) @ directions
-    return _limit_offsets(scales, sign * SLOPE_RADIUS * directions)
+    selected = np.sort(generator.permutation(len(axes))[: count_slope_probes(len(axes))])
+    return _limit_offsets(scales, sign * SLOPE_RADIUS * axes[selected])
 
 
 def create_curvature_offsets(
     scales: Scales,
-    curvature: FloatArray,
+    metric: FloatArray,
     slope_offsets: FloatArray,
     priority_directions: FloatArray,
     generator: np.random.Generator,
 ) -> FloatArray:
-    """Return offsets of equal expected curvature: priority_directions, and then random ones."""
+    """Return offsets of equal length in metric: priority_directions, and then random ones."""
     slope_count = len(slope_offsets)
-    basis = compute_whitening(slope_offsets @ curvature @ slope_offsets.T).T @ slope_offsets
-    projected = priority_directions @ curvature @ basis.T
+    basis = compute_whitening(slope_offsets @ metric @ slope_offsets.T).T @ slope_offsets
+    projected = priority_directions @ metric @ basis.T
     projected = projected[np.linalg.norm(projected, axis=1) > 1e-9]
     rotations = [
         _draw_orthonormal_rows(generator, slope_count, slope_count)
         for _ in range(PROBE_COUNT // slope_count)
     ]
     directions = np.vstack([projected, *rotations])[: PROBE_COUNT - slope_count] @ basis
-    lengths = np.sqrt(compute_quadratic_forms(curvature, directions))
+    lengths = np.sqrt(compute_quadratic_forms(metric, directions))
     return _limit_offsets(scales, CURVATURE_RADIUS * directions / lengths[:, None])
 
 

@@ -28,7 +28,41 @@ class FitTask(msgspec.Struct, frozen=True, tag="fit", omit_defaults=True):
     start_covariance: bytes = b""
 
 
-Task = FitTask
+class FittedModel(msgspec.Struct, frozen=True):
+    """A model file with the estimates of a finished fit.
+
+    Attributes:
+        shortfall: the mean and standard deviation of the amount by which privacy noise leaves the
+            estimates' log-likelihood below the maximum.
+    """
+
+    model_text: str
+    values: tuple[float, ...]
+    shortfall: tuple[float, float] = (0.0, 0.0)
+
+
+class PredictionTask(msgspec.Struct, frozen=True, tag="predict"):
+    """Predict shares before and after changes, which map a column to an expression."""
+
+    fits: tuple[FittedModel]
+    changes: dict[str, str]
+
+
+class ElasticityTask(msgspec.Struct, frozen=True, tag="elasticities"):
+    """Estimate the elasticity of every alternative's share with respect to each column."""
+
+    fits: tuple[FittedModel]
+    columns: tuple[str, ...]
+
+
+class ComparisonTask(msgspec.Struct, frozen=True, tag="compare"):
+    """Score two fitted models on one cohort."""
+
+    fits: tuple[FittedModel, FittedModel]
+
+
+AnalysisTask = PredictionTask | ElasticityTask | ComparisonTask
+Task = FitTask | AnalysisTask
 
 
 class Move(msgspec.Struct, frozen=True, array_like=True):

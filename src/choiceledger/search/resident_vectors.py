@@ -7,8 +7,9 @@ from numpy.typing import NDArray
 
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.likelihood import compile_kernels
+from choiceledger.search.analysis_vectors import AnalysisVectorSource
 from choiceledger.search.fit_vectors import FitVectorSource
-from choiceledger.search.records import QueryPlan, Task
+from choiceledger.search.records import FitTask, QueryPlan, Task
 
 
 class VectorSource(Protocol):
@@ -21,6 +22,8 @@ class VectorSource(Protocol):
 def create_vector_source(
     task: Task, diaries: Diaries, generator: np.random.Generator
 ) -> VectorSource:
+    if not isinstance(task, FitTask):
+        return AnalysisVectorSource(task, diaries, generator)
     return FitVectorSource(task, diaries, generator)
 
 

@@ -10,7 +10,12 @@ from choiceledger.model.structure import Model
 from choiceledger.search.arrays import FloatArray, invert_information, unpack_triangle
 from choiceledger.search.budget import BlockRequest, allocate_blocks, create_plan, round_candidates
 from choiceledger.search.coordinates import Coordinates
-from choiceledger.search.fit_statistics import SCALE_BIN_CENTRES, Measurement, ScaleStatistic
+from choiceledger.search.fit_statistics import (
+    SCALE_BIN_CENTRES,
+    TRIP_BIN_CENTRES,
+    Measurement,
+    ScaleStatistic,
+)
 from choiceledger.search.records import FitTask, JobContext, QueryPlan
 
 # A starting coefficient or standard deviation moves the utility of a typical trip by this much.
@@ -59,9 +64,7 @@ def propose_scale_query(
 
 def estimate_scales(model: Model, task: FitTask, histograms: Measurement) -> Scales:
     *spread_masses, trip_masses = histograms.means.reshape(-1, len(SCALE_BIN_CENTRES))
-    trip_count = max(_locate_peak(trip_masses, histograms.noise) or _DEFAULT_TRIP_COUNT, 1.0)
-    occupied_bins = SCALE_BIN_CENTRES[trip_masses > max(_SIGNIFICANCE * histograms.noise, 1e-3)]
-    long_trip_count = max(4 * trip_count, math.exp(occupied_bins.max(initial=0.0)))
+    trip_count, long_trip_count = _summarize_trip_counts(trip_masses, histograms.noise)
 
     count = len(model.parameters)
     start, units, offsets, information = np.zeros((4, count))
@@ -95,6 +98,16 @@ def estimate_scales(model: Model, task: FitTask, histograms: Measurement) -> Sca
         trip_count=trip_count,
         long_trip_count=long_trip_count,
     )
+
+
+def _summarize_trip_counts(masses: FloatArray, noise: float) -> tuple[float, float]:
+    """Return the geometric mean, and the count 2.5 standard deviations of its logarithm above."""
+    weights = np.where(masses > max(2.5 * noise, 1e-4), masses, 0.0)
+    if weights.max() <= max(_SIGNIFICANCE * noise, 1e-4):
+        return _DEFAULT_TRIP_COUNT, 10 * _DEFAULT_TRIP_COUNT
+    mean = np.average(TRIP_BIN_CENTRES, weights=weights)
+    variance = np.average((TRIP_BIN_CENTRES - mean) ** 2, weights=weights)
+    return math.exp(mean), math.exp(mean + max(2.5 * math.sqrt(variance), 0.3))
 
 
 def _locate_peak(masses: FloatArray, noise: float) -> float | None:

@@ -1,34 +1,19 @@
-"""The phases of a fit, and what each may spend.
-
-After the scale query a fit passes through:
-
-    approach   damped Newton steps on heavily clipped slopes, until a step is within the noise;
-    calibrate  precise matrices for the standard errors, and the tail of the residents' slopes;
-    refine     most of the budget, on lightly clipped slopes alone;
-    final      the last move, and the log-likelihood.
-"""
+"""What each phase of a fit measures, and what it may spend."""
 
 import math
 from dataclasses import dataclass
-from enum import StrEnum
 
 from choiceledger.search.arrays import FloatArray
 from choiceledger.search.budget import Allocation, BlockRequest, allocate_blocks, compute_sum_noise
 from choiceledger.search.clip_choice import ClipChoice, choose_clip
-from choiceledger.search.fit_statistics import TAIL_THRESHOLDS
+from choiceledger.search.curvature import MAX_OBSERVATION_COUNT
+from choiceledger.search.fit_statistics import NULL_OFFSET, TAIL_THRESHOLDS
+from choiceledger.search.phases import Phase
 from choiceledger.search.probes import PROBE_COUNT, count_slope_probes
 from choiceledger.search.records import JobContext
 
-
-class Phase(StrEnum):
-    APPROACH = "approach"
-    CALIBRATE = "calibrate"
-    REFINE = "refine"
-    FINAL = "final"
-
-
-CALIBRATION_COUNT = 6
-FINAL_SHARE = 0.02
+_CALIBRATION_COUNT = 4
+_FINAL_SHARE = 0.02
 # These parts of the job's budget are out of reach of the approach and of the calibration.
 _APPROACH_RESERVE = 0.62
 _CALIBRATION_RESERVE = 0.45
@@ -36,7 +21,7 @@ _CALIBRATION_RESERVE = 0.45
 # that allows less is left partly unspent. Below the second figure it is plainly not scarce.
 _SUFFICIENT_NOISE = 0.1
 _NEGLIGIBLE_NOISE = 0.01
-_MIN_REFINEMENT_COUNT = 10
+_MIN_REFINEMENT_COUNT = 6
 _MAX_REFINEMENT_COUNT = 48
 
 
@@ -61,22 +46,29 @@ class Schedule:
         self._parameter_count = parameter_count
         self._slope_count = count_slope_probes(parameter_count)
         self.queries_per_gradient = parameter_count / self._slope_count
-
-    def compute_trip_limit(self, trip_count: float) -> float:
-        """Return the diary length above which a resident's derivatives are weighted down.
-
-        Unlike clipping, a weight that ignores the choices causes no bias. It does depart from the
-        pooled estimator, so the limit rises as privacy noise falls.
-        """
-        context = self._context
         noise = compute_sum_noise(context, context.rho_units)
-        relative_noise = noise * math.sqrt(self._parameter_count / context.resident_count)
-        return trip_count * 3.5 * max(1.0, 0.3 / relative_noise)
+        # The noise of an ideal fit, relative to the sampling standard error.
+        self._ideal_noise = noise * math.sqrt(parameter_count / context.resident_count)
 
-    def choose_draw_count(self, trip_count: float) -> int:
-        """Return more draws for a small data set, where they cost little time."""
+    def choose_draw_count(self, phase: Phase, trip_count: float) -> int:
+        """Return the minimum, unless privacy noise is negligible and the data set is small."""
+        if phase is Phase.APPROACH or self._ideal_noise > _SUFFICIENT_NOISE / 2:
+            return 16
         work = self._context.resident_count * (trip_count + 20)
-        return int(2 ** min(max(math.floor(math.log2(4e7 / work)), 4), 9))
+        return int(2 ** min(max(math.floor(math.log2(1e7 / work)), 4), 8))
+
+    def count_calibrations(self, curvature_error: float) -> float:
+        """Return the number of settled calibration queries that the standard errors need."""
+        minimum = _CALIBRATION_COUNT * self.queries_per_gradient**2
+        if curvature_error < 0.07:
+            return minimum
+        unknown_count = math.comb(self._parameter_count + 1, 2)
+        observation_count = min(1.3 * unknown_count, MAX_OBSERVATION_COUNT)
+        return max(minimum, observation_count / (PROBE_COUNT - self._slope_count))
+
+    def estimate_calibration_bias(self) -> float:
+        """Return a bound on the clipping bias of the calibration's whitened slopes."""
+        return 0.05 / math.sqrt(self._parameter_count)
 
     def allocate_approach(self, step_length: float, remaining_units: int) -> Allocation:
         size = self._slope_count
@@ -88,21 +80,25 @@ class Schedule:
             self._request_shape(0.8, 1e-4),
         ]
         spendable_units = self._compute_spendable_units(remaining_units, _APPROACH_RESERVE)
-        return allocate_blocks(self._context, requests, 0.05 * spendable_units)
+        return allocate_blocks(
+            self._context, requests, 0.05 * spendable_units / self.queries_per_gradient
+        )
 
     def allocate_calibration(self, step_length: float, remaining_units: int) -> Allocation:
         size = self._slope_count
         requests = [
             BlockRequest("gain", 1, 3 * step_length, min_share=1e-4),
             BlockRequest("slopes", size + 1, 2 * size**0.5, 0.1 / size**0.5, 5e-4, 10),
-            self._request_products(2.2, 0.1, 6e-3, 100),
+            self._request_products(2.2, 0.08, 8e-3, 100),
             BlockRequest("curvature_level", 1, 3, 0.05, 2e-4, 30),
             self._request_shape(0.6, 5e-4),
-            BlockRequest("tail", len(TAIL_THRESHOLDS), len(TAIL_THRESHOLDS) ** 0.5, min_share=4e-3),
-            BlockRequest("simulation", 1, 1, 0.1, 1e-5, 10),
+            BlockRequest("tail", len(TAIL_THRESHOLDS), len(TAIL_THRESHOLDS) ** 0.5, min_share=5e-3),
+            BlockRequest("support", size, size**0.5, 0.06, 1e-4),
         ]
         spendable_units = self._compute_spendable_units(remaining_units, _CALIBRATION_RESERVE)
-        return allocate_blocks(self._context, requests, 0.1 * spendable_units)
+        return allocate_blocks(
+            self._context, requests, 0.13 * spendable_units / self.queries_per_gradient**2
+        )
 
     def plan_refinement(
         self,
@@ -120,10 +116,12 @@ class Schedule:
         context = self._context
 
         def choose_clip_for(units: float) -> ClipChoice:
-            noise = compute_sum_noise(context, units) * math.sqrt(self._parameter_count)
-            return choose_clip(tail_shares, tail_noise, context.resident_count, noise)
+            noise = compute_sum_noise(context, units)
+            return choose_clip(
+                tail_shares, tail_noise, context.resident_count, self._parameter_count, noise
+            )
 
-        units = (1 - FINAL_SHARE) * remaining_units
+        units = (1 - _FINAL_SHARE) * remaining_units
         clip = choose_clip_for(units)
         if _NEGLIGIBLE_NOISE**2 < clip.noise_variance < _SUFFICIENT_NOISE**2:
             units *= max(clip.noise_variance / _SUFFICIENT_NOISE**2, 0.1)
@@ -144,22 +142,17 @@ class Schedule:
         return allocate_blocks(self._context, requests, units)
 
     def allocate_final(
-        self, step_length: float, likelihood_bound: float, remaining_units: int
+        self, step_length: float, longest_null: float, remaining_units: int
     ) -> Allocation:
-        context = self._context
-        # Where the budget is ample, widen the bound until the noise in the sum is 0.005.
-        ample_bound = 0.005 / compute_sum_noise(context, remaining_units)
-        is_ample = ample_bound > likelihood_bound / 100
+        """longest_null is the negated null log-likelihood of a long diary."""
+        share = _FINAL_SHARE if self._ideal_noise > _NEGLIGIBLE_NOISE else 1.0
+        bound = longest_null / (2 * NULL_OFFSET)
         requests = [
             BlockRequest("gain", 1, 3 * step_length, min_share=1e-4),
-            BlockRequest(
-                "likelihoods",
-                2,
-                max(likelihood_bound * (1 + is_ample), ample_bound),
-                min_share=1.0 if is_ample else FINAL_SHARE,
-            ),
+            BlockRequest("likelihoods", 2, bound, 0.002 * bound, share, 6),
         ]
-        return allocate_blocks(context, requests, remaining_units)
+        max_units = min(remaining_units, 1.5 * share * self._context.rho_units)
+        return allocate_blocks(self._context, requests, max_units)
 
     def _request_products(
         self, mean_square: float, noise: float, min_share: float, max_widening: float

@@ -3,6 +3,7 @@
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
 from choiceledger.search.arrays import (
     FloatArray,
@@ -11,7 +12,6 @@ from choiceledger.search.arrays import (
     compute_whitening,
     floor_matrix,
     invert_information,
-    unpack_triangle,
 )
 from choiceledger.search.curvature import (
     CURVATURE_DRIFT,
@@ -21,6 +21,7 @@ from choiceledger.search.curvature import (
     fit_curvature,
 )
 from choiceledger.search.fit_statistics import CURVATURE_RADIUS, SLOPE_RADIUS, Measurement
+from choiceledger.search.information import ProductFilter
 from choiceledger.search.probes import compute_probe_coefficients
 from choiceledger.search.scales import Scales
 
@@ -30,6 +31,9 @@ COLLINEARITY_FLOOR = 1e-4
 # One query lowers a matrix by at most this factor in any direction.
 _MAX_SHRINKAGE = 4.0
 _MAX_LOGARITHMIC_STEP = 1.0
+# Normally distributed slopes have a support of 0.8. Below this one, few residents carry an axis.
+_SPARSE_SUPPORT = 0.55
+_MIN_AXIS_SCALE = 0.15
 
 
 class Surrogate:
@@ -38,8 +42,9 @@ class Surrogate:
     Attributes:
         information: the mean outer product of residents' slopes. It whitens the slope probes.
         curvature: the negated matrix of second derivatives. It determines the Newton step.
-        information_error: the largest eigenvalue that the last query's products showed to be
-            wrong in the information, relative to it and beyond noise.
+        axis_scales: per whitened axis, the factor that shortens its probes. When few residents
+            inform a parameter (a rare mode), their slopes are large and of one sign, and clipping
+            them would bias it. A shorter probe trades that bias for noise in this parameter alone.
     """
 
     def __init__(self, scales: Scales, information: FloatArray) -> None:
@@ -48,10 +53,10 @@ class Surrogate:
         self.gradient = np.zeros(len(self.point))
         self.gradient_covariance = information.copy()
         self.information = self.curvature = information
-        self.information_error = math.inf
+        self.axis_scales = np.ones(len(self.point))
+        self._axis_scale_change = 0.0
         self.curvature_fit: CurvatureFit | None = None
-        self._products = information
-        self._product_variance = 1.0
+        self._products = ProductFilter(information)
         self._batches: list[CurvatureBatch] = []
 
     @property
@@ -68,6 +73,25 @@ class Surrogate:
     def one_sided_variance(self) -> float:
         """What the error of the curvature leaves in a corrected one-sided slope."""
         return (SLOPE_RADIUS / 2 * self.curvature_level * min(self.curvature_error, 0.3)) ** 2
+
+    @property
+    def is_whitened(self) -> bool:
+        """Whether the last query found the shape of the slopes' distribution as expected."""
+        return self._products.error < 0.6 and self._axis_scale_change < 0.2
+
+    def compute_axes(self) -> FloatArray:
+        """Return the directions of the slope probes, one per row."""
+        return self.axis_scales[:, None] * compute_whitening(self.information).T
+
+    def compute_probe_metric(self) -> FloatArray:
+        """Return the curvature, magnified along the shortened axes."""
+        whitening = compute_whitening(self.information)
+        stretch = (whitening / self.axis_scales) @ whitening.T @ self.information
+        return stretch.T @ self.curvature @ stretch
+
+    def measure_lengths(self, slope_offsets: FloatArray) -> FloatArray:
+        """Return the expected root mean square of residents' slopes along each probe."""
+        return np.sqrt(compute_quadratic_forms(self.information, slope_offsets)) / SLOPE_RADIUS
 
     def predict_curvatures(self, slope_offsets: FloatArray, offsets: FloatArray) -> FloatArray:
         """Return what curvature probes at offsets are expected to measure."""
@@ -94,10 +118,10 @@ class Surrogate:
         self.gradient_covariance = self.gradient_covariance + whitened_variance * self.information
 
     def widen_information(self, whitened_variance: float) -> None:
-        self._product_variance += whitened_variance
+        self._products.variances += whitened_variance
 
-    def absorb_slopes(self, offsets: FloatArray, slopes: FloatArray, variance: float) -> float:
-        """Apply a Kalman update, and return the innovation's mean square over its expectation."""
+    def absorb_slopes(self, offsets: FloatArray, slopes: FloatArray, variance: float) -> bool:
+        """Apply a Kalman update, and return whether the slopes agreed with the prediction."""
         directions = offsets / SLOPE_RADIUS
         one_sided_errors = SLOPE_RADIUS / 2 * compute_quadratic_forms(self.curvature, directions)
         innovation = slopes + one_sided_errors - directions @ self.gradient
@@ -105,7 +129,8 @@ class Surrogate:
         predicted = directions @ self.gradient_covariance @ directions.T
         expected_square = np.trace(predicted) / count + variance
         surprise = float(np.mean(innovation**2) / expected_square)
-        if surprise > compute_surprise_limit(count):
+        is_expected = surprise <= _compute_surprise_limit(count)
+        if not is_expected:
             self.widen_gradient((surprise - 1) * expected_square)
         cross = directions @ self.gradient_covariance
         gain = np.linalg.solve(cross @ directions.T + variance * np.eye(count), cross).T
@@ -115,36 +140,25 @@ class Surrogate:
         self.gradient_covariance = (
             residual @ self.gradient_covariance @ residual.T + variance * gain @ gain.T
         )
-        return surprise
+        return is_expected
 
     def absorb_products(self, offsets: FloatArray, products: Measurement) -> None:
-        directions = offsets / SLOPE_RADIUS
-        count = len(directions)
-        observed = unpack_triangle(products.means)
-        observed[~np.eye(count, dtype=bool)] /= math.sqrt(2)
-        predicted = directions @ self._products @ directions.T
-        innovation = observed - predicted
-        noise_variance = products.noise**2 + 1e-6
-        word_count = len(products.means)
-        excess = np.sum(innovation**2) / word_count
-        excess -= noise_variance * (1 + math.sqrt(2 / word_count))
-        prior_variance = max(self._product_variance, float(excess))
-        gain = prior_variance / (prior_variance + noise_variance)
-        # An eigenvalue outside the semicircle that noise alone fills is believed in full.
-        eigenvalues, eigenvectors = np.linalg.eigh(innovation)
-        noise_edge = math.sqrt(2 * count * noise_variance) * (1 + count ** (-2 / 3))
-        outliers = np.sign(eigenvalues) * np.maximum(np.abs(eigenvalues) - noise_edge, 0)
-        self.information_error = float(np.abs(outliers).max())
-        changes = gain * eigenvalues + (1 - gain) * outliers
-        changes += (1 - gain) ** 2 * _shrink(eigenvalues.mean(), products.noise / math.sqrt(count))
-        dual_vectors = self._products @ directions.T @ np.linalg.solve(predicted, eigenvectors)
-        updated = self._products + (dual_vectors * changes) @ dual_vectors.T
-        self._products = self._regularize(updated, self._products)
-        self._product_variance = prior_variance * (1 - gain * (count / len(self.point)) ** 2)
+        previous = self._products.matrix
+        self._products.absorb_products(offsets / SLOPE_RADIUS, self._find_axes(offsets), products)
+        self._products.matrix = self._regularize(self._products.matrix, previous)
+
+    def absorb_support(self, offsets: FloatArray, support: Measurement) -> None:
+        axes = self._find_axes(offsets)
+        shares = np.maximum(support.means + support.noise + 1, 0) / 2
+        targets = np.clip((shares / _SPARSE_SUPPORT) ** 1.2, _MIN_AXIS_SCALE, 1.0)
+        changes = np.log(targets / self.axis_scales[axes])
+        # Noise must not keep the scales moving, so a small change counts in part.
+        changes *= changes**2 / (changes**2 + (support.noise / np.maximum(shares, 0.1)) ** 2)
+        self.axis_scales[axes] *= np.exp(changes)
+        self._axis_scale_change = float(np.abs(changes).max())
 
     def absorb_curvatures(
         self,
-        centre: FloatArray,
         slope_offsets: FloatArray,
         offsets: FloatArray,
         expected: FloatArray,
@@ -159,7 +173,7 @@ class Surrogate:
         common_error = math.hypot(level.noise, level.means[0] ** 2 / level.bound)
         self._batches.append(
             CurvatureBatch(
-                centre, offsets / CURVATURE_RADIUS, values, variances, common_error * expected
+                self.point, offsets / CURVATURE_RADIUS, values, variances, common_error * expected
             )
         )
 
@@ -171,15 +185,15 @@ class Surrogate:
             compute_norm(item.centre - self.point, self.curvature) for item in self._batches
         ]
         # Away from the optimum, the gradient's own outer product is part of the products.
-        centred = self._products - np.outer(self.gradient, self.gradient)
-        centred = floor_matrix(centred, self._products / 10)
-        fit = fit_curvature(self._batches, distances, centred, self._product_variance)
+        products, variance = self._products.matrix, float(self._products.variances.mean())
+        centred = floor_matrix(products - np.outer(self.gradient, self.gradient), products / 10)
+        fit = fit_curvature(self._batches, distances, centred, variance)
         self.curvature_fit = fit
         self.curvature = self._regularize(fit.matrix, self.curvature)
         # To the extent that the matrices differ only by noise, curvatures correct the products.
-        share = min(self._product_variance / fit.deviation_variance, 1.0) ** 2
-        corrected = self._products + share * (fit.matrix / fit.level - centred)
-        self.information = self._regularize(corrected, self._products)
+        share = min(variance / fit.deviation_variance, 1.0) ** 2
+        corrected = products + share * (fit.matrix / fit.level - centred)
+        self.information = self._regularize(corrected, products)
 
     def compute_step(self, radius: float = math.inf) -> FloatArray:
         """Return the Newton step within the bounds, shortened to a length of at most radius."""
@@ -206,6 +220,12 @@ class Surrogate:
         whitening = compute_whitening(self.information)
         return float(compute_quadratic_forms(self.gradient_covariance, whitening.T).mean())
 
+    def _find_axes(self, slope_offsets: FloatArray) -> NDArray[np.intp]:
+        """Return the index of the whitened axis along which each probe lies."""
+        whitened = slope_offsets @ self.information @ compute_whitening(self.information)
+        axes: NDArray[np.intp] = np.abs(whitened).argmax(axis=1)
+        return axes
+
     def _predict_leakage(self, slope_offsets: FloatArray, offsets: FloatArray) -> FloatArray:
         """Return the curvature that the one-sided slope probes put into the tangent plane."""
         if len(offsets) == 0:
@@ -220,11 +240,7 @@ class Surrogate:
         return floor_matrix(matrix, np.diag(COLLINEARITY_FLOOR * diagonal))
 
 
-def compute_surprise_limit(count: int) -> float:
+def _compute_surprise_limit(count: int) -> float:
     """Return the 99.9th percentile of a mean of count squared normals (Wilson and Hilferty)."""
     variance = 2 / (9 * count)
     return float((1 - variance + 3.09 * math.sqrt(variance)) ** 3)
-
-
-def _shrink(value: float, noise: float) -> float:
-    return math.copysign(max(abs(value) - 2 * noise, 0.0), value)

@@ -4,6 +4,8 @@ import math
 from dataclasses import dataclass, replace
 
 from choiceledger.model.specification import ModelError, parse_model
+from choiceledger.search.analysis_planner import AnalysisPlanner
+from choiceledger.search.analysis_tasks import parse_analysis
 from choiceledger.search.fit_planner import FitPlanner
 from choiceledger.search.forecast import Forecast, forecast_fit
 from choiceledger.search.records import FitTask, JobContext, Planner, Task
@@ -21,16 +23,21 @@ class TaskDescription:
 
 def describe_task(task: Task) -> TaskDescription:
     """Validate task, or raise ModelError."""
+    if not isinstance(task, FitTask):
+        analysis = parse_analysis(task)
+        return TaskDescription(analysis.parameter_names, analysis.column_names)
     model = parse_model(task.model_text)
     _validate_fit(task)
     return TaskDescription(model.parameter_names, model.column_names)
 
 
 def create_planner(task: Task, context: JobContext) -> Planner:
+    if not isinstance(task, FitTask):
+        return AnalysisPlanner(task, _require_resident(context))
     return FitPlanner(task, _require_resident(context))
 
 
-def forecast_precision(task: Task, context: JobContext) -> Forecast:
+def forecast_precision(task: FitTask, context: JobContext) -> Forecast:
     parameter_count = len(describe_task(task).parameter_names)
     return forecast_fit(_require_resident(context), parameter_count, task.iteration_count)
 

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from choiceledger.model.structure import Model
 from choiceledger.search.arrays import FloatArray, invert_information
-from choiceledger.search.fit_statistics import Measurement
+from choiceledger.search.fit_statistics import NULL_OFFSET, Measurement
 from choiceledger.search.records import Estimate
 from choiceledger.search.scales import Scales
 from choiceledger.search.surrogate import Surrogate
@@ -31,16 +31,15 @@ class Evidence:
 
     Attributes:
         is_settled: whether several queries agreed with the surrogate at its optimum.
-        mean_square: of the whitened slopes, as the refine phase clips them. The information is
-            clipped harder, so this corrects its scale.
+        information_scale: the mean square of the slopes as the refine phase clips them, over what
+            the information predicts. The information is clipped harder, so this corrects it.
         bias_variance: the expected square of the clipping bias, over the sampling variance.
     """
 
     resident_count: float
-    is_calibrated: bool
     is_settled: bool
-    mean_square: float
-    mean_square_noise: float
+    information_scale: float
+    information_scale_noise: float
     bias_variance: float
 
 
@@ -53,12 +52,10 @@ def create_estimate(
     statistics: dict[str, tuple[float, float]],
 ) -> Estimate:
     scales = surrogate.scales
-    if not evidence.is_calibrated:
-        return create_unconverged_estimate(model, statistics)
     point = scales.coordinates.convert_to_points(incumbent)
     inverse = invert_information(surrogate.curvature)
-    trust = 0.1**2 / (0.1**2 + evidence.mean_square_noise**2)
-    information_scale = 1 + trust * (min(max(evidence.mean_square, 0.7), 2.0) - 1)
+    trust = 0.1**2 / (0.1**2 + evidence.information_scale_noise**2)
+    information_scale = 1 + trust * (min(max(evidence.information_scale, 0.7), 2.0) - 1)
     sampling_scale = (information_scale + evidence.bias_variance) / evidence.resident_count
     slope_covariance = sampling_scale * surrogate.information + surrogate.gradient_covariance
     point_covariance = inverse @ slope_covariance @ inverse
@@ -133,17 +130,21 @@ def compute_fit_statistics(
     likelihoods: Measurement, cohort_size: int, parameter_count: int
 ) -> dict[str, tuple[float, float]]:
     """Return name -> (value, noise). The sample size in the BIC is the number of residents."""
-    log_likelihood, null_log_likelihood = (cohort_size * likelihoods.means).tolist()
-    noise = cohort_size * likelihoods.noise
+    shifted_null, improvement = (cohort_size * likelihoods.means).tolist()
+    null_log_likelihood = shifted_null - cohort_size * NULL_OFFSET * likelihoods.bound
+    log_likelihood = null_log_likelihood + improvement
+    word_noise = cohort_size * likelihoods.noise
+    noise = math.sqrt(2) * word_noise
     statistics = {
         "log_likelihood": (log_likelihood, noise),
-        "null_log_likelihood": (null_log_likelihood, noise),
+        "null_log_likelihood": (null_log_likelihood, word_noise),
         "aic": (2 * parameter_count - 2 * log_likelihood, 2 * noise),
         "bic": (parameter_count * math.log(cohort_size) - 2 * log_likelihood, 2 * noise),
     }
-    if null_log_likelihood < -3 * noise:
-        ratio = log_likelihood / null_log_likelihood
-        statistics["rho_squared"] = (1 - ratio, noise * math.hypot(1, ratio) / -null_log_likelihood)
+    if null_log_likelihood < -3 * word_noise:
+        ratio = improvement / -null_log_likelihood
+        ratio_noise = word_noise * math.hypot(1, ratio) / -null_log_likelihood
+        statistics["rho_squared"] = (ratio, ratio_noise)
     return statistics
 
 
