@@ -62,26 +62,27 @@ class ResidentBatch:
         others = np.where(slots < chosen, attributes[:, :-1], attributes[:, 1:])
         others -= np.take_along_axis(attributes, chosen[None, None], axis=1)
         # Attributes minus the chosen alternative's: (n, C, S * T).
-        self._attributes = others.transpose(2, 0, 1, 3).reshape(len(rows), len(attributes), -1)
+        others = np.ascontiguousarray(others.transpose(2, 0, 1, 3))
+        self._attributes = others.reshape(len(rows), len(attributes), -1)
         is_available = design.available[slots + (slots >= chosen), trips] & is_real
         self._locations, self._spreads = terms.expand_parameters(parameters)
         self._signs, self._random_count = terms.exponential_signs, terms.random_count
         fixed = self._locations[terms.random_count :] @ self._attributes[:, terms.random_count :]
-        self._fixed_utilities = np.where(  # (n, S, T)
-            is_available.swapaxes(0, 1), fixed.reshape(len(rows), len(slots), -1), -1e300
-        )
+        self._fixed_utilities = fixed.reshape(len(rows), len(slots), -1)
+        self._fixed_utilities[~is_available.swapaxes(0, 1)] = -1e300
 
     def find_modes(self, modes: Array) -> Array:
         """Return the posterior modes of u, shape (n, K), by damped Newton steps from `modes`."""
+        random_count = self._random_count
         steps, best_values = np.zeros_like(modes), np.full(len(modes), -np.inf)
         for _ in range(100):
             points = (modes + steps)[:, None]
-            values, gradients = self._evaluate_points(points, self._random_count)
+            values, gradients = self._evaluate_points(points, random_count)
             is_better = values[:, 0] >= best_values - 1e-9
             best_values = np.where(is_better, values[:, 0], best_values)
             modes = np.where(is_better[:, None], points[:, 0], modes)
             jacobians = self._transform_points(points)[1][:, 0] * self._spreads
-            information = self._compute_information(points[:, 0], self._random_count)
+            information = self._compute_information(points[:, 0], random_count, random_count)
             slopes = jacobians * gradients[:, 0] - points[:, 0]
             directions = _solve_precision(information, jacobians, slopes[..., None])[..., 0]
             lengths = np.abs(directions).max(axis=1, keepdims=True, initial=_MAX_NEWTON_STEP)
@@ -94,10 +95,10 @@ class ResidentBatch:
         """Integrate over quantiles, shape (n, draw_count, K), which are uniform on (0, 1)."""
         random_count, coefficient_count = self._random_count, len(self._locations)
         slopes = self._transform_points(modes)[1]
-        information = self._compute_information(modes, coefficient_count)
-        random_information = information[:, :random_count, :random_count]
+        information = self._compute_information(modes, random_count, coefficient_count)
+        random_information = information[..., :random_count]
         jacobians = slopes * self._spreads
-        mixed = -information[:, :random_count] @ self._differentiate_coefficients(modes, slopes)
+        mixed = -information @ self._differentiate_coefficients(modes, slopes)
         velocities = _solve_precision(random_information, jacobians, jacobians[..., None] * mixed)
         factors = _factorize_covariance(random_information, jacobians)
 
@@ -114,17 +115,23 @@ class ResidentBatch:
         gradients[..., :random_count] *= self._transform_points(points)[1]
         random_gradients = gradients[..., :random_count]
         draw_scores = np.concatenate([gradients, random_gradients * points], axis=2)
-        draw_scores += (random_gradients * self._spreads - points) @ velocities
+        point_gradients = random_gradients * self._spreads - points
+        draw_scores += point_gradients @ velocities
         scores = (weights[:, None] @ draw_scores)[:, 0]
         deviations = (draw_scores - scores[:, None]) * np.sqrt(weights)[..., None]
         hessian = _sum_products(deviations, deviations) - _sum_products(velocities, velocities)
-        # Second derivatives are costly and vary little, so a systematic resample suffices.
-        cumulative_weights, residents = weights.cumsum(axis=1), np.arange(len(modes))
+        # Second derivatives are costly, so they are averaged over a systematic resample. It favours
+        # draws with steep gradients, where a skewed posterior has most of its curvature.
+        steepness = np.square(point_gradients @ factors).sum(axis=2) + 1e-9
+        preferences = 0.5 + 0.5 * steepness / (weights * steepness).sum(axis=1, keepdims=True)
+        cumulative_weights = (weights * preferences).cumsum(axis=1)[:, :-1]
         for index in range(hessian_draw_count):
             thresholds = (index + quantiles[:, -1, :1].sum(axis=1)) / hessian_draw_count
-            draws = (cumulative_weights[:, :-1] < thresholds[:, None]).sum(axis=1)
-            point, gradient = points[residents, draws], random_gradients[residents, draws]
-            hessian += self._sum_hessians(point, gradient, velocities) / hessian_draw_count
+            draws = np.arange(len(modes)), (cumulative_weights < thresholds[:, None]).sum(axis=1)
+            draw_weights = 1 / (hessian_draw_count * preferences[draws])
+            hessian += self._sum_hessians(
+                points[draws], random_gradients[draws], velocities, draw_weights
+            )
         return Derivatives(float(log_likelihood), scores.sum(axis=0), scores.T @ scores, hessian)
 
     def _transform_points(self, points: Array) -> tuple[Array, Array]:
@@ -173,30 +180,37 @@ class ResidentBatch:
                 gradients[part] = -(self._attributes[part[0], :column_count] @ probabilities).mT
         return log_densities, gradients
 
-    def _compute_information(self, points: Array, column_count: int) -> Array:
-        """Return minus the second derivatives by the first column_count coefficients."""
+    def _compute_information(self, points: Array, row_count: int, column_count: int) -> Array:
+        """Return the top left part of minus the second derivatives by the coefficients."""
         coefficients = self._transform_points(points[:, None])[0]
         probabilities = self._compute_probabilities(coefficients, slice(None))[0][..., 0]
-        attributes = self._attributes[:, :column_count]
-        weighted = attributes * probabilities.reshape(len(points), 1, -1)
-        means = weighted.reshape(*attributes.shape[:2], *probabilities.shape[1:]).sum(axis=2)
-        information: Array = weighted @ attributes.mT - means @ means.mT
+        attributes = self._attributes[:, :row_count].reshape(
+            len(points), row_count, *probabilities.shape[1:]
+        )
+        deviations = attributes - np.einsum("ncst,nst->nct", attributes, probabilities)[:, :, None]
+        deviations *= probabilities[:, None]
+        deviations = deviations.reshape(len(points), row_count, self._attributes.shape[2])
+        information: Array = deviations @ self._attributes[:, :column_count].mT
         return information
 
-    def _sum_hessians(self, points: Array, gradients: Array, velocities: Array) -> Array:
+    def _sum_hessians(
+        self, points: Array, gradients: Array, velocities: Array, weights: Array
+    ) -> Array:
         """Sum the Hessians of log P(diary | u) at one point each, given gradients by location."""
         random_count, coefficient_count = self._random_count, len(self._locations)
         slopes = self._transform_points(points)[1]
         derivatives = self._differentiate_coefficients(points, np.ones_like(points))
         derivatives[:, :random_count] += self._spreads[:, None] * velocities
-        exponents = derivatives[:, :random_count]
+        exponents, gradients = derivatives[:, :random_count], gradients * weights[:, None]
         hessian = _sum_products(exponents, exponents * (gradients * np.abs(self._signs))[..., None])
         mixed = (gradients[..., None] * velocities).sum(axis=0)
         hessian[coefficient_count:] += mixed
         hessian[:, coefficient_count:] += mixed.T
         derivatives[:, :random_count] *= slopes[..., None]
-        information = self._compute_information(points, coefficient_count)
-        return hessian - _sum_products(derivatives, information @ derivatives)
+        information = self._compute_information(points, coefficient_count, coefficient_count)
+        return hessian - _sum_products(
+            derivatives, weights[:, None, None] * information @ derivatives
+        )
 
 
 def _sum_products(left: Array, right: Array) -> Array:

@@ -26,6 +26,7 @@ _DRAW_COUNTS = (64, 256, 1024, 4096, 16384)
 _TOLERANCE = 0.1
 _MIN_EVALUATION_COUNT = 10_000_000
 _MAX_ITERATION_COUNT = 60
+_HESSIAN_DRAW_TOTAL = 90_000
 _BATCH_SLOT_COUNT = 40_000
 _BATCH_DRAW_COUNT = 1 << 16
 
@@ -166,7 +167,7 @@ class _Problem:
         hessian_draw_count = 1
         if random_count:
             points = qmc.Sobol(random_count, seed=0).random(draw_count // 2)
-            hessian_draw_count = max(2, min(draw_count // 16, 50_000 // len(rows)))
+            hessian_draw_count = max(1, min(draw_count // 32, _HESSIAN_DRAW_TOTAL // len(rows)))
 
         def integrate_batch(batch_rows: NDArray[np.int64]) -> Derivatives:
             batch = ResidentBatch(self._terms, self._design, batch_rows, parameters)
