@@ -28,19 +28,39 @@ class FitRequest(_TaskRequest, frozen=True, tag="fit"):
     start_from: str | None = None
 
 
-TaskRequest = FitRequest
+class PredictionRequest(_TaskRequest, frozen=True, tag="predict"):
+    """fit is a finished fit, and changes maps a column to an expression for its new value."""
+
+    fit: str
+    changes: dict[str, str] = {}
 
 
-class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    task: TaskRequest
+class ElasticityRequest(_TaskRequest, frozen=True, tag="elasticities"):
+    fit: str
+    columns: tuple[str, ...]
+
+
+class ComparisonRequest(_TaskRequest, frozen=True, tag="compare"):
+    fits: tuple[str, str]
+
+
+TaskRequest = FitRequest | PredictionRequest | ElasticityRequest | ComparisonRequest
+
+
+class Budget(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     purpose: Annotated[str, Meta(min_length=1, max_length=200)]
     epsilon: float
     delta: float = DEFAULT_DELTA
 
 
-class JobRequest(PlanRequest, frozen=True, kw_only=True):
+class PlanRequest(Budget, frozen=True, kw_only=True):
+    task: FitRequest
+
+
+class JobRequest(Budget, frozen=True, kw_only=True):
     """The client chooses job_id, so repeating a request never starts a second job."""
 
+    task: TaskRequest
     job_id: JobId
     name: Annotated[str, Meta(max_length=200)] = ""
     query_timeout_seconds: Annotated[float, Meta(ge=1, le=86_400)] = DEFAULT_QUERY_TIMEOUT_SECONDS

@@ -1,10 +1,10 @@
-"""The result of a finished fit."""
+"""The results of finished jobs."""
 
 from typing import TYPE_CHECKING
 
 import numpy as np
 
-from choiceledger.api.jobs import JobDetails, Statistic
+from choiceledger.api.jobs import JobDetails, JobStatus, Statistic
 from choiceledger.client import tables
 from choiceledger.client.errors import JobError
 from choiceledger.client.ratios import Ratio, RatioStatistic, compute_ratio
@@ -14,25 +14,56 @@ if TYPE_CHECKING:
     import pandas as pd
 
 
-class FitResult:
-    """Estimates with standard errors that cover sampling error and privacy noise.
+class JobResult:
+    """A finished job.
 
     Attributes:
         job: everything that `Client.get_job` returns.
-        converged: if False, the estimates must not be used; warnings says why.
-        estimates, standard_errors: by parameter name; NaN if a parameter is not identified.
-        statistics: the log-likelihood and other measures of fit, each with its noise.
+        converged: if False, the numbers must not be used; warnings says why.
+        statistics: by name, a value and the standard deviation of its privacy noise.
     """
 
-    def __init__(self, details: JobDetails) -> None:
-        job = details.job
-        if job.kind != "fit" or job.state != "finished":
-            raise JobError(f"job {job.job_id} is a {job.state} {job.kind} job, not a finished fit")
+    def __init__(self, job: JobStatus) -> None:
+        if job.state != "finished":
+            raise JobError(f"job {job.job_id} is {job.state}, not finished")
         self.job = job
         self.job_id = job.job_id
         self.converged = job.converged
         self.warnings = job.warnings
         self.statistics: dict[str, Statistic] = job.statistics
+
+    def __repr__(self) -> str:
+        return self.summary()
+
+    def summary(self) -> str:
+        """Return the verdict, warnings, estimates and statistics as text."""
+        return tables.format_job(self.job)
+
+
+class AnalysisResult(JobResult):
+    """Predicted shares, elasticities or a comparison."""
+
+    def to_dataframe(self) -> "pd.DataFrame":
+        """Return value and noise by statistic."""
+        import pandas as pd
+
+        rows = {name: (item.value, item.noise) for name, item in self.statistics.items()}
+        frame = pd.DataFrame.from_dict(rows, "index", columns=["value", "noise"])
+        return frame.rename_axis("statistic")
+
+
+class FitResult(JobResult):
+    """Estimates with standard errors that cover sampling error and privacy noise.
+
+    Attributes:
+        estimates, standard_errors: by parameter name; NaN if a parameter is not identified.
+    """
+
+    def __init__(self, details: JobDetails) -> None:
+        job = details.job
+        if job.kind != "fit":
+            raise JobError(f"job {job.job_id} is not a fit")
+        super().__init__(job)
         self.model_text = details.model
         self.estimates = {
             name: parameter.estimate if parameter.standard_error is not None else np.nan
@@ -48,13 +79,6 @@ class FitResult:
             np.array(details.covariance or np.nan, np.float64),
             np.nan,
         )
-
-    def __repr__(self) -> str:
-        return self.summary()
-
-    def summary(self) -> str:
-        """Return the verdict, warnings, estimates and statistics as a table."""
-        return tables.format_job(self.job)
 
     def to_dataframe(self) -> "pd.DataFrame":
         """Return estimate, standard_error, t_ratio and the 95% interval, by parameter."""

@@ -3,12 +3,12 @@
 from choiceledger.api import jobs as api
 from choiceledger.api.protocol import HttpErrorCode
 from choiceledger.ledger.jobs import Job, JobState
-from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
+from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.routing import Call
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS
-from choiceledger.search.records import FitTask, Task
+from choiceledger.search import records
 
 
 def get_own_job(call: Call, job_id: str) -> Job:
@@ -19,7 +19,7 @@ def get_own_job(call: Call, job_id: str) -> Job:
     return job
 
 
-def compute_budget(request: api.PlanRequest) -> int:
+def compute_budget(request: api.Budget) -> int:
     """Return the job's rho units. The cap is an epsilon of tens of millions."""
     rho_units = convert_epsilon_to_rho_units(request.epsilon, request.delta)
     if rho_units == 0:
@@ -38,27 +38,46 @@ def validate_label(field_name: str, text: str) -> str:
     return text.strip()
 
 
-def create_task(call: Call, request: api.TaskRequest) -> Task:
+def create_task(call: Call, request: api.TaskRequest) -> records.Task:
+    match request:
+        case api.FitRequest():
+            return create_fit_task(call, request)
+        case api.PredictionRequest():
+            return records.PredictionTask((_get_fitted_model(call, request.fit),), request.changes)
+        case api.ElasticityRequest():
+            return records.ElasticityTask((_get_fitted_model(call, request.fit),), request.columns)
+        case api.ComparisonRequest():
+            if request.fits[0] == request.fits[1]:
+                raise HttpError(HttpErrorCode.BAD_REQUEST, "a comparison needs two different jobs")
+            first, second = (_get_fitted_model(call, job_id) for job_id in request.fits)
+            return records.ComparisonTask((first, second))
+
+
+def create_fit_task(call: Call, request: api.FitRequest) -> records.FitTask:
     start_values, start_covariance = {}, b""
     if request.start_from is not None:
-        job, _ = _get_finished_fit(call, request.start_from)
-        assert job.estimate is not None
+        job, _, estimate = _get_finished_fit(call, request.start_from)
         values = job.steps[-1].get_parameters()
         start_values = dict(zip(job.submission.parameter_names, values, strict=True))
-        start_covariance = job.estimate.covariance
-    return FitTask(
+        start_covariance = estimate.covariance
+    return records.FitTask(
         request.model, request.iterations, request.proposer, start_values, start_covariance
     )
 
 
-def _get_finished_fit(call: Call, job_id: str) -> tuple[Job, FitTask]:
+def _get_fitted_model(call: Call, job_id: str) -> records.FittedModel:
+    job, task, estimate = _get_finished_fit(call, job_id)
+    if not estimate.converged:
+        raise HttpError(HttpErrorCode.BAD_REQUEST, f"job {job_id!r} has not converged")
+    shortfall = estimate.statistics.get("log_likelihood_shortfall", (0.0, 0.0))
+    return records.FittedModel(task.model_text, tuple(job.steps[-1].get_parameters()), shortfall)
+
+
+def _get_finished_fit(call: Call, job_id: str) -> tuple[Job, records.FitTask, records.Estimate]:
     job = get_own_job(call, job_id)
     task = job.submission.task
-    if not isinstance(task, FitTask):
+    if not isinstance(task, records.FitTask):
         raise HttpError(HttpErrorCode.BAD_REQUEST, f"job {job_id!r} is not a fit")
-    require(
-        job.state is JobState.FINISHED,
-        ErrorCode.STALE,
-        f"job {job_id!r} is {job.state}; expected a finished fit",
-    )
-    return job, task
+    if job.state is not JobState.FINISHED or job.estimate is None:
+        raise HttpError(HttpErrorCode.BAD_REQUEST, f"job {job_id!r} is {job.state}, not finished")
+    return job, task, job.estimate

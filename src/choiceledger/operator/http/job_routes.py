@@ -18,6 +18,7 @@ from choiceledger.operator.http import job_documents
 from choiceledger.operator.http.admission import RequestClass
 from choiceledger.operator.http.job_requests import (
     compute_budget,
+    create_fit_task,
     create_task,
     get_own_job,
     validate_label,
@@ -48,7 +49,7 @@ class _StepQuery(msgspec.Struct, forbid_unknown_fields=True):
 async def plan_job(call: Call) -> api.Plan:
     request = call.decode_body(api.PlanRequest)
     rho_units = compute_budget(request)
-    task = create_task(call, request.task)
+    task = create_fit_task(call, request.task)
     description = await _run_in_model_thread(lambda: describe_task(task))
     purpose = validate_label("purpose", request.purpose)
     use = DataUse(purpose, call.caller.institution, description.column_names)
