@@ -1,16 +1,27 @@
-"""Drives a cluster of real processes through the command line, as a user does."""
+"""Drives a cluster of real processes through the command line and the Python API."""
 
+import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
 
+import msgspec
+
+from choiceledger.client.client import Client
+from choiceledger.client.config import load_config
+from choiceledger.client.connection import Connection
+from choiceledger.client.errors import UnavailableError
+from choiceledger.client.resident import ResidentClient
 from choiceledger.simulation.cluster import Cluster
-from choiceledger.simulation.processes import format_command
+from choiceledger.simulation.processes import format_command, get_state
+from choiceledger.simulation.resident_keys import derive_resident_seed
 from tests.cluster.population import PURPOSE
 
 # Generous, because a timeout only ends a test that has already failed.
@@ -46,7 +57,7 @@ def wait_until(get_value: Callable[[], _Value], timeout_seconds: float = TIMEOUT
     deadline = time.monotonic() + timeout_seconds
     while not (value := get_value()):
         assert time.monotonic() < deadline, f"the condition is false after {timeout_seconds} s"
-        time.sleep(0.1)
+        time.sleep(0.05)
     return value
 
 
@@ -67,6 +78,8 @@ class RunningCluster:
         self.environment = {**environment, "CHOICELEDGER_CONFIG": str(self.config_path)}
         self.run_json("local", "up", directory, "--population", population_directory, *options)
         self.layout = Cluster.load(directory)
+        self.client = Client(self.config_path, progress=False)
+        self._resident_connection = Connection.from_config(load_config(self.config_path), None)
 
     def run_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
         return run_command(*arguments, environment=self.environment)
@@ -106,41 +119,67 @@ class RunningCluster:
     def stop_processes(self) -> None:
         self.run_json("local", "down", self.directory)
 
+    def copy_directory(self, name: str) -> Path:
+        """Return a copy of a process's data directory, as a disk snapshot would take it."""
+        copy = Path(tempfile.mkdtemp(dir=self.directory.parent)) / name
+        self.send_signal(signal.SIGSTOP, name)
+        wait_until(lambda: get_state(self.layout.get_pid_file(name).find_process()) == "paused")
+        shutil.copytree(self.layout.get_data_directory(name), copy)
+        self.send_signal(signal.SIGCONT, name)
+        return copy
+
+    def replace_directory(self, name: str, copy: Path | None) -> None:
+        """Replace a stopped process's data directory with copy, or delete it."""
+        shutil.rmtree(self.layout.get_data_directory(name))
+        if copy:
+            shutil.copytree(copy, self.layout.get_data_directory(name))
+
     def read_log(self, name: str) -> str:
         return self.layout.get_log_path(name).read_text()
 
     # Jobs and the audit
 
-    def format_fit_arguments(
+    def submit_job(
         self, *, epsilon: float = 50, iteration_count: int | None = None, purpose: str = PURPOSE
-    ) -> list[object]:
-        options = ["--iterations", iteration_count] if iteration_count else []
-        return ["fit", self.model_path, "--purpose", purpose, "--epsilon", epsilon, *options]
+    ) -> str:
+        return self.client.submit_fit(
+            self.model_path, purpose=purpose, epsilon=epsilon, iterations=iteration_count
+        ).job_id
 
     def fit_model(self, **options: Any) -> dict[str, Any]:
-        return self.run_json(*self.format_fit_arguments(**options))
-
-    def submit_job(self, **options: Any) -> str:
-        return self.run_json(*self.format_fit_arguments(**options), "--detach")["job_id"]
+        return self.wait_for_result(self.submit_job(**options))
 
     def get_job(self, job_id: str) -> dict[str, Any]:
-        return self.run_json("job", "show", job_id)
+        return msgspec.to_builtins(self.client.get_job(job_id))
 
     def wait_for_job(self, job_id: str, predicate: Callable[[dict], bool]) -> dict[str, Any]:
         """Return the first reading that satisfies predicate. Refused reads are repeated."""
 
         def read_matching_job() -> dict[str, Any] | None:
-            result = self.run_command("job", "show", job_id, "--json")
-            job = json.loads(result.stdout) if result.stdout else None
-            if job and not predicate(job):
+            with contextlib.suppress(UnavailableError):
+                if predicate(job := self.get_job(job_id)):
+                    return job
                 assert job["state"] in ("running", "paused"), job
-                return None
-            return job
+            return None
 
         return wait_until(read_matching_job)
 
+    def wait_for_result(self, job_id: str) -> dict[str, Any]:
+        return self.wait_for_job(job_id, lambda job: job["state"] == "finished")
+
+    def wait_for_cohort(self, job_id: str, cohort_size: int) -> dict[str, Any]:
+        """Return a step that was opened after this call and has cohort_size residents."""
+        step = self.wait_for_step(job_id, 0)["step"]
+        return self.wait_for_job(
+            job_id, lambda job: job["step"] > step + 1 and job["cohort_size"] == cohort_size
+        )
+
     def wait_for_step(self, job_id: str, step: int) -> dict[str, Any]:
         return self.wait_for_job(job_id, lambda job: job["step"] >= step)
+
+    def connect_resident(self, resident_id: str) -> ResidentClient:
+        seed = derive_resident_seed(self.layout.resident_secret, resident_id)
+        return ResidentClient(seed, self._resident_connection)
 
     def get_consent(self, resident_id: str) -> dict[str, Any]:
         return self.run_json("consent", "show", resident_id)

@@ -1,11 +1,15 @@
 """The demo command."""
 
-import signal
 from typing import TYPE_CHECKING
 
 import click
 
-from choiceledger.cli.options import json_option, print_progress, print_result
+from choiceledger.cli.options import (
+    interrupt_on_termination,
+    json_option,
+    print_progress,
+    print_result,
+)
 
 if TYPE_CHECKING:
     from choiceledger.simulation.demo import DemoResult
@@ -31,7 +35,7 @@ def demo_command(preset: str, seed: int, iteration_count: int | None, as_json: b
 
     from choiceledger.simulation.demo import run_demo
 
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Exit only after cleaning up.
+    interrupt_on_termination()
     result = run_demo(preset, seed, iteration_count, print_progress)
     document = {
         **msgspec.to_builtins(result.job),

@@ -1,12 +1,16 @@
 """The local commands, which run a whole consortium on this machine."""
 
 import math
-import signal
 from pathlib import Path
 
 import click
 
-from choiceledger.cli.options import json_option, print_progress, print_result
+from choiceledger.cli.options import (
+    interrupt_on_termination,
+    json_option,
+    print_progress,
+    print_result,
+)
 
 _cluster_argument = click.argument(
     "directory", metavar="CLUSTER", type=click.Path(file_okay=False, path_type=Path)
@@ -22,7 +26,7 @@ def _require_finite(_context: click.Context, _option: click.Parameter, value: fl
 @click.group("local")
 def local_command() -> None:
     """Run a simulated consortium on this machine."""
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Roll back, as after Ctrl-C.
+    interrupt_on_termination()
 
 
 @local_command.command("up")

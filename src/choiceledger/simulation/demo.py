@@ -1,6 +1,7 @@
 """The whole job on one machine: generate, start, fit under churn, audit and stop."""
 
 import contextlib
+import functools
 import math
 import subprocess
 import time
@@ -16,6 +17,8 @@ from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger.audit import AuditReport, verify_export
+from choiceledger.simulation.cluster import Cluster
+from choiceledger.simulation.cluster_status import require_running
 from choiceledger.simulation.populations import DEMO_PURPOSE, PRESETS
 from choiceledger.simulation.processes import format_command
 from choiceledger.simulation.workspace import Workspace, open_workspace
@@ -79,7 +82,7 @@ def run_demo(
                 epsilon=spec.epsilon,
                 iterations=iteration_count,
             )
-            job = client.wait(job.job_id)
+            job = client.wait(job.job_id, on_status=functools.partial(_require_processes, cluster))
         with time_phase("audit", "Exporting and verifying the ledger"):
             audit = _audit_job(cluster / "client.toml", workspace.directory / "export", job)
         with time_phase("down", "Stopping the cluster"):
@@ -110,6 +113,13 @@ def _run_command(
                 report_progress(f"  {line}")
     if process.wait():
         raise DemoError(cause or f"`{arguments[0]}` ended with status {process.returncode}")
+
+
+def _require_processes(cluster_directory: Path, job: JobStatus | None) -> None:
+    """End a pause that an exited process explains, since nobody would restart that process."""
+    if job is None or job.state == "paused":
+        cluster = Cluster.load(cluster_directory)
+        require_running(cluster, cluster.processes)
 
 
 def _audit_job(config_path: Path, export_path: Path, job: JobStatus) -> AuditReport:

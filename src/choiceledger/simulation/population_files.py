@@ -1,10 +1,8 @@
 """Reads a population directory, and imports its diaries into a cluster's nodes."""
 
 import functools
-import multiprocessing
 import os
 from collections.abc import Sequence
-from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -13,6 +11,7 @@ from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import DiaryStore, StoreError
 from choiceledger.node.tables import read_residents
 from choiceledger.simulation.cluster import Cluster, ClusterError
+from choiceledger.simulation.process_pool import map_in_processes
 from choiceledger.simulation.resident_keys import derive_resident_seed
 from choiceledger.transport.identity import CredentialError, validate_name
 
@@ -78,23 +77,21 @@ def needs_import(cluster: Cluster, name: str) -> bool:
 
 def import_nodes(cluster: Cluster, nodes: Sequence[NodeInput]) -> None:
     sizes = {node.name: node.diary_path.stat().st_size for node in nodes}
-    tasks = [
-        (node, cluster.get_data_directory(node.name), cluster.get_import_counter_path(node.name))
-        for node in sorted(nodes, key=lambda node: -sizes[node.name])
-    ]
-    import_node = functools.partial(_import_node, cluster.resident_secret)
-    process_count = min(
-        os.cpu_count() or 1, len(nodes), sum(sizes.values()) // _MIN_BYTES_PER_PROCESS
+    nodes = sorted(nodes, key=lambda node: -sizes[node.name])
+    map_in_processes(
+        functools.partial(_import_node, cluster.resident_secret),
+        nodes,
+        [cluster.get_data_directory(node.name) for node in nodes],
+        [cluster.get_import_counter_path(node.name) for node in nodes],
+        process_count=min(
+            os.cpu_count() or 1, len(nodes), sum(sizes.values()) // _MIN_BYTES_PER_PROCESS
+        ),
     )
-    if process_count < 2:
-        list(map(import_node, tasks))
-    else:
-        with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
-            list(pool.map(import_node, tasks))
 
 
-def _import_node(resident_secret: bytes, task: tuple[NodeInput, Path, Path]) -> None:
-    node, data_directory, counter_path = task
-    derive_seed = functools.partial(derive_resident_seed, resident_secret)
-    import_diaries(data_directory, [node.diary_path], node.residents, derive_seed=derive_seed)
-    counter_path.write_text(str(DiaryStore(data_directory).read_import_counter()))
+def _import_node(
+    resident_secret: bytes, node: NodeInput, data_directory: Path, counter_path: Path
+) -> None:
+    seeds = functools.partial(derive_resident_seed, resident_secret)
+    summary = import_diaries(data_directory, [node.diary_path], node.residents, derive_seed=seeds)
+    counter_path.write_text(str(summary.import_counter))

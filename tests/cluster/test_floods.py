@@ -1,0 +1,63 @@
+"""Revocations must succeed while an operator is saturated with other requests."""
+
+import asyncio
+import functools
+from collections import Counter
+
+import aiohttp
+
+from choiceledger.node.importer import import_diaries
+from choiceledger.node.residents import ResidentRow
+from choiceledger.simulation.resident_keys import derive_resident_seed
+from choiceledger.transport.credentials import Credentials
+from tests.cluster.harness import TIMEOUT_SECONDS, wait_until
+from tests.cluster.population import PURPOSE, RESIDENT_COUNT
+
+READER_COUNT = 128
+NEW_RESIDENT_COUNT = 40_000
+MIN_REVOCATION_COUNT = 50
+
+
+async def run_during_read_flood(cluster, url, function):
+    """Return how often each HTTP status was received while function ran."""
+    credentials = Credentials.load(cluster.layout.get_credentials_directory("researcher"))
+    connector = aiohttp.TCPConnector(ssl=credentials.create_client_context(), limit=0)
+    status_counts = Counter()
+    async with asyncio.timeout(TIMEOUT_SECONDS), aiohttp.ClientSession(connector=connector) as http:
+        work = asyncio.create_task(asyncio.to_thread(function))
+
+        async def read_repeatedly():
+            while not work.done():
+                async with http.get(url) as response:
+                    await response.read()
+                    status_counts[response.status] += 1
+
+        await asyncio.gather(work, *(read_repeatedly() for _ in range(READER_COUNT)))
+    return status_counts
+
+
+def test_floods_of_reads_and_enrolments_do_not_fail_revocations(start_cluster):
+    cluster = start_cluster()
+    job_id = cluster.fit_model()["job_id"]
+    leader_address = cluster.layout.processes[cluster.wait_for_leader()].address
+    rows = [ResidentRow(f"new{index}", (PURPOSE,), 1.0) for index in range(NEW_RESIDENT_COUNT)]
+    derive_seed = functools.partial(derive_resident_seed, cluster.layout.resident_secret)
+    commit_indices = []
+
+    def revoke_and_check_enrolment():
+        resident = cluster.connect_resident(f"r{len(commit_indices) % RESIDENT_COUNT}")
+        commit_indices.append(resident.revoke_consent().commit_index)  # Raises unless confirmed.
+        if len(commit_indices) % MIN_REVOCATION_COUNT:
+            return False
+        return cluster.connect_resident(rows[-1].resident_id).revoke_consent().is_enrolled
+
+    import_diaries(cluster.layout.get_data_directory("node-0"), [], rows, derive_seed=derive_seed)
+    status_counts = asyncio.run(
+        run_during_read_flood(
+            cluster,
+            f"https://{leader_address}/v1/jobs/{job_id}",
+            lambda: wait_until(revoke_and_check_enrolment),
+        )
+    )
+    assert status_counts[200] >= READER_COUNT
+    assert commit_indices == sorted(set(commit_indices))
