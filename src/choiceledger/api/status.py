@@ -38,7 +38,7 @@ class OperatorReport(msgspec.Struct, frozen=True):
     job_counts: dict[JobState, int]
 
 
-class JobSummary(msgspec.Struct, frozen=True):
+class JobReport(msgspec.Struct, frozen=True):
     job_id: str
     name: str
     researcher: str

@@ -28,7 +28,7 @@ from choiceledger.ledger.entries import Grant, Revocation, Rule
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.transport.credentials import ConsortiumProfile
 
-# Leaves time within the promised 10 s for a command to start and for _DIRECTORY_TIMEOUT_SECONDS.
+# Together these leave 1 s of the promised 10 s for a command to start.
 _REQUEST_TIMEOUT_SECONDS = 7.0
 _DIRECTORY_TIMEOUT_SECONDS = 2.0
 _LINK_PATTERN = re.compile(r"https://(?P<address>[^/#\s]+)/resident#(?P<seed>[A-Za-z0-9_-]{43})")
@@ -88,7 +88,10 @@ class ResidentClient:
             request = RecordRequest(time.time_ns() // 1_000_000)
             return self._send_request("record", request, ResidentRecord)
         except UnavailableError as error:
-            message = "refused: no operator with a majority answered; nothing was changed"
+            if error.code == ErrorCode.REFUSED:
+                raise
+            # A read has no effect that could be unconfirmed.
+            message = "refused: no operator with a majority answered in time"
             raise UnavailableError(ErrorCode.REFUSED, message) from error
 
     def revoke_consent(self, request_id: str | None = None) -> Confirmation:

@@ -10,7 +10,7 @@ import httpx
 import msgspec
 
 from choiceledger.api import protocol
-from choiceledger.api.status import JobSummary, OperatorReport
+from choiceledger.api.status import JobReport, OperatorReport
 from choiceledger.client.errors import ApiError, UnavailableError
 from choiceledger.consensus.replica import ReplicaRole
 from choiceledger.ledger.outcomes import ErrorCode
@@ -38,7 +38,7 @@ class ConsortiumStatus(msgspec.Struct, frozen=True):
     resident_count: int
     relay_count: int | None
     job_counts: dict[str, int]
-    jobs: list[JobSummary] | None
+    jobs: list[JobReport] | None
     operators: list[OperatorProbe]
 
 
@@ -68,7 +68,7 @@ def fetch_status(
         address, report = _select_source(probes)
         jobs = None
         with contextlib.suppress(ApiError):
-            jobs = _fetch_document(client, address, "/v1/status/jobs", list[JobSummary])
+            jobs = _fetch_document(client, address, "/v1/status/jobs", list[JobReport])
     has_leader = report.role is ReplicaRole.LEADER or (
         not follows_membership and report.leader_name is not None
     )

@@ -10,7 +10,7 @@ from aiohttp import web
 from prometheus_client.core import GaugeMetricFamily, Metric
 
 from choiceledger.api.protocol import HttpErrorCode
-from choiceledger.api.status import JobSummary, OperatorReport
+from choiceledger.api.status import JobReport, OperatorReport
 from choiceledger.consensus.replica import ReplicaRole
 from choiceledger.ledger.outcomes import RejectedError
 
@@ -75,7 +75,7 @@ def collect_operator_metrics(report: OperatorReport) -> Iterator[Metric]:
     yield from prometheus_client.PROCESS_COLLECTOR.collect()
 
 
-def collect_job_metrics(jobs: Iterable[JobSummary]) -> list[Metric]:
+def collect_job_metrics(jobs: Iterable[JobReport]) -> list[Metric]:
     information = GaugeMetricFamily(
         "choiceledger_job_info",
         "A job's description.",

@@ -5,7 +5,7 @@ from collections import Counter
 
 from aiohttp import web
 
-from choiceledger.api.status import MONITORING_ROLES, JobSummary, OperatorReport
+from choiceledger.api.status import MONITORING_ROLES, JobReport, OperatorReport
 from choiceledger.ledger.jobs import JobState
 from choiceledger.operator.http import metrics
 from choiceledger.operator.http.admission import RequestClass
@@ -40,12 +40,12 @@ async def get_report(call: Call) -> OperatorReport:
     )
 
 
-async def list_jobs(call: Call) -> list[JobSummary]:
+async def list_jobs(call: Call) -> list[JobReport]:
     """Return the active jobs, then the latest ended ones. Estimates need a linearizable read."""
     table = call.service.state.jobs
     ended = (job for job in reversed(table.jobs.values()) if job.job_id not in table.active)
     return [
-        JobSummary(
+        JobReport(
             job_id=job.job_id,
             name=job.submission.name,
             researcher=job.submission.researcher,

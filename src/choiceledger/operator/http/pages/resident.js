@@ -188,7 +188,7 @@ function showBackupLinks() {
     .filter((origin) => origin !== location.origin)
     .map((origin) => {
       const href = `${origin}/resident${location.hash}`;
-      return createElement("li", {}, createElement("a", { href }, new URL(origin).host));
+      return createElement("li", {}, createElement("a", { href }, `Backup link at ${new URL(origin).host}`));
     });
   getElement("backup-links").replaceChildren(...items);
   getElement("links").hidden = false;
