@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,6 +15,9 @@ from choiceledger.api.residents import SignedRequest
 from choiceledger.client.connection import create_anonymous_context
 from choiceledger.client.errors import ApiError, ConfigError, UnavailableError
 from choiceledger.client.resident import PrivateLink, ResidentClient
+from choiceledger.simulation.processes import format_command
+from choiceledger.transport.authority import create_authority, issue_certificate
+from choiceledger.transport.identity import Identity, Role
 from tests.cluster.harness import get_error_line, run_command
 from tests.residents.support import (
     OPERATOR_NAMES,
@@ -196,6 +200,34 @@ def test_unanswered_attempt_is_unconfirmed(shared_cluster):
                 resident.revoke_consent()
             assert time.monotonic() - start_time < REVOCATION_DEADLINE_SECONDS
     assert caught.value.code == "unconfirmed"
+
+
+def test_link_works_under_a_public_certificate(shared_cluster, tmp_path):
+    public_authority = create_authority()
+    (tmp_path / "authority.pem").write_bytes(public_authority.certificate_pem)
+    public_key = issue_certificate(
+        public_authority, Identity(Role.OPERATOR, "web"), ["localhost"], 1
+    )
+    key_path = tmp_path / "public.pem"
+    key_path.write_bytes(public_key.encode_pem())
+    link = format_link(shared_cluster, "r12").replace("127.0.0.1", "localhost")
+    address = PrivateLink.parse(link).address
+    shared_cluster.kill_processes("operator-0")
+    directory = shared_cluster.layout.get_data_directory("operator-0")
+    options = ["--public-certificate", key_path, key_path, "--public-address", address]
+    command = format_command("choiceledger", "operator", "run", directory, *options)
+    with subprocess.Popen(command, env=shared_cluster.environment) as operator:
+        try:
+            wait_for_agreement(shared_cluster)
+            resident = ResidentClient.from_link(link, tmp_path / "authority.pem")
+            with resident.connection:
+                assert resident.connection.view.get_addresses() == {address: address}
+                assert resident.revoke_consent().resident_id == "r12"
+                assert resident.get_record().is_revoked
+        finally:
+            operator.terminate()
+    shared_cluster.start_processes()
+    wait_for_agreement(shared_cluster)
 
 
 def test_revocation_without_a_majority_is_refused_and_has_no_effect(shared_cluster):

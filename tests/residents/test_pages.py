@@ -8,6 +8,7 @@ import pytest
 from playwright.sync_api import expect
 
 from choiceledger import Client
+from choiceledger.client.config import load_config
 from tests.cluster.population import write_small_population
 from tests.residents.support import (
     MARKUP,
@@ -150,6 +151,20 @@ def test_refused_is_explained(cluster, page):
     )
     click_button(page, "Withdraw my consent")
     expect(page.get_by_role("status")).to_contain_text("Refused: nothing was changed")
+
+
+def test_status_page_lists_jobs_to_an_auditor_as_text(cluster, browser):
+    origin = f"https://{get_address(cluster, 'operator-0')}"
+    directory = load_config(cluster.config_path).get_directory("auditor")
+    identity_path = directory / "credentials" / "identity.pem"
+    certificate = {"origin": origin, "certPath": identity_path, "keyPath": identity_path}
+    with browser.new_context(
+        ignore_https_errors=True, client_certificates=[certificate]
+    ) as context:
+        page = context.new_page()
+        page.goto(f"{origin}/status")
+        expect(page.get_by_role("cell", name=MARKUP, exact=True)).to_be_visible()
+        assert page.locator("img, b").count() == 0
 
 
 def test_pages_without_a_majority(cluster, page):
