@@ -56,18 +56,22 @@ class SurveyModel:
             for index in range(1, 5)
         )
 
+    def read_table(self, directory: Path) -> pd.DataFrame:
+        """Return one row per choice, with its owner in resident_id."""
+        if self.survey == "swissmetro":
+            table = pd.read_csv(directory / "swissmetro.dat", sep="\t")
+            return table.rename(columns={"ID": "resident_id"})
+        long_table = pd.read_csv(directory / "electricity_long.csv")
+        table = long_table.pivot(index="chid", columns="alt", values=[*_ELECTRICITY_ATTRIBUTES])
+        table.columns = [f"{name}_{index}" for name, index in table.columns]
+        chosen = long_table[long_table["choice"] == 1].set_index("chid")
+        return table.assign(choice=chosen["alt"], resident_id=chosen["id"])
+
     def read_diaries(self) -> Diaries:
         if not DATA_DIRECTORY.is_dir():
             pytest.skip(f"the surveys are not in {DATA_DIRECTORY}")
-        if self.survey == "swissmetro":
-            table = pd.read_csv(DATA_DIRECTORY / "swissmetro.dat", sep="\t")
-            owners = table["ID"]
-        else:
-            long_table = pd.read_csv(DATA_DIRECTORY / "electricity_long.csv")
-            table = long_table.pivot(index="chid", columns="alt", values=[*_ELECTRICITY_ATTRIBUTES])
-            table.columns = [f"{name}_{index}" for name, index in table.columns]
-            chosen = long_table[long_table["choice"] == 1].set_index("chid")
-            table["choice"], owners = chosen["alt"], chosen["id"]
+        table = self.read_table(DATA_DIRECTORY)
+        owners = table.pop("resident_id")
         assert owners.is_monotonic_increasing
         trip_counts = np.unique(owners, return_counts=True)[1]
         columns = {name: table[name].to_numpy(np.float64) for name in table}
