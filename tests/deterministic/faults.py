@@ -46,6 +46,7 @@ class FaultInjector:
             self.crash_leader_at_next_write: 2,
             self.crash_all_operators: 0.3,
             self.pause_process: 2,
+            self.pause_and_isolate_leader: 1,
             self.jump_clock: 1,
             self.partition_network: 2,
             self.isolate_process: 2,
@@ -90,6 +91,15 @@ class FaultInjector:
         process = self._choose_process()
         process.pause()
         self._cluster.scheduler.schedule(2 * self._draw_duration_ms(), process.resume)
+
+    def pause_and_isolate_leader(self) -> None:
+        """The leader wakes after its successor is elected, and does not know that."""
+        cluster = self._cluster
+        if leader := cluster.find_leader():
+            leader.pause()
+            cluster.partition([leader], [o for o in cluster.operators.values() if o is not leader])
+            cluster.scheduler.schedule(self._random.uniform(800, 1500), leader.resume)
+            cluster.scheduler.schedule(2500, self.heal_network)
 
     def jump_clock(self) -> None:
         magnitude_ms = self._random.choice([500, 60_000, 10**9])

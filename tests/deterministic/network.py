@@ -58,6 +58,7 @@ class Network:
     def replay_frames(self, recipient_name: str) -> None:
         """Deliver some of the recent frames to a process again, in random order."""
         draw = self._scheduler.random.random
+        probability = draw() ** 2
         for delivery in self._recent_deliveries[recipient_name]:
-            if draw() < 0.5:
+            if draw() < probability:
                 self._scheduler.schedule(20 * draw(), *delivery)

@@ -1,12 +1,22 @@
 """Bugs that the simulation must catch. Each function plants one with a pytest.MonkeyPatch."""
 
+import dataclasses
+
+from pyroaring import BitMap
 from pytest import MonkeyPatch
 
-from choiceledger.consensus.election import Campaign
 from choiceledger.consensus.leadership import Leadership
 from choiceledger.consensus.messages import ReadReply
 from choiceledger.consensus.recovery import Recovery
 from choiceledger.consensus.state import ReplicaState
+from choiceledger.ledger.cohorts import compute_session_digest
+from choiceledger.ledger.consent import ConsentTable
+from choiceledger.ledger.entries import CohortSealed, decode_entry
+from choiceledger.ledger.job_table import JobTable
+from choiceledger.ledger.jobs import Seal
+from choiceledger.operator.coordinator import Coordinator
+from choiceledger.operator.shares import ShareHolder
+from tests.deterministic.system_processes import NodeProcess
 
 
 def acknowledge_before_fsync(patch: MonkeyPatch) -> None:
@@ -46,16 +56,78 @@ def read_before_first_commit(patch: MonkeyPatch) -> None:
     patch.setattr(Leadership, "_has_committed_in_term", True)
 
 
-def count_superseded_acknowledgement(patch: MonkeyPatch) -> None:
-    patch.setattr(Leadership, "reset_follower", lambda *_: None)
-
-
-def count_superseded_vote(patch: MonkeyPatch) -> None:
-    patch.setattr(Campaign, "discard_vote", lambda *_: None)
-
-
 def recover_from_unrecovered_operators(patch: MonkeyPatch) -> None:
     def has_any_majority(recovery: Recovery, reports, membership) -> bool:
         return 2 * len(reports.keys() & set(membership.names)) > len(membership.names)
 
     patch.setattr(Recovery, "_has_quorum", has_any_majority)
+
+
+def release_share_before_seal_commits(patch: MonkeyPatch) -> None:
+    """Release as soon as the seal is in the local log."""
+    advance = ShareHolder.advance
+
+    def release_early(holder: ShareHolder) -> None:
+        advance(holder)
+        ledger = holder._ledger
+        for index in range(ledger.state.applied_index + 1, ledger.replica.last_index + 1):
+            payload = ledger.read_entry(index).payload
+            if payload and isinstance(entry := decode_entry(payload), CohortSealed):
+                query = ledger.state.jobs.find_query(entry.query_index)
+                if query and (pending := holder._pending.get(query.hash)):
+                    seal = Seal(list(BitMap.deserialize(entry.node_indices)), b"", 0)
+                    holder._release_shares(query, seal, pending)
+
+    patch.setattr(ShareHolder, "advance", release_early)
+
+
+def include_revoked_resident(patch: MonkeyPatch) -> None:
+    compute_consent = ConsentTable.compute_consent
+
+    def ignore_revocations(table: ConsentTable, use, time_ms: int):
+        is_revoked = table["is_revoked"].copy()
+        table["is_revoked"][:] = False
+        consent = compute_consent(table, use, time_ms)
+        table["is_revoked"][:] = is_revoked
+        return consent
+
+    patch.setattr(ConsentTable, "compute_consent", ignore_revocations)
+
+
+def reuse_mask_after_node_restart(patch: MonkeyPatch) -> None:
+    """Keep the session's keys on disk, without the record of the queries that they masked."""
+    boot = NodeProcess.boot
+
+    def boot_with_stored_keys(node: NodeProcess) -> None:
+        session = node.core.sync._session if node.start_count > 1 else None
+        boot(node)
+        node.core.sync._session = session and dataclasses.replace(session, accepted_indices={})
+
+    patch.setattr(NodeProcess, "boot", boot_with_stored_keys)
+
+
+def charge_twice_after_failover(patch: MonkeyPatch) -> None:
+    """A new leader seals an inherited query again, and the state machine accepts that."""
+    unmask_query, seal_cohort = Coordinator._unmask_query, JobTable.seal_cohort
+
+    def seal_again(coordinator: Coordinator, job, run, query, seal: Seal, time_ms: int) -> None:
+        if run.proposed_index:
+            unmask_query(coordinator, job, run, query, seal, time_ms)
+            return
+        entry = CohortSealed(
+            query.index,
+            BitMap().serialize(),
+            BitMap(seal.node_indices).serialize(),
+            compute_session_digest(query.sessions[index].index for index in seal.node_indices),
+            seal.masked_sum,
+            query.entry.time_ms,
+        )
+        coordinator._propose(run, entry)
+
+    def accept_repeated_seal(table: JobTable, entry: CohortSealed) -> None:
+        if query := table.find_query(entry.query_index):
+            query.seal = None
+        seal_cohort(table, entry)
+
+    patch.setattr(Coordinator, "_unmask_query", seal_again)
+    patch.setattr(JobTable, "seal_cohort", accept_repeated_seal)

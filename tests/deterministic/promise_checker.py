@@ -58,6 +58,8 @@ class PromiseChecker:
         self.model = ConsentModel()
         self.counts: Counter[str] = Counter()
         self.request_indexes: dict[bytes, int] = {}
+        # A directed test that corrupts a sum sets this.
+        self.expects_wrong_check_words = False
         self._refused_messages: set[bytes] = set()
         self._queries: dict[int, _Query] = {}
         self._queries_by_hash: dict[bytes, _Query] = {}
@@ -89,7 +91,8 @@ class PromiseChecker:
             case entries.StepCommitted():
                 self._check_step(entry)
             case entries.QueryVoided():
-                require("check words" not in entry.reason, "P2: a sum does not match its cohort")
+                is_expected = self.expects_wrong_check_words or "check words" not in entry.reason
+                require(is_expected, "P2: a sum does not match its cohort")
             case entries.JobFailed():
                 is_expected = entry.reason.startswith(_EXPECTED_FAILURE_REASONS)
                 require(is_expected, f"progress: job failed: {entry.reason}")

@@ -49,6 +49,11 @@ class System(Cluster):
             is_blocked(client.name, server.name) or is_blocked(server.name, client.name)
         )
 
+    def list_entries(self, entry_type: type) -> list:
+        """Return the committed payloads of one type, in log order."""
+        payloads = (entries.decode_entry(each.payload) for each in self.log.entries if each.payload)
+        return [payload for payload in payloads if isinstance(payload, entry_type)]
+
     def get_job(self, job_id: str) -> Job | None:
         return self.promises.reference.jobs.jobs.get(job_id)
 
@@ -126,8 +131,10 @@ class System(Cluster):
         """Submit command, as a client that retries does, and return its index."""
 
         def try_command() -> int:
-            outcomes = self.submit_command(self.wait_for_leader(), command, is_first_attempt=False)
-            (outcome,) = self.wait_until(lambda: outcomes, "outcome")
+            leader = self.wait_for_leader()
+            outcomes = self.submit_command(leader, command, is_first_attempt=False)
+            self.wait_until(lambda: outcomes or not leader.is_running, "outcome")
+            outcome = outcomes[0] if outcomes else Outcome(0, ErrorCode.UNCONFIRMED)
             is_retryable = outcome.error in (None, ErrorCode.REFUSED, ErrorCode.UNCONFIRMED)
             require(is_retryable, f"progress: {outcome.message}")
             return outcome.index

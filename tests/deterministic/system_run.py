@@ -57,9 +57,9 @@ class SystemFaultInjector(FaultInjector):
         node = self._random.choice(self._founding_nodes)
         node.crash()
         node.start()
-        self._system.scheduler.schedule(
-            self._random.uniform(0, 500), self._system.network.replay_frames, node.name
-        )
+        for _ in range(3):
+            delay_ms = self._random.uniform(0, 500)
+            self._system.scheduler.schedule(delay_ms, self._system.network.replay_frames, node.name)
 
     def restore_node(self) -> None:
         node = self._random.choice(self._founding_nodes)

@@ -1,0 +1,29 @@
+import pytest
+
+from tests.deterministic import planted_bugs as bugs
+from tests.deterministic.consensus_run import run_consensus_seed
+from tests.deterministic.scheduler import InvariantError
+from tests.deterministic.system_run import run_system_seed
+
+MAX_SEED_COUNT = 1000
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "run_seed", "expected_message"),
+    [
+        (bugs.acknowledge_before_fsync, run_system_seed, "P1"),
+        (bugs.vote_without_recovery, run_system_seed, "P1"),
+        (bugs.read_without_quorum, run_system_seed, "P5: stale read"),
+        (bugs.release_share_before_seal_commits, run_system_seed, "P4: a mask share left"),
+        (bugs.include_revoked_resident, run_system_seed, "P3: a resident without consent"),
+        (bugs.reuse_mask_after_node_restart, run_system_seed, "P4: one mask covers two values"),
+        (bugs.charge_twice_after_failover, run_system_seed, "P4: a query was sealed and charged"),
+        (bugs.read_before_first_commit, run_consensus_seed, "P5: stale read"),
+        (bugs.recover_from_unrecovered_operators, run_consensus_seed, "P1"),
+    ],
+)
+def test_planted_bug_is_caught(monkeypatch, plant_bug, run_seed, expected_message):
+    plant_bug(monkeypatch)
+    with pytest.raises(InvariantError, match=expected_message):
+        for seed in range(MAX_SEED_COUNT):
+            run_seed(3, seed)
