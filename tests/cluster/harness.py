@@ -139,6 +139,10 @@ class RunningCluster:
 
     # Jobs and the audit
 
+    def format_fit_arguments(self, *, iteration_count: int) -> list[object]:
+        budget = ["--purpose", PURPOSE, "--epsilon", 50]
+        return ["fit", self.model_path, *budget, "--iterations", iteration_count]
+
     def submit_job(
         self, *, epsilon: float = 50, iteration_count: int | None = None, purpose: str = PURPOSE
     ) -> str:

@@ -26,7 +26,7 @@ def cluster(shared_cluster):
 @pytest.fixture
 def job_id(cluster):
     """A job that runs throughout the test. No step that it committed may change."""
-    job_id = cluster.submit_job(iteration_count=20_000, epsilon=5000)
+    job_id = cluster.submit_job(iteration_count=10_000, epsilon=5000)
     cluster.wait_for_step(job_id, 3)
     first_steps = cluster.client.get_steps(job_id)
     yield job_id

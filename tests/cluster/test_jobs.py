@@ -97,8 +97,7 @@ def test_concurrent_jobs_share_an_allowance_without_overspending(cluster):
 
 
 def test_job_outlives_its_client(cluster):
-    arguments = ["fit", cluster.model_path, "--purpose", PURPOSE, "--epsilon", 50]
-    arguments += ["--iterations", 100, "--job-id", "orphan"]
+    arguments = [*cluster.format_fit_arguments(iteration_count=100), "--job-id", "orphan"]
     command = format_command("choiceledger", *arguments)
     with subprocess.Popen(command, env=cluster.environment) as client:
         wait_until(lambda: "orphan" in [job.job_id for job in cluster.client.list_jobs()])
