@@ -98,7 +98,7 @@ def test_another_consortium_can_neither_sign_nor_substitute_a_ledger(builder, tm
 @pytest.mark.parametrize(
     ("entry_type", "changes", "message"),
     [
-        (entries.StepCommitted, {"accepted_index": 0}, "the rule gives 1"),
+        (entries.StepCommitted, {"accepted_index": 0}, "rule gives 1"),
         (entries.StepCommitted, {"sums": bytes(24)}, "check words"),
         (
             entries.CohortSealed,

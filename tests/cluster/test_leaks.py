@@ -186,12 +186,12 @@ def test_released_noise_covers_the_charge(start_cluster, tmp_path, has_dropouts)
     population = write_small_population(tmp_path / "population", resident_count=900, node_count=6)
     offline_fraction = 0.03 if has_dropouts else 0
     cluster = start_cluster("--offline-fraction", offline_fraction, population=population)
-    # At this epsilon the diaries' part of a sum is below a tenth of the noise.
-    job_id = cluster.submit_job(epsilon=0.002, iteration_count=500)
+    # At this epsilon the diaries account for less than 1% of the variance of the sums.
+    job_id = cluster.submit_job(epsilon=0.005, iteration_count=800)
     if has_dropouts:
         cluster.wait_for_step(job_id, 1)
         cluster.kill_processes("node-0", "node-1")
-    cluster.wait_for_job(job_id, lambda job: job["state"] == "finished")
+    cluster.wait_for_result(job_id)
 
     standardized, node_counts = [], set()
     for query, words in replay_steps(cluster, job_id):
