@@ -13,7 +13,7 @@ from choiceledger.cli.options import config_option, json_option, operator_option
 if TYPE_CHECKING:
     from choiceledger.ledger.audit import AuditReport
 
-_file_argument = click.argument("file", type=click.Path(path_type=Path))
+_file_argument = click.argument("file", type=click.Path(path_type=Path, dir_okay=False))
 _genesis_option = click.option(
     "--genesis-hash",
     metavar="HEX",
