@@ -53,7 +53,7 @@ class Deviations:
 
 
 def write_survey_population(table: pd.DataFrame, directory: Path) -> int:
-    """Write as many copies of each respondent as the minimum cohort needs, and return that count."""
+    """Copy each respondent until the minimum cohort is reached, and return the copy count."""
     copy_count = math.ceil(MINIMUM_COHORT_SIZE / table.resident_id.nunique())
     trips = pd.concat(
         table.assign(resident_id=table.resident_id * copy_count + i) for i in range(copy_count)
