@@ -202,7 +202,6 @@ class NodeProcess(Process):
         self.checkpoint: Checkpoint | None = None
         self.relay: RelayProcess | None = None
         self._system = system
-        self._attempt_count = node_index
         self._generator = np.random.default_rng(system.scheduler.random.getrandbits(64))
 
     @property
@@ -211,6 +210,7 @@ class NodeProcess(Process):
 
     def boot(self) -> None:
         self.relay = None
+        self._attempt_count = self.node_index
         self._scorer = Scorer(fixtures.SecretVectorSource, self._sample_noise)
         self._contribution: Contribution | None = None
         self.core = node_core.NodeCore(

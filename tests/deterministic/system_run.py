@@ -12,7 +12,7 @@ from tests.deterministic.system import System
 from tests.deterministic.system_processes import NodeProcess, OperatorProcess
 
 FAULT_DURATION_MS = 10_000
-_PROGRESS_TIMEOUT_MS = 120_000
+_PROGRESS_TIMEOUT_MS = 60_000
 _REVOCABLE_NODE_INDEX = 4
 _LATE_RESIDENT_COUNT = 3
 
