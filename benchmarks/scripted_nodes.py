@@ -30,6 +30,7 @@ from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 from choiceledger.transport.links import maintain_link
 
+NODES_PER_RELAY = 125
 COLUMN_NAMES = tuple(parse_model(PRESETS["metro"].model_text).column_names)
 decode_message = msgspec.msgpack.Decoder(RelayToNode).decode
 
@@ -77,7 +78,7 @@ async def run_nodes(consortium, node_indices, resident_count, credentials_direct
         consortium.issue_credentials(Role.NODE, f"scripted-{index}", directory, institution="none")
         credentials = Credentials.load(directory)
         node = ScriptedNode(credentials, resident_count, generator)
-        first = index % len(credentials.relay_addresses)
+        first = index // NODES_PER_RELAY % len(credentials.relay_addresses)
         addresses = credentials.relay_addresses[first:] + credentials.relay_addresses[:first]
         ticks = run_periodically(TICK_INTERVAL_MS, lambda n=node: n.core.tick(read_monotonic_ms()))
         tasks += map(
