@@ -22,9 +22,9 @@ MAX_FEATURE_MAGNITUDE = 1e15
 class Terms:
     """The utilities as a sparse sum: alternative += coefficient * feature, for each term.
 
-    Coefficients are indexed with the random ones first. The last index stands for the constant 1,
-    which multiplies the part of a utility that has no parameter. Terms are sorted by alternative,
-    then by coefficient.
+    Coefficients are indexed in the order normal, lognormal, not random. The last index stands for
+    the constant 1, which multiplies the part of a utility that has no parameter. Terms are sorted
+    by alternative, then by coefficient.
 
     Attributes:
         expressions: one per feature; terms with equal expressions share a feature.
@@ -118,7 +118,9 @@ class Design:
 
 
 def build_terms(model: Model) -> Terms:
-    ordered = sorted(model.coefficients, key=lambda coefficient: coefficient.spread is None)
+    ordered = sorted(
+        model.coefficients, key=lambda item: (not item.spread, abs(item.exponential_sign))
+    )
     feature_indexes: dict[Expression, int] = {}
     terms = [
         (alternative_index, index, feature_indexes.setdefault(expression, len(feature_indexes)))
@@ -138,7 +140,7 @@ def build_terms(model: Model) -> Terms:
         features,
         np.array([extended.index(parameter) for parameter in (*locations, None, *spreads)]),
         np.array([*(parameter.value for parameter in fixed), 1.0]),
-        np.array([item.exponential_sign for item in model.random_coefficients], np.float64),
+        np.array([item.exponential_sign for item in ordered if item.spread], np.float64),
     )
 
 

@@ -19,7 +19,7 @@ from choiceledger.model.design import Design, Terms
 
 Array = NDArray[np.float64]
 
-_LOGISTIC_SCALE = 0.64
+_LOGISTIC_SCALE = 0.7
 _MAX_EXPONENT = 100.0
 _MAX_NEWTON_STEP = 3.0
 _CACHED_ELEMENT_COUNT = 1 << 17

@@ -11,6 +11,7 @@ from choiceledger.model.kernel.scoring import Batch, Residents, score_residents
 from choiceledger.model.kernel.simd import LANE_COUNT
 from choiceledger.model.kernel.workspace import (
     WIDTH,
+    Workspace,
     allocate_aligned,
     allocate_workspace,
     build_layout,
@@ -20,9 +21,8 @@ from choiceledger.model.specification import parse_model
 from choiceledger.model.structure import Model
 
 MAX_DRAW_COUNT = 4096
-# A short diary has a skewed posterior and is cheap, so it gets the direct loop and more draws.
-_MAX_SHORT_TRIP_COUNT = 32
-_SHORT_DRAW_FACTOR = 2
+# A short diary is cheap and its posterior skewed, so it gets the direct loop and twice the draws.
+_MAX_SHORT_TRIP_COUNT = 12
 
 
 @dataclass(frozen=True)
@@ -72,11 +72,18 @@ class LikelihoodEvaluator:
         return variances[:, self._terms.parameter_coefficients]
 
     def score_candidates(
-        self, candidates: NDArray[np.floating], rows: ArrayLike, draw_count: int = 16
+        self,
+        candidates: NDArray[np.floating],
+        rows: ArrayLike,
+        draw_count: int = 16,
+        *,
+        exact: bool = False,
     ) -> Scores:
         """Score candidates, shape (at most 64, parameter_count) in reported units, for rows.
 
-        draw_count is rounded up to a multiple of 16; short diaries get more.
+        draw_count is rounded up to a multiple of 16. Slopes at candidate 0 are unbiased either way.
+        Without `exact`, which takes several times as long, curvatures in the spreads are
+        approximate (journal/likelihood-method.md).
         """
         candidate_count = len(candidates)
         if candidates.shape[1:] != (self._parameter_count,) or not 0 < candidate_count <= WIDTH:
@@ -85,29 +92,41 @@ class LikelihoodEvaluator:
             raise ValueError(f"{draw_count=} is outside [1, {MAX_DRAW_COUNT}]")
         # Indexing checks the bounds, which the kernel does not.
         rows = np.arange(len(self.trip_counts))[np.asarray(rows, np.int64)]
-        is_long = (self.trip_counts[rows] > _MAX_SHORT_TRIP_COUNT) & bool(self._terms.random_count)
+        differences = np.zeros((len(rows), candidate_count), np.float32)
+        log_likelihoods = np.zeros(len(rows))
+        random_states = self._generator.integers(2**64, size=len(rows), dtype=np.uint64)
         draw_count = -(-draw_count // LANE_COUNT) * LANE_COUNT
-        short_draw_count = _SHORT_DRAW_FACTOR * draw_count if self._terms.random_count else 1
-        batch = Batch(
-            len(rows),
-            rows,
-            np.where(is_long, draw_count, short_draw_count),
-            is_long.view(np.uint8),
-            self._generator.integers(2**64, size=len(rows), dtype=np.uint64),
-            allocate_aligned(len(rows), WIDTH),
-            np.zeros(len(rows)),
-        )
-        work = allocate_workspace(self._layout, max(draw_count, short_draw_count))
-        padding = np.repeat(candidates[:1], WIDTH - candidate_count, axis=0)
+        is_long = self.trip_counts[rows] > _MAX_SHORT_TRIP_COUNT
+        groups = [(is_long, draw_count, not exact), (~is_long, 2 * draw_count, False)]
+        if not self._terms.random_count:
+            groups = [(np.ones_like(is_long), 1, False)]
+        for is_member, group_draw_count, may_factorize in groups:
+            row_count = int(is_member.sum())
+            batch = Batch(
+                row_count,
+                may_factorize,
+                rows[is_member],
+                random_states[is_member],
+                allocate_aligned(row_count, WIDTH),
+                np.zeros(row_count),
+            )
+            work = self._prepare_workspace(candidates, group_draw_count)
+            score_residents(self._layout, work, self._residents, batch)
+            differences[is_member] = batch.differences[:, :candidate_count]
+            log_likelihoods[is_member] = batch.log_likelihoods
+        is_invalid = ~(np.isfinite(differences).all(axis=1) & np.isfinite(log_likelihoods))
+        differences[is_invalid] = log_likelihoods[is_invalid] = 0
+        return Scores(differences, log_likelihoods)
+
+    def _prepare_workspace(self, candidates: NDArray[np.floating], draw_count: int) -> Workspace:
+        work = allocate_workspace(self._layout, len(candidates), draw_count)
+        padding = np.repeat(candidates[:1], WIDTH - len(candidates), axis=0)
         locations, spreads = self._terms.expand_parameters(np.concatenate([candidates, padding]))
         work.locations[:] = locations.T
         work.spreads[:] = np.abs(spreads.T)
         work.changes[:] = (locations - locations[0]).T
         work.coefficients[:] = locations[0]
-        score_residents(self._layout, work, self._residents, batch)
-        is_invalid = ~(np.isfinite(batch.differences).all(1) & np.isfinite(batch.log_likelihoods))
-        batch.differences[is_invalid] = batch.log_likelihoods[is_invalid] = 0
-        return Scores(batch.differences[:, :candidate_count], batch.log_likelihoods)
+        return work
 
 
 def compile_kernels() -> None:

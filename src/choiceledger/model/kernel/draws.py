@@ -13,7 +13,7 @@ import numpy as np
 from choiceledger.model.kernel.simd import Pointer, compile_function
 from choiceledger.model.kernel.workspace import Workspace
 
-_LOGISTIC_SCALE = 0.64
+_LOGISTIC_SCALE = 0.75
 
 
 @compile_function
@@ -27,14 +27,12 @@ def draw_uniform(state: Pointer) -> float:
 
 
 @compile_function
-def generate_draws(
-    work: Workspace, random_count: int, draw_count: int, retained: Pointer, state: Pointer
-) -> None:
+def generate_draws(work: Workspace, random_count: int, retained: Pointer, state: Pointer) -> None:
     """Fill in the draws, and start their log-weights at minus their log-density.
 
     `retained` holds the quantiles of draw 0, or NaN to draw it afresh.
     """
-    pair_count = (draw_count + 1) // 2
+    draw_count, pair_count = work.draw_count, (work.draw_count + 1) // 2
     for k in range(random_count):
         # A pair shares one stratum of the lower half of the quantiles.
         quantile = draw_uniform(state) if math.isnan(retained[k]) else retained[k]

@@ -37,8 +37,8 @@ from choiceledger.model.kernel.workspace import (
     store_wide,
 )
 
-# With features below 1e15, a lognormal coefficient up to exp(40) keeps utilities finite.
-_MAX_EXPONENT = 40.0
+# Keeps a lognormal coefficient within float32. Far smaller ones already decide every choice.
+_MAX_EXPONENT = 30.0
 _MAX_NEWTON_EVALUATION_COUNT = 60
 # The squared distance to the mode, in posterior standard deviations, that ends the iteration.
 _NEWTON_TOLERANCE = 0.02
@@ -72,19 +72,30 @@ def fit_proposals(
                 step[k] *= 0.3
             continue
         best_value = value
-        _factorize_posteriors(layout, work, mode)
-        transform_draw(layout, work, work.origin, work.centres)
+        for k in range(random_count):
+            change = fill_tile(0, WIDE)
+            for m in range(random_count, layout.coefficient_count - 1):
+                change -= work.information[m * random_count + k] * load_wide(work.changes, m)
+            store_wide(work.gradient_changes, k, change)
+            store_wide(work.centres, k, fill_tile(work.coefficients[k], WIDE))
+            store_wide(work.exponents, k, fill_tile(mode[k], WIDE))
+        _factorize_posteriors(layout, work)
+        _locate_centres(layout, work)
         decrement, largest_step = 0.0, _MAX_NEWTON_STEP
         for k in range(random_count):
-            step[k] = work.standardized[k * WIDTH] - point[k]
+            step[k] = work.means[k * WIDTH] - point[k]
             slope = work.jacobians[k * WIDTH] * work.gradient[k] - point[k]
             decrement += step[k] * slope
             largest_step = max(largest_step, abs(step[k]))
         if not decrement > _NEWTON_TOLERANCE:
-            return
+            break
         for k in range(random_count):
             step[k] *= _MAX_NEWTON_STEP / largest_step
             point[k] += step[k]
+    if layout.exponential_signs[random_count - 1]:
+        # A lognormal coefficient's slope differs by candidate, so linearize again at each centre.
+        _factorize_posteriors(layout, work)
+        _locate_centres(layout, work)
 
 
 @compile_function
@@ -93,17 +104,45 @@ def transform_draw(layout: Layout, work: Workspace, draw: Pointer, coefficients:
     random_count = layout.random_count
     squared_norm = fill_tile(0, WIDE)
     for k in range(random_count - 1, -1, -1):
-        value = load_wide(work.whitened_means, k) + draw[k]
-        for m in range(random_count - 1, k, -1):
-            value -= load_wide(work.factor, m * random_count + k) * load_wide(work.standardized, m)
-        value *= load_wide(work.factor, k * random_count + k)
-        store_wide(work.standardized, k, value)
-        squared_norm += value * value
-        value = load_wide(work.locations, k) + load_wide(work.spreads, k) * value
+        deviation = _substitute_backward(
+            layout, work, k, fill_tile(draw[k], WIDE), work.by_coefficient
+        )
+        point = load_wide(work.means, k) + deviation
+        squared_norm += point * point
+        change = load_wide(work.spreads, k) * deviation
         if layout.exponential_signs[k]:
-            value = layout.exponential_signs[k] * exp(minimum(value, _MAX_EXPONENT))
-        store_wide(coefficients, k, value)
+            growth = exp(minimum(change, _MAX_EXPONENT))
+            store_wide(coefficients, k, load_wide(work.centres, k) * growth)
+            # The data tie other coefficients to this one, not to its logarithm, so they follow a
+            # curved ridge. The map stays triangular, and its determinant unchanged.
+            deviation += (growth - 1 - change) / maximum(load_wide(work.spreads, k), 1e-2)
+        else:
+            store_wide(coefficients, k, load_wide(work.centres, k) + change)
+        store_wide(work.by_coefficient, k, deviation)
     return -0.5 * squared_norm
+
+
+@compile_function
+def _substitute_backward(
+    layout: Layout, work: Workspace, k: int, right_side: Tile, solution: Pointer
+) -> Tile:
+    """Return row k of the solution of factor.T @ x = right side, given its later rows."""
+    column = work.factor + k * WIDTH
+    for m in range(layout.random_count - 1, k, -1):
+        right_side -= load_wide(column, m * layout.random_count) * load_wide(solution, m)
+    return right_side * load_wide(column, k * layout.random_count)
+
+
+@compile_function
+def _locate_centres(layout: Layout, work: Workspace) -> None:
+    for k in range(layout.random_count - 1, -1, -1):
+        mean = _substitute_backward(layout, work, k, load_wide(work.means, k), work.means)
+        store_wide(work.means, k, mean)
+        centre = load_wide(work.locations, k) + load_wide(work.spreads, k) * mean
+        if layout.exponential_signs[k]:
+            store_wide(work.exponents, k, centre)
+            centre = layout.exponential_signs[k] * exp(minimum(centre, _MAX_EXPONENT))
+        store_wide(work.centres, k, centre)
 
 
 @compile_function
@@ -116,21 +155,22 @@ def compute_log_determinants(layout: Layout, work: Workspace) -> Tile:
 
 
 @compile_function
-def _factorize_posteriors(layout: Layout, work: Workspace, mode: Pointer) -> None:
-    random_count = layout.random_count
+def _factorize_posteriors(layout: Layout, work: Workspace) -> None:
+    """Linearize each coefficient in u at its centre, and factorize the resulting precision."""
+    random_count, intercepts = layout.random_count, work.by_coefficient
     for k in range(random_count):
-        gradient = fill_tile(0, WIDE)
-        for m in range(random_count, layout.coefficient_count - 1):
-            gradient -= work.information[m * random_count + k] * load_wide(work.changes, m)
-        store_wide(work.gradient_changes, k, gradient)
-        gradient += work.gradient[k]
-        for m in range(random_count):
-            slope = work.coefficients[m] if layout.exponential_signs[m] else 1
-            distance = mode[m] - load_wide(work.locations, m)
-            gradient += work.information[m * random_count + k] * slope * distance
-        slope = work.coefficients[k] if layout.exponential_signs[k] else 1
-        jacobian = load_wide(work.spreads, k) * slope
+        intercept, jacobian = load_wide(work.locations, k), load_wide(work.spreads, k)
+        if layout.exponential_signs[k]:
+            centre = load_wide(work.centres, k)
+            intercept = centre * (1 + intercept - load_wide(work.exponents, k))
+            jacobian *= centre
+        store_wide(intercepts, k, intercept - work.coefficients[k])
         store_wide(work.jacobians, k, jacobian)
+    for k in range(random_count):
+        gradient = load_wide(work.gradient_changes, k) + work.gradient[k]
+        for m in range(random_count):
+            gradient -= work.information[m * random_count + k] * load_wide(intercepts, m)
+        jacobian = load_wide(work.jacobians, k)
         gradient *= jacobian
         row = work.factor + k * random_count * WIDTH
         for m in range(k + 1):
@@ -140,11 +180,11 @@ def _factorize_posteriors(layout: Layout, work: Workspace, mode: Pointer) -> Non
                 value -= load_wide(row, i) * load_wide(other_row, i)
             if m < k:
                 value *= load_wide(other_row, m)
-                gradient -= value * load_wide(work.whitened_means, m)
+                gradient -= value * load_wide(work.means, m)
             else:
                 # The prior adds 1, and the remainder is negative only through rounding.
                 value = 1 / sqrt(1 + maximum(value, 0))
-                store_wide(work.whitened_means, k, gradient * value)
+                store_wide(work.means, k, gradient * value)
             store_wide(row, m, value)
 
 

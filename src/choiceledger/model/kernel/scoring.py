@@ -1,11 +1,9 @@
-"""The kernel's entry point: scores 64 candidates for each of a list of residents.
-
-Numba's cache notices changes to this file only. After editing another module of this package,
-touch this one.
-"""
+"""The kernel's entry point: scores 64 candidates for each of a list of residents."""
 
 import math
-from typing import NamedTuple
+import zlib
+from pathlib import Path
+from typing import Any, NamedTuple
 
 from numba import njit
 
@@ -60,9 +58,8 @@ class Batch(NamedTuple):
     """The inputs and outputs of one call, by position in `rows`."""
 
     row_count: int
+    may_factorize: bool  # Requires a multiple of 16 draws.
     rows: Pointer
-    draw_counts: Pointer  # Multiples of 16 if may_factorize is set.
-    may_factorize: Pointer
     random_states: Pointer
     differences: Pointer  # (row_count, WIDTH)
     log_likelihoods: Pointer
@@ -89,9 +86,9 @@ def _has_small_residuals(layout: Layout, work: Workspace) -> bool:
 def _compute_log_weights(
     layout: Layout, work: Workspace, residents: Residents, batch: Batch, index: int, factorize: bool
 ) -> bool:
-    row, draw_count, random_count = batch.rows[index], batch.draw_counts[index], layout.random_count
+    row, draw_count, random_count = batch.rows[index], work.draw_count, layout.random_count
     retained = residents.retained_draws + row * random_count
-    generate_draws(work, random_count, draw_count, retained, batch.random_states + index)
+    generate_draws(work, random_count, retained, batch.random_states + index)
     log_determinants = compute_log_determinants(layout, work)
     for draw in range(draw_count):
         coefficients = work.draw_coefficients + draw * random_count * WIDTH
@@ -100,15 +97,15 @@ def _compute_log_weights(
     blocks = residents.blocks + residents.block_offsets[row] * layout.block_length
     trip_count = residents.trip_counts[row]
     if factorize:
-        return bool(add_factorized_log_likelihoods(layout, work, blocks, trip_count, draw_count))
-    add_direct_log_likelihoods(layout, work, blocks, trip_count, draw_count)
+        return bool(add_factorized_log_likelihoods(layout, work, blocks, trip_count))
+    add_direct_log_likelihoods(layout, work, blocks, trip_count)
     return True
 
 
 @compile_function
 def _reduce_log_weights(work: Workspace, batch: Batch, index: int) -> int:
     """Write a resident's results, and return a draw chosen by its weight under candidate 0."""
-    draw_count = batch.draw_counts[index]
+    draw_count = work.draw_count
     shared_peak = -math.inf
     for draw in range(draw_count):
         shared_peak = max(shared_peak, work.shared_log_weights[draw])
@@ -149,7 +146,7 @@ def _score_resident(
         fit_proposals(layout, work, blocks, block_count, residents.modes + row * random_count)
         # Without a retained draw, a first pass supplies one.
         pass_count += math.isnan(retained[0])
-    factorize = batch.may_factorize[index] != 0 and _has_small_residuals(layout, work)
+    factorize = batch.may_factorize and _has_small_residuals(layout, work)
     while pass_count:
         if _compute_log_weights(layout, work, residents, batch, index, factorize):
             selected = _reduce_log_weights(work, batch, index)
@@ -160,15 +157,26 @@ def _score_resident(
             factorize = False
 
 
-@njit(cache=True, nogil=True, error_model="numpy")
-def score_residents(layout: Layout, work: Workspace, residents: Residents, batch: Batch) -> None:
-    """Fill in the batch's outputs. A resident's depend on no other resident's data or state."""
-    pointers = (
-        get_pointers(layout),
-        get_pointers(work),
-        get_pointers(residents),
-        get_pointers(batch),
-    )
-    for index in range(batch.row_count):
-        if residents.trip_counts[batch.rows[index]]:
-            _score_resident(*pointers, index)
+def _create_entry_point() -> Any:
+    # Numba's cache key covers this file and closure variables, but not the functions that other
+    # files define. The digest keeps an upgrade or an edit from running stale machine code.
+    sources = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
+    source_digest = zlib.crc32(sources)
+
+    def score_residents(layout: Layout, work: Workspace, residents: Residents, batch: Batch) -> int:
+        """Fill in the batch's outputs. A resident's depend on no other resident's data or state."""
+        pointers = (
+            get_pointers(layout),
+            get_pointers(work),
+            get_pointers(residents),
+            get_pointers(batch),
+        )
+        for index in range(batch.row_count):
+            if residents.trip_counts[batch.rows[index]]:
+                _score_resident(*pointers, index)
+        return source_digest
+
+    return njit(cache=True, nogil=True, error_model="numpy")(score_residents)
+
+
+score_residents = _create_entry_point()

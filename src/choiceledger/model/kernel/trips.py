@@ -51,14 +51,14 @@ _MAX_LOG_PRODUCT = 85.0
 
 @compile_function
 def add_direct_log_likelihoods(
-    layout: Layout, work: Workspace, blocks: Pointer, trip_count: int, draw_count: int
+    layout: Layout, work: Workspace, blocks: Pointer, trip_count: int
 ) -> None:
     trip_stride = layout.alternative_count * WIDTH
     for first_trip in range(0, trip_count, BLOCK_SIZE):
         block = blocks + first_trip // BLOCK_SIZE * layout.block_length
         size = min(BLOCK_SIZE, trip_count - first_trip)
         for trip in range(0, size, _TRIP_TILE):
-            for lane in range(0, WIDTH, LANE_COUNT):
+            for lane in range(0, work.lane_count, LANE_COUNT):
                 for j in range(layout.alternative_count):
                     utility = _add_terms(
                         layout,
@@ -71,9 +71,9 @@ def add_direct_log_likelihoods(
                     )
                     target = work.fixed_utilities + (trip * trip_stride + j * WIDTH + lane)
                     store_tile(target, trip_stride, utility)
-        for draw in range(draw_count):
+        for draw in range(work.draw_count):
             coefficients = work.draw_coefficients + draw * layout.random_count * WIDTH
-            for lane in range(0, WIDTH, LANE_COUNT):
+            for lane in range(0, work.lane_count, LANE_COUNT):
                 total = _evaluate_candidate_logits(layout, work, block, size, coefficients, lane)
                 store_vector(work.lane_values + lane, 0, total)
             # Candidate 0's total goes to float64, so that long diaries keep their precision.
@@ -84,17 +84,17 @@ def add_direct_log_likelihoods(
 
 @compile_function
 def add_factorized_log_likelihoods(
-    layout: Layout, work: Workspace, blocks: Pointer, trip_count: int, draw_count: int
+    layout: Layout, work: Workspace, blocks: Pointer, trip_count: int
 ) -> bool:
     """Return False, leaving the log-weights invalid, if utilities differ too much for float32."""
     random_count = layout.random_count
     for k in range(random_count):
         store_wide(work.changes, k, load_wide(work.centres, k) - work.centres[k * WIDTH])
-        for draw in range(draw_count):
+        for draw in range(work.draw_count):
             index = (draw // LANE_COUNT * random_count + k) * LANE_COUNT + draw % LANE_COUNT
             work.incumbent_draws[index] = work.draw_coefficients[(draw * random_count + k) * WIDTH]
             work.draw_gradients[index] = work.chosen_totals[k]
-    for draw in range(draw_count):
+    for draw in range(work.draw_count):
         store_wide(work.products, draw, fill_tile(1, WIDE))
     chosen_changes = work.lane_values + WIDTH
     store_wide(chosen_changes, 0, fill_tile(0, WIDE))
@@ -106,15 +106,15 @@ def add_factorized_log_likelihoods(
         if not block_bound < _MAX_LOG_PRODUCT:
             return False
         if product_bound + block_bound > _MAX_LOG_PRODUCT:
-            _flush_products(work, draw_count, chosen_changes)
+            _flush_products(work, chosen_changes)
             product_bound = 0.0
         product_bound += block_bound
         compute_base_utilities(layout, work, block, layout.random_stops)
-        for first_draw in range(0, draw_count, LANE_COUNT):
+        for first_draw in range(0, work.draw_count, LANE_COUNT):
             _evaluate_incumbent_logits(layout, work, block, size, first_draw)
             _multiply_ratios(layout, work, size, work.products + first_draw * WIDTH)
-    _flush_products(work, draw_count, chosen_changes)
-    _add_residuals(layout, work, draw_count)
+    _flush_products(work, chosen_changes)
+    _add_residuals(layout, work)
     return True
 
 
@@ -235,7 +235,7 @@ def _compute_odds_changes(
     """
     stride = layout.alternative_count * WIDTH
     bound = fill_tile(0, 1)
-    for lane in range(0, WIDTH, LANE_COUNT):
+    for lane in range(0, work.lane_count, LANE_COUNT):
         lane_bound = fill_tile(0, _TRIP_TILE)
         changes = work.changes + lane
         for trip in range(0, size, _TRIP_TILE):
@@ -264,7 +264,7 @@ def _compute_odds_changes(
 def _multiply_ratios(layout: Layout, work: Workspace, size: int, products: Pointer) -> None:
     """The innermost loop: one multiply-add per (trip, alternative, candidate, draw)."""
     alternative_count = layout.alternative_count
-    for lane in range(0, WIDTH, 2 * LANE_COUNT):
+    for lane in range(0, work.lane_count, 2 * LANE_COUNT):
         for draw in range(0, LANE_COUNT, _DRAW_TILE):
             target = products + (draw * WIDTH + lane)
             low_product = load_tile(target, _DRAW_TILE, WIDTH)
@@ -285,8 +285,8 @@ def _multiply_ratios(layout: Layout, work: Workspace, size: int, products: Point
 
 
 @compile_function
-def _flush_products(work: Workspace, draw_count: int, chosen_changes: Pointer) -> None:
-    for draw in range(draw_count):
+def _flush_products(work: Workspace, chosen_changes: Pointer) -> None:
+    for draw in range(work.draw_count):
         change = load_wide(chosen_changes, 0) - log(load_wide(work.products, draw))
         store_wide(work.log_weights, draw, load_wide(work.log_weights, draw) + change)
         store_wide(work.products, draw, fill_tile(1, WIDE))
@@ -294,14 +294,14 @@ def _flush_products(work: Workspace, draw_count: int, chosen_changes: Pointer) -
 
 
 @compile_function
-def _add_residuals(layout: Layout, work: Workspace, draw_count: int) -> None:
+def _add_residuals(layout: Layout, work: Workspace) -> None:
     random_count = layout.random_count
     for k in range(random_count):
         change = load_wide(work.gradient_changes, k)
         for m in range(random_count):
             change -= work.information[k * random_count + m] * load_wide(work.changes, m)
         store_wide(work.gradient_changes, k, change)
-    for draw in range(draw_count):
+    for draw in range(work.draw_count):
         coefficients = work.draw_coefficients + draw * random_count * WIDTH
         first_index = draw // LANE_COUNT * random_count * LANE_COUNT + draw % LANE_COUNT
         total = load_wide(work.log_weights, draw)
@@ -309,11 +309,11 @@ def _add_residuals(layout: Layout, work: Workspace, draw_count: int) -> None:
             index = first_index + k * LANE_COUNT
             residual = load_wide(coefficients, k) - work.incumbent_draws[index]
             residual -= load_wide(work.changes, k)
-            store_wide(work.standardized, k, residual)
+            store_wide(work.by_coefficient, k, residual)
             information = work.information + k * random_count
             slope = load_wide(work.gradient_changes, k) + work.draw_gradients[index]
             slope -= 0.5 * information[k] * residual
             for m in range(k):
-                slope -= information[m] * load_wide(work.standardized, m)
+                slope -= information[m] * load_wide(work.by_coefficient, m)
             total += slope * residual
         store_wide(work.log_weights, draw, total)

@@ -48,6 +48,8 @@ class Layout(NamedTuple):
 class Workspace(NamedTuple):
     """One query's candidates, and scratch memory for one resident at a time."""
 
+    lane_count: int  # The loops over trips skip the lanes from here on; a multiple of 16.
+    draw_count: int  # A multiple of 16, or 1 without random coefficients.
     locations: Pointer  # (C, WIDTH)
     spreads: Pointer  # (K, WIDTH)
     changes: Pointer  # (C, WIDTH): coefficients minus candidate 0's, at the proposal's centre.
@@ -63,10 +65,10 @@ class Workspace(NamedTuple):
     gradient_changes: Pointer  # (K, WIDTH)
     jacobians: Pointer  # (K, WIDTH): coefficients by standardized variables.
     factor: Pointer  # (K, K, WIDTH): Cholesky factor of the precision, with inverted diagonal.
-    whitened_means: Pointer  # (K, WIDTH)
-    standardized: Pointer  # (K, WIDTH): of the latest transformed draw.
+    means: Pointer  # (K, WIDTH)
     centres: Pointer  # (K, WIDTH): the coefficients of the draw 0.
-    origin: Pointer  # (K,): zeros.
+    exponents: Pointer  # (K, WIDTH): the logarithms of lognormal centres.
+    by_coefficient: Pointer  # (K, WIDTH): intermediate values of one draw.
     # Draws.
     strata: Pointer  # (R,)
     quantiles: Pointer  # (R, K)
@@ -135,9 +137,11 @@ def allocate_aligned(*shape: int) -> NDArray[np.float32]:
     return buffer[start : start + size].reshape(shape)
 
 
-def allocate_workspace(layout: Layout, draw_count: int) -> Workspace:
+def allocate_workspace(layout: Layout, candidate_count: int, draw_count: int) -> Workspace:
     alternative_count, random_count, coefficient_count = layout[:3]
     return Workspace(
+        lane_count=-(-candidate_count // LANE_COUNT) * LANE_COUNT,
+        draw_count=draw_count,
         locations=allocate_aligned(coefficient_count, WIDTH),
         spreads=allocate_aligned(random_count, WIDTH),
         changes=allocate_aligned(coefficient_count, WIDTH),
@@ -151,15 +155,15 @@ def allocate_workspace(layout: Layout, draw_count: int) -> Workspace:
         gradient_changes=allocate_aligned(random_count, WIDTH),
         jacobians=allocate_aligned(random_count, WIDTH),
         factor=allocate_aligned(random_count, random_count, WIDTH),
-        whitened_means=allocate_aligned(random_count, WIDTH),
-        standardized=allocate_aligned(random_count, WIDTH),
+        means=allocate_aligned(random_count, WIDTH),
+        by_coefficient=allocate_aligned(random_count, WIDTH),
         centres=allocate_aligned(random_count, WIDTH),
-        origin=allocate_aligned(random_count),
+        exponents=allocate_aligned(random_count, WIDTH),
         strata=np.zeros(draw_count, np.int64),
         quantiles=np.zeros((draw_count, random_count)),
         draws=allocate_aligned(draw_count, random_count),
         draw_coefficients=allocate_aligned(draw_count, random_count, WIDTH),
-        shared_log_weights=np.zeros(draw_count),
+        shared_log_weights=np.zeros(draw_count + draw_count % 2),
         log_weights=allocate_aligned(draw_count, WIDTH),
         base_utilities=allocate_aligned(alternative_count, BLOCK_SIZE),
         fixed_utilities=allocate_aligned(BLOCK_SIZE, alternative_count, WIDTH),
