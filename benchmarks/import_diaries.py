@@ -109,7 +109,7 @@ def measure_imports(directory: Path, trip_count: int, repeat_count: int) -> None
         "long CSV": (True, [directory / "long.csv", "--mapping", directory / "long.toml"]),
         "wide CSV": (True, [directory / "wide.csv"]),
         "wide Parquet": (True, [directory / "wide.parquet"]),
-        "wide Parquet again": (False, [directory / "wide.parquet"]),
+        "the same Parquet file again": (False, [directory / "wide.parquet"]),
     }
     runs: dict[str, list[tuple[float, float]]] = {name: [] for name in cases}
     for _ in range(repeat_count):

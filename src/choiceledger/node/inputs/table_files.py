@@ -118,7 +118,8 @@ def _format_cell(value: object) -> str:
         raise ValueError(f"{text[:40]!r} has a line break or another control character")
     if len(text) > MAX_TEXT_LENGTH:
         raise ValueError(f"the value is longer than {MAX_TEXT_LENGTH} characters")
-    return text
+    # Splitting also removes no-break spaces.
+    return " ".join(text.split())
 
 
 @dataclass(frozen=True)

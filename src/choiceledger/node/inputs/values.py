@@ -23,9 +23,6 @@ MAX_LABEL_COUNT = 100_000
 
 _MISSING_TEXTS = frozenset({"", "na", "n/a", "#n/a", "nan", "null"})
 _BOOLEANS = {"true": 1.0, "yes": 1.0, "false": 0.0, "no": 0.0}
-_TYPOGRAPHIC_CHARACTERS = str.maketrans(
-    "\N{MINUS SIGN}\N{NO-BREAK SPACE}\N{NARROW NO-BREAK SPACE}", "-  "
-)
 _NUMBER = re.compile(r"[-+]?(?:\d+[.,]?\d*|[.,]\d+)(?:[eE][-+]?\d+)?|[-+]?(?i:inf|infinity)")
 _GROUPED_NUMBER = re.compile(r"[-+]?[1-9]\d{0,2}([.,' ])\d{3}(?:\1\d{3})*(?!\1)(?:([.,])\d*)?")
 # A number with a unit, a currency or brackets: 12 min, $1.50, CHF 3, (0.8).
@@ -96,7 +93,7 @@ class ValueParser:
 
     def parse_number(self, text: str) -> float | None:
         """Return the finite number that text spells, or None if it spells no number."""
-        digits = text.translate(_TYPOGRAPHIC_CHARACTERS)
+        digits = text.replace("\N{MINUS SIGN}", "-")
         if grouped := _GROUPED_NUMBER.fullmatch(digits):
             digits = self._remove_grouping(digits, grouped[1])
         if not _NUMBER.fullmatch(digits):

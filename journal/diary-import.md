@@ -1,0 +1,77 @@
+# Diary store and import
+
+## Problem
+
+A node must import 10 million trips in bounded memory, atomically, and repeatedly without counting a
+trip twice. Up to 2,000 node processes on one machine then read their stores, so reading must not load
+a table library or start threads. Two privacy constraints shape the reader: column names go on the
+ledger, and the sensitivity bound assumes that one resident's diary affects only that resident's vector.
+
+## Store
+
+One file, replaced by rename: a header with the import counter, float64 column chunks with a CRC each,
+and a manifest. A snapshot is one open descriptor, so it stays valid after a later import with no
+generation directories or garbage collection, and an erased diary leaves the file system when the node
+drops its snapshot. The price is that every import rewrites the store.
+
+Not built: a file per column (a descriptor per column, or a race with deletion), and narrower encodings.
+In `metro` 13 of 23 columns would fit in a byte, and the stores total 11 GB, which is 46 s at the
+240 MB/s that `dd` measured here. Float64 stays because a value's encoding then does not depend on any
+other row. If the start-up of large local clusters matters more, look here first.
+
+## Bounded memory
+
+10 million trips, 23 columns, a CSV file of 1.0 GB:
+
+| Option | Seconds | Peak MiB |
+|---|---|---|
+| pandas: read and sort only, with no checks and no output (one run) | 30 | 5,509 |
+| Arrow batches into an external merge sort by resident, complete import (median of 3) | 32 | 441 |
+
+The sort spills runs of 32 MiB to an unnamed file. The same class sorts a long file before its pivot,
+which is why long rows may come in any order. DuckDB and Polars were not tried: both would have left the
+per-cell rules and row numbers, which are most of the code, still to be written.
+
+Wrong guess: that parsing each distinct value of a batch once, in Python, is cheap enough for every
+column that is not numeric. Trip identifiers are all distinct. A long file of 10 million trips took
+160 s (one run); converting serial identifiers with one vectorized cast brought it to 65 s. Other
+identifiers, such as UUIDs, still take the slow path.
+
+A node of 30,000 trips imports in about 30 ms in a process that has its libraries loaded.
+
+## No type inference
+
+A CSV reader that infers types lets one cell turn a column into text, which would change every other
+resident's contribution. So cells are read as text and each is interpreted alone. A column whose cells
+disagree (number, date or text), or a file that mixes decimal separators, is an error for the host.
+Requiring every text column to be declared was simpler, but a population directory has no mapping file
+and may call its choice column anything.
+
+For the same reason a long file takes its modes from the mapping: `time_hovercraft` on the ledger would
+disclose a trip.
+
+## Recognizing a trip
+
+| Rule | Fails when |
+|---|---|
+| Skip files seen before | A cumulative export grows by one row |
+| Drop equal rows | Someone makes the same trip twice |
+| Values and ordinal among the equal rows of one file (chosen without an identifier) | Disjoint files have equal rows and no date |
+| Resident and trip identifier (chosen with one) | Identifiers are reused between files |
+
+The third rule's failure cannot be told from an overlap, so the summary prints how many trips were
+already stored. It also requires equal columns: with one more column every old trip would look new.
+
+## Links before the store
+
+A key in the store whose link was lost locks a resident out for good, because the ledger keeps the first
+key. So the links are written first and the store is renamed second. A repeated import takes its keys
+from the links file, so a kill between the two does not give anyone two links.
+
+## Files as people save them
+
+The sample files were rewritten in 77 (wide), 70 (long), 65 (residents), 27 (mapping) and 30 (model)
+ways. The first pass found that dates such as `02/03/2026` silently became text, and that a totals row
+became a resident; both are errors now. NFKC normalization of cells was a mistake: it rewrote
+institution names, and would read `12²` as 122. Cells use NFC. One difference remains by necessity: a
+spreadsheet's serial date is read as the number that it is.
