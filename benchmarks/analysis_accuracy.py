@@ -19,8 +19,8 @@ from choiceledger.simulation.populations import generate_population
 _NOISELESS_EPSILON = 1e9
 
 
-def create_tasks(case: str) -> dict[str, records.Task]:
-    """Return a task for each statistic of interest, at the generating values."""
+def create_tasks(case: str) -> list[tuple[records.Task, list[str]]]:
+    """Return tasks at the generating values, each with its statistics of interest."""
     spec = CASES[case]
     names = parse_model(spec.model_text).parameter_names
     fit, worse_fit = (
@@ -28,29 +28,29 @@ def create_tasks(case: str) -> dict[str, records.Task]:
         for values in (spec.truth, {**spec.truth, "b_cost": 0.8 * spec.truth["b_cost"]})
     )
     prediction = records.PredictionTask((fit,), {"cost_transit": "0.8 * cost_transit"})
-    return {
-        "share.transit": prediction,
-        "change.transit": prediction,
-        "elasticity.transit.cost_transit": records.ElasticityTask((fit,), ("cost_transit",)),
-        "log_likelihood_difference": records.ComparisonTask((worse_fit, fit)),
-    }
+    return [
+        (prediction, ["share.transit", "change.transit"]),
+        (records.ElasticityTask((fit,), ("cost_transit",)), ["elasticity.transit.cost_transit"]),
+        (records.ComparisonTask((worse_fit, fit)), ["log_likelihood_difference"]),
+    ]
 
 
 def measure_case(case: str, epsilon: float, seed_count: int) -> list[list[str]]:
     _, diaries = generate_population(CASES[case], 0)
     rows = []
-    for name, task in create_tasks(case).items():
-        reference = run_job(task, diaries, _NOISELESS_EPSILON, 0, offline_fraction=0)
-        exact = reference.estimate.statistics[name][0]
-        values, noises = np.transpose(
-            [
-                run_job(task, diaries, epsilon, seed, offline_fraction=0).estimate.statistics[name]
-                for seed in range(1, seed_count + 1)
-            ]
+    for task, names in create_tasks(case):
+        reference, *runs = (
+            run_job(
+                task, diaries, epsilon if seed else _NOISELESS_EPSILON, seed, offline_fraction=0
+            )
+            for seed in range(seed_count + 1)
         )
-        errors = values - exact
-        figures = exact, errors.mean(), noises.mean(), np.sqrt(np.mean((errors / noises) ** 2))
-        rows.append([case, name, *(f"{figure:.3g}" for figure in figures)])
+        for name in names:
+            exact = reference.estimate.statistics[name][0]
+            values, noises = np.transpose([run.estimate.statistics[name] for run in runs])
+            errors = values - exact
+            figures = exact, errors.mean(), noises.mean(), np.sqrt(np.mean((errors / noises) ** 2))
+            rows.append([case, name, *(f"{figure:.3g}" for figure in figures)])
     return rows
 
 

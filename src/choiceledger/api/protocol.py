@@ -13,7 +13,7 @@ LEDGER_HEADER = "Choiceledger-Ledger"
 CHECKPOINT_HEADER = "Choiceledger-Checkpoint"
 # Request: the membership epoch that the client knows.
 EPOCH_HEADER = "Choiceledger-Epoch"
-# Response: an OperatorDirectory as JSON, if it is later than the request's epoch.
+# Response: an OperatorDirectory as JSON, if its epoch differs from that of the request.
 OPERATORS_HEADER = "Choiceledger-Operators"
 
 _CHECKPOINT_PATTERN = re.compile(r"([0-9]{1,18}):([0-9a-f]{64}):([0-9]{1,9})")

@@ -1,7 +1,7 @@
 """The geometry of the report's line plots. The template draws them as SVG."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 WIDTH, HEIGHT = 300, 170
@@ -29,15 +29,13 @@ class Plot:
 
 def create_plot(
     title: str,
-    values: Sequence[float],
-    *,
+    values: Mapping[int, float],
+    last_step: int,
     band: tuple[float, float] | None = None,
-    includes_zero: bool = False,
 ) -> Plot:
-    """Plot values, of which the first belongs to step 1."""
-    extent = [*values, *(band or ()), *([0.0] if includes_zero else [])]
+    """Plot values, which are keyed by step in ascending order."""
+    extent = [*values.values(), *(band or ())]
     y_values = compute_tick_values(min(extent), max(extent))
-    last_step = max(2, len(values))
 
     def scale_x(step: float) -> float:
         return round(LEFT + (RIGHT - LEFT) * step / last_step, 1)
@@ -48,7 +46,7 @@ def create_plot(
 
     return Plot(
         title,
-        [(scale_x(index + 1), scale_y(values[index])) for index in _select_indices(values)],
+        [(scale_x(step), scale_y(values[step])) for step in _select_steps(values)],
         [
             Tick(scale_x(step), f"{step:,.0f}")
             for step in compute_tick_values(0, last_step)
@@ -71,11 +69,12 @@ def compute_tick_values(lower: float, upper: float) -> list[float]:
     return [index * spacing for index in indices]
 
 
-def _select_indices(values: Sequence[float]) -> list[int]:
+def _select_steps(values: Mapping[int, float]) -> list[int]:
     """Thin a long series, keeping each run's extremes so that no spike disappears."""
-    run_length = math.ceil(2 * len(values) / _MAX_POINT_COUNT)
-    indices = {0, len(values) - 1}
-    for start in range(0, len(values), run_length):
-        run = range(start, min(start + run_length, len(values)))
-        indices |= {min(run, key=values.__getitem__), max(run, key=values.__getitem__)}
-    return sorted(indices)
+    steps = list(values)
+    run_length = math.ceil(2 * len(steps) / _MAX_POINT_COUNT)
+    selected = {steps[0], steps[-1]}
+    for start in range(0, len(steps), run_length):
+        run = steps[start : start + run_length]
+        selected |= {min(run, key=values.__getitem__), max(run, key=values.__getitem__)}
+    return sorted(selected)

@@ -45,7 +45,7 @@ def describe_verdict(job: JobStatus) -> str:
 
 def list_facts(job: JobStatus) -> list[Row]:
     return [
-        ("Job", f"{job.job_id} {job.name}".rstrip()),
+        ("Job", f"{job.job_id} ({job.name})" if job.name else job.job_id),
         ("Purpose", job.purpose),
         ("Steps", f"{job.step:,} in {job.wall_seconds:.1f} s"),
         (
@@ -67,7 +67,7 @@ def tabulate_parameters(job: JobStatus, truth: Mapping[str, float] | None = None
             cells = [format_number(number, error) for number in (value, error, lower, upper)]
             cells.insert(2, f"{value / error:.1f}")
         else:
-            cells = ["not identified" if job.state == "finished" else format_number(value)]
+            cells = ["undetermined" if job.state == "finished" else format_number(value)]
             cells += ["-"] * 4
         rows.append([name, *cells])
     if truth is not None:

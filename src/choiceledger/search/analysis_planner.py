@@ -16,7 +16,6 @@ from choiceledger.search.budget import compute_sum_noise
 from choiceledger.search.fit_statistics import Block, unpack_blocks
 from choiceledger.search.records import (
     AnalysisTask,
-    ComparisonTask,
     Estimate,
     JobContext,
     QueryPlan,
@@ -54,7 +53,9 @@ class AnalysisPlanner:
                 Block(name, len(HISTOGRAM_EXPONENTS), 1.0, len(word_counts) ** -0.5)
                 for name in word_counts
             )
-        statistic = AnalysisStatistic(blocks, not self._bounds, self._choose_draw_count())
+        # Simulation errors average out over the cohort, so a small one gets more draws.
+        draw_count = min(max(2**18 // self._context.resident_count, 16), 512)
+        statistic = AnalysisStatistic(blocks, not self._bounds, draw_count)
         values = np.concatenate([fit.values for fit in self._task.fits])
         return QueryPlan(
             candidates=values.astype("<f4").tobytes(),
@@ -82,16 +83,9 @@ class AnalysisPlanner:
             rho_units = _BLOCK_BUDGET_SHARES[name] * result.remaining_rho_units
             unit_noise = compute_sum_noise(self._context, rho_units)
             self._bounds[name] = choose_bound(counts, count_noise, unit_noise)
-        # Noise that could hide a tenth of the cohort in one bin leaves the bounds arbitrary.
+        # Beyond this noise even the fullest bin may not stand out, so the bounds are arbitrary.
         self._is_too_noisy = any(histogram.noise > 0.05 for histogram in measurements.values())
         return Estimate(0.5)
-
-    def _choose_draw_count(self) -> int:
-        """Simulation errors average out over the cohort, so a small one gets more draws."""
-        resident_count = self._context.resident_count
-        if isinstance(self._task, ComparisonTask):
-            return min(max(2**21 // resident_count, 32), 2048)
-        return min(max(2**18 // resident_count, 2), 512)
 
 
 def choose_bound(counts: FloatArray, count_noise: float, unit_noise: float) -> float:
@@ -115,7 +109,7 @@ def _estimate_counts(counts: FloatArray, noise: float) -> FloatArray:
     # An isolated bin needs strong evidence, because a false one would multiply the noise.
     last = int(np.flatnonzero(estimated)[-1] if estimated.any() else np.argmax(counts))
     estimated[last] = max(counts[last], 1.0)
-    while last + 1 < len(counts) and counts[last + 1] > max(2 * noise, 0.5):
+    while last + 1 < len(counts) and counts[last + 1] > max(3 * noise, 0.5):
         last += 1
         estimated[last] = counts[last]
     # Even without noise, a resident who was offline may exceed the last bin.

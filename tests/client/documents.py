@@ -1,0 +1,52 @@
+"""Job documents for tests that need no cluster."""
+
+import numpy as np
+
+from choiceledger.api.jobs import JobDetails, JobStatus, ParameterEstimate, Statistic
+from choiceledger.model.specification import parse_model
+
+
+def create_model_text(b_time="{}", b_cost="{}"):
+    return f"""
+        choice = "choice"
+        parameters = {{ asc = {{}}, b_time = {b_time}, b_cost = {b_cost} }}
+        alternatives.drive.utility = "b_time * time_drive + b_cost * cost_drive"
+        alternatives.bus.utility = "asc + b_time * time_bus + b_cost * cost_bus"
+    """
+
+
+def create_details(model_text, estimates, standard_errors, correlations=None, **overrides):
+    """A finished fit. A standard error of None marks an unidentified parameter."""
+    names = parse_model(model_text).parameter_names
+    scales = np.array([error or 1e3 for error in standard_errors])
+    covariance = np.outer(scales, scales) * (
+        np.eye(len(names)) if correlations is None else correlations
+    )
+    fields = {
+        "job_id": "job",
+        "kind": "fit",
+        "name": "",
+        "purpose": "planning",
+        "state": "finished",
+        "reason": "",
+        "step": 3,
+        "progress": 1.0,
+        "converged": True,
+        "submitted_at_ms": 0,
+        "wall_seconds": 1.0,
+        "epsilon": 1.0,
+        "delta": 1e-7,
+        "commit_index": 9,
+        "step_hash": "ab" * 32,
+        "epsilon_spent": 1.0,
+        "cohort_size": 1000,
+        "participation": 0.97,
+        "refused_count": 2,
+        "parameters": {
+            name: ParameterEstimate(estimate, error)
+            for name, estimate, error in zip(names, estimates, standard_errors, strict=True)
+        },
+        "statistics": {"log_likelihood": Statistic(-12345.6, 80.0)},
+        "warnings": (),
+    }
+    return JobDetails(JobStatus(**fields | overrides), model_text, covariance.tolist())

@@ -1,0 +1,158 @@
+"""The client's failover, against scripted HTTPS servers."""
+
+import json
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from choiceledger.api import protocol
+from choiceledger.client.config import load_config
+from choiceledger.client.connection import Connection
+from choiceledger.client.errors import ApiError, ConfigError, UnavailableError
+from choiceledger.consensus.entries import Member
+from choiceledger.transport.credentials import ConsortiumProfile
+from choiceledger.transport.identity import Role
+from tests.transport.support import CredentialFactory
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    def do_POST(self):
+        server = self.server
+        server.requests.append(self.headers)
+        if server.behaviour == "hang":
+            server.is_released.wait()
+            return
+        is_success = server.behaviour == "succeed"
+        error = {"error": {"code": server.behaviour, "message": "scripted"}}
+        body = json.dumps(server.name if is_success else error).encode()
+        self.send_response(200 if is_success else 500)
+        for name, value in {**server.response_headers, "Content-Length": len(body)}.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body)
+
+    def log_message(self, *arguments):
+        pass
+
+
+class ScriptedOperators:
+    def __init__(self, directory):
+        self.view_path = directory / "view.json"
+        self.credentials = CredentialFactory(directory).issue_credentials(Role.OPERATOR, "any")
+        self.servers = []
+
+    def start_server(self, behaviour, **response_headers):
+        """behaviour is succeed, hang, drop_connections or an error code."""
+        server = ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler)
+        context = self.credentials.create_server_context(require_client_certificate=False)
+        if behaviour == "drop_connections":
+            server.verify_request = lambda *_: False
+        else:
+            server.socket = context.wrap_socket(server.socket, server_side=True)
+        server.name, server.address = f"o{len(self.servers)}", f"127.0.0.1:{server.server_port}"
+        server.behaviour, server.response_headers = behaviour, response_headers
+        server.requests, server.is_released = [], threading.Event()
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        self.servers.append(server)
+        return server
+
+    def connect(self, *servers, genesis_hash="ab" * 32, **options):
+        members = tuple(Member(server.name, "", server.address) for server in servers)
+        profile = ConsortiumProfile(1, genesis_hash, members, ())
+        context = self.credentials.create_client_context()
+        return Connection(profile, context, view_path=self.view_path, **options)
+
+
+@pytest.fixture
+def operators(tmp_path):
+    operators = ScriptedOperators(tmp_path)
+    yield operators
+    for server in operators.servers:
+        server.is_released.set()
+        server.shutdown()
+        server.server_close()
+
+
+def post_request(connection, **options):
+    return json.loads(connection.request_bytes("POST", "/", **options))
+
+
+def test_request_reaches_the_one_working_operator_and_stays_there(operators):
+    behaviours = ("hang", "drop_connections", "refused", "rate_limited", "succeed")
+    servers = [operators.start_server(behaviour) for behaviour in behaviours]
+    with operators.connect(*servers) as connection:
+        assert post_request(connection) == "o4"
+        assert connection._order_operators()[0][0] == "o4"
+
+
+@pytest.mark.parametrize(
+    ("behaviours", "expected_code"),
+    [
+        (("refused", "drop_connections", "rate_limited"), "refused"),
+        (("refused", "unconfirmed", "refused"), "unconfirmed"),
+        (("refused", "hang"), "unconfirmed"),
+    ],
+)
+def test_write_is_refused_only_if_no_attempt_can_take_effect(operators, behaviours, expected_code):
+    servers = [operators.start_server(behaviour) for behaviour in behaviours]
+    with operators.connect(*servers) as connection, pytest.raises(UnavailableError) as caught:
+        post_request(connection, timeout_seconds=2 if "hang" in behaviours else 60)
+    assert caught.value.code == expected_code
+
+
+def test_conclusive_error_is_not_retried(operators):
+    server = operators.start_server("unknown_job")
+    with operators.connect(server) as connection, pytest.raises(ApiError) as caught:
+        post_request(connection, retry_seconds=60)
+    assert (caught.value.code, len(server.requests)) == ("unknown_job", 1)
+
+
+def test_pinned_connection_contacts_no_other_operator(operators):
+    servers = [operators.start_server("refused"), operators.start_server("succeed")]
+    with pytest.raises(UnavailableError):
+        post_request(operators.connect(*servers, operator_name="o0"))
+    with pytest.raises(ConfigError, match="unknown operator 'o9'"):
+        post_request(operators.connect(*servers, operator_name="o9"))
+    assert servers[1].requests == []
+
+
+def test_checkpoint_and_membership_outlast_the_process(operators):
+    checkpoint = f"50:{'cd' * 32}:0"
+    successor = operators.start_server("succeed", **{protocol.CHECKPOINT_HEADER: f"7:{'0' * 64}:0"})
+    directory = json.dumps({"epoch": 2, "addresses": {successor.name: successor.address}})
+    headers = {protocol.CHECKPOINT_HEADER: checkpoint, protocol.OPERATORS_HEADER: directory}
+    founder = operators.start_server("succeed", **headers)
+    with operators.connect(founder) as connection:
+        post_request(connection)
+    founder.behaviour = "refused"
+    with operators.connect(founder) as connection:
+        assert post_request(connection) == post_request(connection) == successor.name
+    assert {request[protocol.CHECKPOINT_HEADER] for request in successor.requests} == {checkpoint}
+    assert operators.connect(founder, genesis_hash="ef" * 32).view.checkpoint.index == 1
+
+
+def test_vouched_ledger_replaces_a_higher_checkpoint(operators):
+    server = operators.start_server("succeed", **{protocol.CHECKPOINT_HEADER: f"50:{'0' * 64}:0"})
+    with operators.connect(server) as connection:
+        post_request(connection)
+        server.response_headers[protocol.CHECKPOINT_HEADER] = f"40:{'1' * 64}:1"
+        post_request(connection)
+    assert operators.connect(server).view.checkpoint.index == 40
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        (None, "cannot read"),
+        ("researcher = ", "is malformed"),
+        ('reseacher = "."', "unknown field `reseacher`"),
+        ('auditor = "."', 'no line researcher = "DIRECTORY"'),
+    ],
+)
+def test_bad_configuration_names_its_cause(tmp_path, content, message):
+    path = tmp_path / "client.toml"
+    if content is not None:
+        path.write_text(content, "utf-8-sig")
+    with pytest.raises(ConfigError, match=message):
+        load_config(path).get_directory(Role.RESEARCHER)

@@ -1,0 +1,110 @@
+import numpy as np
+import pytest
+
+from choiceledger.client.errors import JobError
+from choiceledger.client.ratios import RatioError
+from choiceledger.client.results import FitResult
+from tests.client.documents import create_details, create_model_text
+
+NORMAL = '{ distribution = "normal" }'
+LOGNORMAL = '{ distribution = "negative_lognormal" }'
+
+
+def create_result(estimates, standard_errors, b_time="{}", b_cost="{}", **options):
+    text = create_model_text(b_time, b_cost)
+    return FitResult(create_details(text, estimates, standard_errors, **options))
+
+
+def test_dataframe_and_covariance_are_labelled():
+    result = create_result([0.5, -2.0, 0.1, -1.0], [0.1, 0.2, 0.1, 0.5], b_time=NORMAL)
+    frame = result.to_dataframe()
+    assert list(frame.index) == ["asc", "b_time.mean", "b_time.sd", "b_cost"]
+    assert list(frame.loc["asc"]) == pytest.approx([0.5, 0.1, 5, 0.304, 0.696], abs=1e-3)
+    assert frame.loc["b_time.sd", "lower"] == 0
+    assert result.covariance.loc["b_cost", "b_cost"] == pytest.approx(0.25)
+
+
+def test_unidentified_parameter_gets_no_numbers():
+    warning = "not identified: b_time"
+    result = create_result(
+        [0.5, -777.0, -1.0], [0.1, None, 0.5], converged=False, warnings=(warning,)
+    )
+    summary = result.summary()
+    assert "777" not in summary
+    assert summary.index("NOT CONVERGED") < summary.index(warning) < summary.index("Estimate")
+    assert result.to_dataframe().loc["b_time"].isna().all()
+    assert result.covariance["b_time"].isna().all()
+    assert result.covariance.loc["asc", "asc"] == pytest.approx(0.01)
+    with pytest.raises(JobError, match="has not converged"):
+        result.compute_ratio("asc", "b_cost")
+
+
+def test_unfinished_job_has_no_result():
+    with pytest.raises(JobError, match="is cancelled"):
+        create_result([0, 0, 0], [1, 1, 1], state="cancelled")
+
+
+def test_interval_of_a_plain_ratio_is_fiellers():
+    a, b, error_a, error_b, correlation = -1.3, -1.1, 0.24, 0.2, 0.4
+    correlations = np.array([[1, 0, 0], [0, 1, correlation], [0, correlation, 1]])
+    result = create_result([0, a, b], [1, error_a, error_b], correlations=correlations)
+    ratio = result.compute_ratio("b_time", "b_cost", scale=60)
+    z2 = 1.96**2
+    limits = np.roots(
+        [
+            b**2 - z2 * error_b**2,
+            -2 * (a * b - z2 * correlation * error_a * error_b),
+            a**2 - z2 * error_a**2,
+        ]
+    )
+    assert ratio.estimate == pytest.approx(60 * a / b)
+    assert [ratio.lower, ratio.upper] == pytest.approx(60 * np.sort(limits), rel=0.01)
+
+
+@pytest.mark.parametrize(
+    ("b_time", "b_cost", "statistic"),
+    [
+        (LOGNORMAL, "{}", "mean"),
+        (LOGNORMAL, "{}", "median"),
+        (LOGNORMAL, LOGNORMAL, "mean"),
+        (LOGNORMAL, LOGNORMAL, "median"),
+        (NORMAL, LOGNORMAL, "mean"),
+        (NORMAL, "{}", "median"),
+        ("{}", LOGNORMAL, "mean"),
+    ],
+)
+def test_ratio_matches_simulated_residents(b_time, b_cost, statistic):
+    generator = np.random.default_rng(1)
+    estimates, coefficients = [0.0], []
+    for table, location in ((b_time, -0.9), (b_cost, -0.4)):
+        spread = 0.0 if table == "{}" else 0.7
+        estimates += [location, spread] if spread else [location]
+        draws = generator.normal(location, spread, 1_000_000)
+        coefficients.append(-np.exp(draws) if table == LOGNORMAL else draws)
+    result = create_result(estimates, [0.02] * len(estimates), b_time, b_cost)
+    ratio = result.compute_ratio("b_time", "b_cost", statistic=statistic)
+    expected = getattr(np, statistic)(coefficients[0] / coefficients[1])
+    assert ratio.estimate == pytest.approx(expected, rel=0.005)
+    assert ratio.lower < ratio.estimate < ratio.upper
+
+
+def test_ratio_uses_a_fixed_coefficient():
+    result = create_result([0.0, -3.0], [1.0, 0.1], b_cost="{ fixed = -2 }")
+    ratio = result.compute_ratio("b_time", "b_cost")
+    assert [ratio.estimate, ratio.lower, ratio.upper] == pytest.approx([1.5, 1.402, 1.598], 1e-3)
+
+
+@pytest.mark.parametrize(
+    ("names", "message"),
+    [
+        (("b_time", "b_cost"), "divide by b_cost.mean"),
+        (("b_time", "asc"), "interval of asc includes 0"),
+        (("b_tim", "asc"), "unknown coefficient 'b_tim'"),
+        (("b_time", "b_time"), "both the numerator and the denominator"),
+    ],
+)
+def test_undefined_ratio_names_its_cause(names, message):
+    result = create_result([0.1, -2.0, -1.0, 0.5], [0.1] * 4, b_cost=NORMAL)
+    assert result.compute_ratio("b_time", "b_cost.mean").estimate == pytest.approx(2)
+    with pytest.raises(RatioError, match=message):
+        result.compute_ratio(*names)
