@@ -1,0 +1,69 @@
+"""Records histories of real clusters and checks them against the promises."""
+
+import json
+import sys
+from pathlib import Path
+
+import click
+import uvloop
+
+from tests.history.checker import check_history
+from tests.history.export import ExportError
+from tests.history.history import History
+from tests.history.recorder import Workload, record_history
+from tests.history.summary import summarize_history
+
+_EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+_directory_argument = click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
+
+
+@click.group(help=__doc__, context_settings={"show_default": True})
+def main() -> None:
+    pass
+
+
+@main.command("record")
+@click.argument("config_path", metavar="CLIENT_TOML", type=_EXISTING_FILE)
+@_directory_argument
+@click.option("--model", "model_path", type=_EXISTING_FILE, required=True)
+@click.option("--seconds", default=300.0, help="SIGINT or SIGTERM ends the recording earlier.")
+@click.option("--purpose", default=Workload.purpose)
+@click.option("--epsilon", default=Workload.epsilon, help="The budget of each fit.")
+@click.option("--iterations", "iteration_count", type=int, help="Steps of each fit.")
+@click.option("--jobs", "job_count", default=Workload.job_count, help="Concurrent fits.")
+@click.option("--reads-per-second", default=Workload.reads_per_second)
+@click.option("--burst-size", default=Workload.burst_size, help="Revocations at once, every 5 s.")
+@click.option("--offline-fraction", default=Workload.offline_fraction, help="The cluster's.")
+@click.option("--seed", default=Workload.seed)
+def record_command(
+    config_path: Path, directory: Path, model_path: Path, seconds: float, **options
+) -> None:
+    """Load a running simulated consortium, and write the history to DIRECTORY."""
+    workload = Workload(model_path.read_text(), **options)
+    uvloop.run(record_history(config_path, directory, workload, seconds))
+
+
+@main.command("check")
+@_directory_argument
+def check_command(directory: Path) -> None:
+    """Check the history in DIRECTORY. The exit status is 1 if it has a violation."""
+    _report_history(directory)
+
+
+def _report_history(directory: Path) -> None:
+    try:
+        history = History.load(directory)
+    except ExportError as error:
+        sys.exit(f"VIOLATION P1.chain: {error}")
+    violations, replay = check_history(history)
+    for name, value in summarize_history(history, replay).items():
+        click.echo(f"{name}: {json.dumps(value)}")
+    for code, messages in sorted(violations.items()):
+        click.echo(f"VIOLATION {code} ({len(messages)} times), first: {messages[0]:.1500}")
+    if violations:
+        sys.exit(1)
+    click.echo("No violation.")
+
+
+if __name__ == "__main__":
+    main()

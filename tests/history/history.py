@@ -1,0 +1,97 @@
+"""A recorded history in memory, and the violations found in it."""
+
+import collections
+import json
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self
+
+from tests.history.export import Entry, read_export
+from tests.history.session import NO_ANSWER, NOT_SENT, OK
+
+
+@dataclass(slots=True)
+class Request:
+    """Times are seconds on the recorder's clock. A receipt's body is its statement."""
+
+    kind: str
+    operator: str
+    start: float
+    end: float
+    outcome: str
+    body: Any
+    job_id: str | None = None
+    public_key: str | None = None
+    request_id: str | None = None
+    revocation_id: str | None = None
+
+    @property
+    def is_answered(self) -> bool:
+        return self.outcome not in (NOT_SENT, NO_ANSWER)
+
+    def __str__(self) -> str:
+        return f"{self.kind} at {self.operator} from {self.start:.3f} to {self.end:.3f}"
+
+
+@dataclass
+class History:
+    """stop_time is when faults had ended. faults is empty unless the local driver wrote it."""
+
+    ledger_id: str
+    operators: list[str]
+    offline_fraction: float
+    stop_time: float
+    requests: list[Request]
+    exports: dict[str, list[Entry]]
+    faults: list[dict[str, Any]]
+
+    @classmethod
+    def load(cls, directory: Path) -> Self:
+        header, *lines = _read_lines(directory / "requests.jsonl")
+        bodies, requests, stop_time = [], [], float("inf")
+        for line in lines:
+            if line["kind"] == "body":
+                body = line["body"]
+                is_receipt = body is not None and "statement" in body
+                bodies.append(json.loads(body["statement"]) if is_receipt else body)
+            elif line["kind"] == "stop":
+                stop_time = line["time"]
+            else:
+                requests.append(Request(body=bodies[line.pop("body_id")], **line))
+        faults_path = directory / "faults.jsonl"
+        return cls(
+            header["ledger_id"],
+            header["operators"],
+            header["offline_fraction"],
+            stop_time,
+            sorted(requests, key=lambda request: request.start),
+            {path.stem: read_export(path) for path in sorted(directory.glob("*.export"))},
+            _read_lines(faults_path) if faults_path.exists() else [],
+        )
+
+    @property
+    def ledger(self) -> list[Entry]:
+        return max(self.exports.values(), key=len, default=[])
+
+    def select_requests(self, *kinds: str) -> list[Request]:
+        return [request for request in self.requests if request.kind in kinds]
+
+    def select_successes(self, *kinds: str) -> list[Request]:
+        return [request for request in self.select_requests(*kinds) if request.outcome == OK]
+
+
+class Violations(collections.defaultdict[str, list[str]]):
+    """Messages by code. A code starts with its promise, as in "P5.stale"."""
+
+    def __init__(self) -> None:
+        super().__init__(list)
+
+    def require(self, condition: object, code: str, message: str) -> bool:
+        if not condition:
+            self[code].append(message)
+        return bool(condition)
+
+
+def _read_lines(path: Path) -> list[dict[str, Any]]:
+    with path.open() as file:
+        return [json.loads(line) for line in file]

@@ -1,0 +1,392 @@
+"""An independent replay of the ledger, which judges each cohort, charge and step.
+
+An entry that lost a race is ignored, as docs/auditors.md says. If the product applied such an
+entry, its answers to clients differ from this replay, and `observations` reports that.
+"""
+
+import collections
+import json
+from dataclasses import dataclass, field
+from types import SimpleNamespace
+from typing import Any
+
+import numpy as np
+from cryptography import x509
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
+from pyroaring import BitMap
+
+from tests.history import arithmetic
+from tests.history.export import Entry, decode_payload
+from tests.history.history import Violations
+
+MINIMUM_COHORT_SIZE = 500
+_SEAL_GRACE_MS = 10_000
+_RESIDENT_COLUMNS = ("node", "scope", "version", "is_revoked", "expiry_ms", "allowance", "spent")
+
+
+@dataclass(frozen=True)
+class JobVersion:
+    """What a read of the job returns from index until the next version."""
+
+    index: int
+    step: int
+    state: str
+    spent: int
+    refused_count: int
+
+
+@dataclass
+class Step:
+    entry: Entry
+    opened_index: int
+    parameters: list[float]
+    cohort_size: int
+    eligible_count: int
+
+
+@dataclass
+class Query:
+    """The per-resident arrays are as of the opening entry."""
+
+    job: "Job"
+    index: int
+    opened: SimpleNamespace
+    is_revoked: np.ndarray
+    consents: np.ndarray
+    is_eligible: np.ndarray
+    allowances: np.ndarray
+    members: np.ndarray | None = None
+
+
+@dataclass
+class Job:
+    """charged, reserved and refused_at are per resident; refused_at is 0 without a refusal."""
+
+    entry: Entry
+    charged: np.ndarray
+    reserved: np.ndarray
+    refused_at: np.ndarray
+    state: str = "running"
+    reason: str = ""
+    spent: int = 0
+    void_count: int = 0
+    query: Query | None = None
+    cohort: BitMap = field(default_factory=BitMap)
+    steps: list[Step] = field(default_factory=list)
+    versions: list[JobVersion] = field(default_factory=list)
+
+
+class Replay:
+    """Apply entries in order. request_indices maps (key, request_id) to where it took effect."""
+
+    def __init__(self, violations: Violations, offline_fraction: float) -> None:
+        self.delta = 0.0
+        self.jobs: dict[str, Job] = {}
+        self.rows: dict[str, int] = {}
+        self.rules: list[dict[str, Any]] = []
+        self.columns = {name: np.zeros(0, np.int64) for name in _RESIDENT_COLUMNS}
+        self.request_indices: dict[tuple[str, str], int] = {}
+        self.logged_requests: set[tuple[str, str]] = set()
+        self.counts: collections.Counter[str] = collections.Counter()
+        self._violations, self._offline_fraction = violations, offline_fraction
+        self._active: dict[str, Job] = {}
+        self._node_columns: dict[str, frozenset[str]] = {}
+        self._node_indices: dict[str, int] = {}
+        self._import_counters: dict[str, int] = {}
+        self._enrolled: set[tuple[str, str]] = set()
+        self._scopes: dict[tuple, int] = {}
+        self._tombstones: set[str] = set()
+        self._revoked_names: set[str] = set()
+        self._index = 0
+
+    def apply_entry(self, entry: Entry) -> None:
+        self._index, payload = entry.index, entry.payload
+        if entry.membership is not None:
+            for job in self._active.values():
+                job.query = None
+        jobs = list(self._active.values())
+        job = self._active.get(getattr(payload, "job_id", None))
+        query_index = getattr(payload, "query_index", None)
+        query = next((j.query for j in jobs if j.query and j.query.index == query_index), None)
+        is_sealed = query is not None and query.members is not None
+        match payload.kind:
+            case "Genesis":
+                self.delta = payload.delta
+            case "Empty" | "OperatorKeyPublished":
+                pass
+            case "NodeRegistered":
+                subject = x509.load_der_x509_certificate(payload.certificate).subject
+                name = subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)[0].value
+                self._node_indices.setdefault(name, len(self._node_indices))
+                self._node_columns.setdefault(name, frozenset())
+            case "NodeSigned" if payload.node_name not in self._revoked_names:
+                self._apply_node_statement(payload.node_name, decode_payload(payload.message))
+            case "CredentialRevoked":
+                self._revoked_names.add(payload.name)
+                for job in jobs:
+                    if job.entry.payload.researcher == payload.name:
+                        self._end_job(job, "cancelled")
+            case "ResidentSigned":
+                self._apply_resident_request(payload)
+            case "JobSubmitted" if payload.job_id not in self.jobs:
+                jobs += self._submit_job(entry)
+            case "JobCancelled" if job:
+                self._end_job(job, "cancelled")
+            case "JobFailed" if job:
+                self._end_job(job, "failed", payload.reason)
+            case "JobPaused" if job:
+                job.state = "paused"
+            case "QueryOpened" if job and self._is_next_query(job, payload):
+                self._open_query(job, payload)
+            case "CohortSealed" if query and not is_sealed and _is_timely(query, payload):
+                self._seal_cohort(query, payload)
+            case "QueryAbandoned" if query and not is_sealed:
+                query.job.query = None
+            case "QueryVoided" if is_sealed:
+                query.job.query = None
+                query.job.void_count += 1
+                query.job.state = "paused" if query.job.void_count > 1 else query.job.state
+            case "StepCommitted" if is_sealed:
+                self._commit_step(query, entry)
+            case _:
+                self.counts[f"ignored {payload.kind}"] += 1
+                return
+        self.counts[payload.kind] += 1
+        if payload.kind not in ("ResidentSigned", "NodeSigned", "NodeRegistered"):
+            for job in jobs:
+                refused_count = np.count_nonzero(job.refused_at)
+                job.versions.append(
+                    JobVersion(entry.index, len(job.steps), job.state, job.spent, refused_count)
+                )
+
+    def _require(self, condition: object, code: str, message: str) -> None:
+        self._violations.require(condition, code, f"entry {self._index}: {message}")
+
+    # Residents
+
+    def _apply_node_statement(self, node_name: str, statement: SimpleNamespace) -> None:
+        if statement.kind == "DiariesImported":
+            if statement.import_counter >= self._import_counters.get(node_name, 0):
+                self._import_counters[node_name] = statement.import_counter
+                self._node_columns[node_name] = _fold_names(statement.column_names)
+        elif statement.kind == "ResidentsEnrolled":
+            first_row, added = len(self.rows), []
+            for resident_id, key, rule_index in zip(
+                statement.resident_ids, statement.public_keys, statement.rule_indices, strict=True
+            ):
+                if key.hex() not in self.rows and (node_name, resident_id) not in self._enrolled:
+                    self._enrolled.add((node_name, resident_id))
+                    self.rows[key.hex()] = len(self.rows)
+                    added.append((key.hex(), rule_index))
+            self._add_rows(len(added))
+            self.columns["node"][first_row:] = self._node_indices[node_name]
+            for row, (key, rule_index) in enumerate(added, first_row):
+                self._write_rule(row, statement.rules[rule_index], statement.allowances[rule_index])
+                self.columns["is_revoked"][row] = key in self._tombstones
+
+    def _add_rows(self, row_count: int) -> None:
+        self.rules += [{}] * row_count
+        self.columns = {name: np.pad(each, (0, row_count)) for name, each in self.columns.items()}
+        for job in self.jobs.values():
+            job.charged, job.reserved, job.refused_at = (
+                np.pad(each, (0, row_count)) for each in (job.charged, job.reserved, job.refused_at)
+            )
+
+    def _write_rule(self, row: int, rule: dict[str, Any], allowance: int) -> None:
+        self._require(
+            not arithmetic.exceeds_epsilon(allowance, rule["epsilon_allowance"], self.delta),
+            "P4.conversion",
+            f"{allowance=} exceeds epsilon {rule['epsilon_allowance']}",
+        )
+        scope = tuple(
+            None if rule.get(name) is None else _fold_names(rule[name])
+            for name in ("purposes", "institutions", "columns")
+        )
+        expiry_ms = rule.get("expires_at_ms")
+        self.rules[row] = rule
+        self.columns["scope"][row] = self._scopes.setdefault(scope, len(self._scopes))
+        self.columns["expiry_ms"][row] = 2**63 - 1 if expiry_ms is None else expiry_ms
+        self.columns["allowance"][row] = allowance
+        self.columns["is_revoked"][row] = False
+        self.columns["version"][row] += 1
+
+    def _apply_resident_request(self, payload: SimpleNamespace) -> None:
+        try:
+            VerifyKey(payload.public_key).verify(payload.message, payload.signature)
+        except BadSignatureError:
+            self._require(False, "P3.signature", "the resident did not sign this request")
+        key, message = payload.public_key.hex(), json.loads(payload.message)
+        request, row = (key, message["request_id"]), self.rows.get(key)
+        self.logged_requests.add(request)
+        if request in self.request_indices:
+            self.counts["repeated resident requests"] += 1
+            return
+        if message["action"] == "grant":
+            if row is None or message["replaces_version"] != self.columns["version"][row]:
+                return
+            self._write_rule(row, message["rule"], payload.allowance)
+        elif row is None:
+            self._tombstones.add(key)
+        else:
+            self.columns["is_revoked"][row] = True
+            self.columns["version"][row] += 1
+        self.request_indices[request] = self._index
+
+    # Jobs
+
+    def _compute_consent(self, submission: SimpleNamespace, time_ms: int) -> np.ndarray:
+        column_names = _fold_names(submission.column_names)
+        use = (
+            _fold_names([submission.purpose]),
+            _fold_names([submission.institution]),
+            column_names,
+        )
+        is_permitted = [
+            all(limit is None or names <= limit for names, limit in zip(use, scope, strict=True))
+            for scope in self._scopes
+        ]
+        is_usable = [
+            name not in self._revoked_names and (not held or column_names <= held)
+            for name, held in self._node_columns.items()
+        ]
+        return (
+            np.array(is_permitted, bool)[self.columns["scope"]]
+            & np.array(is_usable, bool)[self.columns["node"]]
+            & (self.columns["is_revoked"] == 0)
+            & (time_ms < self.columns["expiry_ms"])
+        )
+
+    def _reserve_budget(self, job: Job, time_ms: int) -> np.ndarray:
+        """Reserve what other jobs have not, and return who consents."""
+        consents = self._compute_consent(job.entry.payload, time_ms)
+        others = sum(other.reserved for other in self._active.values() if other is not job)
+        available = self.columns["allowance"] - self.columns["spent"] - others
+        remaining = job.entry.payload.rho_units - job.spent
+        job.reserved = np.where(consents, available.clip(0, remaining), 0)
+        return consents
+
+    def _submit_job(self, entry: Entry) -> list[Job]:
+        submission = entry.payload
+        self._require(
+            not arithmetic.exceeds_epsilon(
+                submission.rho_units, submission.epsilon, submission.delta
+            ),
+            "P4.conversion",
+            f"rho_units={submission.rho_units} exceeds epsilon {submission.epsilon}",
+        )
+        job = Job(entry, *np.zeros((3, len(self.rows)), np.int64))
+        self._reserve_budget(job, submission.time_ms)
+        if np.count_nonzero(job.reserved == submission.rho_units) < MINIMUM_COHORT_SIZE:
+            return []
+        self.jobs[submission.job_id] = self._active[submission.job_id] = job
+        return [job]
+
+    def _end_job(self, job: Job, state: str, reason: str = "") -> None:
+        job.state, job.reason, job.query = state, reason, None
+        del self._active[job.entry.payload.job_id]
+
+    def _is_next_query(self, job: Job, opened: SimpleNamespace) -> bool:
+        return (
+            job.query is None
+            and opened.step == len(job.steps) + 1
+            and opened.collusion_bound >= len(self._node_indices) // 5
+        )
+
+    def _open_query(self, job: Job, opened: SimpleNamespace) -> None:
+        self._require(
+            not job.steps or _get_candidate(opened.plan, 0) == job.steps[-1].parameters,
+            "P2.trajectory",
+            f"candidate 0 of step {opened.step} is not the result of the step before",
+        )
+        consents = self._reserve_budget(job, opened.time_ms)
+        is_eligible = job.reserved >= max(1, opened.plan["rho_units"])
+        job.refused_at[consents & ~is_eligible & (job.refused_at == 0)] = self._index
+        if np.count_nonzero(is_eligible) < MINIMUM_COHORT_SIZE:
+            self._end_job(job, "failed", "too few eligible residents")
+            return
+        is_revoked, allowances = self.columns["is_revoked"] != 0, self.columns["allowance"].copy()
+        job.query = Query(job, self._index, opened, is_revoked, consents, is_eligible, allowances)
+
+    def _seal_cohort(self, query: Query, seal: SimpleNamespace) -> None:
+        job, charge = query.job, query.opened.plan["rho_units"]
+        job.cohort = job.cohort ^ BitMap.deserialize(seal.cohort_delta)
+        members = query.members = np.array(job.cohort.to_array(), np.int64)
+        self.columns["spent"][members] += charge
+        job.charged[members] += charge
+        job.reserved[members] -= charge
+        job.spent += charge
+        self._check_cohort(query, list(BitMap.deserialize(seal.node_indices)))
+
+    def _check_cohort(self, query: Query, node_indices: list[int]) -> None:
+        members, submission = query.members, query.job.entry.payload
+        charge, eligible_count = query.opened.plan["rho_units"], query.is_eligible.sum()
+        has_answered = np.isin(self.columns["node"][: len(query.is_eligible)], node_indices)
+        is_overspent = self.columns["spent"][members] > query.allowances[members]
+        for code, is_wrong, description in (
+            ("P3.included", query.is_revoked[members], "had revoked"),
+            ("P3.no_consent", ~query.consents[members], "did not consent"),
+            ("P4.ineligible", ~query.is_eligible[members], "were not eligible"),
+            ("P4.allowance", is_overspent, "are charged beyond their allowance"),
+            ("P2.absent_node", ~has_answered[members], "are on nodes that did not answer"),
+        ):
+            self._require(
+                not is_wrong.any(),
+                code,
+                f"members {members[is_wrong][:5]} of query {query.index} {description}",
+            )
+        floor = max(MINIMUM_COHORT_SIZE, eligible_count * submission.participation_percent / 100)
+        self._require(len(members) >= floor, "P4.small_cohort", f"{len(members)} < {floor}")
+        self._require(
+            len(node_indices) >= query.opened.minimum_node_count,
+            "P4.few_nodes",
+            f"the noise of {len(node_indices)} nodes is below {query.opened.minimum_node_count}",
+        )
+        self._require(
+            charge > 0 and query.job.spent <= submission.rho_units,
+            "P4.budget",
+            f"after {charge=} the job has spent {query.job.spent} of {submission.rho_units}",
+        )
+        # An eligible resident on a node that answered may be missing only by being offline.
+        expected_count = np.count_nonzero(query.is_eligible & has_answered)
+        offline_mean = expected_count * self._offline_fraction
+        self._require(
+            expected_count - len(members) <= offline_mean + 7 * offline_mean**0.5,
+            "P4.dropped",
+            f"{expected_count - len(members)} of {expected_count} eligible residents are missing",
+        )
+
+    def _commit_step(self, query: Query, entry: Entry) -> None:
+        job, plan, payload = query.job, query.opened.plan, entry.payload
+        words = np.frombuffer(payload.sums, "<i8").tolist()
+        check_words = [word % 2**64 for word in words[plan["word_count"] :]]
+        self._require(
+            check_words == [len(query.members), arithmetic.compute_checksum(query.members)],
+            "P2.cohort",
+            f"the sums of query {query.index} are not over its recorded cohort",
+        )
+        decision = arithmetic.decide_step(plan, words, job.entry.payload.seed, query.opened.step)
+        self._require(
+            payload.accepted_index == decision,
+            "P2.decision",
+            f"accepted_index={payload.accepted_index}, but the step rule gives {decision}",
+        )
+        parameters, eligible_count = _get_candidate(plan, decision), int(query.is_eligible.sum())
+        job.steps.append(Step(entry, query.index, parameters, len(query.members), eligible_count))
+        job.query, job.state, job.void_count = None, "running", 0
+        if payload.estimate["progress"] >= 1:
+            self._end_job(job, "finished")
+
+
+def _fold_names(names: list[str]) -> frozenset[str]:
+    return frozenset(name.casefold() for name in names)
+
+
+def _get_candidate(plan: dict[str, Any], index: int) -> list[float]:
+    count = plan["parameter_count"]
+    return np.frombuffer(plan["candidates"], "<f4", count, 4 * count * index).tolist()
+
+
+def _is_timely(query: Query, seal: SimpleNamespace) -> bool:
+    timeout_ms = query.job.entry.payload.timeout_ms
+    return seal.time_ms <= query.opened.time_ms + timeout_ms + _SEAL_GRACE_MS

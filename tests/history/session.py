@@ -1,0 +1,128 @@
+"""An HTTPS client that logs every request. It shares no code with the product's client.
+
+It sends no checkpoint header and retries nothing, so each operator's answer is judged by itself.
+"""
+
+import asyncio
+import base64
+import contextlib
+import json
+import ssl
+import time
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TextIO
+
+import aiohttp
+from msgspec import msgpack
+
+# Above the 10 s of P3, so that a late answer is recorded as late.
+REQUEST_TIMEOUT_SECONDS = 13.0
+OK, NOT_SENT, NO_ANSWER = "ok", "not_sent", "no_answer"
+
+
+@dataclass(frozen=True)
+class Response:
+    """outcome is OK, NOT_SENT, NO_ANSWER or the operator's error code."""
+
+    outcome: str
+    body: Any = None
+
+
+class Session(contextlib.AsyncExitStack):
+    """The log has one JSON line per request, and one per distinct response body."""
+
+    def __init__(self, config_path: Path, log: TextIO) -> None:
+        super().__init__()
+        config = tomllib.loads(config_path.read_text())
+        self.resident_secret = bytes.fromhex(config["resident_secret"])
+        self._directories = {
+            role: config_path.parent / config[role] / "credentials"
+            for role in ("researcher", "auditor")
+        }
+        profile = json.loads((self._directories["auditor"] / "consortium.json").read_text())
+        self.ledger_id = profile["genesis_hash"]
+        self.addresses = {name: address for name, _, address in profile["operators"]}
+        self._log = log
+        self._body_ids: dict[str, int] = {}
+        self._clock_offset = time.time() - time.monotonic()
+        self._clients = {
+            "researcher": self._create_client("researcher"),
+            "auditor": self._create_client("auditor"),
+            "public": self._create_client(None),
+            # A new connection each time tells a request that was not sent from one that was lost.
+            "revoker": self._create_client(None, force_close=True),
+        }
+
+    def read_clock(self) -> float:
+        """Return monotonic seconds, offset to Unix time at the start."""
+        return time.monotonic() + self._clock_offset
+
+    def write_line(self, **fields: Any) -> None:
+        self._log.write(json.dumps(fields) + "\n")
+
+    async def send_request(
+        self, role: str, operator: str, path: str, document: Any = None, **context: Any
+    ) -> Response:
+        """GET, or POST if document is given. context has `kind` and what the checker needs."""
+        start, text = self.read_clock(), ""
+        try:
+            status, content = await self._fetch(role, operator, path, document)
+            text = content.decode()
+            body = json.loads(text)
+            response = Response(OK if status == 200 else body["error"]["code"], body)
+        except aiohttp.ClientConnectorError:
+            response = Response(NOT_SENT)
+        except (aiohttp.ClientError, OSError):
+            response = Response(NO_ANSWER)
+        end = self.read_clock()
+        if text not in self._body_ids:
+            self._body_ids[text] = len(self._body_ids)
+            self.write_line(kind="body", body=response.body)
+        self.write_line(
+            **context,
+            operator=operator,
+            start=start,
+            end=end,
+            outcome=response.outcome,
+            body_id=self._body_ids[text],
+        )
+        return response
+
+    async def download_ledger(self, operator: str) -> tuple[dict[str, Any], list[list[Any]]] | None:
+        """Return the head and entries from operator alone, or None if it does not serve them."""
+        response = await self.send_request("auditor", operator, "/v1/audit/head", kind="head")
+        if response.outcome != OK:
+            return None
+        head = {
+            name: value if name == "index" else base64.b64decode(value)
+            for name, value in response.body.items()
+        }
+        rows: list[list[Any]] = []
+        while len(rows) < head["index"]:
+            path = f"/v1/audit/entries?start={len(rows) + 1}&stop={head['index'] + 1}"
+            try:
+                status, content = await self._fetch("auditor", operator, path, None)
+            except (aiohttp.ClientError, OSError):
+                return None
+            if status != 200:
+                return None
+            rows += await asyncio.to_thread(msgpack.decode, content)
+        return head, rows
+
+    async def _fetch(self, role: str, operator: str, path: str, document: Any) -> tuple[int, bytes]:
+        method, url = "POST" if document else "GET", f"https://{self.addresses[operator]}{path}"
+        async with self._clients[role].request(method, url, json=document) as response:
+            return response.status, await response.read()
+
+    def _create_client(self, role: str | None, force_close: bool = False) -> aiohttp.ClientSession:
+        context = ssl.create_default_context(cafile=self._directories["auditor"] / "authority.pem")
+        if role:
+            context.load_cert_chain(self._directories[role] / "identity.pem")
+        client = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=context, limit=0, force_close=force_close),
+            timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_SECONDS),
+        )
+        self.push_async_callback(client.close)
+        return client
