@@ -8,7 +8,9 @@ import click
 import uvloop
 
 from tests.history.checker import check_history
+from tests.history.driver import PRESETS, run_faults
 from tests.history.export import ExportError
+from tests.history.faults import FAULTS
 from tests.history.history import History
 from tests.history.recorder import Workload, record_history
 from tests.history.summary import summarize_history
@@ -47,6 +49,20 @@ def record_command(
 @_directory_argument
 def check_command(directory: Path) -> None:
     """Check the history in DIRECTORY. The exit status is 1 if it has a violation."""
+    _report_history(directory)
+
+
+@main.command("run")
+@_directory_argument
+@click.option("--preset", type=click.Choice(list(PRESETS)), default="small")
+@click.option("--operators", "operator_count", type=click.IntRange(min=3), default=5)
+@click.option("--fault", "fault_names", type=click.Choice(list(FAULTS)), multiple=True)
+@click.option("--rounds", "round_count", default=1, help="How often each fault occurs.")
+@click.option("--fault-seconds", default=12.0, help="The least duration of a fault.")
+@click.option("--seed", default=0)
+def run_command(directory: Path, fault_names: tuple[str, ...], round_count: int, **options) -> None:
+    """Start a cluster on this machine, record it under faults (by default all), and check it."""
+    run_faults(directory, list(fault_names or FAULTS) * round_count, **options)
     _report_history(directory)
 
 

@@ -104,7 +104,7 @@ class Residents:
             "message": encoded,
             "signature": key.sign(encoded).signature,
         }
-        response = await self._session.send_request(
+        return await self._session.send_request(
             "revoker" if kind == "revoke" else "public",
             operator or self._generator.choice(list(self._session.addresses)),
             f"/v1/resident/{kind}",
@@ -114,4 +114,3 @@ class Residents:
             request_id=message.get("request_id"),
             **context,
         )
-        return response

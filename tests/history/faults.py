@@ -1,0 +1,219 @@
+"""The faults. Each one starts on a healthy cluster and repairs what it breaks.
+
+A fault that leaves a majority and most nodes also requires steps to commit while it lasts.
+"""
+
+import random
+import signal
+import time
+from collections.abc import Callable, Sequence
+
+from tests.cluster.harness import wait_until
+from tests.history.cluster import FaultyCluster
+
+
+class Scenario:
+    """A healthy cluster and its leader. duration_seconds is the least duration of a fault."""
+
+    def __init__(
+        self, cluster: FaultyCluster, generator: random.Random, duration_seconds: float
+    ) -> None:
+        self.cluster, self.generator = cluster, generator
+        self.duration_seconds = duration_seconds
+        status = wait_until(self._find_healthy_leader)
+        self.leader, self.term = status["name"], status["term"]
+        followers = [name for name in cluster.operators if name != self.leader]
+        self.followers = generator.sample(followers, len(followers))
+        self.minority_size = (len(cluster.operators) - 1) // 2
+        self.wait_for_steps(self.leader)
+
+    def wait_for_steps(self, operator: str) -> None:
+        """Wait for more steps than the queries in flight can give."""
+        jobs = wait_until(lambda: self.cluster.read_document(operator, "/v1/jobs"))["jobs"]
+        active_count = sum(job["state"] in ("running", "paused") for job in jobs)
+        step_count = sum(job["step"] for job in jobs) + max(1, active_count)
+        wait_until(lambda: self.cluster.count_steps(operator) > step_count)
+
+    def wait_for_nodes(self, node_count: int) -> None:
+        def has_node_count() -> bool:
+            counts = {status["ready_node_count"] for status in self.cluster.read_statuses()}
+            return counts == {node_count}
+
+        wait_until(has_node_count)
+
+    def hold_fault(self, serving_operator: str | None) -> None:
+        """Let the fault last. Steps must commit at serving_operator, if there is one."""
+        end_time = time.monotonic() + self.duration_seconds
+        if serving_operator:
+            self.wait_for_steps(serving_operator)
+        time.sleep(max(0, end_time - time.monotonic()))
+
+    def kill_temporarily(self, names: Sequence[str]) -> None:
+        self.cluster.kill_processes(*names)
+        self.hold_fault(self._select_survivor(names))
+        self.cluster.start_processes(*names)
+
+    def pause_temporarily(self, names: Sequence[str]) -> None:
+        self.cluster.send_signal(signal.SIGSTOP, *names)
+        self.hold_fault(self._select_survivor(names))
+        self.cluster.send_signal(signal.SIGCONT, *names)
+
+    def partition_temporarily(self, serving_operator: str | None, *sides: Sequence[str]) -> None:
+        self.cluster.proxies.set_partition(*sides)
+        self.hold_fault(serving_operator)
+        self.cluster.proxies.set_partition()
+
+    def sample_nodes(self) -> list[str]:
+        return self.generator.sample(self.cluster.nodes, max(1, len(self.cluster.nodes) // 10))
+
+    def _select_survivor(self, names: Sequence[str]) -> str:
+        return next(name for name in self.followers if name not in names)
+
+    def _find_healthy_leader(self) -> dict | None:
+        cluster = self.cluster
+        assert not (names := cluster.list_exited_processes()), f"{names} exited by themselves"
+        statuses = cluster.read_statuses()
+        roles = sorted(status["role"] for status in statuses)
+        if roles != ["follower"] * (len(cluster.operators) - 1) + ["leader"]:
+            return None
+        leader = next(status for status in statuses if status["role"] == "leader")
+        is_complete = (leader["ready_node_count"], leader["relay_count"]) == (
+            len(cluster.nodes),
+            len(cluster.relays),
+        )
+        return leader if is_complete else None
+
+
+FAULTS: dict[str, Callable[[Scenario], None]] = {}
+
+
+def register_fault(inject: Callable[[Scenario], None]) -> Callable[[Scenario], None]:
+    FAULTS[inject.__name__] = inject
+    return inject
+
+
+@register_fault
+def kill_leader(scenario: Scenario) -> None:
+    scenario.kill_temporarily([scenario.leader])
+
+
+@register_fault
+def pause_leader(scenario: Scenario) -> None:
+    """The leader wakes with requests queued that were sent after its successor's commits."""
+    scenario.pause_temporarily([scenario.leader])
+
+
+@register_fault
+def kill_followers(scenario: Scenario) -> None:
+    scenario.kill_temporarily(scenario.followers[: scenario.minority_size])
+
+
+@register_fault
+def pause_followers(scenario: Scenario) -> None:
+    scenario.pause_temporarily(scenario.followers[: scenario.minority_size])
+
+
+@register_fault
+def kill_relay(scenario: Scenario) -> None:
+    scenario.kill_temporarily([scenario.generator.choice(scenario.cluster.relays)])
+
+
+@register_fault
+def pause_relay(scenario: Scenario) -> None:
+    """Nodes may all have moved to one relay, so each relay is paused in turn."""
+    for relay in scenario.cluster.relays:
+        scenario.pause_temporarily([relay])
+
+
+@register_fault
+def kill_nodes(scenario: Scenario) -> None:
+    scenario.kill_temporarily(scenario.sample_nodes())
+
+
+@register_fault
+def pause_nodes(scenario: Scenario) -> None:
+    scenario.pause_temporarily(scenario.sample_nodes())
+
+
+@register_fault
+def isolate_leader(scenario: Scenario) -> None:
+    """The leader is in the minority, and every relay still reaches both sides."""
+    operators, size = [scenario.leader, *scenario.followers], scenario.minority_size
+    scenario.partition_temporarily(operators[-1], operators[:size], operators[size:])
+
+
+@register_fault
+def isolate_leader_with_relay(scenario: Scenario) -> None:
+    """One relay and its nodes reach only the minority, so the majority may pause the job."""
+    operators, size = [scenario.leader, *scenario.followers], scenario.minority_size
+    relay, *other_relays = scenario.cluster.relays
+    scenario.partition_temporarily(
+        None, [*operators[:size], relay], [*operators[size:], *other_relays]
+    )
+
+
+@register_fault
+def isolate_followers(scenario: Scenario) -> None:
+    followers, size = scenario.followers, scenario.minority_size
+    majority = [scenario.leader, *followers[size:], *scenario.cluster.relays]
+    scenario.partition_temporarily(scenario.leader, followers[:size], majority)
+
+
+@register_fault
+def partition_three_ways(scenario: Scenario) -> None:
+    operators = [scenario.leader, *scenario.followers]
+    scenario.partition_temporarily(None, *(operators[start::3] for start in range(3)))
+
+
+@register_fault
+def restore_old_operator(scenario: Scenario) -> None:
+    """One holder of the latest commits returns on an old disk while the others are down.
+
+    With the operators that were cut off it forms a majority that lacks those commits.
+    """
+    cluster, followers, size = scenario.cluster, scenario.followers, scenario.minority_size
+    holders = [scenario.leader, *followers[size:]]
+    restored = holders[-1]
+    copy = cluster.copy_directory(restored)
+    cluster.proxies.set_partition(followers[:size], holders)
+    scenario.wait_for_steps(restored)
+    cluster.kill_processes(*holders)
+    cluster.replace_directory(restored, copy)
+    cluster.proxies.set_partition(discards_held_data=True)
+    cluster.start_processes(restored)
+    scenario.hold_fault(None)
+    cluster.start_processes(*holders[:-1])
+
+
+@register_fault
+def wipe_operator(scenario: Scenario) -> None:
+    scenario.cluster.kill_processes(scenario.leader)
+    scenario.cluster.replace_directory(scenario.leader, None)
+    scenario.cluster.start_processes(scenario.leader)
+
+
+@register_fault
+def restore_old_node(scenario: Scenario) -> None:
+    """One node returns with an old checkpoint, and one with a store from before an import."""
+    cluster = scenario.cluster
+    current, outdated = scenario.generator.sample(cluster.nodes, 2)
+    copies = {name: cluster.copy_directory(name) for name in (current, outdated)}
+    cluster.import_diaries(outdated)
+    scenario.wait_for_nodes(len(cluster.nodes))
+    scenario.hold_fault(scenario.leader)
+    cluster.kill_processes(*copies)
+    for name, copy in copies.items():
+        cluster.replace_directory(name, copy)
+    cluster.start_node_unrepaired(outdated)
+    cluster.start_processes(current)
+    scenario.wait_for_nodes(len(cluster.nodes) - 1)
+    scenario.hold_fault(scenario.leader)
+    ready_count = max(status["ready_node_count"] for status in cluster.read_statuses())
+    assert ready_count < len(cluster.nodes), f"{outdated} serves queries from an outdated store"
+    cluster.import_diaries(outdated)
+
+
+@register_fault
+def kill_all_operators(scenario: Scenario) -> None:
+    scenario.cluster.kill_processes(*scenario.cluster.operators)
+    scenario.cluster.start_processes(*scenario.cluster.operators)
