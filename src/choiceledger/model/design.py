@@ -110,10 +110,26 @@ class Design:
             columns.append(self._sum_by_resident(variances))
         return np.stack(columns, axis=1)
 
-    def _sum_by_resident(self, values: NDArray[np.float64]) -> NDArray[np.float64]:
+    def compute_attribute_totals(self, terms: Terms) -> NDArray[np.float64]:
+        """Sum each coefficient's attribute over trips; shape (resident_count, 2, coefficient_count).
+
+        The first total is of the chosen alternative, and the second of that minus alternative 0.
+        """
+        totals = np.zeros((len(self.offsets) - 1, 2, terms.coefficient_count))
+        for alternative, coefficient, feature in zip(
+            terms.alternatives, terms.coefficients, terms.features, strict=True
+        ):
+            values = self.features[feature]
+            chosen_totals = self._sum_by_resident(values * (self.chosen == int(alternative)))
+            totals[:, :, coefficient] += chosen_totals[:, np.newaxis]
+            if alternative == 0:
+                totals[:, 1, coefficient] -= self._sum_by_resident(values)
+        return totals
+
+    def _sum_by_resident(self, values: NDArray[np.floating]) -> NDArray[np.float64]:
         has_trips = np.diff(self.offsets) > 0
         totals = np.zeros(len(has_trips))
-        totals[has_trips] = np.add.reduceat(values, self.offsets[:-1][has_trips])
+        totals[has_trips] = np.add.reduceat(values, self.offsets[:-1][has_trips], dtype=np.float64)
         return totals
 
 

@@ -62,6 +62,7 @@ class LikelihoodEvaluator:
         self._residents = Residents(
             *pack_blocks(design),
             self.trip_counts,
+            design.compute_attribute_totals(self._terms).astype(np.float32),
             np.full(state_shape, np.nan, np.float32),
             np.full(state_shape, np.nan),
         )
@@ -101,7 +102,8 @@ class LikelihoodEvaluator:
         if not self._terms.random_count:
             groups = [(np.ones_like(is_long), 1, False)]
         for is_member, group_draw_count, may_factorize in groups:
-            row_count = int(is_member.sum())
+            if not (row_count := int(is_member.sum())):
+                continue
             batch = Batch(
                 row_count,
                 may_factorize,
@@ -135,6 +137,6 @@ def compile_kernels() -> None:
         'choice = "choice"\nparameters.asc = {}\n'
         'alternatives = { first.utility = "asc", second.utility = "0" }'
     )
-    diaries = Diaries(np.zeros(1, np.int64), {})
+    diaries = Diaries(np.zeros(2, np.int64), {})
     evaluator = LikelihoodEvaluator(model, diaries, np.random.default_rng(0))
-    evaluator.score_candidates(model.start_values[np.newaxis], [])
+    evaluator.score_candidates(model.start_values[np.newaxis], [0])

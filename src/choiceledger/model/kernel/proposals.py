@@ -19,18 +19,21 @@ from choiceledger.model.kernel.simd import (
     equal,
     exp,
     fill_tile,
+    inline_function,
+    load_tile,
     log,
     maximum,
     minimum,
     sqrt,
+    store_tile,
 )
 from choiceledger.model.kernel.workspace import (
     BLOCK_SIZE,
+    RANDOM_TILE,
     WIDE,
     WIDTH,
     Layout,
     Workspace,
-    add_to_vector,
     load_vector,
     load_wide,
     store_vector,
@@ -98,7 +101,7 @@ def fit_proposals(
         _locate_centres(layout, work)
 
 
-@compile_function
+@inline_function
 def transform_draw(layout: Layout, work: Workspace, draw: Pointer, coefficients: Pointer) -> Tile:
     """Write each candidate's coefficients (K, WIDTH) for a draw, and return their log-prior."""
     random_count = layout.random_count
@@ -122,7 +125,7 @@ def transform_draw(layout: Layout, work: Workspace, draw: Pointer, coefficients:
     return -0.5 * squared_norm
 
 
-@compile_function
+@inline_function
 def _substitute_backward(
     layout: Layout, work: Workspace, k: int, right_side: Tile, solution: Pointer
 ) -> Tile:
@@ -145,7 +148,7 @@ def _locate_centres(layout: Layout, work: Workspace) -> None:
         store_wide(work.centres, k, centre)
 
 
-@compile_function
+@inline_function
 def compute_log_determinants(layout: Layout, work: Workspace) -> Tile:
     """Return the logarithm of the Jacobian determinant of u by the draw."""
     total = fill_tile(0, WIDE)
@@ -206,22 +209,20 @@ def _expand_log_likelihood(
     layout: Layout, work: Workspace, blocks: Pointer, block_count: int
 ) -> float:
     """Return the log-likelihood at work.coefficients and fill in its derivatives."""
-    random_count = layout.random_count
-    information_size = layout.coefficient_count * random_count
-    for index in range(information_size + 2 * random_count):
+    random_count, row_length = layout.random_count, layout.padded_random_count * LANE_COUNT
+    for index in range((layout.coefficient_count + 1) * layout.padded_random_count):
         store_vector(work.partial_sums, index, fill_tile(0, 1))
     value = 0.0
     for index in range(block_count):
         block = blocks + index * layout.block_length
         value += _compute_block_probabilities(layout, work, block)
         _accumulate_derivatives(layout, work, block)
-    for index in range(information_size):
-        work.information[index] = add_lanes(load_vector(work.partial_sums, index))
     for k in range(random_count):
-        chosen_totals = load_vector(work.partial_sums, information_size + k)
-        expected_totals = load_vector(work.partial_sums, information_size + random_count + k)
-        work.chosen_totals[k] = add_lanes(chosen_totals)
-        work.gradient[k] = add_lanes(chosen_totals - expected_totals)
+        for m in range(layout.coefficient_count - 1):
+            sums = load_vector(work.partial_sums + m * row_length, k)
+            work.information[m * random_count + k] = add_lanes(sums)
+        sums = load_vector(work.partial_sums + layout.coefficient_count * row_length, k)
+        work.gradient[k] = work.chosen_totals[k] - add_lanes(sums)
     return value
 
 
@@ -247,28 +248,29 @@ def _compute_block_probabilities(layout: Layout, work: Workspace, block: Pointer
 
 @compile_function
 def _accumulate_derivatives(layout: Layout, work: Workspace, block: Pointer) -> None:
-    random_count = layout.random_count
-    row_length = random_count * LANE_COUNT
-    means = work.deviations + layout.alternative_count * row_length
-    chosen_totals = work.partial_sums + layout.coefficient_count * row_length
-    chosen = load_vector(block + (layout.block_length - BLOCK_SIZE), 0)
-    for index in range((layout.alternative_count + 1) * random_count):
-        store_vector(work.deviations, index, fill_tile(0, 1))
+    row_length = layout.padded_random_count * LANE_COUNT
+    # Attributes that an alternative lacks stay zero in work.attributes.
     for j in range(layout.alternative_count):
         for term in range(layout.term_starts[j], layout.random_stops[j]):
-            k = layout.term_coefficients[term]
             feature = load_vector(block + layout.term_offsets[term], 0)
-            store_vector(work.deviations + j * row_length, k, feature)
-            add_to_vector(means, k, feature * load_vector(work.probabilities, j))
-            add_to_vector(chosen_totals, k, feature * equal(chosen, j))
-    for k in range(random_count):
-        add_to_vector(chosen_totals, random_count + k, load_vector(means, k))
+            store_vector(work.attributes + j * row_length, layout.term_coefficients[term], feature)
+    for offset in range(0, row_length, RANDOM_TILE * LANE_COUNT):
+        attributes, sums = work.attributes + offset, work.partial_sums + offset
+        means = fill_tile(0, RANDOM_TILE)
         for j in range(layout.alternative_count):
-            deviation = load_vector(work.deviations + j * row_length, k) - load_vector(means, k)
-            deviation *= load_vector(work.probabilities, j)
-            sums = work.partial_sums + k * LANE_COUNT
+            values = load_tile(attributes + j * row_length, RANDOM_TILE, LANE_COUNT)
+            means += values * load_vector(work.probabilities, j)
+        _add_to_tile(sums + layout.coefficient_count * row_length, means)
+        for j in range(layout.alternative_count):
+            values = load_tile(attributes + j * row_length, RANDOM_TILE, LANE_COUNT)
+            deviations = (values - means) * load_vector(work.probabilities, j)
             for term in range(layout.term_starts[j], layout.parameter_stops[j]):
                 feature = load_vector(block + layout.term_offsets[term], 0)
-                add_to_vector(
-                    sums, layout.term_coefficients[term] * random_count, deviation * feature
+                _add_to_tile(
+                    sums + layout.term_coefficients[term] * row_length, deviations * feature
                 )
+
+
+@inline_function
+def _add_to_tile(pointer: Pointer, tile: Tile) -> None:
+    store_tile(pointer, LANE_COUNT, load_tile(pointer, RANDOM_TILE, LANE_COUNT) + tile)

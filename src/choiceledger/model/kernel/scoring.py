@@ -50,6 +50,7 @@ class Residents(NamedTuple):
     blocks: Pointer
     block_offsets: Pointer
     trip_counts: Pointer
+    attribute_totals: Pointer  # (resident_count, 2, C): `Design.compute_attribute_totals`.
     modes: Pointer  # (resident_count, K)
     retained_draws: Pointer  # (resident_count, K): quantiles; NaN before the first query.
 
@@ -140,6 +141,10 @@ def _score_resident(
     retained = residents.retained_draws + row * random_count
     pass_count = 1
     if random_count:
+        totals = residents.attribute_totals + 2 * row * layout.coefficient_count
+        for k in range(layout.coefficient_count):
+            work.chosen_totals[k] = totals[k]
+            work.relative_totals[k] = totals[layout.coefficient_count + k]
         first_block = residents.block_offsets[row]
         blocks = residents.blocks + first_block * layout.block_length
         block_count = residents.block_offsets[row + 1] - first_block

@@ -10,19 +10,26 @@ import operator
 from collections.abc import Callable
 from typing import Any
 
-from llvmlite import ir
+from llvmlite import binding, ir
 from numba import njit, types
 from numba.core import cgutils
 from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
 
 LANE_COUNT = 16
 
+# Tiles are unrolled already, and loops over terms or alternatives are short. Unrolling them again
+# costs more in prologues than it saves. LLVM has this switch for the whole process only.
+binding.set_option("", "-unroll-runtime=false")
+
 # Static types of values that exist only in compiled code.
 Tile = Any
 Pointer = Any
 
 # For functions that only compiled code calls. They are cached as part of their caller.
-compile_function = njit(error_model="numpy", no_cpython_wrapper=True, no_cfunc_wrapper=True)
+_OPTIONS = {"error_model": "numpy", "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+compile_function = njit(**_OPTIONS)
+# A call would pass tiles through memory, so functions that take or return one are inlined.
+inline_function = njit(forceinline=True, **_OPTIONS)
 
 _FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
 _INTEGERS = ir.VectorType(ir.IntType(32), LANE_COUNT)
@@ -211,6 +218,18 @@ def store_tile(_: Any, pointer: Any, stride: Any, tile: Any) -> Any:
             builder.store(vector, builder.bitcast(address, _FLOATS.as_pointer()), align=4)
 
     return types.void(pointer, types.intp, tile), lower
+
+
+@intrinsic
+def prefetch(_: Any, pointer: Any) -> Any:
+    """Start to read a cache line into the second-level cache. Any address is safe."""
+
+    def lower(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        address = builder.bitcast(arguments[0], cgutils.voidptr_t)
+        options = map(ir.IntType(32), (0, 2, 1))  # Read; moderate locality; data.
+        _emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), address, *options)
+
+    return types.void(pointer), lower
 
 
 def _define_fold(emit: Callable[..., Any]) -> Any:

@@ -23,11 +23,13 @@ from choiceledger.model.kernel.simd import (
     exp,
     exp_bounded,
     fill_tile,
+    inline_function,
     load_tile,
     log,
     maximize_lanes,
     maximum,
     multiply_vectors,
+    prefetch,
     store_tile,
 )
 from choiceledger.model.kernel.workspace import (
@@ -43,7 +45,7 @@ from choiceledger.model.kernel.workspace import (
     store_wide,
 )
 
-_TRIP_TILE = 4
+_TRIP_TILE = 8
 _DRAW_TILE = 4
 # The logarithm of a running product stays within this bound, and so within float32.
 _MAX_LOG_PRODUCT = 85.0
@@ -94,31 +96,36 @@ def add_factorized_log_likelihoods(
             index = (draw // LANE_COUNT * random_count + k) * LANE_COUNT + draw % LANE_COUNT
             work.incumbent_draws[index] = work.draw_coefficients[(draw * random_count + k) * WIDTH]
             work.draw_gradients[index] = work.chosen_totals[k]
+    chosen_changes = fill_tile(0, WIDE)
+    for k in range(layout.coefficient_count - 1):
+        chosen_changes += work.relative_totals[k] * load_wide(work.changes, k)
     for draw in range(work.draw_count):
+        store_wide(work.log_weights, draw, load_wide(work.log_weights, draw) + chosen_changes)
         store_wide(work.products, draw, fill_tile(1, WIDE))
-    chosen_changes = work.lane_values + WIDTH
-    store_wide(chosen_changes, 0, fill_tile(0, WIDE))
-    product_bound = 0.0
+    product_bound, diary_length = 0.0, -(-trip_count // BLOCK_SIZE) * layout.block_length
     for first_trip in range(0, trip_count, BLOCK_SIZE):
         block = blocks + first_trip // BLOCK_SIZE * layout.block_length
         size = min(BLOCK_SIZE, trip_count - first_trip)
-        block_bound = _compute_odds_changes(layout, work, block, size, chosen_changes)
+        # The next diary usually follows this one in memory.
+        for row in range(0, layout.block_length, BLOCK_SIZE):
+            prefetch(block + (diary_length + row))
+        block_bound = _compute_odds_changes(layout, work, block, size)
         if not block_bound < _MAX_LOG_PRODUCT:
             return False
         if product_bound + block_bound > _MAX_LOG_PRODUCT:
-            _flush_products(work, chosen_changes)
+            _flush_products(work)
             product_bound = 0.0
         product_bound += block_bound
         compute_base_utilities(layout, work, block, layout.random_stops)
         for first_draw in range(0, work.draw_count, LANE_COUNT):
             _evaluate_incumbent_logits(layout, work, block, size, first_draw)
             _multiply_ratios(layout, work, size, work.products + first_draw * WIDTH)
-    _flush_products(work, chosen_changes)
+    _flush_products(work)
     _add_residuals(layout, work)
     return True
 
 
-@compile_function
+@inline_function
 def _add_terms(
     layout: Layout,
     utility: Tile,
@@ -135,18 +142,28 @@ def _add_terms(
     return utility
 
 
-@compile_function
-def _sum_chosen(layout: Layout, trips: Pointer, values: Pointer, stride: int) -> Tile:
-    """Sum values[trip, chosen alternative] over a tile of trips."""
+@inline_function
+def _exponentiate_utilities(
+    layout: Layout, trips: Pointer, values: Pointer, peak: Tile
+) -> tuple[Tile, Tile]:
+    """Replace a tile's utilities (trip, J, 16) with exp(utility - peak).
+
+    Returns the total of the chosen alternatives' utility - peak, and each trip's denominator.
+    """
+    stride = layout.alternative_count * LANE_COUNT
     chosen = trips + (layout.block_length - BLOCK_SIZE)
-    total = fill_tile(0, 1)
+    total = 0 - add_vectors(peak)
     for trip in range(_TRIP_TILE):
-        index = trip * layout.alternative_count + int(chosen[trip])
-        total += load_vector(values + index * stride, 0)
-    return total
+        total += load_vector(values + trip * stride, int(chosen[trip]))
+    denominator = fill_tile(0, _TRIP_TILE)
+    for j in range(layout.alternative_count):
+        odds = exp(load_tile(values + j * LANE_COUNT, _TRIP_TILE, stride) - peak)
+        store_tile(values + j * LANE_COUNT, stride, odds)
+        denominator += odds
+    return total, denominator
 
 
-@compile_function
+@inline_function
 def _evaluate_candidate_logits(
     layout: Layout, work: Workspace, block: Pointer, size: int, coefficients: Pointer, lane: int
 ) -> Tile:
@@ -157,24 +174,17 @@ def _evaluate_candidate_logits(
         peak = fill_tile(-3e38, _TRIP_TILE)
         for j in range(layout.alternative_count):
             fixed = work.fixed_utilities + ((trip * layout.alternative_count + j) * WIDTH + lane)
+            utility = load_tile(fixed, _TRIP_TILE, layout.alternative_count * WIDTH)
+            start, stop = layout.term_starts[j], layout.random_stops[j]
             utility = _add_terms(
-                layout,
-                load_tile(fixed, _TRIP_TILE, layout.alternative_count * WIDTH),
-                block + trip,
-                layout.term_starts[j],
-                layout.random_stops[j],
-                coefficients + lane,
-                WIDTH,
+                layout, utility, block + trip, start, stop, coefficients + lane, WIDTH
             )
             store_tile(work.probabilities + j * LANE_COUNT, stride, utility)
             peak = maximum(peak, utility)
-        total += _sum_chosen(layout, block + trip, work.probabilities, LANE_COUNT) - add_vectors(
-            peak
+        chosen, denominator = _exponentiate_utilities(
+            layout, block + trip, work.probabilities, peak
         )
-        denominator = fill_tile(0, _TRIP_TILE)
-        for j in range(layout.alternative_count):
-            utility = load_tile(work.probabilities + j * LANE_COUNT, _TRIP_TILE, stride)
-            denominator += exp(utility - peak)
+        total += chosen
         product *= multiply_vectors(denominator)
     return total - log(product)
 
@@ -189,74 +199,50 @@ def _evaluate_incumbent_logits(
     gradients = work.draw_gradients + first_draw * layout.random_count
     total, product = fill_tile(0, 1), fill_tile(1, 1)
     for trip in range(0, size, _TRIP_TILE):
-        values = work.probabilities + trip * stride
+        trips, values = block + trip, work.probabilities + trip * stride
         peak = fill_tile(-3e38, _TRIP_TILE)
         for j in range(layout.alternative_count):
-            utility = _add_terms(
-                layout,
-                broadcast_tile(work.base_utilities + (j * BLOCK_SIZE + trip), _TRIP_TILE, 1),
-                block + trip,
-                layout.term_starts[j],
-                layout.random_stops[j],
-                coefficients,
-                LANE_COUNT,
-            )
+            utility = broadcast_tile(work.base_utilities + (j * BLOCK_SIZE + trip), _TRIP_TILE, 1)
+            start, stop = layout.term_starts[j], layout.random_stops[j]
+            utility = _add_terms(layout, utility, trips, start, stop, coefficients, LANE_COUNT)
             store_tile(values + j * LANE_COUNT, stride, utility)
             peak = maximum(peak, utility)
-        total += _sum_chosen(layout, block + trip, values, LANE_COUNT) - add_vectors(peak)
-        denominator = fill_tile(0, _TRIP_TILE)
-        for j in range(layout.alternative_count):
-            odds = exp(load_tile(values + j * LANE_COUNT, _TRIP_TILE, stride) - peak)
-            store_tile(values + j * LANE_COUNT, stride, odds)
-            denominator += odds
+        chosen, denominator = _exponentiate_utilities(layout, trips, values, peak)
+        total += chosen
         product *= multiply_vectors(denominator)
         reciprocal = 1 / denominator
         for j in range(layout.alternative_count):
             probability = load_tile(values + j * LANE_COUNT, _TRIP_TILE, stride) * reciprocal
             store_tile(values + j * LANE_COUNT, stride, probability)
             for term in range(layout.term_starts[j], layout.random_stops[j]):
-                features = broadcast_tile(block + (layout.term_offsets[term] + trip), _TRIP_TILE, 1)
-                k = layout.term_coefficients[term]
-                store_vector(
-                    gradients, k, load_vector(gradients, k) - add_vectors(probability * features)
-                )
+                features = broadcast_tile(trips + layout.term_offsets[term], _TRIP_TILE, 1)
+                expected = add_vectors(probability * features)
+                add_to_vector(gradients, layout.term_coefficients[term], 0 - expected)
     store_vector(work.lane_values, 0, total - log(product))
     for lane in range(LANE_COUNT):
         work.shared_log_weights[first_draw + lane] += work.lane_values[lane]
 
 
 @compile_function
-def _compute_odds_changes(
-    layout: Layout, work: Workspace, block: Pointer, size: int, chosen_changes: Pointer
-) -> float:
+def _compute_odds_changes(layout: Layout, work: Workspace, block: Pointer, size: int) -> float:
     """Compute the change in each alternative's odds against alternative 0, by candidate.
 
     Returns a bound on the magnitude of the logarithm of the block's product of ratios.
     """
     stride = layout.alternative_count * WIDTH
-    bound = fill_tile(0, 1)
+    bound, zero = fill_tile(0, 1), fill_tile(0, _TRIP_TILE)
     for lane in range(0, work.lane_count, LANE_COUNT):
-        lane_bound = fill_tile(0, _TRIP_TILE)
-        changes = work.changes + lane
+        lane_bound, changes = fill_tile(0, 1), work.changes + lane
         for trip in range(0, size, _TRIP_TILE):
-            trips, values = block + trip, work.fixed_utilities + (trip * stride + lane)
-            zero = fill_tile(0, _TRIP_TILE)
-            store_tile(values, stride, zero)
-            reference = 0 - _add_terms(
-                layout, zero, trips, 0, layout.parameter_stops[0], changes, WIDTH
-            )
-            largest = zero
+            trips, odds = block + trip, work.fixed_utilities + (trip * stride + lane)
+            stop = layout.parameter_stops[0]
+            reference = 0 - _add_terms(layout, zero, trips, 0, stop, changes, WIDTH)
             for j in range(1, layout.alternative_count):
                 start, stop = layout.term_starts[j], layout.parameter_stops[j]
                 change = _add_terms(layout, reference, trips, start, stop, changes, WIDTH)
-                store_tile(values + j * WIDTH, stride, change)
-                largest = maximum(largest, absolute(change))
-            lane_bound += largest
-            add_to_vector(chosen_changes + lane, 0, _sum_chosen(layout, trips, values, WIDTH))
-            for j in range(1, layout.alternative_count):
-                change = load_tile(values + j * WIDTH, _TRIP_TILE, stride)
-                store_tile(values + j * WIDTH, stride, exp_bounded(change))
-        bound = maximum(bound, add_vectors(lane_bound))
+                store_tile(odds + j * WIDTH, stride, exp_bounded(change))
+                lane_bound += add_vectors(absolute(change))
+        bound = maximum(bound, lane_bound)
     return float(maximize_lanes(bound))
 
 
@@ -285,12 +271,11 @@ def _multiply_ratios(layout: Layout, work: Workspace, size: int, products: Point
 
 
 @compile_function
-def _flush_products(work: Workspace, chosen_changes: Pointer) -> None:
+def _flush_products(work: Workspace) -> None:
     for draw in range(work.draw_count):
-        change = load_wide(chosen_changes, 0) - log(load_wide(work.products, draw))
-        store_wide(work.log_weights, draw, load_wide(work.log_weights, draw) + change)
+        change = log(load_wide(work.products, draw))
+        store_wide(work.log_weights, draw, load_wide(work.log_weights, draw) - change)
         store_wide(work.products, draw, fill_tile(1, WIDE))
-    store_wide(chosen_changes, 0, fill_tile(0, WIDE))
 
 
 @compile_function

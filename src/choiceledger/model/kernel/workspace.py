@@ -15,7 +15,7 @@ from choiceledger.model.kernel.simd import (
     LANE_COUNT,
     Pointer,
     Tile,
-    compile_function,
+    inline_function,
     load_tile,
     store_tile,
 )
@@ -23,6 +23,7 @@ from choiceledger.model.kernel.simd import (
 WIDTH = 64  # Candidates per query.
 WIDE = WIDTH // LANE_COUNT  # Vectors in a tile that holds one value per candidate.
 BLOCK_SIZE = LANE_COUNT  # Trips per block.
+RANDOM_TILE = 6  # Random coefficients per tile of derivatives.
 _UNAVAILABLE_UTILITY = -1e37
 
 
@@ -36,6 +37,7 @@ class Layout(NamedTuple):
     alternative_count: int
     random_count: int
     coefficient_count: int
+    padded_random_count: int  # A multiple of RANDOM_TILE.
     block_length: int
     term_starts: Pointer
     random_stops: Pointer
@@ -56,10 +58,11 @@ class Workspace(NamedTuple):
     # The expansion of the diary's log-likelihood in the coefficients, under candidate 0.
     coefficients: Pointer  # (C,): the expansion point.
     gradient: Pointer  # (K,)
-    chosen_totals: Pointer  # (K,): the part of the gradient that is constant.
+    chosen_totals: Pointer  # (C,): the diary's totals of the chosen alternatives' attributes,
+    relative_totals: Pointer  # (C,): and the same minus alternative 0's.
     information: Pointer  # (C, K): minus the second derivatives.
-    partial_sums: Pointer  # (C + 2, K, 16): the three above, by lane.
-    deviations: Pointer  # (J + 1, K, 16)
+    partial_sums: Pointer  # (C + 1, padded K, 16): information and gradient, by lane.
+    attributes: Pointer  # (J, padded K, 16)
     newton_state: Pointer  # (2, K)
     # Each candidate's Gaussian approximation of the posterior, in standardized variables.
     gradient_changes: Pointer  # (K, WIDTH)
@@ -80,7 +83,7 @@ class Workspace(NamedTuple):
     base_utilities: Pointer  # (J, 16)
     fixed_utilities: Pointer  # (16, J, WIDTH)
     probabilities: Pointer  # (16, J, 16)
-    lane_values: Pointer  # (2, WIDTH)
+    lane_values: Pointer  # (WIDTH,)
     products: Pointer  # (R, WIDTH)
     incumbent_draws: Pointer  # (R / 16, K, 16)
     draw_gradients: Pointer  # (R / 16, K, 16)
@@ -99,6 +102,7 @@ def build_layout(terms: Terms, alternative_count: int) -> Layout:
         alternative_count,
         terms.random_count,
         terms.coefficient_count,
+        -(-terms.random_count // RANDOM_TILE) * RANDOM_TILE,
         (len(terms.expressions) + alternative_count + 1) * BLOCK_SIZE,
         np.searchsorted(keys, first_keys),
         np.searchsorted(keys, first_keys + terms.random_count),
@@ -138,7 +142,7 @@ def allocate_aligned(*shape: int) -> NDArray[np.float32]:
 
 
 def allocate_workspace(layout: Layout, candidate_count: int, draw_count: int) -> Workspace:
-    alternative_count, random_count, coefficient_count = layout[:3]
+    alternative_count, random_count, coefficient_count, padded_count = layout[:4]
     return Workspace(
         lane_count=-(-candidate_count // LANE_COUNT) * LANE_COUNT,
         draw_count=draw_count,
@@ -147,10 +151,11 @@ def allocate_workspace(layout: Layout, candidate_count: int, draw_count: int) ->
         changes=allocate_aligned(coefficient_count, WIDTH),
         coefficients=allocate_aligned(coefficient_count),
         gradient=allocate_aligned(random_count),
-        chosen_totals=allocate_aligned(random_count),
+        chosen_totals=allocate_aligned(coefficient_count),
+        relative_totals=allocate_aligned(coefficient_count),
         information=allocate_aligned(coefficient_count, random_count),
-        partial_sums=allocate_aligned(coefficient_count + 2, random_count, LANE_COUNT),
-        deviations=allocate_aligned(alternative_count + 1, random_count, LANE_COUNT),
+        partial_sums=allocate_aligned(coefficient_count + 1, padded_count, LANE_COUNT),
+        attributes=allocate_aligned(alternative_count, padded_count, LANE_COUNT),
         newton_state=allocate_aligned(2, random_count),
         gradient_changes=allocate_aligned(random_count, WIDTH),
         jacobians=allocate_aligned(random_count, WIDTH),
@@ -168,34 +173,34 @@ def allocate_workspace(layout: Layout, candidate_count: int, draw_count: int) ->
         base_utilities=allocate_aligned(alternative_count, BLOCK_SIZE),
         fixed_utilities=allocate_aligned(BLOCK_SIZE, alternative_count, WIDTH),
         probabilities=allocate_aligned(BLOCK_SIZE, alternative_count, LANE_COUNT),
-        lane_values=allocate_aligned(2, WIDTH),
+        lane_values=allocate_aligned(WIDTH),
         products=allocate_aligned(draw_count, WIDTH),
         incumbent_draws=allocate_aligned(draw_count, random_count),
         draw_gradients=allocate_aligned(draw_count, random_count),
     )
 
 
-@compile_function
+@inline_function
 def load_vector(pointer: Pointer, index: int) -> Tile:
     return load_tile(pointer + index * LANE_COUNT, 1, 0)
 
 
-@compile_function
+@inline_function
 def store_vector(pointer: Pointer, index: int, vector: Tile) -> None:
     store_tile(pointer + index * LANE_COUNT, 0, vector)
 
 
-@compile_function
+@inline_function
 def add_to_vector(pointer: Pointer, index: int, vector: Tile) -> None:
     store_vector(pointer, index, load_vector(pointer, index) + vector)
 
 
-@compile_function
+@inline_function
 def load_wide(pointer: Pointer, index: int) -> Tile:
     """Load row `index` of an array with one column per candidate."""
     return load_tile(pointer + index * WIDTH, WIDE, LANE_COUNT)
 
 
-@compile_function
+@inline_function
 def store_wide(pointer: Pointer, index: int, tile: Tile) -> None:
     store_tile(pointer + index * WIDTH, LANE_COUNT, tile)
