@@ -64,6 +64,12 @@ class SyncRequest(WireMessage, frozen=True):
     roster_size: int
     entry: NodeRegistered | NodeSigned | None
 
+    @property
+    def entry_size(self) -> int:
+        if isinstance(self.entry, NodeSigned):
+            return len(self.entry.message)
+        return len(self.entry.certificate) if self.entry else 0
+
 
 class NodeRecord(msgspec.Struct, frozen=True, array_like=True):
     """What the ledger holds for one node.

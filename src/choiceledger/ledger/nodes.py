@@ -50,6 +50,8 @@ class NodeRegistry:
         self.operator_keys: dict[str, bytes] = {}
         self.key_version = 0
         self.session_revision = 0
+        # Most nodes have the same columns, and then share one set.
+        self._schemas: dict[frozenset[str], frozenset[str]] = {}
         self._usable_nodes: dict[tuple[str, ...], NDArray[np.bool_]] = {}
 
     @property
@@ -73,11 +75,9 @@ class NodeRegistry:
         """
         if column_names not in self._usable_nodes:
             required = fold_names(column_names)
+            unusable = {schema for schema in self._schemas if schema and not required <= schema}
             self._usable_nodes[column_names] = np.array(
-                [
-                    not node.is_revoked and (not node.column_names or required <= node.column_names)
-                    for node in self.nodes
-                ],
+                [not (node.is_revoked or node.column_names in unusable) for node in self.nodes],
                 np.bool_,
             )
         return self._usable_nodes[column_names]
@@ -104,7 +104,8 @@ class NodeRegistry:
             f"import_counter={statement.import_counter} is behind {node.import_counter}",
         )
         node.import_counter = statement.import_counter
-        node.column_names = fold_names(statement.column_names)
+        schema = fold_names(statement.column_names)
+        node.column_names = self._schemas.setdefault(schema, schema)
         self._usable_nodes.clear()
 
     def start_session(self, node: Node, statement: NodeSessionStarted, index: int) -> None:

@@ -120,7 +120,6 @@ class Coordinator:
         have_nodes_arrived = self._fleet.arrival_ms > run.backoff_started_ms
         if is_backing_off and not have_nodes_arrived:
             return
-        self._fleet.get_assignments()
         if not self._fleet.is_settled or not self._planners.catch_up(job):
             return
         if not self._fleet.summary.ready_node_count:
@@ -133,7 +132,7 @@ class Coordinator:
             reason = "void results used up the job's privacy budget"
             self._propose(run, entries.JobFailed(job.job_id, reason, time_ms))
             return
-        ready_count = self._fleet.summary.ready_node_count
+        ready_count = sum(len(each.nodes) for each in self._fleet.get_assignments().values())
         if not self._may_open_queries or not ready_count:
             return
         # A margin for nodes that fail in mid-query costs noise, so it grows only when needed.

@@ -17,6 +17,8 @@ _RELAY_TIMEOUT_MS = 2500
 _ARRIVAL_PAUSE_MS = 300
 _MAX_ARRIVAL_WAIT_MS = 5000
 _PADDING_INDEX = -1
+# Between queries, reassigning a changing fleet takes about a tenth of the leader's time.
+_NODES_ASSIGNED_PER_MS = 100
 
 
 @dataclass(frozen=True)
@@ -61,7 +63,7 @@ class Fleet:
         self._send = send
         self._connected_names = relay_names
         self._leadership_id = leadership_id
-        self._view_sent_ms = ledger.now_ms
+        self._view_sent_ms = self._assigned_ms = ledger.now_ms
         self._relays: dict[str, _Relay] = {}
         self._assignments: dict[str, Assignment] = {}
         self._assigned_revision: tuple[int, int] | None = None
@@ -98,7 +100,8 @@ class Fleet:
                 self.remove_relay(name)
         if now_ms >= self._view_sent_ms + _VIEW_INTERVAL_MS:
             self._broadcast_view()
-        self.get_assignments()
+        if now_ms >= self._assigned_ms + self.summary.ready_node_count / _NODES_ASSIGNED_PER_MS:
+            self.get_assignments()
 
     def update_view(self) -> None:
         state = self._ledger.state
@@ -116,7 +119,7 @@ class Fleet:
         state = self._ledger.state
         revision = (state.registry.session_revision, len(state.consent))
         if revision != self._assigned_revision:
-            self._assigned_revision = revision
+            self._assigned_revision, self._assigned_ms = revision, self._ledger.now_ms
             self._assignments = self._assign_nodes()
             node_count = sum(len(each.nodes) for each in self._assignments.values())
             if node_count > self.summary.ready_node_count:

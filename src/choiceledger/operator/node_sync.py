@@ -9,7 +9,7 @@ import itertools
 from collections.abc import Callable
 from typing import NamedTuple
 
-from choiceledger.ledger.entries import NodeRegistered, NodeSigned
+from choiceledger.ledger.entries import NodeRegistered
 from choiceledger.ledger.nodes import Node
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.verification import verify_entry
@@ -96,7 +96,7 @@ class NodeSyncServer:
         if entry is None:
             return
         require(
-            _estimate_work_bytes(queued.request) <= _MAX_STATEMENT_BYTES,
+            queued.request.entry_size <= _MAX_STATEMENT_BYTES,
             ErrorCode.INVALID,
             f"the statement exceeds {_MAX_STATEMENT_BYTES} bytes",
         )
@@ -148,9 +148,6 @@ class NodeSyncServer:
 
 
 def _estimate_work_bytes(request: SyncRequest) -> int:
-    if request.entry is None:
-        return _MINIMUM_REQUEST_BYTES
     return max(
-        _MINIMUM_ENTRY_BYTES,
-        len(request.entry.message) if isinstance(request.entry, NodeSigned) else 0,
+        request.entry_size, _MINIMUM_ENTRY_BYTES if request.entry else _MINIMUM_REQUEST_BYTES
     )

@@ -15,7 +15,6 @@ from choiceledger.protocol import (
     OperatorList,
     OperatorToRelay,
     QueryBatch,
-    RelayedSyncRequest,
     RelayStatus,
     RelayToNode,
     RelayToOperator,
@@ -24,6 +23,7 @@ from choiceledger.protocol import (
     View,
 )
 from choiceledger.relay.aggregation import Aggregation
+from choiceledger.relay.sync_window import SyncWindow
 
 TICK_INTERVAL_MS = 50
 NODE_TIMEOUT_MS = 3000
@@ -60,6 +60,7 @@ class RelayCore:
         self._leader_name: str | None = None
         self._leader_heard_ms = 0.0
         self._status_due_ms = 0.0
+        self._sync_window = SyncWindow()
         # The latest query of each job. A finished one stays, to answer a repeated batch.
         self._aggregations: dict[str, Aggregation] = {}
 
@@ -92,7 +93,8 @@ class RelayCore:
                 is_current = message.view_id == self._view.view_id
                 self._set_session(name, message.session_index if is_current else 0)
             case SyncRequest():
-                self._send_to_leader(RelayedSyncRequest(name, message))
+                self._sync_window.add_request(name, message)
+                self._forward_sync_requests()
 
     def receive_from_operator(self, name: str, message: OperatorToRelay) -> None:
         match message:
@@ -100,8 +102,11 @@ class RelayCore:
                 self._handle_batch(message)
             case View() if self._leader_name in (None, name) or message.term > self._view.term:
                 self._follow_leader(name, message)
-            case SyncReply() if message.node_name in self._nodes:
-                self._send(message.node_name, message)
+            case SyncReply():
+                self._sync_window.release_request(message.node_name)
+                self._forward_sync_requests()
+                if message.node_name in self._nodes:
+                    self._send(message.node_name, message)
             case OperatorList():
                 self.operator_lists[name] = message.members
 
@@ -118,6 +123,8 @@ class RelayCore:
         for aggregation in self._aggregations.values():
             if elapsed_ms >= aggregation.deadline_ms:
                 self._report_if(aggregation.drop_nodes(list(aggregation.pending)), aggregation)
+        self._sync_window.expire_requests(elapsed_ms)
+        self._forward_sync_requests()
         if elapsed_ms >= self._status_due_ms:
             self._send_status()
 
@@ -126,7 +133,7 @@ class RelayCore:
         if view == self._view:
             return
         if view.view_id != self._view.view_id:
-            self._aggregations, self._status_due_ms = {}, 0
+            self._aggregations, self._sync_window, self._status_due_ms = {}, SyncWindow(), 0
             for node in self._nodes.values():
                 node.session_index = 0
         for job_id in self._aggregations.keys() - view.active_job_ids:
@@ -160,6 +167,10 @@ class RelayCore:
             if not self._status_due_ms:
                 self._send_status()
             self._send_to_leader(aggregation.create_partial_sum())
+
+    def _forward_sync_requests(self) -> None:
+        for request in self._sync_window.take_requests(self._clock.elapsed_ms):
+            self._send_to_leader(request)
 
     def _send_status(self) -> None:
         self._status_due_ms = self._clock.elapsed_ms + _STATUS_INTERVAL_MS
