@@ -1,0 +1,340 @@
+"""Each check must report a real history after one falsification."""
+
+import ast
+import copy
+import dataclasses
+import re
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from pyroaring import BitMap
+
+from tests.history.checker import check_history
+from tests.history.driver import run_faults
+from tests.history.export import Entry, ExportError, read_export, read_rows, write_export
+from tests.history.history import History, Request
+from tests.history.replay import Replay
+
+CHECKER_MODULES = ("arithmetic", "checker", "export", "history", "observations", "replay")
+RECORDER_MODULES = ("recorder", "residents", "session")
+
+_Falsification = Callable[[History, Replay], None]
+FALSIFICATIONS: list[tuple[str, _Falsification]] = []
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory) -> Path:
+    directory = tmp_path_factory.mktemp("checker") / "history"
+    run_faults(
+        directory, ["pause_leader"], preset="small", operator_count=3, fault_seconds=5, seed=0
+    )
+    return directory
+
+
+@pytest.fixture(scope="module")
+def replay(directory) -> Replay:
+    violations, replay = check_history(History.load(directory))
+    assert not violations
+    return replay
+
+
+def expect_violation(*codes: str) -> Callable[[_Falsification], _Falsification]:
+    def register_falsification(falsify: _Falsification) -> _Falsification:
+        FALSIFICATIONS.extend((code, falsify) for code in codes)
+        return falsify
+
+    return register_falsification
+
+
+def select_entries(history: History, kind: str) -> list[Entry]:
+    return [entry for entry in history.ledger if entry.payload.kind == kind]
+
+
+def get_last_success(history: History, kind: str) -> Request:
+    """Return the request with a private copy of its body."""
+    request = history.select_successes(kind)[-1]
+    request.body = copy.deepcopy(request.body)
+    return request
+
+
+def get_first_read(history: History) -> Request:
+    """Return the first read of a step, with a private copy of its body."""
+    request = next(read for read in history.select_successes("read") if read.body["step"])
+    request.body = copy.deepcopy(request.body)
+    return request
+
+
+def repeat_at_end(history: History, request: Request) -> None:
+    time = max(each.end for each in history.requests) + 1
+    history.requests.append(dataclasses.replace(request, start=time, end=time))
+
+
+def toggle_members(seal: Entry, rows) -> None:
+    seal.payload.cohort_delta = (
+        BitMap.deserialize(seal.payload.cohort_delta) ^ BitMap(rows)
+    ).serialize()
+
+
+def find_exclusion(history: History) -> tuple[Request, Entry]:
+    """Return a revocation that was never undone, and the seal of a later query."""
+    seal = select_entries(history, "CohortSealed")[-1]
+    granted_keys = {request.public_key for request in history.select_requests("grant")}
+    return next(
+        (request, seal)
+        for request in history.select_successes("revoke")
+        if request.public_key not in granted_keys
+        and request.body["commit_index"] < seal.payload.query_index
+    )
+
+
+# P1
+
+
+@expect_violation("P1.lost", "P2.replay", "P3.lost")
+def lose_committed_entries(history, replay):
+    for entries in history.exports.values():
+        del entries[get_first_read(history).body["commit_index"] - 1 :]
+
+
+@expect_violation("P1.lost")
+def read_uncommitted_step(history, replay):
+    get_first_read(history).body["step_hash"] = "00" * 32
+
+
+@expect_violation("P1.fork")
+def fork_one_export(history, replay):
+    entries = next(each for each in history.exports.values() if each is not history.ledger)
+    entries[-1].hash = "00" * 32
+
+
+@expect_violation("P1.two_leaders")
+def elect_two_leaders(history, replay):
+    for request in history.select_successes("status"):
+        request.body["role"] = "leader"
+
+
+# P2
+
+
+@expect_violation("P2.decision")
+def change_decision(history, replay):
+    select_entries(history, "StepCommitted")[0].payload.accepted_index += 1
+
+
+@expect_violation("P2.trajectory")
+def change_incumbent_by_one_bit(history, replay):
+    plan = next(
+        e for e in select_entries(history, "QueryOpened") if e.payload.step == 2
+    ).payload.plan
+    plan["candidates"] = bytes([plan["candidates"][0] ^ 1]) + plan["candidates"][1:]
+
+
+@expect_violation("P2.cohort", "P4.dropped")
+def drop_member_silently(history, replay):
+    seal = select_entries(history, "CohortSealed")[0]
+    toggle_members(seal, [BitMap.deserialize(seal.payload.cohort_delta).max()])
+
+
+@expect_violation("P2.absent_node", "P4.few_nodes")
+def omit_node(history, replay):
+    select_entries(history, "CohortSealed")[0].payload.node_indices = BitMap([0]).serialize()
+
+
+@expect_violation("P2.replay")
+def change_listed_step(history, replay):
+    page = next(each for each in history.select_successes("steps") if each.body["steps"])
+    page.body["steps"][0]["parameters"][0] += 1e-9
+
+
+# P3
+
+
+@expect_violation("P3.included")
+def include_revoked_resident(history, replay):
+    revocation, seal = find_exclusion(history)
+    toggle_members(seal, [replay.rows[revocation.public_key]])
+
+
+@expect_violation("P3.no_consent")
+def include_resident_with_other_purpose(history, replay):
+    rows = [row for row, rule in enumerate(replay.rules) if rule["purposes"] == ["commercial"]]
+    toggle_members(select_entries(history, "CohortSealed")[0], rows)
+
+
+@expect_violation("P3.refused")
+def refuse_committed_revocation(history, replay):
+    for request in history.select_successes("revoke"):
+        request.outcome = "refused"
+
+
+@expect_violation("P3.deadline")
+def answer_revocations_late(history, replay):
+    for request in history.select_requests("revoke"):
+        request.end = request.start + 10.01
+
+
+@expect_violation("P3.deadline")
+def leave_revocations_unanswered(history, replay):
+    for request in history.select_requests("revoke"):
+        request.outcome = "no_answer"
+
+
+@expect_violation("P3.deadline")
+def ignore_revocation_at_responsive_operator(history, replay):
+    answered = history.select_successes("revoke")[-1]
+    history.requests = [each for each in history.requests if each.kind != "status"]
+    history.requests.append(
+        dataclasses.replace(answered, outcome="no_answer", end=answered.start + 13)
+    )
+
+
+@expect_violation("P3.record")
+def misreport_revocation(history, replay):
+    record = get_last_success(history, "record").body
+    record["is_revoked"] = not record["is_revoked"]
+
+
+@expect_violation("P3.signature")
+def forge_resident_request(history, replay):
+    select_entries(history, "ResidentSigned")[0].payload.signature = bytes(64)
+
+
+@expect_violation("P3.order")
+def commit_revocation_before_its_request(history, replay):
+    revocation = history.select_successes("revoke")[0]
+    history.requests = [r for r in history.requests if r.request_id != revocation.request_id]
+    repeat_at_end(history, revocation)
+
+
+# P4
+
+
+@expect_violation("P4.small_cohort")
+def seal_499_residents(history, replay):
+    seal = select_entries(history, "CohortSealed")[0].payload
+    seal.cohort_delta = BitMap.deserialize(seal.cohort_delta)[:499].serialize()
+
+
+@expect_violation("P4.allowance", "P4.ineligible")
+def charge_beyond_allowances(history, replay):
+    """The job can afford this charge, but the residents with the lowest allowances cannot."""
+    opened = history.ledger[select_entries(history, "CohortSealed")[0].payload.query_index - 1]
+    opened.payload.plan["rho_units"] = replay.jobs[opened.payload.job_id].entry.payload.rho_units
+
+
+@expect_violation("P4.budget")
+def release_sum_without_charge(history, replay):
+    opened = history.ledger[select_entries(history, "CohortSealed")[0].payload.query_index - 1]
+    opened.payload.plan["rho_units"] = 0
+
+
+@expect_violation("P4.conversion")
+def inflate_budget(history, replay):
+    submission = select_entries(history, "JobSubmitted")[0].payload
+    submission.rho_units += submission.rho_units // 10**5
+
+
+@expect_violation("P4.charge")
+def misreport_resident_charge(history, replay):
+    """One query costs about a hundredth of a job, so this is far less than a second charge."""
+    get_last_success(history, "record").body["epsilon_spent"] += 1e-4
+
+
+@expect_violation("P4.job_account")
+def misreport_job_charge(history, replay):
+    get_first_read(history).body["epsilon_spent"] *= 1.001
+
+
+@expect_violation("P4.job_account")
+def misreport_refusal_count(history, replay):
+    get_first_read(history).body["refused_count"] += 1000
+
+
+@expect_violation("P4.refusal")
+def invert_refusals(history, replay):
+    for request in history.select_successes("record"):
+        for study in request.body["studies"]:
+            study["refused_index"] = None if study["refused_index"] else 1
+
+
+# P5
+
+
+@expect_violation("P5.stale")
+def repeat_old_step(history, replay):
+    repeat_at_end(history, get_first_read(history))
+
+
+@expect_violation("P5.stale")
+def repeat_old_record(history, replay):
+    repeat_at_end(history, history.select_successes("record")[0])
+
+
+@expect_violation("P5.value")
+def change_read_estimate(history, replay):
+    get_first_read(history).body["parameters"]["b_time"]["estimate"] += 1e-9
+
+
+# Progress
+
+
+@expect_violation("progress.stalled")
+def stall_after_faults(history, replay):
+    history.requests = [r for r in history.requests if r.end < history.stop_time]
+
+
+@expect_violation("progress.export")
+def lose_exports(history, replay):
+    history.exports = {"operator-0": history.ledger}
+
+
+@expect_violation("progress.error")
+def answer_with_internal_error(history, replay):
+    get_first_read(history).outcome = "internal"
+
+
+@expect_violation("progress.job_failed")
+def fail_job(history, replay):
+    payload = select_entries(history, "QueryOpened")[0].payload
+    payload.kind, payload.reason = "JobFailed", "an error"
+
+
+@expect_violation("progress.fault")
+def exit_during_fault(history, replay):
+    history.faults[0]["error"] = "operator-0 exited by itself"
+
+
+@pytest.mark.parametrize(
+    "falsify", dict.fromkeys(falsify for _, falsify in FALSIFICATIONS), ids=lambda f: f.__name__
+)
+def test_falsified_history_is_reported(directory, replay, falsify):
+    history = History.load(directory)
+    falsify(history, replay)
+    violations, _ = check_history(history)
+    assert {code for code, each in FALSIFICATIONS if each is falsify} <= violations.keys()
+
+
+def test_every_check_has_a_falsification():
+    source = "".join(Path(__file__).with_name(f"{m}.py").read_text() for m in CHECKER_MODULES)
+    codes = set(re.findall(r'"((?:P\d|progress)\.\w+)"', source))
+    assert codes == {code for code, _ in FALSIFICATIONS}
+
+
+def test_changed_entry_breaks_the_hash_chain(directory, tmp_path):
+    head, rows = read_rows(directory / "operator-0.export")
+    rows[-2][2] += b"\0"
+    write_export(tmp_path / "changed.export", head, rows)
+    with pytest.raises(ExportError, match=f"entry {len(rows) - 1} "):
+        read_export(tmp_path / "changed.export")
+
+
+@pytest.mark.parametrize("module", CHECKER_MODULES + RECORDER_MODULES)
+def test_module_imports_nothing_from_the_product(module):
+    allowed_modules = {f"tests.history.{name}" for name in CHECKER_MODULES + RECORDER_MODULES}
+    for node in ast.walk(ast.parse(Path(__file__).with_name(f"{module}.py").read_text())):
+        if isinstance(node, ast.Import | ast.ImportFrom):
+            for alias in node.names:
+                name = f"{getattr(node, 'module', alias.name)}.{alias.name}"
+                if name.startswith(("choiceledger", "tests")):
+                    assert ".".join(name.split(".")[:3]) in allowed_modules

@@ -1,0 +1,28 @@
+"""The short form of `python -m tests.history run`."""
+
+from tests.history.checker import check_history
+from tests.history.driver import run_faults
+from tests.history.history import History
+
+FAULT_NAMES = (
+    "kill_leader",
+    "pause_leader",
+    "kill_relay",
+    "kill_nodes",
+    "isolate_leader",
+    "partition_three_ways",
+    "restore_old_operator",
+    "wipe_operator",
+    "kill_all_operators",
+)
+
+
+def test_promises_hold_under_faults(tmp_path):
+    directory = tmp_path / "history"
+    run_faults(directory, FAULT_NAMES, preset="small", operator_count=5, fault_seconds=4, seed=0)
+    history = History.load(directory)
+    violations, _ = check_history(history)
+    assert not {code: messages[0] for code, messages in violations.items()}
+    assert len(history.faults) == len(FAULT_NAMES)
+    assert list(history.exports) == history.operators
+    assert any(request.outcome == "refused" for request in history.select_requests("revoke"))
