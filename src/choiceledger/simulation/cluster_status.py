@@ -15,7 +15,7 @@ from choiceledger.transport.addresses import parse_address
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 
-_POLL_INTERVAL_SECONDS = 0.1
+_POLL_INTERVAL_SECONDS = 0.2
 _CHECK_INTERVAL_SECONDS = 2.0
 _LISTEN_TIMEOUT_SECONDS = 120.0
 

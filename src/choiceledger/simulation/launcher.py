@@ -5,9 +5,11 @@ import fcntl
 import os
 import signal
 import subprocess
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
+
+import psutil
 
 from choiceledger.simulation.cluster import (
     AGENT_NAME,
@@ -28,6 +30,7 @@ from choiceledger.simulation.cluster_status import (
     wait_until_ready,
 )
 from choiceledger.simulation.processes import format_command, get_state, stop_processes
+from choiceledger.transport.files import lock_directory
 from choiceledger.transport.identity import Role
 
 if TYPE_CHECKING:
@@ -54,13 +57,14 @@ def launch_cluster(
     """
     from choiceledger.simulation.population_files import read_population
 
-    require_unused_directory(directory)
     nodes = read_population(population_directory)
     resident_count = sum(len(node.residents) for node in nodes)
     workload = Workload(
         str(population_directory.absolute()), resident_count, offline_fraction, revocations_per_hour
     )
-    with contextlib.ExitStack() as rollback:
+    directory.mkdir(parents=True, exist_ok=True)
+    with lock_directory(directory), contextlib.ExitStack() as rollback:
+        require_unused_directory(directory)
         rollback.callback(delete_cluster_state, directory)
         report_progress("Issuing credentials")
         addresses = allocate_addresses(operator_count, len(nodes))
@@ -76,8 +80,7 @@ def launch_cluster(
 def restart_cluster(cluster: Cluster, report_progress: ReportProgress) -> list[str]:
     """Start every stopped process, wait for recovery if it is possible, and return their names."""
     started_names = start_processes(cluster, list(cluster.processes), report_progress)
-    states = {get_state(cluster.get_pid_file(name).find_process()) for name in cluster.processes}
-    if "paused" not in states:
+    if "paused" not in map(get_state, _find_processes(cluster, cluster.processes)):
         try:
             wait_until_ready(cluster, report_progress, _RESTART_STALL_SECONDS)
         except NotReadyError as error:
@@ -129,12 +132,15 @@ def start_agent(cluster: Cluster) -> None:
 def stop_cluster(cluster: Cluster) -> int:
     """Stop every process, and return how many of the listed ones were running."""
     with _lock_cluster(cluster):
-        if agent := cluster.get_pid_file(AGENT_NAME).find_process():
-            stop_processes([agent])
-        found = [cluster.get_pid_file(name).find_process() for name in cluster.processes]
-        processes = [process for process in found if process]
+        # A launcher that outlived a killed command could still fork nodes.
+        stop_processes(_find_processes(cluster, [AGENT_NAME, NODE_LAUNCHER_NAME]))
+        processes = _find_processes(cluster, cluster.processes)
         stop_processes(processes)
     return len(processes)
+
+
+def _find_processes(cluster: Cluster, names: Iterable[str]) -> list[psutil.Process]:
+    return [process for name in names if (process := cluster.get_pid_file(name).find_process())]
 
 
 @contextlib.contextmanager
@@ -181,7 +187,7 @@ def _start_nodes(
     with _spawn_process(cluster, NODE_LAUNCHER_NAME, command, subprocess.PIPE) as launcher:
         try:
             _import_missing_diaries(cluster, names, report_progress, population)
-            report_progress("Starting nodes (the first run compiles kernels for about a minute)")
+            report_progress("Starting nodes (the first run also compiles the kernels)")
             launcher.communicate("\n".join(names).encode())
             if launcher.returncode:
                 raise ClusterError(describe_exit(cluster, NODE_LAUNCHER_NAME))
