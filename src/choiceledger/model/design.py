@@ -111,7 +111,7 @@ class Design:
         return np.stack(columns, axis=1)
 
     def compute_attribute_totals(self, terms: Terms) -> NDArray[np.float64]:
-        """Sum each coefficient's attribute over trips; shape (resident_count, 2, coefficient_count).
+        """Sum attributes over trips; shape (resident_count, 2, coefficient_count).
 
         The first total is of the chosen alternative, and the second of that minus alternative 0.
         """

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.model.errors import ModelError
-from choiceledger.model.expressions import Expression, Number, Operation
+from choiceledger.model.expressions import Column, Expression, Number, Operation
 from choiceledger.model.structure import Coefficient, Model, Parameter
 
 _Monomial = frozenset[tuple[Expression, int]]  # (factor, exponent) pairs
@@ -95,6 +95,8 @@ def _expand_expression(expression: Expression) -> _Polynomial:
     match expression:
         case Number(value):
             return {frozenset(): value}
+        case Column(name):
+            expression = Column(name.casefold())
         case Operation("add", operands):
             total: _Polynomial = {}
             for operand in operands:

@@ -120,7 +120,10 @@ class ResidentBatch:
         scores = (weights[:, None] @ draw_scores)[:, 0]
         deviations = (draw_scores - scores[:, None]) * np.sqrt(weights)[..., None]
         hessian = _sum_products(deviations, deviations) - _sum_products(velocities, velocities)
-        # Second derivatives are costly, so they are averaged over a systematic resample. It favours
+        hessian += self._sum_gradient_terms(
+            points, weights[..., None] * random_gradients, velocities
+        )
+        # The information is costly, so it is averaged over a systematic resample. It favours
         # draws with steep gradients, where a skewed posterior has most of its curvature.
         steepness = np.square(point_gradients @ factors).sum(axis=2) + 1e-9
         preferences = 0.5 + 0.5 * steepness / (weights * steepness).sum(axis=1, keepdims=True)
@@ -129,9 +132,7 @@ class ResidentBatch:
             thresholds = (index + quantiles[:, -1, :1].sum(axis=1)) / hessian_draw_count
             draws = np.arange(len(modes)), (cumulative_weights < thresholds[:, None]).sum(axis=1)
             draw_weights = 1 / (hessian_draw_count * preferences[draws])
-            hessian += self._sum_hessians(
-                points[draws], random_gradients[draws], velocities, draw_weights
-            )
+            hessian -= self._sum_information(points[draws], velocities, draw_weights)
         return Derivatives(float(log_likelihood), scores.sum(axis=0), scores.T @ scores, hessian)
 
     def _transform_points(self, points: Array) -> tuple[Array, Array]:
@@ -193,24 +194,37 @@ class ResidentBatch:
         information: Array = deviations @ self._attributes[:, :column_count].mT
         return information
 
-    def _sum_hessians(
-        self, points: Array, gradients: Array, velocities: Array, weights: Array
-    ) -> Array:
-        """Sum the Hessians of log P(diary | u) at one point each, given gradients by location."""
-        random_count, coefficient_count = self._random_count, len(self._locations)
-        slopes = self._transform_points(points)[1]
+    def _differentiate_exponents(self, points: Array, velocities: Array) -> Array:
+        """Return the total derivatives of locations + spreads * u, shape (n, C, V)."""
         derivatives = self._differentiate_coefficients(points, np.ones_like(points))
-        derivatives[:, :random_count] += self._spreads[:, None] * velocities
-        exponents, gradients = derivatives[:, :random_count], gradients * weights[:, None]
-        hessian = _sum_products(exponents, exponents * (gradients * np.abs(self._signs))[..., None])
-        mixed = (gradients[..., None] * velocities).sum(axis=0)
-        hessian[coefficient_count:] += mixed
-        hessian[:, coefficient_count:] += mixed.T
-        derivatives[:, :random_count] *= slopes[..., None]
-        information = self._compute_information(points, coefficient_count, coefficient_count)
-        return hessian - _sum_products(
-            derivatives, weights[:, None, None] * information @ derivatives
-        )
+        derivatives[:, : self._random_count] += self._spreads[:, None] * velocities
+        return derivatives
+
+    def _sum_information(self, points: Array, velocities: Array, weights: Array) -> Array:
+        """Sum the diaries' information about the values, at one point each."""
+        count = len(self._locations)
+        derivatives = self._differentiate_exponents(points, velocities)
+        derivatives[:, : self._random_count] *= self._transform_points(points)[1][..., None]
+        information = weights[:, None, None] * self._compute_information(points, count, count)
+        return _sum_products(derivatives, information @ derivatives)
+
+    def _sum_gradient_terms(self, points: Array, gradients: Array, velocities: Array) -> Array:
+        """Sum the part of the Hessian that is due to the coefficients' own second derivatives.
+
+        gradients, shape (n, draw_count, K), are by location and carry the draws' weights.
+        """
+        totals = gradients.sum(axis=1)
+        moments = [
+            (gradients * np.abs(self._signs) * points**power).sum(axis=1) for power in range(3)
+        ]
+        exponents = self._differentiate_exponents(0 * totals, velocities)[:, : self._random_count]
+        hessian = _sum_products(exponents, moments[0][..., None] * exponents)
+        mixed = (totals[..., None] * velocities + moments[1][..., None] * exponents).sum(axis=0)
+        spreads = np.s_[len(self._locations) :]
+        hessian[spreads] += mixed
+        hessian[:, spreads] += mixed.T
+        hessian[spreads, spreads] += np.diag(moments[2].sum(axis=0))
+        return hessian
 
 
 def _sum_products(left: Array, right: Array) -> Array:

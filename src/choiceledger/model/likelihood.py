@@ -23,6 +23,8 @@ from choiceledger.model.structure import Model
 MAX_DRAW_COUNT = 4096
 # A short diary is cheap and its posterior skewed, so it gets the direct loop and twice the draws.
 _MAX_SHORT_TRIP_COUNT = 12
+# More random coefficients than this also double the draws.
+_MAX_LOW_DIMENSION = 6
 
 
 @dataclass(frozen=True)
@@ -97,6 +99,8 @@ class LikelihoodEvaluator:
         log_likelihoods = np.zeros(len(rows))
         random_states = self._generator.integers(2**64, size=len(rows), dtype=np.uint64)
         draw_count = -(-draw_count // LANE_COUNT) * LANE_COUNT
+        if self._terms.random_count > _MAX_LOW_DIMENSION:
+            draw_count *= 2
         is_long = self.trip_counts[rows] > _MAX_SHORT_TRIP_COUNT
         groups = [(is_long, draw_count, not exact), (~is_long, 2 * draw_count, False)]
         if not self._terms.random_count:

@@ -88,6 +88,9 @@ def fit_pooled(
     The search begins at the better of `start` (default: the model's) and values that are derived
     from the attributes' scales.
     """
+    known_names = {name.casefold() for name in diaries.columns}
+    if missing := [name for name in model.column_names if name.casefold() not in known_names]:
+        raise ModelError(f"{', '.join(map(repr, missing))}: neither a parameter nor a diary column")
     with ThreadPoolExecutor(thread_count or os.cpu_count()) as executor:
         problem = _Problem(model, diaries, rows, executor, report_progress)
         is_mixed = bool(model.random_coefficients)

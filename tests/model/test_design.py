@@ -1,0 +1,85 @@
+import numpy as np
+import pytest
+
+from choiceledger.model.design import ColumnReader, build_design
+from choiceledger.model.diaries import Diaries
+from choiceledger.model.expressions import parse_data_expression
+from choiceledger.model.specification import parse_model
+
+NAN = np.nan
+MODEL = parse_model("""
+choice = "Mode"
+filter = "keep"
+parameters.b = {}
+alternatives.walk = { code = 1, utility = "b * log(time_walk)" }
+alternatives.Drive = { code = 2, available = "has_car", utility = "b * time_drive" }
+""")
+
+
+def create_diaries(offsets, labels=None, **columns) -> Diaries:
+    arrays = {name: np.array(values, float) for name, values in columns.items()}
+    return Diaries(np.array(offsets), arrays, labels or {})
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("-x ** 2 + 6 / x - 1 - 1", [3, -3, NAN]),
+        ("max(x, 1.5, 0) + min(x, 1) + abs(-x)", [3.5, 5, NAN]),
+        ("sqrt(exp(2 * log(X)))", [1, 2, NAN]),
+        ("(x > 1) + (x >= 1) + (x != 5)", [2, 3, NAN]),
+        ("not (x == 1 or x < 0 and x <= 9)", [0, 1, NAN]),
+        ("`time.car` # minutes\n / 2", [5, 10, 15]),
+        ("purpose == 'WORK'", [1, 0, NAN]),
+        ("'work' != purpose", [0, 1, NAN]),
+        ("x == '2'", [0, 1, NAN]),
+        ("purpose + 1", [NAN, 8, NAN]),
+        ("absent", [NAN] * 3),
+    ],
+)
+def test_expression_values(text, expected):
+    columns = {"x": [1, 2, NAN], "time.car": [10, 20, 30], "purpose": [1, 0, NAN]}
+    reader = ColumnReader(create_diaries([0, 3], {"purpose": ("7", "Work")}, **columns))
+    np.testing.assert_allclose(
+        reader.evaluate_expression(parse_data_expression(text, ())), expected
+    )
+
+
+@pytest.mark.parametrize(
+    ("values", "labels"),
+    [([2, 1], None), ([0, 1], ("DRIVE", " Walk")), ([1, 0], ("1.0", "2"))],
+)
+def test_choice_matches_a_name_or_a_code(values, labels):
+    columns = dict.fromkeys(("keep", "has_car", "time_walk", "time_drive"), (1, 1))
+    diaries = create_diaries([0, 2], labels and {"mode": labels}, mode=values, **columns)
+    assert build_design(MODEL, diaries).chosen.tolist() == [1, 0]
+
+
+def test_unusable_trips_are_dropped_and_counted_by_cause():
+    trips = [
+        # keep, mode, has_car, time_walk, time_drive
+        (1, 1, 0, 1, NAN),
+        (0, 1, 1, 1, 1),
+        (NAN, 1, 1, 1, 1),
+        (1, 3, 1, 1, 1),
+        (1, NAN, 1, 1, 1),
+        (1, 1, NAN, 1, 1),
+        (1, 2, 0, 1, 1),
+        (1, 2, 1, 0, 1),
+        (1, 1, 1, 1, NAN),
+        (1, 2, 1, 1, 7),
+    ]
+    names = ("keep", "mode", "has_car", "time_walk", "time_drive")
+    columns = dict(zip(names, np.transpose(trips), strict=True))
+    design = build_design(MODEL, create_diaries([0, 2, 9, 10], **columns))
+    assert design.offsets.tolist() == [0, 1, 1, 2]
+    assert design.features.tolist() == [[0, 0], [0, 7]]
+    assert design.dropped_counts == {
+        "missing value in the filter": 1,
+        "excluded by the filter": 1,
+        "missing or unknown choice": 2,
+        "missing value in the availability of Drive": 1,
+        "chosen alternative is unavailable": 1,
+        "missing or invalid value in the utility of walk": 1,
+        "missing or invalid value in the utility of Drive": 1,
+    }

@@ -1,0 +1,210 @@
+import functools
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from choiceledger.model.diaries import Diaries
+from choiceledger.model.likelihood import LikelihoodEvaluator
+from choiceledger.model.specification import parse_model
+from tests.model.oracle import Problem, Taste
+from tests.model.surveys import SURVEY_MODELS
+
+FIXED = Taste(-0.6, attribute_mean=0.5)
+NORMAL = Taste(0.5, 0.8, attribute_mean=1.0)
+LOGNORMAL = Taste(-0.7, 0.5, "negative_lognormal")
+CONSTANT = Taste(0.4, 1.0, attribute_mean=1.0, is_resident_level=True)
+REGIMES = {
+    "multinomial": ([FIXED, Taste(0.8)], [1, 9, 17, 150] * 3, 4),
+    "typical": ([FIXED, LOGNORMAL, NORMAL], [13, 40, 150] * 4, 4),
+    "long": ([CONSTANT, Taste(0.3, attribute_mean=1, is_resident_level=True)], [5000, 2000] * 3, 2),
+    "short": ([FIXED, NORMAL, Taste(-0.7, 0.5, "lognormal")], [1, 2, 3, 5, 10] * 6, 3),
+    "skewed": ([FIXED, Taste(-3.2, 3.6, attribute_mean=1.0)], [9] * 30, 3),
+    "small_spread": ([FIXED, Taste(0.5, 0.03), LOGNORMAL], [60] * 10, 3),
+    "sixteen_alternatives": ([FIXED, NORMAL], [7, 50] * 5, 16),
+    "twelve_random": ([Taste(0.2, 0.2)] * 10 + [Taste(-1.5, 0.4, "lognormal")] * 2, [14] * 8, 2),
+}
+STEP = 0.01
+
+
+def create_evaluator(problem: Problem, seed: int = 0) -> LikelihoodEvaluator:
+    return LikelihoodEvaluator(problem.model, problem.diaries, np.random.default_rng(seed))
+
+
+def score_all(evaluator, candidates, *arguments, **options):
+    rows = np.arange(len(evaluator.trip_counts))
+    return evaluator.score_candidates(np.asarray(candidates), rows, *arguments, **options)
+
+
+@functools.cache
+def prepare_regime(name: str) -> tuple[Problem, np.ndarray, np.ndarray]:
+    """Return a problem, mirrored probes along each axis, and the oracle's log-likelihoods."""
+    problem = Problem(*REGIMES[name])
+    steps = STEP * np.eye(len(problem.truth))
+    candidates = problem.truth + np.vstack([0 * steps[0], steps, -steps])
+    return problem, candidates, problem.compute_log_likelihoods(candidates)
+
+
+def compute_slopes(values: np.ndarray) -> np.ndarray:
+    forward, backward = np.split(values[..., 1:], 2, axis=-1)
+    return (forward - backward) / (2 * STEP)
+
+
+def compute_curvatures(values: np.ndarray) -> np.ndarray:
+    forward, backward = np.split(values[..., 1:] - values[..., :1], 2, axis=-1)
+    return -(forward + backward) / STEP**2
+
+
+@pytest.mark.parametrize("name", REGIMES)
+def test_log_likelihoods_match_the_oracle(name):
+    problem, candidates, expected = prepare_regime(name)
+    scores = score_all(create_evaluator(problem), candidates[:1], 4096)
+    np.testing.assert_allclose(scores.log_likelihoods, expected[:, 0], atol=0.05)
+
+
+@pytest.mark.parametrize("exact", [False, True])
+@pytest.mark.parametrize("name", REGIMES)
+def test_slopes_are_unbiased_and_precise(name, exact):
+    problem, candidates, log_likelihoods = prepare_regime(name)
+    evaluator, expected = create_evaluator(problem), compute_slopes(log_likelihoods)
+    repeat_count = 20 if name == "long" else 200
+    differences = [
+        score_all(evaluator, candidates, exact=exact).differences for _ in range(repeat_count)
+    ]
+    errors = (compute_slopes(np.array(differences)) - expected) / np.sqrt(
+        np.mean(expected**2, axis=0)
+    )
+    variances = errors.var(axis=0).mean(axis=0)
+    noise = np.sqrt(variances / errors[..., 0].size)
+    assert variances.max() < 0.1
+    # The oracle's own quasi-random rule errs by up to 0.02 in twelve dimensions.
+    tolerance = 0.03 if problem.random_count > 2 else 0.003
+    assert (np.abs(errors.mean(axis=(0, 1))) < 5 * noise + tolerance).all()
+
+
+@pytest.mark.parametrize("name", REGIMES)
+def test_exact_curvatures_match_the_oracle(name):
+    problem, candidates, log_likelihoods = prepare_regime(name)
+    differences = score_all(create_evaluator(problem), candidates, 512, exact=True).differences
+    expected = compute_curvatures(log_likelihoods)
+    errors = (compute_curvatures(differences) - expected).mean(axis=0)
+    assert (np.abs(errors) < 0.04 * np.sqrt(np.mean(expected**2, axis=0))).all()
+
+
+def test_first_query_of_a_fresh_evaluator_is_unbiased():
+    problem, candidates, log_likelihoods = prepare_regime("skewed")
+    model, diaries, expected = problem.model, problem.diaries, compute_slopes(log_likelihoods)
+    generator = np.random.default_rng(0)
+    differences = [
+        score_all(LikelihoodEvaluator(model, diaries, generator), candidates).differences
+        for _ in range(200)
+    ]
+    biases = (compute_slopes(np.array(differences)) - expected).mean(axis=(0, 1))
+    assert (np.abs(biases) < 0.005 * expected.std(axis=0)).all()
+
+
+@pytest.mark.parametrize("spread", [0.0, 1e-6, 0.02])
+def test_gain_from_a_spread_near_zero_matches_the_oracle_and_is_even(spread):
+    problem = Problem([FIXED, Taste(0.5, spread)], [5, 40, 150] * 4)
+    candidates = np.array([[-0.6, 0.5, value] for value in (spread, 0.0, 0.1, -0.1)])
+    expected = problem.compute_log_likelihoods(candidates)
+    differences = score_all(create_evaluator(problem), candidates, 64).differences
+    np.testing.assert_allclose(differences, expected - expected[:, :1], atol=0.01)
+    np.testing.assert_array_equal(differences[:, 2], differences[:, 3])
+
+
+@pytest.mark.parametrize("fixed_value", [-3.0, -40.0, 2000.0])
+def test_distant_candidate_does_not_saturate(fixed_value):
+    problem = Problem([FIXED, Taste(0.5, 0.0)], [150, 600])
+    candidates = np.array([problem.truth, [fixed_value, 0.5, 0.0]])
+    for ordered in (candidates, candidates[::-1]):
+        expected = problem.compute_log_likelihoods(ordered)
+        differences = score_all(create_evaluator(problem), ordered).differences
+        np.testing.assert_allclose(differences, expected - expected[:, :1], rtol=1e-5)
+
+
+def test_scores_follow_a_jump_of_the_incumbent_and_changing_rows():
+    problem, candidates, expected = prepare_regime("typical")
+    evaluator = create_evaluator(problem)
+    evaluator.score_candidates(candidates + 3, [0, 2, 5, 8])
+    rows = [8, 1, 2, 11]
+    scores = evaluator.score_candidates(candidates, rows, 256)
+    np.testing.assert_allclose(scores.log_likelihoods, expected[rows, 0], atol=0.05)
+    np.testing.assert_allclose(scores.differences, expected[rows] - expected[rows, :1], atol=1e-3)
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, 1e300, 1e14, -1e9, 0.0])
+@pytest.mark.parametrize("column", ["choice", "available_1", "x0_0", "x1_1", "x2_1"])
+def test_one_diary_changes_no_other_residents_scores(column, value):
+    problem, candidates, _ = prepare_regime("typical")
+    diaries = problem.diaries
+    diaries.columns[column][diaries.offsets[1] : diaries.offsets[2] : 2] = value
+    evaluator = LikelihoodEvaluator(problem.model, diaries, np.random.default_rng(0))
+    reference = create_evaluator(problem)
+    for _ in range(2):
+        actual, expected = score_all(evaluator, candidates), score_all(reference, candidates)
+        assert np.isfinite(actual.differences).all()
+        np.testing.assert_array_equal(
+            np.delete(actual.differences, 1, axis=0), np.delete(expected.differences, 1, axis=0)
+        )
+
+
+@pytest.mark.parametrize("offsets", [[0], [0, 0, 0], [0, 0, 4]])
+def test_diaries_without_the_models_columns_score_zero(offsets):
+    problem, candidates, _ = prepare_regime("typical")
+    evaluator = LikelihoodEvaluator(
+        problem.model, Diaries(np.array(offsets), {}), np.random.default_rng()
+    )
+    scores = score_all(evaluator, candidates)
+    assert scores.differences.shape == (len(offsets) - 1, len(candidates))
+    for values in (scores.differences, scores.log_likelihoods, evaluator.trip_counts):
+        assert not values.any()
+
+
+def test_fixed_parameters_and_offsets_equal_free_parameters_at_those_values():
+    problem, candidates, expected = prepare_regime("typical")
+    text = problem.model_text.replace("b0 = {}", "").replace("b0 *", "-0.6 *")
+    text = text.replace('"normal"', '"normal", fixed = 0.5').replace(
+        '"negative_lognormal"', '"negative_lognormal", sigma = { fixed = 0.5 }'
+    )
+    model = parse_model(text)
+    assert model.parameter_names == ("b1.mu", "b2.sd")
+    evaluator = LikelihoodEvaluator(model, problem.diaries, np.random.default_rng(0))
+    scores = score_all(evaluator, candidates[np.ix_([0, 2, 5], [1, 4])], 512)
+    np.testing.assert_allclose(scores.log_likelihoods, expected[:, 0], atol=0.05)
+    np.testing.assert_allclose(
+        scores.differences, expected[:, [0, 2, 5]] - expected[:, :1], atol=1e-3
+    )
+
+
+def test_null_log_likelihoods_and_attribute_variances():
+    problem = Problem([NORMAL, FIXED], [3, 0, 20])
+    evaluator = create_evaluator(problem)
+    masked = np.where(problem.available[..., None], problem.attributes, np.nan)
+    variances = np.nanvar(masked, axis=1)[:, [0, 0, 1]]
+    expected = [variances[3:].sum(axis=0), np.zeros(3)]
+    np.testing.assert_allclose(evaluator.compute_attribute_variances([2, 1]), expected, rtol=1e-5)
+    null = problem.compute_log_likelihoods(np.zeros((1, 3)))[:, 0]
+    np.testing.assert_allclose(evaluator.null_log_likelihoods, null, atol=1e-9)
+
+
+def test_invalid_arguments_are_refused_before_the_kernel_runs():
+    problem = Problem([replace(NORMAL, spread=1.0)], [3])
+    evaluator = create_evaluator(problem)
+    for shape in ((65, 2), (0, 2), (4, 3)):
+        with pytest.raises(ValueError, match="shape"):
+            evaluator.score_candidates(np.zeros(shape), [0])
+    with pytest.raises(ValueError, match="draw_count"):
+        evaluator.score_candidates(np.zeros((1, 2)), [0], 0)
+    with pytest.raises(IndexError):
+        evaluator.score_candidates(np.zeros((1, 2)), [1])
+
+
+def test_swissmetro_log_likelihood_matches_dense_quadrature():
+    survey = SURVEY_MODELS["S2"]
+    evaluator = LikelihoodEvaluator(
+        parse_model(survey.text), survey.read_diaries(), np.random.default_rng(0)
+    )
+    scores = score_all(evaluator, [[-0.5749, -3.2210, 3.6514, -1.6597, 0.2818]], 256)
+    assert scores.log_likelihoods.sum() == pytest.approx(-4359.4128, abs=0.3)
+    assert evaluator.null_log_likelihoods.sum() == pytest.approx(-6964.663, abs=1e-3)
