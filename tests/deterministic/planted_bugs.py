@@ -118,7 +118,7 @@ def charge_twice_after_failover(patch: MonkeyPatch) -> None:
             query.index,
             BitMap().serialize(),
             BitMap(seal.node_indices).serialize(),
-            compute_session_digest(query.sessions[index].index for index in seal.node_indices),
+            compute_session_digest(query.session_indices[seal.node_indices]),
             seal.masked_sum,
             query.entry.time_ms,
         )

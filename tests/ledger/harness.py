@@ -131,7 +131,7 @@ class Ledger:
             query.index,
             encode_indices(np.flatnonzero(cohort ^ job.cohort)),
             encode_indices(np.array(node_indices)),
-            compute_session_digest(query.sessions[index].index for index in node_indices),
+            compute_session_digest([query.sessions[index].index for index in node_indices]),
             bytes(24),
             time_ms=0,
         )

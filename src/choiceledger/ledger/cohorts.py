@@ -2,11 +2,10 @@
 
 import hashlib
 from array import array
-from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 from pyroaring import BitMap
 
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
@@ -42,6 +41,6 @@ def compute_cohort_checksum(resident_indices: NDArray[Any]) -> int:
     return int(hashes.sum(dtype=np.uint64))
 
 
-def compute_session_digest(session_indices: Iterable[int]) -> bytes:
+def compute_session_digest(session_indices: ArrayLike) -> bytes:
     """Identify the sessions of a seal, given in order of node index."""
-    return hashlib.sha256(np.fromiter(session_indices, "<u8").tobytes()).digest()
+    return hashlib.sha256(np.asarray(session_indices, "<u8").tobytes()).digest()

@@ -11,6 +11,7 @@ from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.privacy.units import MAX_ALLOWANCE_RHO_UNITS
 
 _NO_EXPIRY_MS = np.iinfo(np.int64).max
+_MAX_CACHED_USE_COUNT = 32
 _COLUMN_TYPES = {
     "node_index": np.int32,
     "scope_index": np.int32,
@@ -72,6 +73,7 @@ class ConsentTable:
         self._rows_by_key: dict[bytes, int] = {}
         self._rows_by_node: dict[int, dict[str, int]] = {}
         self._tombstones: set[bytes] = set()
+        self._permissions: dict[DataUse, NDArray[np.bool_]] = {}
 
     def __len__(self) -> int:
         return len(self.resident_ids)
@@ -99,9 +101,12 @@ class ConsentTable:
 
     def compute_consent(self, use: DataUse, time_ms: int) -> NDArray[np.bool_]:
         """Return, for each resident, whether the current rule permits use at time_ms."""
-        is_permitted = np.array([scope.permits_use(use) for scope in self._scopes], np.bool_)
-        consent: NDArray[np.bool_] = is_permitted.take(self["scope_index"])
-        consent &= ~self["is_revoked"]
+        if use not in self._permissions:
+            if len(self._permissions) >= _MAX_CACHED_USE_COUNT:
+                self._permissions.clear()
+            is_permitted = np.array([scope.permits_use(use) for scope in self._scopes], np.bool_)
+            self._permissions[use] = is_permitted.take(self["scope_index"])
+        consent: NDArray[np.bool_] = self._permissions[use] & ~self["is_revoked"]
         consent &= self["expires_at_ms"] > time_ms
         return consent
 
@@ -160,6 +165,7 @@ class ConsentTable:
         scope_index = self._scope_indices.setdefault(scope, len(self._scopes))
         if scope_index == len(self._scopes):
             self._scopes.append(scope)
+        self._permissions.clear()
         columns = self._columns
         columns["scope_index"][row] = scope_index
         columns["expires_at_ms"][row] = (

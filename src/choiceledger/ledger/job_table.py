@@ -174,15 +174,14 @@ class JobTable:
             return
         job.charged = extend_column(job.charged, len(eligible))
         job.cohort = extend_column(job.cohort, len(eligible))
-        registry = self._registry
         job.query = Query(
             index,
             entry_hash,
             entry,
             eligible,
             eligible_count,
-            dict(registry.sessions),
-            registry.operator_keys,
+            *self._registry.copy_sessions(),
+            self._registry.operator_keys,
         )
 
     def seal_cohort(self, entry: entries.CohortSealed) -> None:
@@ -212,10 +211,15 @@ class JobTable:
         )
         node_indices = self._validate_sealed_nodes(query, entry, cohort)
 
-        charges = cohort * np.int64(plan.rho_units)
-        self._consent["spent"][: len(cohort)] += charges
-        job.charged += charges
-        job.reserved -= charges
+        # Cohorts are dense, so charging everyone and refunding the rest is the faster way.
+        absent = np.flatnonzero(~cohort)
+        for column, amount in (
+            (self._consent["spent"][: len(cohort)], plan.rho_units),
+            (job.charged, plan.rho_units),
+            (job.reserved, -plan.rho_units),
+        ):
+            column += amount
+            column[absent] -= amount
         job.spent_rho_units += plan.rho_units
         has_joined = cohort[changed]
         job.cohort_checksum += compute_cohort_checksum(changed[has_joined])
@@ -290,8 +294,14 @@ class JobTable:
         return consenting
 
     def _compute_unreserved(self, owner: Job | None) -> NDArray[np.int64]:
-        """Return each resident's allowance, less spending and all reservations but owner's."""
-        unreserved: NDArray[np.int64] = self._consent["allowance"] - self._consent["spent"]
+        """Return each resident's allowance, less spending and all reservations but owner's.
+
+        The result overwrites owner's reservations, which saves allocating a column per query.
+        """
+        buffer = extend_column(owner.reserved, len(self._consent)) if owner else None
+        unreserved: NDArray[np.int64] = np.subtract(
+            self._consent["allowance"], self._consent["spent"], out=buffer
+        )
         for job in self.active.values():
             if job is not owner:
                 unreserved[: len(job.reserved)] -= job.reserved
@@ -306,40 +316,35 @@ class JobTable:
         consenting = self._compute_consent(job.use, time_ms)
         reserved = self._compute_unreserved(job)
         np.clip(reserved, 0, job.remaining_rho_units, out=reserved)
-        reserved *= consenting
+        reserved[np.flatnonzero(~consenting)] = 0
         job.reserved = reserved
         return consenting
 
     def _validate_sealed_nodes(
         self, query: Query, entry: entries.CohortSealed, cohort: NDArray[np.bool_]
     ) -> list[int]:
-        node_count = len(self._registry.nodes)
-        node_array = decode_indices(entry.node_indices, node_count)
-        node_indices: list[int] = node_array.tolist()
+        node_indices = decode_indices(entry.node_indices, len(query.session_indices))
         require(
             len(node_indices) >= query.entry.minimum_node_count,
             ErrorCode.INVALID,
             f"{len(node_indices)} nodes are fewer than {query.entry.minimum_node_count}",
         )
-        sessions = query.sessions
+        session_indices = query.session_indices[node_indices]
         require(
-            entry.session_digest
-            == compute_session_digest(
-                sessions[index].index if index in sessions else 0 for index in node_indices
-            )
-            and sessions.keys() >= set(node_indices),
+            session_indices.all()
+            and entry.session_digest == compute_session_digest(session_indices),
             ErrorCode.INVALID,
             f"the seal names sessions other than those at index {query.index}",
         )
-        is_absent = np.ones(node_count, np.bool_)
-        is_absent[node_array] = False
+        is_absent = np.ones(len(query.session_indices), np.bool_)
+        is_absent[node_indices] = False
         if is_absent.any():
             require(
                 not (cohort & is_absent.take(self._consent["node_index"][: len(cohort)])).any(),
                 ErrorCode.INVALID,
                 "the cohort includes a resident whose node did not answer",
             )
-        return node_indices
+        return list(node_indices.tolist())
 
 
 def validate_plan(plan: QueryPlan, job: Job) -> None:

@@ -63,6 +63,7 @@ class Query:
         hash: the hash of its log entry, which is the nonce of its masks.
         eligible: for each resident enrolled at index, whether the query may include them.
         sessions: the node sessions at index, by node index.
+        session_indices: each node's session index, or 0 for a node without a session.
         operator_keys: the keys to which those sessions are sealed.
     """
 
@@ -72,6 +73,7 @@ class Query:
     eligible: NDArray[np.bool_]
     eligible_count: int
     sessions: dict[int, Session]
+    session_indices: NDArray[np.int64]
     operator_keys: dict[str, bytes]
     seal: Seal | None = None
 

@@ -50,6 +50,8 @@ class NodeRegistry:
         self.operator_keys: dict[str, bytes] = {}
         self.key_version = 0
         self.session_revision = 0
+        self._copied_revision = 0, 0
+        self._copied_sessions: tuple[dict[int, Session], NDArray[np.int64]] = {}, np.zeros(0, int)
         # Most nodes have the same columns, and then share one set.
         self._schemas: dict[frozenset[str], frozenset[str]] = {}
         self._usable_nodes: dict[tuple[str, ...], NDArray[np.bool_]] = {}
@@ -81,6 +83,18 @@ class NodeRegistry:
                 np.bool_,
             )
         return self._usable_nodes[column_names]
+
+    def copy_sessions(self) -> tuple[dict[int, Session], NDArray[np.int64]]:
+        """Return sessions, and each node's session index or 0. Callers must not modify them.
+
+        The same objects are returned for as long as nothing changes.
+        """
+        revision = self.session_revision, len(self.nodes)
+        if revision != self._copied_revision:
+            indices = np.zeros(len(self.nodes), np.int64)
+            indices[list(self.sessions)] = [session.index for session in self.sessions.values()]
+            self._copied_revision, self._copied_sessions = revision, (dict(self.sessions), indices)
+        return self._copied_sessions
 
     def register_node(self, name: str, certificate: bytes) -> None:
         if name not in self.nodes_by_name:

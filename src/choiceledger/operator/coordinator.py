@@ -33,19 +33,19 @@ class _JobRun:
 
     Attributes:
         proposed_index: nothing happens until this index is applied.
-        opened_index: the latest query that this leader opened.
+        opened_index, opened_ms: the latest query that this leader opened, and when.
         shortfall_count: consecutive queries that had too few nodes or residents.
-        backoff_started_ms, backoff_ms: the wait before the next query.
+        resume_ms: when the next query may open, unless more nodes become ready before.
         invalid_message: why the state machine called one of this leader's entries invalid.
     """
 
     proposed_index: int = 0
     opened_index: int = 0
+    opened_ms: float = 0
     sums: SumCollection | None = None
     shares: ShareCollection | None = None
     shortfall_count: int = 0
-    backoff_started_ms: float = 0
-    backoff_ms: float = 0
+    resume_ms: float = 0
     invalid_message: str = ""
 
 
@@ -116,9 +116,7 @@ class Coordinator:
 
     def _open_query_if_ready(self, job: Job, run: _JobRun, time_ms: int) -> None:
         run.sums = run.shares = None
-        is_backing_off = self._ledger.now_ms < run.backoff_started_ms + run.backoff_ms
-        have_nodes_arrived = self._fleet.arrival_ms > run.backoff_started_ms
-        if is_backing_off and not have_nodes_arrived:
+        if self._ledger.now_ms < run.resume_ms and self._fleet.arrival_ms <= run.opened_ms:
             return
         if not self._fleet.is_settled or not self._planners.catch_up(job):
             return
@@ -146,7 +144,8 @@ class Coordinator:
             time_ms,
         )
         run.sums = run.shares = None
-        run.opened_index = self._propose(run, entry)
+        run.opened_index, run.opened_ms = self._propose(run, entry), self._ledger.now_ms
+        run.resume_ms = 0
 
     def _collect_sums(self, job: Job, run: _JobRun, query: Query, time_ms: int) -> None:
         if run.sums is None:
@@ -164,7 +163,7 @@ class Coordinator:
         minimum_size = job.compute_minimum_cohort_size(query.eligible_count)
         if sums.cohort_size < minimum_size:
             reason = f"cohort too small: fewer than {minimum_size} eligible residents answered"
-        elif len(sums.node_indices) < query.entry.minimum_node_count:
+        elif sums.node_count < query.entry.minimum_node_count:
             reason = f"fewer than {query.entry.minimum_node_count} nodes answered"
         else:
             self._propose(run, sums.create_seal(job, time_ms))
@@ -216,9 +215,7 @@ class Coordinator:
             self._propose(run, entries.JobPaused(job.job_id, reason))
 
     def _back_off(self, run: _JobRun, backoff_ms: float) -> None:
-        """Delay the next query by backoff_ms, or until more nodes are ready."""
-        run.backoff_started_ms = self._ledger.now_ms
-        run.backoff_ms = min(backoff_ms, _MAX_BACKOFF_MS)
+        run.resume_ms = self._ledger.now_ms + min(backoff_ms, _MAX_BACKOFF_MS)
 
     def _propose(self, run: _JobRun, entry: entries.Entry) -> int:
         def record_outcome(outcome: Outcome) -> None:

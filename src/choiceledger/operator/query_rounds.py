@@ -16,6 +16,7 @@ from choiceledger.protocol import CommittedQuery, OperatorToRelay, PartialSum, Q
 
 _BATCH_RETRY_INTERVAL_MS = 2000
 _SHARE_RETRY_INTERVAL_MS = 250
+_SESSIONS_UNMASKED_PER_MS = 20
 _SHARE_TIMEOUT_MS = 30_000
 
 
@@ -34,7 +35,7 @@ class SumCollection:
         query: Query,
     ) -> None:
         self.view_id = fleet.view.view_id
-        self.node_indices: list[int] = []
+        self._has_answered = np.zeros(len(ledger.state.registry.nodes), np.bool_)
         self._ledger, self._fleet, self._send, self._query = ledger, fleet, send, query
         self._assignments = fleet.get_assignments()
         self._retry_ms = ledger.now_ms + _BATCH_RETRY_INTERVAL_MS
@@ -69,6 +70,10 @@ class SumCollection:
         return not self._unanswered
 
     @property
+    def node_count(self) -> int:
+        return int(np.count_nonzero(self._has_answered))
+
+    @property
     def cohort_size(self) -> int:
         return int(np.count_nonzero(self._included))
 
@@ -94,17 +99,15 @@ class SumCollection:
         self._masked_sum += np.frombuffer(partial.masked_sum, "<u8")
         included = np.unpackbits(np.frombuffer(partial.included, np.uint8))
         self._included[assignment.resident_indices] = included.view(np.bool_)
-        has_answered = np.frombuffer(partial.has_answered, np.bool_)
-        self.node_indices += assignment.node_indices[has_answered].tolist()
+        self._has_answered[assignment.node_indices] = np.frombuffer(partial.has_answered, np.bool_)
 
     def create_seal(self, job: Job, time_ms: int) -> CohortSealed:
-        self.node_indices.sort()
-        sessions = self._query.sessions
+        node_indices = np.flatnonzero(self._has_answered)
         return CohortSealed(
             self._query.index,
             encode_indices(np.flatnonzero(self._included[: len(job.cohort)] != job.cohort)),
-            encode_indices(np.array(self.node_indices)),
-            compute_session_digest(sessions[index].index for index in self.node_indices),
+            encode_indices(node_indices),
+            compute_session_digest(self._query.session_indices[node_indices]),
             self._masked_sum.tobytes(),
             time_ms,
         )
@@ -168,7 +171,9 @@ class ShareCollection:
                 for name in holders:
                     requests.setdefault(name, []).append(key_index)
             self._send_requests(requests)
-        self._retry_ms = now_ms + _SHARE_RETRY_INTERVAL_MS
+        # A retry triples every holder's work, so it waits for the time that the work may take.
+        work_ms = len(self._query.sessions) / _SESSIONS_UNMASKED_PER_MS
+        self._retry_ms = now_ms + _SHARE_RETRY_INTERVAL_MS + work_ms
 
     def add_shares(self, sender_name: str, reply: ShareReply) -> None:
         expected_size = 8 * (self._query.entry.plan.word_count + CHECK_WORD_COUNT)

@@ -5,7 +5,7 @@ sealed nodes. A query has one seal, so it can be unmasked for one cohort only.
 """
 
 import itertools
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -45,6 +45,9 @@ class ShareHolder:
         self._private_key: PrivateKey | None = None
         self._keystreams: dict[int, dict[int, Keystream]] = {}
         self._opened_revision = -1
+        # The keystreams of all of _listed_sessions by key index, reused from query to query.
+        self._listed_sessions: dict[int, Session] | None = None
+        self._keystream_lists: dict[int, list[Keystream] | None] = {}
 
     def handle_request(self, requester_name: str, request: ShareRequest) -> None:
         pending = self._pending.setdefault(request.query_hash, _PendingQuery(request.query_index))
@@ -65,10 +68,7 @@ class ShareHolder:
                 self._release_shares(query, query.seal, pending)
             else:
                 for key_index in itertools.chain(*pending.requests.values()):
-                    if key_index not in pending.totals:
-                        pending.totals[key_index] = self._sum_masks(
-                            query, query.sessions, key_index
-                        )
+                    self._compute_total(query, key_index, pending)
 
     def tick(self) -> None:
         """Open new sessions ahead of their first query, and forget ended ones."""
@@ -102,32 +102,44 @@ class ShareHolder:
     def _compute_share(
         self, query: Query, seal: Seal, key_index: int, pending: _PendingQuery
     ) -> bytes:
-        total = pending.totals.get(key_index)
-        absent_mask = None
-        if total is not None:
-            absent_nodes = query.sessions.keys() - seal.node_indices
-            absent_mask = self._sum_masks(query, absent_nodes, key_index)
-        if total is not None and absent_mask is not None:
-            return (total - absent_mask).tobytes()
-        share = self._sum_masks(query, seal.node_indices, key_index)
-        return b"" if share is None else share.tobytes()
+        total = self._compute_total(query, key_index, pending)
+        if total is None:
+            # The keys that are missing may all be those of absent nodes.
+            share = _sum_query_masks(
+                query, self._list_keystreams(query, seal.node_indices, key_index)
+            )
+            return b"" if share is None else share.tobytes()
+        is_absent = query.session_indices != 0
+        is_absent[seal.node_indices] = False
+        keystreams = self._list_keystreams(query, np.flatnonzero(is_absent).tolist(), key_index)
+        absent_mask = _sum_query_masks(query, keystreams)
+        return b"" if absent_mask is None else (total - absent_mask).tobytes()
 
-    def _sum_masks(
-        self, query: Query, node_indices: Collection[int], key_index: int
+    def _compute_total(
+        self, query: Query, key_index: int, pending: _PendingQuery
     ) -> NDArray[np.uint64] | None:
+        if key_index not in pending.totals:
+            self._follow_key()
+            if self._listed_sessions is not query.sessions:
+                self._listed_sessions, self._keystream_lists = query.sessions, {}
+            if key_index not in self._keystream_lists:
+                keystreams = self._list_keystreams(query, query.sessions, key_index)
+                self._keystream_lists[key_index] = keystreams
+            pending.totals[key_index] = _sum_query_masks(query, self._keystream_lists[key_index])
+        return pending.totals[key_index]
+
+    def _list_keystreams(
+        self, query: Query, node_indices: Iterable[int], key_index: int
+    ) -> list[Keystream] | None:
         """Return None if this operator lacks the key of any of the nodes."""
-        self._follow_key()
-        cache, sessions = self._keystreams, query.sessions
-        try:
-            keystreams = [
-                (cache.get(session.index) or self._open_session(session, query.operator_keys))[
-                    key_index
-                ]
-                for session in map(sessions.__getitem__, node_indices)
-            ]
-        except KeyError:
-            return None
-        return sum_masks(keystreams, query.hash, query.entry.plan.word_count + CHECK_WORD_COUNT)
+        keystreams = []
+        for session in map(query.sessions.__getitem__, node_indices):
+            held = self._keystreams.get(session.index)
+            held = held or self._open_session(session, query.operator_keys)
+            if key_index not in held:
+                return None
+            keystreams.append(held[key_index])
+        return keystreams
 
     def _open_session(
         self, session: Session, operator_keys: dict[str, bytes]
@@ -144,4 +156,9 @@ class ShareHolder:
         if self._key is not self._keys.key:
             self._key = self._keys.key
             self._private_key = PrivateKey(self._key.private_key) if self._key else None
-            self._keystreams, self._opened_revision = {}, -1
+            self._keystreams, self._keystream_lists, self._opened_revision = {}, {}, -1
+
+
+def _sum_query_masks(query: Query, keystreams: list[Keystream] | None) -> NDArray[np.uint64] | None:
+    word_count = query.entry.plan.word_count + CHECK_WORD_COUNT
+    return None if keystreams is None else sum_masks(keystreams, query.hash, word_count)
