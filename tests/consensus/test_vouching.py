@@ -4,7 +4,6 @@ from choiceledger.consensus.log import ForkError
 from choiceledger.consensus.membership import MembershipError
 from tests.consensus.helpers import restart_operator, start_cluster
 from tests.deterministic.disk import EMPTY_IMAGE
-from tests.deterministic.log_checker import LogChecker
 
 
 def vouch_for(survivors):
@@ -67,9 +66,7 @@ def fork_by_vouching_for_old_disks(has_absent_commits: bool):
     absent.pause()
     cluster.partition([absent], survivors)
 
-    # The administrator accepts the loss of later commits, so the checker forgets them too.
-    disks, cluster.log = cluster.log.disks, LogChecker(cluster.genesis_entry)
-    cluster.log.disks = disks
+    cluster.forget_commits()
     for survivor in survivors:
         survivor.restore_disk(images[survivor])
     vouch_for(survivors)

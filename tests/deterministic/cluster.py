@@ -133,6 +133,11 @@ class Cluster:
         if self.filter_message(sender.name, recipient.name, message):
             self.network.transmit(sender, recipient, _encode_message(message))
 
+    def forget_commits(self) -> None:
+        """Check a new history from genesis, after an administrator has accepted a loss."""
+        disks, self.log = self.log.disks, LogChecker(self.genesis_entry)
+        self.log.disks = disks
+
     def start(self, processes: Iterable[Process] | None = None) -> None:
         for process in self.processes if processes is None else processes:
             process.start()

@@ -64,7 +64,7 @@ class PromiseChecker:
         self._queries: dict[int, _Query] = {}
         self._queries_by_hash: dict[bytes, _Query] = {}
         self._jobs: dict[str, _Job] = {}
-        self._sums_by_mask: dict[bytes, bytes] = {}
+        self.sums_by_mask: dict[bytes, bytes] = {}
 
     def check_entry(self, log_entry: LogEntry) -> None:
         outcome = self.reference.apply_entry(log_entry)
@@ -119,7 +119,7 @@ class PromiseChecker:
         noised_sum = contribution.noised_sum
         mask = np.frombuffer(answer.masked_words, "<i8", len(noised_sum)) - noised_sum
         require(mask.all(), "P4: a sum left its node without a mask")
-        first_sum = self._sums_by_mask.setdefault(mask.tobytes(), noised_sum.tobytes())
+        first_sum = self.sums_by_mask.setdefault(mask.tobytes(), noised_sum.tobytes())
         require(first_sum == noised_sum.tobytes(), "P4: one mask covers two values")
         query.contributions[answer.session_index] = contribution
 

@@ -31,9 +31,7 @@ class System(Cluster):
 
     def __init__(self, operator_count: int, seed: int = 0) -> None:
         super().__init__(operator_count, seed, fixtures.GENESIS_PAYLOAD)
-        self.promises = PromiseChecker()
-        self.promises.check_entry(self.genesis_entry)
-        self.log.handle_commit = self.promises.check_entry
+        self._attach_checker(PromiseChecker())
         self.relays = {name: RelayProcess(name, self) for name in ("relay-0", "relay-1")}
         self.nodes = [NodeProcess(index, self) for index in range(len(fixtures.NODE_SIZES))]
         self.draw_scoring_time_ms: Callable[[NodeProcess], float] = lambda _: 100
@@ -42,6 +40,13 @@ class System(Cluster):
     @property
     def processes(self) -> list[Process]:
         return [*self.operators.values(), *self.relays.values(), *self.nodes]
+
+    def forget_commits(self) -> None:
+        """The masks that nodes have used stay on record."""
+        super().forget_commits()
+        sums_by_mask = self.promises.sums_by_mask
+        self._attach_checker(PromiseChecker())
+        self.promises.sums_by_mask = sums_by_mask
 
     def can_connect(self, client: Process, server: Process) -> bool:
         is_blocked = self.network.is_blocked
@@ -161,6 +166,11 @@ class System(Cluster):
 
         operator.handle_event(lambda: operator.core.confirm_read(check_read, operator.now_ms))
         return results
+
+    def _attach_checker(self, promises: PromiseChecker) -> None:
+        self.promises = promises
+        promises.check_entry(self.genesis_entry)
+        self.log.handle_commit = promises.check_entry
 
 
 def _sign_request(

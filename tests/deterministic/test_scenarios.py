@@ -120,6 +120,29 @@ def test_vouching_ends_all_sessions_and_queries(system):
     assert job.spent_rho_units == (len(job.steps) + 1) * query.entry.plan.rho_units
 
 
+def test_vouching_for_disks_that_lack_a_released_seal_reuses_no_mask(system):
+    job = submit_job(system)
+    query = system.wait_until(lambda: job.query, "query")
+    *survivors, _ = system.members
+    system.run_for(10)
+    images = {operator: operator.disk.image for operator in survivors}
+    wait_until_finished(system, job)
+    assert job.steps[0].opened_index == query.index
+
+    system.crash(system.members)
+    system.forget_commits()
+    for operator, image in images.items():
+        operator.restore_disk(image)
+        operator.start()
+        operator.vouch([survivor.name for survivor in survivors])
+    job = system.wait_until(lambda: system.get_job(job.job_id), "replayed job")
+    wait_until_finished(system, job)
+    assert query.index not in [
+        seal.query_index for seal in system.list_entries(entries.CohortSealed)
+    ]
+    assert job.steps[-1].node_count == len(system.nodes)
+
+
 def test_two_sums_with_wrong_check_words_keep_their_charges_and_pause_the_job(system):
     system.promises.expects_wrong_check_words = True
     send_message = system.send_message

@@ -1,0 +1,34 @@
+# Testing by deterministic simulation
+
+**Problem.** The dangerous failures need three or four faults within a few milliseconds, which real
+processes almost never produce and cannot repeat. The cores take time, randomness and I/O as
+arguments, so one thread can drive them all from a seed.
+
+No seed has failed on unmodified code during development. That says little by itself, so the
+simulation was tuned against planted bugs, counting the seeds that catch each.
+
+| Planted bug | First version | Change | After |
+|---|---|---|---|
+| Counting an acknowledgement from before a restore (consensus, 5 operators) | 0 of 400 | A commit must be on a majority of disks *now*, not merely have been written once; links flap faster than any timeout while disks are restored (both together) | 2 of 400 |
+| Reading without a quorum (system, 3) | 1 of 150 | Pause and isolate the leader, and wake it after the election | 9 of 150 |
+| Reusing a mask after a node restart (system, 3) | 1 of 150 | Repeat old frames three times after a restart, and return the node to its first relay as in production | 5 of 150 |
+
+The first guess for the mask bug was that old frames were repeated too rarely. Repeating them more
+did not help by itself: the restarted node had moved to the other relay and dropped them.
+
+The other four required bugs were caught at once, in 150 system seeds with 3 operators:
+acknowledging before the write 32, voting without recovery 26, charging twice 55, and releasing a
+share early or including a revoked resident 150 each.
+
+**What random seeds miss.** Counting a vote from a superseded incarnation was caught by 0 of 400
+seeds in either version. It needs a restore and a complete recovery inside one election. A directed
+test holds the messages in that order, and fails when the rule is removed.
+
+**Cost.** The aim was 0.2 s per seed. The whole system takes 0.43 s with 3 operators and 0.73 s with
+5. The profile is flat: production `flush` is about half, including a fifth for applying entries,
+which every restart replays. Shorter runs were the only large saving and would lose the sequences of
+several faults, so a second scope runs consensus alone at a tenth of the cost instead.
+
+**Progress.** Over 900 seeds with 3 operators, the time from the end of the faults until a revocation
+had committed and every job, including a new one, had ended was 0.57 s of simulated time at the
+median and 4.2 s at worst.
