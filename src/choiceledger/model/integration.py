@@ -102,7 +102,8 @@ class ResidentBatch:
         velocities = _solve_precision(random_information, jacobians, jacobians[..., None] * mixed)
         factors = _factorize_covariance(random_information, jacobians)
 
-        points = modes[:, None] + _LOGISTIC_SCALE * np.log(quantiles / (1 - quantiles)) @ factors.mT
+        draws = _LOGISTIC_SCALE * np.log(quantiles / (1 - quantiles))
+        points = modes[:, None] + self._bend_deviations(draws @ factors.mT, factors @ factors.mT)
         log_weights, gradients = self._evaluate_points(points, coefficient_count)
         densities = quantiles * (1 - quantiles) * (np.sqrt(2 * np.pi) / _LOGISTIC_SCALE)
         log_weights -= np.log(densities.prod(axis=2) * quantiles.shape[1])
@@ -119,6 +120,11 @@ class ResidentBatch:
         draw_scores += point_gradients @ velocities
         scores = (weights[:, None] @ draw_scores)[:, 0]
         deviations = (draw_scores - scores[:, None]) * np.sqrt(weights)[..., None]
+        # By Stein's identity these terms have mean zero. They cancel most of the noise in a
+        # spread's score, in proportion to the share of the precision that comes from the data.
+        controls = (weights[:, None] @ (point_gradients * (points - modes[:, None]) + 1))[:, 0]
+        precisions = np.diagonal(random_information, axis1=1, axis2=2) * slopes * jacobians
+        scores[:, coefficient_count:] -= controls * precisions / (1 + precisions * self._spreads)
         hessian = _sum_products(deviations, deviations) - _sum_products(velocities, velocities)
         hessian += self._sum_gradient_terms(
             points, weights[..., None] * random_gradients, velocities
@@ -130,10 +136,22 @@ class ResidentBatch:
         cumulative_weights = (weights * preferences).cumsum(axis=1)[:, :-1]
         for index in range(hessian_draw_count):
             thresholds = (index + quantiles[:, -1, :1].sum(axis=1)) / hessian_draw_count
-            draws = np.arange(len(modes)), (cumulative_weights < thresholds[:, None]).sum(axis=1)
-            draw_weights = 1 / (hessian_draw_count * preferences[draws])
-            hessian -= self._sum_information(points[draws], velocities, draw_weights)
+            picks = np.arange(len(modes)), (cumulative_weights < thresholds[:, None]).sum(axis=1)
+            draw_weights = 1 / (hessian_draw_count * preferences[picks])
+            hessian -= self._sum_information(points[picks], velocities, draw_weights)
         return Derivatives(float(log_likelihood), scores.sum(axis=0), scores.T @ scores, hessian)
+
+    def _bend_deviations(self, deviations: Array, covariances: Array) -> Array:
+        """Make normal coefficients follow the lognormal ones, not their logarithms.
+
+        The posterior lies along such a curved ridge. The map is a shear, with determinant 1.
+        """
+        split = np.count_nonzero(self._signs == 0)
+        spreads = np.maximum(np.abs(self._spreads[split:]), 1e-2)
+        changes = np.minimum(spreads * deviations[..., split:], 30)
+        slopes = np.linalg.pinv(covariances[:, split:, split:]) @ covariances[:, split:, :split]
+        deviations[..., :split] += (np.expm1(changes) - changes) / spreads @ slopes
+        return deviations
 
     def _transform_points(self, points: Array) -> tuple[Array, Array]:
         """Return the random coefficients at u = points, and their derivatives by their location."""

@@ -104,9 +104,13 @@ def fit_pooled(
         if start is None or not np.array_equal(estimates, start):
             estimates = problem.maximize(estimates, subset, draw_counts[0], tolerance).estimates
         for draw_count in draw_counts:
-            optimum = problem.maximize(estimates, problem.rows, draw_count, tolerance)
+            # The next stage repeats the work of the first, which therefore may end early.
+            is_first = is_mixed and draw_count == draw_counts[0]
+            optimum = problem.maximize(
+                estimates, problem.rows, draw_count, 0.7 if is_first else tolerance
+            )
             estimates = optimum.estimates
-            is_stable = optimum.step_count == 1 and draw_count > draw_counts[0]
+            is_stable = optimum.step_count == 1 and not is_first
             is_precise = draw_count * problem.trip_count >= _MIN_EVALUATION_COUNT
             if optimum.step_count > _MAX_ITERATION_COUNT or (is_stable and is_precise):
                 break
