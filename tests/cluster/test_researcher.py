@@ -81,7 +81,9 @@ def test_repeated_submission_starts_one_job_and_cancel_ends_it(shared_cluster, c
     [
         ({"epsilon": 0}, "epsilon=0"),
         ({"epsilon": -1}, "epsilon=-1"),
-        ({"epsilon": float("nan")}, "epsilon"),
+        ({"epsilon": float("nan")}, "epsilon=nan"),
+        ({"epsilon": np.float64(1e-9), "delta": 1e-12}, "too small"),
+        ({"purpose": "\udcff"}, "invalid request"),
         ({"delta": 1}, "delta=1"),
         ({"iterations": 0}, "iterations=0"),
         ({"iterations": 10**30}, "iterations"),

@@ -1,13 +1,16 @@
 """The documents of the job routes."""
 
+import math
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
 
-from choiceledger.privacy.accounting import DEFAULT_DELTA
+from choiceledger.privacy.accounting import DEFAULT_DELTA, PrivacyParameterError, validate_delta
 
-JobId = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z")]
+JOB_ID_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z"
+
+JobId = Annotated[str, Meta(pattern=JOB_ID_PATTERN)]
 JobKind = Literal["fit", "predict", "elasticities", "compare"]
 Proposer = Literal["surrogate", "plain"]
 
@@ -51,6 +54,12 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     purpose: Annotated[str, Meta(min_length=1, max_length=200)]
     epsilon: float
     delta: float = DEFAULT_DELTA
+
+    def __post_init__(self) -> None:
+        # A client checks this before encoding, because JSON cannot carry NaN or infinity.
+        validate_delta(self.delta)
+        if not 0 < self.epsilon < math.inf:
+            raise PrivacyParameterError(f"epsilon={self.epsilon} is not a finite, positive number")
 
 
 class PlanRequest(Budget, frozen=True, kw_only=True):

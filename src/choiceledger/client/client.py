@@ -2,18 +2,19 @@
 
 import contextlib
 import os
+import re
 import secrets
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Required, TypedDict, TypeVar, Unpack
-from urllib.parse import quote
 
 from choiceledger.api import jobs as api
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
-from choiceledger.client.errors import JobError, UnavailableError
+from choiceledger.client.errors import ApiError, JobError, UnavailableError
 from choiceledger.client.progress import ProgressCallback, display_progress
+from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.privacy.accounting import DEFAULT_DELTA
 from choiceledger.transport.identity import Role
 
@@ -258,4 +259,6 @@ def read_model_source(model: ModelSource) -> str:
 
 
 def _get_job_path(job_id: str) -> str:
-    return f"/v1/jobs/{quote(job_id, safe='')}"
+    if not re.fullmatch(api.JOB_ID_PATTERN, job_id):
+        raise ApiError(ErrorCode.UNKNOWN_JOB, f"unknown job {job_id!r}")
+    return f"/v1/jobs/{job_id}"

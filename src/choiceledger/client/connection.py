@@ -38,6 +38,9 @@ _UNKNOWN_EFFECT_CODES = (ErrorCode.UNCONFIRMED, HttpErrorCode.INTERNAL)
 
 _Document = TypeVar("_Document")
 
+# The hook converts NumPy scalars, which a researcher may pass as epsilon or iterations.
+_encoder = msgspec.json.Encoder(enc_hook=lambda value: value.item())
+
 
 class _Request(NamedTuple):
     method: str
@@ -134,7 +137,10 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
         One pass tries each operator once and takes at most timeout_seconds. Further passes start
         until retry_seconds have elapsed; then UnavailableError is raised.
         """
-        content = None if body is None else msgspec.json.encode(body)
+        try:
+            content = None if body is None else _encoder.encode(body)
+        except UnicodeEncodeError as error:
+            raise ApiError(HttpErrorCode.BAD_REQUEST, f"invalid request: {error}") from error
         request = _Request(method, path, content, query, timeout_seconds)
         retry_deadline = time.monotonic() + retry_seconds
         failures: list[_Failure] = []

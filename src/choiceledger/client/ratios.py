@@ -48,6 +48,8 @@ def compute_ratio(
 ) -> Ratio:
     """estimates and covariance follow model.parameters; an unidentified variance is NaN."""
     numerator, denominator = (_find_coefficient(model, name) for name in names)
+    if not np.isfinite(scale):
+        raise RatioError(f"{scale=} is not a finite number")
     _validate_ratio(numerator, denominator, statistic, confidence)
     values = _draw_parameters(model, estimates, covariance, (numerator, denominator))
     tails = [(1 - confidence) / 2, (1 + confidence) / 2]

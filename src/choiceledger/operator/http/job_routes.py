@@ -1,12 +1,8 @@
 """The researcher's routes: plan, submit, read and cancel jobs."""
 
-import asyncio
 import secrets
-import time
 import weakref
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from typing import Annotated, TypeVar
+from typing import Annotated
 
 import msgspec
 
@@ -16,6 +12,7 @@ from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE, JobCancelled, JobSu
 from choiceledger.ledger.jobs import Job
 from choiceledger.operator.http import job_documents
 from choiceledger.operator.http.admission import RequestClass
+from choiceledger.operator.http.background import run_in_background
 from choiceledger.operator.http.job_requests import (
     compute_budget,
     create_fit_task,
@@ -33,9 +30,6 @@ _PLAN_COUNT_MULTIPLE = 100
 _STEP_PAGE_SIZE = 50
 _MAX_REQUEST_BYTES = 512 * 1024
 
-_Result = TypeVar("_Result")
-
-_model_executor = ThreadPoolExecutor(1, "model")
 # By service, then by job: the job's version and its encoded status.
 _status_caches: weakref.WeakKeyDictionary[object, dict[str, tuple[object, bytes]]] = (
     weakref.WeakKeyDictionary()
@@ -50,7 +44,7 @@ async def plan_job(call: Call) -> api.Plan:
     request = call.decode_body(api.PlanRequest)
     rho_units = compute_budget(request)
     task = create_fit_task(call, request.task)
-    description = await _run_in_model_thread(lambda: describe_task(task))
+    description = await run_in_background(lambda: describe_task(task))
     purpose = validate_label("purpose", request.purpose)
     use = DataUse(purpose, call.caller.institution, description.column_names)
     cohort = call.service.state.jobs.forecast_cohort(use, rho_units, call.service.get_time_ms())
@@ -68,7 +62,7 @@ async def plan_job(call: Call) -> api.Plan:
     if not plan.can_run:
         return plan
     context = JobContext(0, rho_units, cohort_size, cohort.noise_inflation)
-    forecast = await _run_in_model_thread(lambda: forecast_precision(task, context))
+    forecast = await run_in_background(lambda: forecast_precision(task, context))
     return msgspec.structs.replace(plan, **msgspec.structs.asdict(forecast))
 
 
@@ -76,7 +70,7 @@ async def submit_job(call: Call) -> bytes:
     request = call.decode_body(api.JobRequest)
     rho_units = compute_budget(request)
     task = create_task(call, request.task)
-    description = await _run_in_model_thread(lambda: describe_task(task))
+    description = await run_in_background(lambda: describe_task(task))
     await call.service.submit(
         JobSubmitted(
             job_id=request.job_id,
@@ -148,24 +142,6 @@ def _encode_status(call: Call, job: Job) -> bytes:
         status = job_documents.create_status(job, _get_step_hash(call, job))
         cached = cache[job.job_id] = version, msgspec.json.encode(status)
     return cached[1]
-
-
-async def _run_in_model_thread(function: Callable[[], _Result]) -> _Result:
-    """The thread competes with consensus for the GIL, so it works at most a third of the time."""
-    loop = asyncio.get_running_loop()
-    elapsed_seconds = 0.0
-
-    def run_timed() -> _Result:
-        nonlocal elapsed_seconds
-        start_time = time.thread_time()
-        try:
-            return function()
-        finally:
-            elapsed_seconds = time.thread_time() - start_time
-
-    result = loop.run_in_executor(_model_executor, run_timed)
-    _model_executor.submit(lambda: time.sleep(2 * elapsed_seconds))
-    return await result
 
 
 _RESEARCHER = frozenset({Role.RESEARCHER})
