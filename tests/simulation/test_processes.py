@@ -44,6 +44,21 @@ def test_pid_file_ignores_a_zombie(tmp_path, sleeper):
     assert pid_file.find_process() is None
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux reports such a zombie")
+def test_zombie_with_a_live_thread_is_running():
+    source = (
+        "import ctypes, threading, time;"
+        "threading.Thread(target=time.sleep, args=[600]).start();"
+        "ctypes.CDLL(None).pthread_exit(0)"
+    )
+    with subprocess.Popen([sys.executable, "-c", source]) as child:
+        process = psutil.Process(child.pid)
+        wait_until(lambda: process.status() == psutil.STATUS_ZOMBIE)
+        state = get_state(process)
+        child.kill()
+    assert state == "running"
+
+
 def test_pid_file_ignores_a_reused_pid(tmp_path, sleeper):
     pid_file = PidFile(tmp_path / "pid")
     pid_file.record_process(sleeper.pid)

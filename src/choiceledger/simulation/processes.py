@@ -46,7 +46,9 @@ def get_state(process: psutil.Process | None) -> str:
     with contextlib.suppress(psutil.NoSuchProcess):
         if process and process.is_running():
             status = process.status()
-            if status not in (psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD):
+            has_exited = status in (psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD)
+            # The status is the main thread's. Locks and ports are held until the last thread exits.
+            if not has_exited or process.num_threads() > 1:
                 return "paused" if status == psutil.STATUS_STOPPED else "running"
     return "stopped"
 
