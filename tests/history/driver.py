@@ -56,7 +56,10 @@ def run_faults(
                 *("--offline-fraction", offline_fraction),
             ]
             recorder = subprocess.Popen(
-                list(map(str, command)), cwd=_REPOSITORY_ROOT, env=workspace.environment
+                list(map(str, command)),
+                cwd=_REPOSITORY_ROOT,
+                env=workspace.environment,
+                start_new_session=True,
             )
             names = generator.sample(fault_names, len(fault_names))
             _inject_faults(cluster, names, generator, fault_seconds, log)

@@ -41,29 +41,37 @@ class History:
     operators: list[str]
     offline_fraction: float
     stop_time: float
+    max_recorder_lag_seconds: float
     requests: list[Request]
     exports: dict[str, list[Entry]]
     faults: list[dict[str, Any]]
 
     @classmethod
     def load(cls, directory: Path) -> Self:
-        header, *lines = _read_lines(directory / "requests.jsonl")
-        bodies, requests, stop_time = [], [], float("inf")
-        for line in lines:
-            if line["kind"] == "body":
-                body = line["body"]
-                is_receipt = body is not None and "statement" in body
-                bodies.append(json.loads(body["statement"]) if is_receipt else body)
-            elif line["kind"] == "stop":
-                stop_time = line["time"]
-            else:
-                requests.append(Request(body=bodies[line.pop("body_id")], **line))
+        header, requests, stop_time, lags = {}, [], float("inf"), [0.0]
+        for path in directory.glob("requests*.jsonl"):
+            bodies = []
+            for line in _read_lines(path):
+                match line:
+                    case {"kind": "header", "format_version": 1}:
+                        header = line
+                    case {"kind": "body", "body": {"statement": statement}}:
+                        bodies.append(json.loads(statement))
+                    case {"kind": "body"}:
+                        bodies.append(line["body"])
+                    case {"kind": "stop"}:
+                        stop_time = line["time"]
+                    case {"kind": "lag"}:
+                        lags.append(line["seconds"])
+                    case _:
+                        requests.append(Request(body=bodies[line.pop("body_id")], **line))
         faults_path = directory / "faults.jsonl"
         return cls(
             header["ledger_id"],
             header["operators"],
             header["offline_fraction"],
             stop_time,
+            max(lags),
             sorted(requests, key=lambda request: request.start),
             {path.stem: read_export(path) for path in sorted(directory.glob("*.export"))},
             _read_lines(faults_path) if faults_path.exists() else [],

@@ -1,28 +1,25 @@
 """Loads a running consortium through its HTTP API and records a history.
 
-The output directory gets requests.jsonl and one OPERATOR.export per operator that serves one.
+The output directory gets requests*.jsonl and one OPERATOR.export per operator that serves one.
 """
 
 import asyncio
 import contextlib
 import dataclasses
 import itertools
+import multiprocessing
 import random
 import resource
 import signal
+import time
 import uuid
-from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any
 
 from tests.history.export import decode_payload, write_export
-from tests.history.residents import Residents
+from tests.history.residents import run_residents
 from tests.history.session import OK, Response, Session
 
-_STATUS_INTERVAL_SECONDS = 0.2
-_RECORD_READS_PER_SECOND = 10
-_TRICKLE_REVOCATIONS_PER_SECOND = 4
-_BURST_INTERVAL_SECONDS = 5.0
 _RECOVERY_TIMEOUT_SECONDS = 120.0
 _RETRY_DELAY_SECONDS = 0.25
 _ACTIVE_STATES = ("running", "paused")
@@ -50,19 +47,21 @@ async def record_history(
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     output_directory.mkdir(parents=True, exist_ok=True)
-    with (output_directory / "requests.jsonl").open("x", buffering=1) as log:
-        async with Session(config_path, log) as session:
-            session.write_line(
-                kind="header",
-                format_version=1,
-                ledger_id=session.ledger_id,
-                operators=list(session.addresses),
-                offline_fraction=workload.offline_fraction,
-            )
-            await _Recorder(session, workload).run_workload(duration_seconds)
-            await asyncio.gather(
-                *(_export_ledger(session, name, output_directory) for name in session.addresses)
-            )
+    clock_offset = time.time() - time.monotonic()
+    async with Session(config_path, output_directory / "requests.jsonl", clock_offset) as session:
+        session.write_line(
+            kind="header",
+            format_version=1,
+            ledger_id=session.ledger_id,
+            operators=list(session.addresses),
+            offline_fraction=workload.offline_fraction,
+        )
+        await _Recorder(session, workload).run_workload(
+            config_path, output_directory / "requests-residents.jsonl", duration_seconds
+        )
+        await asyncio.gather(
+            *(_export_ledger(session, name, output_directory) for name in session.addresses)
+        )
 
 
 async def _export_ledger(session: Session, operator: str, output_directory: Path) -> None:
@@ -78,60 +77,51 @@ class _Recorder:
         self._session, self._workload = session, workload
         self._generator = random.Random(workload.seed)
         self._operators = list(session.addresses)
-        self._is_stopping = asyncio.Event()
-        self._tasks = asyncio.TaskGroup()
+        self._stop_event = asyncio.Event()
         # The latest step and the end of each job whose submission was confirmed.
         self._steps: dict[str, int] = {}
         self._ended: dict[str, asyncio.Event] = {}
 
-    async def run_workload(self, duration_seconds: float) -> None:
+    async def run_workload(
+        self, config_path: Path, resident_log_path: Path, duration_seconds: float
+    ) -> None:
         session, workload, loop = self._session, self._workload, asyncio.get_running_loop()
-        residents = Residents(session, await self._download_rules(), self._generator)
         stop_requested = asyncio.Event()
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             loop.add_signal_handler(signal_number, stop_requested.set)
+        context = multiprocessing.get_context("spawn")
+        stop_reader, stop_writer = context.Pipe(duplex=False)
+        session_arguments = (config_path, resident_log_path, session.clock_offset)
+        rules = await self._download_rules()
+        residents = context.Process(
+            target=run_residents,
+            args=(session_arguments, rules, workload.burst_size, workload.seed, stop_reader),
+        )
+        residents.start()
         loop.call_later(duration_seconds, stop_requested.set)
-        read_targets, status_targets = (itertools.cycle(self._operators) for _ in range(2))
-
-        def change_consent() -> Coroutine:
-            return residents.change_consent(self._is_stopping)
-
-        def read_status() -> Coroutine:
-            operator = next(status_targets)
-            return session.send_request("public", operator, "/v1/status", kind="status")
-
-        schedules = [
-            (1 / workload.reads_per_second, 1, lambda: self._read_job(next(read_targets))),
-            (_STATUS_INTERVAL_SECONDS, len(self._operators), read_status),
-            (1 / _RECORD_READS_PER_SECOND, 1, residents.read_random_record),
-            (1 / _TRICKLE_REVOCATIONS_PER_SECOND, 1, change_consent),
-            (_BURST_INTERVAL_SECONDS, workload.burst_size, change_consent),
-        ]
-        async with self._tasks as tasks:
-            submitters = [tasks.create_task(self._submit_fits()) for _ in range(workload.job_count)]
-            for schedule in schedules:
-                tasks.create_task(self._start_periodically(*schedule))
-            await stop_requested.wait()
-            session.write_line(kind="stop", time=session.read_clock())
-            await self._wait_for_steps()
-            self._is_stopping.set()
-            for job_id in self._list_active_jobs():
-                self._ended[job_id].set()
-            await asyncio.wait(submitters)
+        operators = itertools.cycle(self._operators)
+        async with asyncio.TaskGroup() as tasks:
+            with stop_writer:
+                for _ in range(workload.job_count):
+                    tasks.create_task(self._submit_fits())
+                tasks.create_task(
+                    session.start_periodically(
+                        lambda: self._read_job(next(operators)),
+                        1 / workload.reads_per_second,
+                        1,
+                        self._stop_event,
+                    )
+                )
+                await stop_requested.wait()
+                session.write_line(kind="stop", time=session.read_clock())
+                await self._wait_for_steps()
+            self._stop_event.set()
+            for ended in self._ended.values():
+                ended.set()
+        await asyncio.to_thread(residents.join)
+        assert residents.exitcode == 0, f"the residents' process ended with {residents.exitcode}"
         for job_id in self._steps:
             await self._finish_job(job_id)
-
-    async def _start_periodically(
-        self, interval_seconds: float, count: int, create_request: Callable[[], Coroutine]
-    ) -> None:
-        """An open loop: a slow operator does not lower the rate."""
-        due_time = self._session.read_clock()
-        while not self._is_stopping.is_set():
-            while self._session.read_clock() >= due_time:
-                due_time += interval_seconds
-                for _ in range(count):
-                    self._tasks.create_task(create_request())
-            await asyncio.sleep(min(_STATUS_INTERVAL_SECONDS, interval_seconds) / 2)
 
     async def _download_rules(self) -> dict[str, dict]:
         async with asyncio.timeout(_RECOVERY_TIMEOUT_SECONDS):
@@ -155,7 +145,7 @@ class _Recorder:
 
     async def _submit_fits(self) -> None:
         workload = self._workload
-        while not self._is_stopping.is_set():
+        while not self._stop_event.is_set():
             job_id = uuid.uuid4().hex
             document = {
                 "job_id": job_id,
@@ -171,7 +161,7 @@ class _Recorder:
             if response.outcome != OK:
                 return
             self._steps[job_id], self._ended[job_id] = 0, asyncio.Event()
-            if not self._is_stopping.is_set():
+            if not self._stop_event.is_set():
                 await self._ended[job_id].wait()
 
     async def _read_job(self, operator: str) -> None:
@@ -215,7 +205,7 @@ class _Recorder:
             response = await self._session.send_request(
                 "researcher", operator, path, document, kind=kind, job_id=job_id
             )
-            if self._is_stopping.is_set():
+            if self._stop_event.is_set():
                 deadline = deadline or self._session.read_clock() + _RECOVERY_TIMEOUT_SECONDS / 10
             is_late = deadline is not None and self._session.read_clock() > deadline
             if response.outcome not in retried or is_late:

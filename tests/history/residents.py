@@ -1,27 +1,84 @@
-"""Residents who revoke, read their record and grant again, each with the resident's own key."""
+"""Residents who revoke, read their record and grant again, each with the resident's own key.
+
+They run in a process of their own. While an operator is paused, the researcher's reads open
+hundreds of TLS connections, which on a shared event loop would delay the timed revocations.
+"""
 
 import asyncio
 import base64
 import hmac
+import itertools
 import json
+import os
 import random
 import uuid
+from collections.abc import Coroutine
+from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import Any
 
+import uvloop
 from nacl.signing import SigningKey
 
 from tests.history.session import NO_ANSWER, NOT_SENT, OK, Response, Session
 
 _HEDGE_DELAY_SECONDS = 0.4
 _MAX_RESIDENT_COUNT = 2000
+_STATUS_INTERVAL_SECONDS = 0.2
+_RECORD_READ_INTERVAL_SECONDS = 0.1
+_SINGLE_REVOCATION_INTERVAL_SECONDS = 0.25
+_BURST_INTERVAL_SECONDS = 5.0
 
 
-class Residents:
+def run_residents(
+    session_arguments: tuple[Path, Path, float],
+    rules: dict[str, dict],
+    burst_size: int,
+    seed: int,
+    stop_pipe: Connection,
+) -> None:
+    """Act as residents, and poll each operator's status, until stop_pipe's other end closes."""
+
+    async def run_schedules() -> None:
+        stop_event, loop = asyncio.Event(), asyncio.get_running_loop()
+        loop.run_in_executor(None, stop_pipe.poll, None).add_done_callback(
+            lambda _: stop_event.set()
+        )
+        async with Session(*session_arguments) as session:
+            residents = _Residents(session, rules, random.Random(seed), stop_event)
+            operators = itertools.cycle(session.addresses)
+
+            def read_status() -> Coroutine:
+                return session.send_request("public", next(operators), "/v1/status", kind="status")
+
+            schedules = [
+                (read_status, _STATUS_INTERVAL_SECONDS, len(session.addresses)),
+                (residents.read_random_record, _RECORD_READ_INTERVAL_SECONDS, 1),
+                (residents.change_consent, _SINGLE_REVOCATION_INTERVAL_SECONDS, 1),
+                (residents.change_consent, _BURST_INTERVAL_SECONDS, burst_size),
+            ]
+            await asyncio.gather(
+                *(session.start_periodically(*schedule, stop_event) for schedule in schedules)
+            )
+
+    # A session of its own has its own share of the CPU, and gets no SIGINT from the terminal.
+    os.setsid()
+    uvloop.run(run_schedules())
+
+
+class _Residents:
     """Acts for at most a fifth of the population, so that cohorts stay large enough."""
 
-    def __init__(self, session: Session, rules: dict[str, dict], generator: random.Random) -> None:
+    def __init__(
+        self,
+        session: Session,
+        rules: dict[str, dict],
+        generator: random.Random,
+        stop_event: asyncio.Event,
+    ) -> None:
         """rules holds the enrolled rule of every resident, by identifier."""
         self._session, self._rules, self._generator = session, rules, generator
+        self._stop_event = stop_event
         self._all_ids = sorted(rules)
         self._active_ids = generator.sample(
             self._all_ids, min(_MAX_RESIDENT_COUNT, len(rules) // 5)
@@ -31,14 +88,14 @@ class Residents:
         population = self._generator.choice([self._all_ids, self._active_ids])
         await self._read_record(self._generator.choice(population))
 
-    async def change_consent(self, is_stopping: asyncio.Event) -> None:
+    async def change_consent(self) -> None:
         """Revoke for one resident. Two calls may pick the same resident, and then they race."""
         generator = self._generator
         resident_id = generator.choice(self._active_ids)
         await self._revoke_consent(resident_id)
         record = await self._read_record(resident_id)
         await asyncio.sleep(generator.uniform(0, 4))
-        if record is None or is_stopping.is_set() or generator.random() < 0.3:
+        if record is None or self._stop_event.is_set() or generator.random() < 0.3:
             return
         rule, version = dict(self._rules[resident_id]), record["version"]
         variant = generator.random()

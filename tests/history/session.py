@@ -10,21 +10,24 @@ import json
 import ssl
 import time
 import tomllib
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, TextIO
+from typing import Any
 
 import aiohttp
 from msgspec import msgpack
 
 # Above the 10 s of P3, so that a late answer is recorded as late.
 REQUEST_TIMEOUT_SECONDS = 13.0
+_LOGGED_LAG_SECONDS = 0.1
 OK, NOT_SENT, NO_ANSWER = "ok", "not_sent", "no_answer"
 
 
 @dataclass(frozen=True)
 class Response:
-    """outcome is OK, NOT_SENT, NO_ANSWER or the operator's error code."""
+    """outcome is _LOGGED_LAG_SECONDS = 0.1
+    OK, NOT_SENT, NO_ANSWER or the operator's error code."""
 
     outcome: str
     body: Any = None
@@ -33,7 +36,8 @@ class Response:
 class Session(contextlib.AsyncExitStack):
     """The log has one JSON line per request, and one per distinct response body."""
 
-    def __init__(self, config_path: Path, log: TextIO) -> None:
+    def __init__(self, config_path: Path, log_path: Path, clock_offset: float) -> None:
+        """clock_offset converts the machine's monotonic clock to Unix time."""
         super().__init__()
         config = tomllib.loads(config_path.read_text())
         self.resident_secret = bytes.fromhex(config["resident_secret"])
@@ -44,9 +48,9 @@ class Session(contextlib.AsyncExitStack):
         profile = json.loads((self._directories["auditor"] / "consortium.json").read_text())
         self.ledger_id = profile["genesis_hash"]
         self.addresses = {name: address for name, _, address in profile["operators"]}
-        self._log = log
+        self._log = self.enter_context(log_path.open("x", buffering=1))
         self._body_ids: dict[str, int] = {}
-        self._clock_offset = time.time() - time.monotonic()
+        self.clock_offset = clock_offset
         self._clients = {
             "researcher": self._create_client("researcher"),
             "auditor": self._create_client("auditor"),
@@ -56,11 +60,32 @@ class Session(contextlib.AsyncExitStack):
         }
 
     def read_clock(self) -> float:
-        """Return monotonic seconds, offset to Unix time at the start."""
-        return time.monotonic() + self._clock_offset
+        return time.monotonic() + self.clock_offset
 
     def write_line(self, **fields: Any) -> None:
         self._log.write(json.dumps(fields) + "\n")
+
+    async def start_periodically(
+        self,
+        create_request: Callable[[], Coroutine],
+        interval_seconds: float,
+        count: int,
+        stop_event: asyncio.Event,
+    ) -> None:
+        """Start count requests per interval, however slowly they are answered.
+
+        Lag of this event loop inflates every recorded latency, so it is logged too.
+        """
+        due_time = self.read_clock()
+        async with asyncio.TaskGroup() as requests:
+            while not stop_event.is_set():
+                if (lag_seconds := self.read_clock() - due_time) > _LOGGED_LAG_SECONDS:
+                    self.write_line(kind="lag", seconds=lag_seconds)
+                while self.read_clock() >= due_time:
+                    due_time += interval_seconds
+                    for _ in range(count):
+                        requests.create_task(create_request())
+                await asyncio.sleep(min(_LOGGED_LAG_SECONDS, interval_seconds) / 2)
 
     async def send_request(
         self, role: str, operator: str, path: str, document: Any = None, **context: Any

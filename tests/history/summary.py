@@ -30,6 +30,7 @@ def summarize_history(history: History, replay: Replay) -> dict[str, Any]:
     return {
         "seconds": round(duration_seconds),
         "reads_per_second": round(len(reads) / (duration_seconds or 1)),
+        "max_recorder_lag_seconds": round(history.max_recorder_lag_seconds, 2),
         "outcomes": {kind: dict(counts) for kind, counts in outcomes.items()},
         "exports": {operator: len(entries) for operator, entries in history.exports.items()},
         "term_count": len({entry.term for entry in history.ledger}) - 1,
