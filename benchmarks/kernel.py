@@ -22,7 +22,13 @@ import numpy as np
 
 from choiceledger.model.design import build_design, build_terms
 from choiceledger.model.diaries import Diaries
-from choiceledger.model.kernel.simd import LANE_COUNT, get_pointers, load_tile, store_tile
+from choiceledger.model.kernel.simd import (
+    HAS_AVX512,
+    LANE_COUNT,
+    get_pointers,
+    load_tile,
+    store_tile,
+)
 from choiceledger.model.kernel.workspace import (
     WIDTH,
     allocate_workspace,
@@ -37,7 +43,7 @@ TRIP_COUNT = 30_000
 XLOGIT_DRAW_COUNT = 500
 CHAIN_LENGTH = 100_000
 # Independent chains: enough to cover the latency, and few enough to stay in registers.
-CHAIN_COUNT = 6 if os.environ.get("NUMBA_CPU_NAME") == "haswell" else 16
+CHAIN_COUNT = 16 if HAS_AVX512 else 6
 # The range reduction takes 2, the polynomial 5 and the scaling 1.
 EXP_OPERATION_COUNT = 8
 
@@ -124,7 +130,7 @@ def measure_xlogit_rate(python: str, model: Model, diaries: Diaries) -> float:
             rows=np.repeat(np.arange(RESIDENT_COUNT), np.diff(design.offsets)),
             signs=terms.exponential_signs,
         )
-        command = [python, "-c", XLOGIT_PROGRAM, str(path), str(XLOGIT_DRAW_COUNT)]
+        command = [python, "-W", "ignore", "-c", XLOGIT_PROGRAM, str(path), str(XLOGIT_DRAW_COUNT)]
         environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
         seconds = float(subprocess.check_output(command, env=environment))
     return diaries.trip_count * XLOGIT_DRAW_COUNT / seconds

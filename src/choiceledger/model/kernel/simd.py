@@ -11,11 +11,13 @@ from collections.abc import Callable
 from typing import Any
 
 from llvmlite import binding, ir
-from numba import njit, types
+from numba import config, njit, types
 from numba.core import cgutils
 from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
 
 LANE_COUNT = 16
+# With AVX-512 the registers hold 32 vectors; with AVX2 or NEON, 8.
+HAS_AVX512 = "+avx512f" in (config.CPU_FEATURES or binding.get_host_cpu_features().flatten())
 
 # Tiles are unrolled already, and loops over terms or alternatives are short. Unrolling them again
 # costs more in prologues than it saves. LLVM has this switch for the whole process only.

@@ -13,6 +13,7 @@ expansion whose first order is exact, so both loops give the same slopes.
 
 from choiceledger.model.kernel.proposals import compute_base_utilities
 from choiceledger.model.kernel.simd import (
+    HAS_AVX512,
     LANE_COUNT,
     Pointer,
     Tile,
@@ -45,7 +46,7 @@ from choiceledger.model.kernel.workspace import (
     store_wide,
 )
 
-_TRIP_TILE = 8
+_TRIP_TILE = 8 if HAS_AVX512 else 4
 _DRAW_TILE = 4
 # The logarithm of a running product stays within this bound, and so within float32.
 _MAX_LOG_PRODUCT = 85.0
