@@ -4,8 +4,10 @@
 processes almost never produce and cannot repeat. The cores take time, randomness and I/O as
 arguments, so one thread can drive them all from a seed.
 
-No seed has failed on unmodified code during development. That says little by itself, so the
-simulation was tuned against planted bugs, counting the seeds that catch each.
+No seed broke a promise on unmodified code during development. (One, with 4 operators, exposed an
+error in the final check, which submitted its job while the limit of 16 was reached; it now waits for
+the earlier jobs to end.) Passing says little by itself, so the simulation was tuned
+against planted bugs, counting the seeds that catch each.
 
 | Planted bug | First version | Change | After |
 |---|---|---|---|

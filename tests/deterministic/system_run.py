@@ -189,9 +189,11 @@ def check_progress(system: System) -> None:
     reference = system.promises.reference
     system.commit_command(system.create_revocation(fixtures.SIGNER_IDS[0]))
     system.wait_for_nodes(len(system.nodes) - 1)
+    # Submissions that waited for a leader can fill the job table, which would refuse a new job.
+    system.wait_until(lambda: not reference.jobs.active, "end of jobs", _PROGRESS_TIMEOUT_MS, 50)
     job = system.create_job(step_count=2)
     system.commit_command(job)
-    system.wait_until(lambda: not reference.jobs.active, "end of jobs", _PROGRESS_TIMEOUT_MS, 50)
+    system.wait_until(lambda: not reference.jobs.active, "final job", _PROGRESS_TIMEOUT_MS, 50)
     final_job = system.get_job(job.job_id)
     require(final_job.state is JobState.FINISHED, f"progress: job failed: {final_job.reason}")
 
