@@ -10,6 +10,7 @@ residents, S the alternatives that were not chosen, T trips, C coefficients, K r
 and V values.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -82,7 +83,7 @@ class ResidentBatch:
             best_values = np.where(is_better, values[:, 0], best_values)
             modes = np.where(is_better[:, None], points[:, 0], modes)
             jacobians = self._transform_points(points)[1][:, 0] * self._spreads
-            information = self._compute_information(points[:, 0], random_count, random_count)
+            information = self._compute_information(points[:, 0], random_count)
             slopes = jacobians * gradients[:, 0] - points[:, 0]
             directions = _solve_precision(information, jacobians, slopes[..., None])[..., 0]
             lengths = np.abs(directions).max(axis=1, keepdims=True, initial=_MAX_NEWTON_STEP)
@@ -95,12 +96,15 @@ class ResidentBatch:
         """Integrate over quantiles, shape (n, draw_count, K), which are uniform on (0, 1)."""
         random_count, coefficient_count = self._random_count, len(self._locations)
         slopes = self._transform_points(modes)[1]
-        information = self._compute_information(modes, random_count, coefficient_count)
-        random_information = information[..., :random_count]
+        information = self._compute_information(modes, coefficient_count)
+        random_information = information[:, :random_count, :random_count]
         jacobians = slopes * self._spreads
-        mixed = -information @ self._differentiate_coefficients(modes, slopes)
+        mixed = -information[:, :random_count] @ self._differentiate_coefficients(modes, slopes)
         velocities = _solve_precision(random_information, jacobians, jacobians[..., None] * mixed)
         factors = _factorize_covariance(random_information, jacobians)
+        # Moving u is the same as moving the locations: the derivatives of both, (n, V, V).
+        flow = np.tile(np.eye(coefficient_count + random_count), (len(modes), 1, 1))
+        flow[:, :random_count] += self._spreads[:, None] * velocities
 
         draws = _LOGISTIC_SCALE * np.log(quantiles / (1 - quantiles))
         points = modes[:, None] + self._bend_deviations(draws @ factors.mT, factors @ factors.mT)
@@ -127,18 +131,19 @@ class ResidentBatch:
         scores[:, coefficient_count:] -= controls * precisions / (1 + precisions * self._spreads)
         hessian = _sum_products(deviations, deviations) - _sum_products(velocities, velocities)
         hessian += self._sum_gradient_terms(
-            points, weights[..., None] * random_gradients, velocities
+            points, weights[..., None] * random_gradients, velocities, flow
         )
-        # The information is costly, so it is averaged over a systematic resample. It favours
-        # draws with steep gradients, where a skewed posterior has most of its curvature.
-        steepness = np.square(point_gradients @ factors).sum(axis=2) + 1e-9
-        preferences = 0.5 + 0.5 * steepness / (weights * steepness).sum(axis=1, keepdims=True)
-        cumulative_weights = (weights * preferences).cumsum(axis=1)[:, :-1]
-        for index in range(hessian_draw_count):
-            thresholds = (index + quantiles[:, -1, :1].sum(axis=1)) / hessian_draw_count
-            picks = np.arange(len(modes)), (cumulative_weights < thresholds[:, None]).sum(axis=1)
-            draw_weights = 1 / (hessian_draw_count * preferences[picks])
-            hessian -= self._sum_information(points[picks], velocities, draw_weights)
+        # The information is costly, so it is averaged over a resample. The information at the mode
+        # serves as a control variate for the error of that.
+        steepness = np.square(point_gradients @ factors).sum(axis=2)
+        offsets = quantiles[:, -1, :1].sum(axis=1)
+        for picks, pick_weights in _resample_draws(weights, steepness, offsets, hessian_draw_count):
+            pick_information = self._compute_information(points[picks], coefficient_count)
+            hessian -= self._sum_information(
+                points[picks][:, None], pick_weights[:, None], pick_information, flow
+            )
+            weights[picks] -= pick_weights
+        hessian -= self._sum_information(points, weights, information, flow)
         return Derivatives(float(log_likelihood), scores.sum(axis=0), scores.T @ scores, hessian)
 
     def _bend_deviations(self, deviations: Array, covariances: Array) -> Array:
@@ -199,34 +204,34 @@ class ResidentBatch:
                 gradients[part] = -(self._attributes[part[0], :column_count] @ probabilities).mT
         return log_densities, gradients
 
-    def _compute_information(self, points: Array, row_count: int, column_count: int) -> Array:
-        """Return the top left part of minus the second derivatives by the coefficients."""
+    def _compute_information(self, points: Array, count: int) -> Array:
+        """Return minus the second derivatives by the first `count` coefficients."""
         coefficients = self._transform_points(points[:, None])[0]
         probabilities = self._compute_probabilities(coefficients, slice(None))[0][..., 0]
-        attributes = self._attributes[:, :row_count].reshape(
-            len(points), row_count, *probabilities.shape[1:]
+        attributes = self._attributes[:, :count].reshape(
+            len(points), count, *probabilities.shape[1:]
         )
         deviations = attributes - np.einsum("ncst,nst->nct", attributes, probabilities)[:, :, None]
         deviations *= probabilities[:, None]
-        deviations = deviations.reshape(len(points), row_count, self._attributes.shape[2])
-        information: Array = deviations @ self._attributes[:, :column_count].mT
+        deviations = deviations.reshape(len(points), count, self._attributes.shape[2])
+        information: Array = deviations @ self._attributes[:, :count].mT
         return information
 
-    def _differentiate_exponents(self, points: Array, velocities: Array) -> Array:
-        """Return the total derivatives of locations + spreads * u, shape (n, C, V)."""
-        derivatives = self._differentiate_coefficients(points, np.ones_like(points))
-        derivatives[:, : self._random_count] += self._spreads[:, None] * velocities
-        return derivatives
+    def _sum_information(
+        self, points: Array, weights: Array, information: Array, flow: Array
+    ) -> Array:
+        """Sum the information about the values over draws, given that about the coefficients."""
+        random_count, coefficient_count = self._random_count, len(self._locations)
+        slopes = self._transform_points(points)[1]
+        ones = np.ones((*weights.shape, coefficient_count - random_count))
+        multipliers = np.concatenate([slopes, ones, slopes * points], axis=2)
+        moments = multipliers.mT @ (weights[..., None] * multipliers)
+        owners = np.arange(multipliers.shape[2]) % coefficient_count
+        return _sum_products(flow, moments * information[:, owners[:, None], owners] @ flow)
 
-    def _sum_information(self, points: Array, velocities: Array, weights: Array) -> Array:
-        """Sum the diaries' information about the values, at one point each."""
-        count = len(self._locations)
-        derivatives = self._differentiate_exponents(points, velocities)
-        derivatives[:, : self._random_count] *= self._transform_points(points)[1][..., None]
-        information = weights[:, None, None] * self._compute_information(points, count, count)
-        return _sum_products(derivatives, information @ derivatives)
-
-    def _sum_gradient_terms(self, points: Array, gradients: Array, velocities: Array) -> Array:
+    def _sum_gradient_terms(
+        self, points: Array, gradients: Array, velocities: Array, flow: Array
+    ) -> Array:
         """Sum the part of the Hessian that is due to the coefficients' own second derivatives.
 
         gradients, shape (n, draw_count, K), are by location and carry the draws' weights.
@@ -235,7 +240,7 @@ class ResidentBatch:
         moments = [
             (gradients * np.abs(self._signs) * points**power).sum(axis=1) for power in range(3)
         ]
-        exponents = self._differentiate_exponents(0 * totals, velocities)[:, : self._random_count]
+        exponents = flow[:, : self._random_count]
         hessian = _sum_products(exponents, moments[0][..., None] * exponents)
         mixed = (totals[..., None] * velocities + moments[1][..., None] * exponents).sum(axis=0)
         spreads = np.s_[len(self._locations) :]
@@ -243,6 +248,22 @@ class ResidentBatch:
         hessian[:, spreads] += mixed.T
         hessian[spreads, spreads] += np.diag(moments[2].sum(axis=0))
         return hessian
+
+
+def _resample_draws(
+    weights: Array, steepness: Array, offsets: Array, count: int
+) -> Iterator[tuple[tuple[NDArray[np.int64], NDArray[np.int64]], Array]]:
+    """Yield count times the index of one draw per resident, and its new weight.
+
+    The resample is systematic, from offsets in (0, 1). It favours draws with steep gradients,
+    where a skewed posterior has most of its curvature.
+    """
+    preferences = 0.5 + 0.5 * steepness / ((weights * steepness).sum(axis=1, keepdims=True) + 1e-30)
+    cumulative_weights = (weights * preferences).cumsum(axis=1)[:, :-1]
+    for index in range(count):
+        thresholds = (index + offsets[:, None]) / count
+        picks = np.arange(len(weights)), (cumulative_weights < thresholds).sum(axis=1)
+        yield picks, 1 / (count * preferences[picks])
 
 
 def _sum_products(left: Array, right: Array) -> Array:

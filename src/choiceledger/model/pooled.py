@@ -171,7 +171,7 @@ class _Problem:
         """Return the derivatives by the free parameters. rows are sorted by trip count."""
         random_count = self._terms.random_count
         points = np.zeros((1, 0))
-        hessian_draw_count = 1
+        hessian_draw_count = 0
         if random_count:
             points = qmc.Sobol(random_count, seed=0).random(draw_count // 2)
             hessian_draw_count = max(1, min(draw_count // 32, _HESSIAN_DRAW_TOTAL // len(rows)))
