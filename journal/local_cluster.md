@@ -46,5 +46,11 @@ time.
   deleted with the workspace. Source files were being edited under it; the cause was not established,
   and it has not recurred. The demo now ends a pause that an exited process explains, with the last line
   of that process's log.
-- Test helpers first polled jobs through the command line, which starts an interpreter per reading. They
-  now poll through the Python client, and use the command line for what they assert.
+- One Ctrl-C was lost, and the demo ran its 5,000 steps to the end. Signalling a client at random
+  moments reproduced it in 2 of 400 trials, both in the first millisecond of creating the client and with
+  no output, so library code had discarded the `KeyboardInterrupt`. The interrupt now repeats every half
+  second until it is being handled.
+- A killed node's main thread is a zombie while its other threads still hold the directory lock, so a
+  prompt restart failed. A process now counts as stopped only after its last thread has exited.
+- The test harness first polled jobs through the command line, which starts an interpreter per reading.
+  It now polls through the Python client.

@@ -4,12 +4,8 @@ from typing import TYPE_CHECKING
 
 import click
 
-from choiceledger.cli.options import (
-    interrupt_on_termination,
-    json_option,
-    print_progress,
-    print_result,
-)
+from choiceledger.cli.interrupts import interrupt_on_termination
+from choiceledger.cli.options import json_option, print_progress, print_result
 
 if TYPE_CHECKING:
     from choiceledger.simulation.demo import DemoResult
@@ -29,13 +25,13 @@ if TYPE_CHECKING:
     help="Run exactly this many steps.  [default: until done]",
 )
 @json_option
+@interrupt_on_termination()
 def demo_command(preset: str, seed: int, iteration_count: int | None, as_json: bool) -> None:
     """Fit a synthetic population on a temporary local cluster."""
     import msgspec
 
     from choiceledger.simulation.demo import run_demo
 
-    interrupt_on_termination()
     result = run_demo(preset, seed, iteration_count, print_progress)
     document = {
         **msgspec.to_builtins(result.job),

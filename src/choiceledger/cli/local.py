@@ -5,12 +5,8 @@ from pathlib import Path
 
 import click
 
-from choiceledger.cli.options import (
-    interrupt_on_termination,
-    json_option,
-    print_progress,
-    print_result,
-)
+from choiceledger.cli.interrupts import interrupt_on_termination
+from choiceledger.cli.options import json_option, print_progress, print_result
 
 _cluster_argument = click.argument(
     "directory", metavar="CLUSTER", type=click.Path(file_okay=False, path_type=Path)
@@ -26,7 +22,6 @@ def _require_finite(_context: click.Context, _option: click.Parameter, value: fl
 @click.group("local")
 def local_command() -> None:
     """Run a simulated consortium on this machine."""
-    interrupt_on_termination()
 
 
 @local_command.command("up")
@@ -56,6 +51,7 @@ def local_command() -> None:
     help="The rate at which random residents revoke their consent.",
 )
 @json_option
+@interrupt_on_termination()
 def up_command(
     directory: Path,
     population_directory: Path,
@@ -112,6 +108,7 @@ def status_command(directory: Path, as_json: bool) -> None:
 @_cluster_argument
 @click.argument("names", metavar="[NAME]...", nargs=-1)
 @json_option
+@interrupt_on_termination()
 def start_command(directory: Path, names: tuple[str, ...], as_json: bool) -> None:
     """Start stopped processes on their directories.
 

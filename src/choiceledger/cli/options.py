@@ -1,7 +1,6 @@
 """Options and output that several commands share."""
 
 import json
-import signal
 from pathlib import Path
 from typing import Any
 
@@ -29,9 +28,3 @@ def print_result(document: Any, text: str, as_json: bool) -> None:
 
 def print_progress(message: str) -> None:
     click.echo(message, err=True)
-
-
-def interrupt_on_termination() -> None:
-    """Make SIGINT and SIGTERM raise KeyboardInterrupt, so that a command cleans up first."""
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(signal_number, signal.default_int_handler)
