@@ -27,6 +27,7 @@ _TOLERANCE = 0.1
 _MIN_EVALUATION_COUNT = 10_000_000
 _MAX_ITERATION_COUNT = 60
 _HESSIAN_DRAW_TOTAL = 90_000
+_HESSIAN_TRIP_TOTAL = 500_000
 _BATCH_SLOT_COUNT = 40_000
 _BATCH_DRAW_COUNT = 1 << 16
 
@@ -97,10 +98,7 @@ def fit_pooled(
         draw_counts = _DRAW_COUNTS if is_mixed else (1,)
         tolerance = _TOLERANCE if is_mixed else 1e-5
         subset = problem.rows[:: -(-len(problem.rows) // _INITIAL_RESIDENT_COUNT)]
-        estimates = max(
-            problem.list_starts(start),
-            key=lambda values: problem.evaluate(values, subset, draw_counts[0]).log_likelihood,
-        )
+        estimates = problem.choose_start(start, subset, draw_counts[0])
         if start is None or not np.array_equal(estimates, start):
             estimates = problem.maximize(estimates, subset, draw_counts[0], tolerance).estimates
         for draw_count in draw_counts:
@@ -150,7 +148,9 @@ class _Problem:
         is_logarithmic = [parameter.kind in ("mu", "sigma") for parameter in model.parameters]
         self._scales = np.where(is_logarithmic, 0.5, self._units)
 
-    def list_starts(self, start: ArrayLike | None) -> list[Array]:
+    def choose_start(
+        self, start: ArrayLike | None, rows: NDArray[np.int64], draw_count: int
+    ) -> Array:
         parameters = self._model.parameters
         derived = np.array(
             [
@@ -165,7 +165,10 @@ class _Problem:
         given = np.asarray(start, np.float64)
         # Zero is a stationary point of a spread.
         given = np.where(self._is_spread & (given == 0), derived, given)
-        return [self._apply_bounds(values) for values in (given, derived)]
+        starts = [self._apply_bounds(values) for values in (given, derived)]
+        if np.array_equal(given, derived):
+            return starts[0]
+        return max(starts, key=lambda item: self.evaluate(item, rows, draw_count).log_likelihood)
 
     def evaluate(self, parameters: Array, rows: NDArray[np.int64], draw_count: int) -> Derivatives:
         """Return the derivatives by the free parameters. rows are sorted by trip count."""
@@ -174,7 +177,10 @@ class _Problem:
         hessian_draw_count = 0
         if random_count:
             points = qmc.Sobol(random_count, seed=0).random(draw_count // 2)
-            hessian_draw_count = max(1, min(draw_count // 32, _HESSIAN_DRAW_TOTAL // len(rows)))
+            # Small problems need a larger resample, and can afford it.
+            by_residents = min(draw_count // 32, _HESSIAN_DRAW_TOTAL // len(rows))
+            by_trips = min(draw_count // 2, _HESSIAN_TRIP_TOTAL // self._trip_counts[rows].sum())
+            hessian_draw_count = max(1, by_residents, int(by_trips))
 
         def integrate_batch(batch_rows: NDArray[np.int64]) -> Derivatives:
             batch = ResidentBatch(self._terms, self._design, batch_rows, parameters)
@@ -206,12 +212,14 @@ class _Problem:
         radius = 1.0
         for step_count in range(1, _MAX_ITERATION_COUNT + 1):
             step, decrement = self._compute_newton_step(estimates, current)
-            if decrement < tolerance**2 * len(estimates) and np.abs(step / self._scales).max() < 1:
+            length = np.abs(step / self._scales).max()
+            # The score products expose a long step that an inaccurate Hessian takes for short.
+            squared_distance = max(decrement, float(step @ current.score_products @ step) / 4)
+            if squared_distance < tolerance**2 * len(estimates) and length < 1:
                 log_likelihood = current.log_likelihood + decrement / 2
                 return _Optimum(
                     self._apply_bounds(estimates + step), current, log_likelihood, step_count
                 )
-            length = np.abs(step / self._scales).max()
             trial_estimates = self._apply_bounds(estimates + step * min(1, radius / length))
             trial = self.evaluate(trial_estimates, rows, draw_count)
             # Close to the optimum, integration error can hide a gain that the score still shows.

@@ -1,0 +1,84 @@
+# Simulating each resident's likelihood
+
+## Problem
+
+The search takes slopes, curvatures and score products from each resident's log-likelihood
+differences. Simulation variance in a slope adds to both the curvature and the score products, so
+it makes standard errors too small. It has to be a few percent of the information in every direction.
+
+The starting design drew around the posterior mode, kept the draws fixed across candidates and
+reweighted them by the prior. For a coefficient whose posterior has a share r of its precision from
+the data, the relative variance of the spread's slope is then about ((1 - r) / r)^2 per antithetic
+pair. It is unbounded for short diaries and spreads near zero, and undefined at zero.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Fixed draws with the Laplace integral as a control variate | Not built. It removes the Gaussian part of the variance, but non-Gaussianity in any other coefficient still multiplies the same unbounded factor, and zero remains undefined |
+| Detect resident-level columns and move them into the means | Not needed: the mixed derivatives at the mode shift the posterior for every coefficient, by resident |
+| Move the draws with each candidate's Laplace approximation (direct loop) | Kept. Right everywhere, at five times the cost of the factorized loop |
+| The same draws, factorized, with the candidate-by-draw residual expanded to second order | Kept as the default. The first order uses the exact gradient at each draw, so slopes equal the direct loop's |
+
+## Simulation error
+
+Variance is that of one query's slopes over the variance between residents, in the worst direction,
+from 24 queries with `draw_count=16`. Curvature error is the largest over whitened random directions at
+radius 0.3, against the direct loop at 256 draws. Synthetic cases have 600 to 4,000 residents.
+
+| Diaries | Slope variance | Curvature error, default | With `exact=True` |
+|---|---|---|---|
+| `city`, 150 trips, 6 random coefficients | 1.2% | 4.8% | 0.2% |
+| `town`, 30 trips | 0.3% | 9.2% | 0.1% |
+| 12 alternatives, 30 trips | 0.3% | 8.0% | 0.3% |
+| A mode with a 1% share, 60 trips | 0.3% | 3.9% | 0.3% |
+| A spread of zero scored at 0.05, 60 trips | 0.1% | 0.2% | 0.3% |
+| 10 trips | 0.2% | 0.3% | 0.1% |
+| 2 trips | 2.1% | 3.3% | 3.0% |
+| Swissmetro, 1 random coefficient | below 0.1% | below 0.1% | 0.1% |
+| Swissmetro, 3 random coefficients | 4.1% | 1.9% | 3.8% |
+| Electricity, 6 random coefficients | 4.3% | 1.0% | 1.0% |
+
+Mean slopes differed from the pooled estimator's by at most 0.002 of a resident's standard deviation,
+which is about what that comparison resolves. With 100 diaries of 3,000 trips and probes of radius 0.002
+the difference was 0.009; whether the reference or float32 causes it was not established.
+
+I expected the second-order residual to be accurate enough for standard errors. It is not: it uses the
+curvature at the mode, where a skewed posterior needs the average. An early version was off by 22% for
+a rare mode's spread. Hence `exact=True` for the queries that measure curvature.
+
+## Lognormal coefficients
+
+The spread of `city`'s cost coefficient had ten times the variance of any other parameter. The data tie
+the constants to the coefficient, not to its logarithm, so the posterior is a curved ridge.
+
+| Change | Worst variance, `city` | 2-trip diaries, 16 draws |
+|---|---|---|
+| Gaussian map | 11.3% | 2.4% |
+| Shear along the ridge, faded by the data's share of the precision | 7.8% | 2.5% |
+| Shear, not faded | 4.9% | 3.1% |
+| Shear, and each candidate linearized again at its own centre | 1.6% | 4.8% |
+| The same with logistic scale 0.58, 0.72, 0.78 instead of 0.64 | 2.2%, 1.2%, 1.2% | 7.8%, 4.6%, 5.4% |
+
+The fade was a wrong guess. The scale is 0.75, and short diaries get twice the draws.
+
+## Speed
+
+The first version spent 15% of its time in the innermost loop. The machine was too loaded to time
+each change alone, so these are shares of a sampling profile and of the multiply-add limit.
+
+| Finding | Change |
+|---|---|
+| Functions that returned tiles were calls, through memory | Forced inlining; the direct loop went from about 65 to 27 ms |
+| LLVM unrolled loops of three iterations, with prologues | Runtime unrolling is off. An `optsize` attribute did not reach every caller |
+| Looking up each trip's chosen alternative, 2% and a second pass | Totals per resident, computed once |
+| Cache misses on a diary's first read, 5%; derivatives one coefficient at a time, 9%; register spills | Prefetching, tiles of six, one running bound: together from 34% to 51% of the limit |
+| Tiles of 8 trips spill under AVX2 | Tiles of 4 there: from 19.5 to 13.8 ms |
+
+At 16 draws the innermost loop now takes a quarter of the time and runs near the limit. Another 30%
+goes to each candidate's utilities and exponentials, which do not depend on the number of draws. Not
+tried, with the gain that the profile allows: skipping alternatives that a resident never has (10%),
+reusing the expansion while the incumbent stays close (10%), folding resident-level columns (6%).
+
+Numba's cache key covers only the file of the entry point, so an edit elsewhere silently ran old code.
+The key now includes a digest of the whole package.
