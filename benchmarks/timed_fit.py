@@ -34,17 +34,12 @@ def time_audit(config_path):
             "bytes": path.stat().st_size,
             "entry_count": report.entry_count,
             "step_count": report.step_count,
+            "abandoned_count": report.effective_entry_counts.get("QueryAbandoned", 0),
         }
 
 
-@click.command(help=__doc__)
-@click.argument("config_path", type=click.Path(path_type=Path))
-@click.option("--preset", type=click.Choice(list(PRESETS)), default="metro")
-@click.option("--iterations", type=int)
-@click.option("--query-timeout-seconds", default=300.0)
-@click.option("--audit/--no-audit", default=True)
-@click.option("--estimates", "has_estimates", is_flag=True, help="Print the estimates too.")
-def main(config_path, preset, iterations, query_timeout_seconds, audit, has_estimates):
+def time_fit(config_path, preset, **options):
+    """Return the finished job, its steps and their summary. options go to submit_fit."""
     spec = PRESETS[preset]
     with Client(config_path, progress=False) as client:
         start_time = time.monotonic()
@@ -52,8 +47,7 @@ def main(config_path, preset, iterations, query_timeout_seconds, audit, has_esti
             spec.model_text,
             purpose=DEMO_PURPOSE,
             epsilon=spec.epsilon,
-            iterations=iterations,
-            query_timeout_seconds=query_timeout_seconds,
+            **options,
         )
         job = client.wait(job.job_id)
         wall_seconds = time.monotonic() - start_time
@@ -74,6 +68,20 @@ def main(config_path, preset, iterations, query_timeout_seconds, audit, has_esti
         "smallest_cohort": min(step.cohort_size for step in steps),
         "largest_cohort": max(step.cohort_size for step in steps),
     }
+    return job, steps, result
+
+
+@click.command(help=__doc__)
+@click.argument("config_path", type=click.Path(path_type=Path))
+@click.option("--preset", type=click.Choice(list(PRESETS)), default="metro")
+@click.option("--iterations", type=int)
+@click.option("--query-timeout-seconds", default=300.0)
+@click.option("--audit/--no-audit", default=True)
+@click.option("--estimates", "has_estimates", is_flag=True, help="Print the estimates too.")
+def main(config_path, preset, iterations, query_timeout_seconds, audit, has_estimates):
+    job, _, result = time_fit(
+        config_path, preset, iterations=iterations, query_timeout_seconds=query_timeout_seconds
+    )
     if audit:
         result["audit"] = time_audit(config_path)
     if has_estimates:
