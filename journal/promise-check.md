@@ -1,0 +1,93 @@
+# Checking the promises from outside
+
+The simulation and the audit share code with the product, so a wrong rule would be wrong in both. The
+history checker was written by a model that wrote none of the product. It read the source for formats
+and for rules that the documents leave open (the step rule's hash, the cohort checksum, reservations),
+so it is a second implementation, not a clean-room one.
+
+## What is promised
+
+| Promise | Source | History check |
+|---|---|---|
+| A step that was reported is never lost | P1 | `P1.lost` |
+| No fork, under any partition; one leader per term | P1, consensus.md | `P1.fork`, `P1.two_leaders`, the hash chain |
+| Steps continue while a minority, a relay or a tenth of the nodes is down | P1, architecture.md | `progress.fault` |
+| Jobs resume unaided, and no fault fails one | architecture.md | `progress.stalled`, `progress.job_failed` |
+| An operator on an old or empty disk catches up before it answers | consensus.md | `P5.stale`, `P1.lost`, `progress.export` |
+| A node behind its import counter stays out of queries | architecture.md | `progress.fault` |
+| The sums are over the recorded cohort | P2 | `P2.cohort`, `P2.absent_node` |
+| Replay gives the exact trajectory | P2 | `P2.decision`, `P2.trajectory`, `P2.replay` |
+| A revocation is answered within 10 s | P3 | `P3.deadline` |
+| A confirmed request is at its index, once; `refused` is never appended | residents.md | `P3.lost`, `P3.order`, `P3.refused` |
+| No later query includes the resident | P3 | `P3.included` |
+| Purpose, institution, columns and expiry are honoured | residents.md | `P3.no_consent` |
+| Only the resident changes a rule; a delayed grant cannot undo a revocation | residents.md | `P3.signature`, `P3.record` |
+| At least 500 residents, the participation floor, enough nodes | P4, privacy.md | `P4.small_cohort`, `P4.few_nodes` |
+| No overspending, also with concurrent jobs and lowered allowances | privacy.md | `P4.allowance`, `P4.ineligible`, `P4.budget`, `P4.conversion` |
+| Exactly the cohort is charged, once; a new grant resets nothing | privacy.md | `P4.charge`, `P4.job_account` |
+| Refusals are visible; nobody is dropped silently | P4 | `P4.refusal`, `P4.job_account`, `P4.dropped` |
+| Reads return the latest committed step | P5 | `P5.stale`, `P5.value` |
+| A repeated submission starts one job | http-api.md | `P5.value` |
+| The next step commits within 3 s of killing the leader | Target | Measured, not asserted |
+
+Promised, but not visible in these histories, and left to other tests: that no diary value leaves a
+node, the size of the noise, that masks are never reused and no minority unmasks (leak tests and
+simulation); receipts' signatures (`tests/residents/`); full and corrupt disks, floods, changes of
+operators, vouching and revoked credentials (`tests/cluster/`); lost unsynced writes and clock jumps
+(simulation). SIGKILL does not drop the page cache, so a local run cannot show a missing `fsync`.
+
+## Design
+
+- **Linearizability.** A general search over orders is exponential, and is unnecessary here: the ledger
+  orders the writes, so each answer maps to ranges of log indices and one greedy pass decides. Status
+  polls raise the lower bound too, which catches a stale read that no other read exposes.
+- **The client sends no checkpoint and hides no attempt.** The product's client would turn a rollback
+  into an error. Half of the revocations use a new request identifier per attempt, because with a
+  shared one a `refused` attempt may legitimately be on the ledger through another operator.
+- **Partitions.** Network namespaces need privileges that CI may lack. Proxies on the published peer
+  addresses need none, and find the dialling process from its socket's inode. They hold data and deliver
+  it late, which is the hard case for `refused`. They do not separate nodes from relays, or clients from
+  operators, and their kernel still acknowledges, so TCP timeouts are not exercised.
+
+## Does the checker fire?
+
+`test_checker.py` has a falsification for every code. In addition, four of the simulation's planted
+bugs were patched into real operators through `sitecustomize`, once each, on the `small` preset:
+
+| Bug | Fault | Among the violations |
+|---|---|---|
+| Read without a quorum | Isolated and paused leaders | `P5.stale`, 79 times |
+| Vote without recovery | `restore_old_operator` | `P1.lost` 10 times, `P3.lost`, and an operator exited |
+| Include a revoked resident | Any | `P3.included`, 796 times |
+| Charge twice after a failover | 5 leader kills | `P4.charge`, 531 times |
+
+## Failures
+
+The first `city` run (commit fe63387) broke no safety check, and failed in two ways.
+
+1. **A restarted node exited** with "another process is already running". The launcher took a killed
+   process for stopped once its main thread was a zombie, while other threads still held the directory
+   lock. A reproduction found the lock held in 21 of 30 kills, and in none after `get_state` began to
+   count threads.
+2. **373 `P3.deadline` violations, with first answers after up to 20 s.** The fault was the recorder's.
+   Its 0.4 s timers fired after 2 to 4 s, and even connections to dead operators took up to 3.9 s to
+   fail. One event loop carried all requests, each stalled read opened another TLS connection, and the
+   process shared its scheduling group with other work. Residents now have their own process and
+   session, and the recorder reports its own lag. The load, limits and seed stayed the same; the slowest
+   revocation then took 3.4 s, with at most 0.66 s of lag. The machine was also less busy (median step
+   2.2 s against 4.5 s), so the two runs do not isolate the change.
+
+An earlier trial had reached only 169 reads a second, because the loop started one read per iteration.
+
+## Results
+
+The figures are in [promises.md](../docs/promises.md#results-on-one-machine). The full `city` run was at
+commit abfdd7b. Its export gave the same trajectory and the same `audit verify` report with NumPy's
+AVX2 and AVX-512 paths disabled.
+
+The 3 s target was missed on `city` with 6 cores: 4.2 s in the full run, 6.7 s in the first run, and 3 of
+8 kills in the dedicated one. With 25 ms steps the same measurement gives 1.0 s, so the rest is the
+repeated query. Meeting the target with slow steps would need a new leader to collect the answers to its
+predecessor's open query.
+
+The short form in CI (9 faults, `small`) took 99 s on 2 cores.
