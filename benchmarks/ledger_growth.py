@@ -9,7 +9,7 @@ from benchmarks.local_clusters import (
     create_scripted_cluster,
     find_processes,
     start_scripted_nodes,
-    time_command,
+    start_servers,
 )
 from benchmarks.timed_fit import time_audit
 from choiceledger.client.client import Client
@@ -27,7 +27,7 @@ SAMPLE_COUNT = 10
 def main(node_count, iteration_count, process_count):
     with open_workspace() as workspace:
         cluster = create_scripted_cluster(workspace, node_count)
-        time_command(workspace, "local", "start", cluster.directory, *cluster.processes)
+        start_servers(workspace, cluster)
         _, enrolment_seconds = start_scripted_nodes(workspace, cluster, process_count)
         click.echo(json.dumps({"enrolment_seconds": enrolment_seconds}))
         operators = find_processes(cluster, "operator")

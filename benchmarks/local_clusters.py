@@ -39,6 +39,10 @@ def create_scripted_cluster(workspace, node_count, relay_count=None):
     return create_cluster(directory, workload, operators, relay_addresses[:relay_count], [])
 
 
+def start_servers(workspace, cluster):
+    time_command(workspace, "local", "start", cluster.directory, *cluster.processes)
+
+
 def start_scripted_nodes(workspace, cluster, process_count):
     """Return the nodes' parent process, and the seconds until every resident was enrolled."""
     node_count = cluster.workload.resident_count // RESIDENTS_PER_NODE

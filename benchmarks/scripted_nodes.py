@@ -2,10 +2,10 @@
 
 Each has its own certificate, TLS link, enrolment and masks, and answers at once with zeros plus
 Gaussian noise from NumPy. A fit against them takes only the time of coordination. They fit nothing.
+SIGUSR1 makes every node drop its connection and reconnect.
 """
 
 import asyncio
-import hashlib
 import multiprocessing
 import os
 import signal
@@ -16,6 +16,7 @@ from types import SimpleNamespace
 import click
 import msgspec
 import numpy as np
+from nacl.signing import SigningKey
 
 from choiceledger.consortium import Consortium
 from choiceledger.model.specification import parse_model
@@ -24,25 +25,32 @@ from choiceledger.node.store import StoredResident
 from choiceledger.privacy.noise import compute_node_noise_scale
 from choiceledger.protocol import RelayToNode, encode_message
 from choiceledger.runtime import read_monotonic_ms, run_periodically, run_process
+from choiceledger.simulation.cluster import Cluster
 from choiceledger.simulation.populations import DEMO_PURPOSE, PRESETS
 from choiceledger.simulation.presence import PresenceModel
+from choiceledger.simulation.resident_keys import derive_resident_seed
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 from choiceledger.transport.links import maintain_link
 
 NODES_PER_RELAY = 125
+# Deriving a key pair is slow, so only the first residents can sign a revocation.
+SIGNING_RESIDENT_COUNT = 2000
 COLUMN_NAMES = tuple(parse_model(PRESETS["metro"].model_text).column_names)
 decode_message = msgspec.msgpack.Decoder(RelayToNode).decode
 
 
+def create_resident(index, secret):
+    resident_id = f"r{index:07d}"
+    public_key = seed = derive_resident_seed(secret, resident_id)
+    if index < SIGNING_RESIDENT_COUNT:
+        public_key = bytes(SigningKey(seed).verify_key)
+    return StoredResident(resident_id, public_key, (DEMO_PURPOSE,), 100.0)
+
+
 class ScriptedNode:
-    def __init__(self, credentials, resident_count, generator):
+    def __init__(self, credentials, residents, generator):
         name = credentials.identity.name
-        resident_ids = [f"{name}-{row}" for row in range(resident_count)]
-        residents = [
-            StoredResident(each, hashlib.sha256(each.encode()).digest(), (DEMO_PURPOSE,), 100.0)
-            for each in resident_ids
-        ]
         store = SimpleNamespace(import_counter=1, column_names=COLUMN_NAMES, residents=residents)
         presence = PresenceModel(0.03).sample_presence
         self.core = NodeCore(name, credentials, store, None, self.send, os.urandom, presence)
@@ -71,13 +79,18 @@ class ScriptedNode:
             self.core.finish_task(noise.astype(np.int64))
 
 
-async def run_nodes(consortium, node_indices, resident_count, credentials_directory):
-    generator, tasks = np.random.default_rng(), []
+async def run_nodes(consortium, secret, node_indices, resident_count, credentials_directory):
+    generator, nodes, tasks = np.random.default_rng(), [], []
+    asyncio.get_running_loop().add_signal_handler(
+        signal.SIGUSR1, lambda: [node.link.close() for node in nodes if node.link]
+    )
     for index in node_indices:
         directory = credentials_directory / str(index)
         consortium.issue_credentials(Role.NODE, f"scripted-{index}", directory, institution="none")
         credentials = Credentials.load(directory)
-        node = ScriptedNode(credentials, resident_count, generator)
+        indices = range(index * resident_count, (index + 1) * resident_count)
+        node = ScriptedNode(credentials, [create_resident(i, secret) for i in indices], generator)
+        nodes.append(node)
         first = index // NODES_PER_RELAY % len(credentials.relay_addresses)
         addresses = credentials.relay_addresses[first:] + credentials.relay_addresses[:first]
         ticks = run_periodically(TICK_INTERVAL_MS, lambda n=node: n.core.tick(read_monotonic_ms()))
@@ -107,6 +120,7 @@ def main(directory, first_index, stop_index, residents_per_node, process_count):
             target=run_worker,
             args=(
                 consortium,
+                Cluster.load(directory).resident_secret,
                 range(first_index + k, stop_index, process_count),
                 residents_per_node,
             ),
@@ -116,6 +130,7 @@ def main(directory, first_index, stop_index, residents_per_node, process_count):
     for worker in workers:
         worker.start()
     signal.signal(signal.SIGTERM, lambda *_: [worker.terminate() for worker in workers])
+    signal.signal(signal.SIGUSR1, lambda number, _: [os.kill(each.pid, number) for each in workers])
     for worker in workers:
         worker.join()
 
