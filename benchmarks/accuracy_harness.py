@@ -6,7 +6,8 @@ noise is a seeded continuous Gaussian with the variance that the nodes' noise ad
 
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
@@ -46,36 +47,46 @@ class HarnessResult:
         return 1 - self.steps[-1].remaining_rho_units / self.context.rho_units
 
 
-def sum_cohort(source: VectorSource, plan: QueryPlan, cohort: Rows) -> NDArray[np.int64]:
-    chunks = np.array_split(cohort, math.ceil(len(cohort) / _CHUNK_ROW_COUNT))
-    return sum(
-        sum_clipped_vectors(source.compute_vectors(plan, rows), plan.clip_norm) for rows in chunks
-    )
+class InProcessNodes:
+    """The data nodes of a job. Rows are numbered across the nodes, in order."""
+
+    def __init__(self, task: Task, node_diaries: Iterable[Diaries], seed: int) -> None:
+        self._sources: list[VectorSource] = []
+        self._offsets = [0]
+        for index, diaries in enumerate(node_diaries):
+            generator = np.random.default_rng([seed, 2, index])
+            self._sources.append(create_vector_source(task, diaries, generator))
+            self._offsets.append(self._offsets[-1] + diaries.resident_count)
+        self.resident_count = self._offsets[-1]
+
+    def sum_vectors(self, plan: QueryPlan, cohort: Rows, thread_count: int = 1) -> Rows:
+        """Return the exact sum of the clipped vectors of cohort, which is sorted."""
+        node_rows = np.split(cohort, np.searchsorted(cohort, self._offsets[1:-1]))
+
+        def sum_node(source: VectorSource, rows: Rows, offset: int) -> Rows:
+            chunks = np.array_split(rows - offset, len(rows) // _CHUNK_ROW_COUNT + 1)
+            vectors = (source.compute_vectors(plan, chunk) for chunk in chunks)
+            return sum(sum_clipped_vectors(chunk, plan.clip_norm) for chunk in vectors)
+
+        with ThreadPoolExecutor(thread_count) as executor:
+            return sum(executor.map(sum_node, self._sources, node_rows, self._offsets))
 
 
 def run_job(
     task: Task,
-    diaries: Diaries,
+    diaries: Diaries | InProcessNodes,
     epsilon: float,
     seed: int,
     *,
     rows: Rows | None = None,
     offline_fraction: float = 0.03,
-    sum_vectors: Callable[[QueryPlan, Rows], NDArray[np.int64]] | None = None,
+    thread_count: int = 1,
 ) -> HarnessResult:
-    """Run task to its end over the residents in rows (default: all).
-
-    sum_vectors replaces the in-process nodes, and diaries is then not read.
-    """
+    """Run task to its end over the residents in rows (default: all)."""
     generator = np.random.default_rng([seed, 1])
+    nodes = InProcessNodes(task, [diaries], seed) if isinstance(diaries, Diaries) else diaries
     if rows is None:
-        rows = np.arange(diaries.resident_count)
-    if sum_vectors is None:
-        source = create_vector_source(task, diaries, np.random.default_rng([seed, 2]))
-
-        def sum_vectors(plan: QueryPlan, cohort: Rows) -> NDArray[np.int64]:
-            return sum_cohort(source, plan, cohort)
-
+        rows = np.arange(nodes.resident_count)
     remaining_units = min(convert_epsilon_to_rho_units(epsilon, DEFAULT_DELTA), MAX_JOB_RHO_UNITS)
     context = JobContext(seed, remaining_units, len(rows), NOISE_INFLATION)
     planner = create_planner(task, context)
@@ -89,7 +100,7 @@ def run_job(
         assert remaining_units >= 0, f"the planner overspent by {-remaining_units} units"
         cohort = rows[generator.random(len(rows)) >= offline_fraction]
         noise = 2 * QUANTIZED_NORM * math.sqrt(NOISE_INFLATION / (2 * RHO_UNIT * plan.rho_units))
-        sums = sum_vectors(plan, cohort)
+        sums = nodes.sum_vectors(plan, cohort, thread_count)
         sums += np.rint(generator.normal(0, noise, plan.word_count)).astype(np.int64)
         accepted_index = decide_step(plan, sums.tolist(), seed, len(steps) + 1)
         unit = plan.clip_norm / QUANTIZED_NORM

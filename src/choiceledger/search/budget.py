@@ -21,6 +21,7 @@ class BlockRequest:
     Attributes:
         min_share: the part of the job's budget to spend even if less would do. The surplus buys a
             wider bound, which clips less, and lower noise.
+        max_share: the most to spend, however much the noise would need.
         max_widening: the largest factor by which a surplus raises the bound.
     """
 
@@ -30,6 +31,7 @@ class BlockRequest:
     noise: float = math.inf
     min_share: float = 0.0
     max_widening: float = 1.0
+    max_share: float = math.inf
 
 
 @dataclass(frozen=True)
@@ -49,13 +51,14 @@ def allocate_blocks(
     """Spend what the requests need. Above max_units, every block's noise rises by one factor."""
     unit_noise = compute_sum_noise(context, 1) / context.resident_count
     needs = [(unit_noise * request.bound / request.noise) ** 2 for request in requests]
-    costs = np.maximum(needs, [request.min_share * context.rho_units for request in requests])
+    limits = context.rho_units * np.array([(item.min_share, item.max_share) for item in requests])
+    costs = np.clip(needs, limits[:, 0], limits[:, 1])
     rho_units = max(1, int(min(costs.sum(), max_units)))
     shares = costs / costs.sum()
     blocks = []
     for request, need, share in zip(requests, needs, shares, strict=True):
         surplus = share * rho_units / need if need else 1.0
-        bound = request.bound * min(max(surplus, 1.0) ** (1 / 3), request.max_widening)
+        bound = request.bound * min(max(surplus, 1.0) ** 0.4, request.max_widening)
         blocks.append(Block(request.name, request.word_count, float(bound), math.sqrt(share)))
     return Allocation(tuple(blocks), rho_units)
 

@@ -11,10 +11,10 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.linalg import cho_factor, cho_solve, solve_triangular
 
-from choiceledger.search.arrays import FloatArray, compute_whitening
+from choiceledger.search.arrays import FloatArray, compute_quadratic_forms, compute_whitening
 
 # The relative change of a curvature over a distance of one resident's standard error.
-CURVATURE_DRIFT = 0.15
+CURVATURE_DRIFT = 0.3
 MAX_OBSERVATION_COUNT = 1100
 
 
@@ -58,8 +58,12 @@ def fit_curvature(
     distances: list[float],
     information: FloatArray,
     information_variance: float,
+    previous: FloatArray,
 ) -> CurvatureFit:
-    """Regress on batches, which were measured at distances from the point of interest."""
+    """Regress on batches, which were measured at distances from the point of interest.
+
+    previous is the last estimate, which only scales the errors.
+    """
     whitening = compute_whitening(information)
     dual_basis = information @ whitening
     directions = np.vstack([batch.directions for batch in batches]) @ dual_basis
@@ -67,21 +71,25 @@ def fit_curvature(
     directions /= np.sqrt(squared_lengths)[:, None]
     values = np.concatenate([batch.values for batch in batches]) / squared_lengths
     sizes = [len(batch.values) for batch in batches]
+    variances = np.concatenate([batch.variances for batch in batches]) / squared_lengths**2
     drifts = CURVATURE_DRIFT * np.repeat(distances, sizes)
-    magnitudes = np.concatenate([np.abs(batch.values) + 1 for batch in batches]) / 2
-    variances = np.concatenate([batch.variances for batch in batches]) + (drifts * magnitudes) ** 2
-    variances /= squared_lengths**2
-    common_errors = np.concatenate([batch.common_errors for batch in batches])
-    common_errors = np.hypot(common_errors, drifts * magnitudes / 2) / squared_lengths
+    overlaps = (directions @ directions.T) ** 2
 
-    level, deviation_variance = _fit_prior(values, variances, np.repeat(range(len(sizes)), sizes))
+    level, deviation_variance = _fit_prior(values, variances, drifts, sizes)
     deviation_variance = max(deviation_variance, (information_variance + 1e-4) * level**2)
     level_variance = level**2 / 4
-    kernel = deviation_variance * (directions @ directions.T) ** 2 + level_variance
+    kernel = deviation_variance * overlaps + level_variance
     kernel[np.diag_indices_from(kernel)] += variances
-    for stop, size in zip(np.cumsum(sizes), sizes, strict=True):
+    for batch, stop, size in zip(batches, np.cumsum(sizes), sizes, strict=True):
+        # The matrix at a batch's own centre differs by one amount for all its values.
         rows = slice(stop - size, stop)
-        kernel[rows, rows] += np.outer(common_errors[rows], common_errors[rows])
+        common_errors = batch.common_errors / squared_lengths[rows]
+        # Errors in proportion to the values themselves would favour the low ones.
+        magnitudes = compute_quadratic_forms(previous, batch.directions) / squared_lengths[rows]
+        drift_errors = drifts[rows] * np.clip(magnitudes, level / 4, 4 * level)
+        kernel[rows, rows] += np.outer(common_errors, common_errors)
+        kernel[rows, rows] += np.outer(drift_errors, drift_errors) * (overlaps[rows, rows] + 0.25)
+        kernel[rows, rows] += np.diag(drift_errors**2 / 16)
     factor = cho_factor(kernel, lower=True, overwrite_a=True, check_finite=False)
     weights = cho_solve(factor, values - level, check_finite=False)
     whitened = deviation_variance * (directions.T * weights) @ directions
@@ -91,8 +99,8 @@ def fit_curvature(
     cross_kernel = deviation_variance * (directions @ eigenvectors) ** 2 + level_variance
     explained = solve_triangular(factor[0], cross_kernel, lower=True, check_finite=False)
     errors = np.sqrt(np.maximum(deviation_variance + level_variance - (explained**2).sum(0), 1e-12))
-    # A Newton step must not rely on a curvature that is below its own error.
-    floored = np.maximum(eigenvalues, errors)
+    # Errors lower the lowest eigenvalues most, and those dominate a Newton step.
+    floored = np.hypot(np.maximum(eigenvalues, 0), 2 * errors)
     dual_vectors = dual_basis @ eigenvectors
     return CurvatureFit(
         matrix=(dual_vectors * floored) @ dual_vectors.T,
@@ -104,12 +112,13 @@ def fit_curvature(
 
 
 def _fit_prior(
-    values: FloatArray, variances: FloatArray, batch_indices: FloatArray
+    values: FloatArray, variances: FloatArray, drifts: FloatArray, sizes: list[int]
 ) -> tuple[float, float]:
     """Return the mean of values and their variance in excess of the errors, by moments."""
-    weights = 1 / (variances + (0.1 * np.median(np.abs(values))) ** 2)
-    level = max(float(np.average(values, weights=weights)), 0.2 * float(np.median(np.abs(values))))
-    indices = batch_indices.astype(np.intp)
+    magnitude = float(np.median(np.abs(values)))
+    weights = 1 / (variances + (0.1**2 + drifts**2) * magnitude**2)
+    level = max(float(np.average(values, weights=weights)), 0.2 * magnitude)
+    indices = np.repeat(np.arange(len(sizes)), sizes)
     batch_means = np.bincount(indices, weights * values) / np.bincount(indices, weights)
     excess = (values - batch_means[indices]) ** 2 - variances
     return level, float(np.average(excess, weights=weights**2))

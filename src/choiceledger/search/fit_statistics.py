@@ -18,6 +18,8 @@ SCALE_BIN_CENTRES = np.arange(-10.5, 14.0, 1.5)
 TRIP_BIN_CENTRES = np.arange(len(SCALE_BIN_CENTRES)) / 2
 # The tail block counts residents whose root mean square slope exceeds each of these.
 TAIL_THRESHOLDS = np.array([1.4, 2.0, 2.8, 4.0, 5.6])
+# The lower edges of the bins of the extremes block.
+AXIS_THRESHOLDS = np.array([4.0, 7.0, 14.0])
 
 # In a probe query, candidate 1 is both the move and the centre of the probes. The slope probes
 # follow it, and then the curvature probes. Radii are in standard errors of a single resident.
@@ -52,27 +54,32 @@ class ProbeStatistic(msgspec.Struct, frozen=True, tag="probe/1"):
 
     Blocks, in any selection:
         gain: the centre's gain over the incumbent.
-        slopes: one per slope probe, and a last word that fills the block up to its bound.
+        slopes: one per slope probe, times slope_weights, and a word that fills the block's bound.
         products: the lower triangle of the slopes' outer product, with its Frobenius norm.
         curvature_level: the resident's curvatures as a multiple of expected_curvatures, minus 1.
         curvature_shape: what that multiple leaves unexplained, one word per curvature probe.
         tail: +-1 for each of TAIL_THRESHOLDS.
-        support: per slope, how far it is from zero: from -1, at zero, to 1.
+        extremes: a 1 at (probe, sign, bin) for the largest slope, in slope_units.
         likelihoods: the null log-likelihood plus NULL_OFFSET times the block's bound, and the
             centre's log-likelihood minus the null one.
 
     Attributes:
         variance_offsets: defines the `Coordinates` of the derivatives.
-        axis_scales: the expected root mean square of each slope.
+        is_exact: whether to avoid the kernel's approximation of curvatures, at 5 times the cost.
     """
 
     blocks: tuple[Block, ...]
     phase: str
     variance_offsets: tuple[float, ...]
     draw_count: int
-    slope_count: int
-    axis_scales: tuple[float, ...]
+    is_exact: bool
+    slope_weights: tuple[float, ...]
+    slope_units: tuple[float, ...]
     expected_curvatures: tuple[float, ...]
+
+    @property
+    def slope_count(self) -> int:
+        return len(self.slope_weights)
 
 
 class GainStatistic(msgspec.Struct, frozen=True, tag="gain/1"):

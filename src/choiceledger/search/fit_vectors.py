@@ -9,6 +9,7 @@ from choiceledger.model.specification import parse_model
 from choiceledger.search.arrays import FloatArray, limit_row_norms
 from choiceledger.search.coordinates import Coordinates
 from choiceledger.search.fit_statistics import (
+    AXIS_THRESHOLDS,
     CENTRE_INDEX,
     CURVATURE_RADIUS,
     NULL_OFFSET,
@@ -63,7 +64,9 @@ class FitVectorSource:
     ) -> dict[str, FloatArray]:
         # The evaluator is most accurate near its first candidate, so the centre goes first.
         reordered = np.roll(candidates, -CENTRE_INDEX, axis=0)
-        scores = self._evaluator.score_candidates(reordered, rows, statistic.draw_count)
+        scores = self._evaluator.score_candidates(
+            reordered, rows, statistic.draw_count, exact=statistic.is_exact
+        )
         differences = scores.differences.astype(np.float64)
         probe_differences = differences[:, 1:-1]
         bounds = {block.name: block.bound for block in statistic.blocks}
@@ -93,7 +96,8 @@ def _assign_bins(values: NDArray[np.number], log_centres: FloatArray) -> FloatAr
 def _compute_slope_blocks(
     statistic: ProbeStatistic, bounds: dict[str, float], slopes: FloatArray
 ) -> dict[str, FloatArray]:
-    clipped = limit_row_norms(slopes, bounds["slopes"])
+    weighted = slopes * statistic.slope_weights
+    clipped = limit_row_norms(weighted, bounds["slopes"])
     # A resident below the bound has unused norm, which carries the squared norm at no cost.
     slack = bounds["slopes"] - np.sum(clipped**2, axis=1) / bounds["slopes"]
     values = {"slopes": np.column_stack([clipped, slack])}
@@ -102,10 +106,19 @@ def _compute_slope_blocks(
         weights = np.where(left == right, 1.0, np.sqrt(2))
         values["products"] = slopes[:, left] * slopes[:, right] * weights
     if "tail" in bounds:
-        magnitudes = np.sqrt(np.mean(slopes**2, axis=1, keepdims=True))
+        magnitudes = np.sqrt(np.mean(weighted**2, axis=1, keepdims=True))
         values["tail"] = np.where(magnitudes > TAIL_THRESHOLDS, 1.0, -1.0)
-        values["support"] = np.minimum(4 * np.abs(slopes) / statistic.axis_scales, 2) - 1
+        values["extremes"] = _mark_extremes(slopes / statistic.slope_units)
     return values
+
+
+def _mark_extremes(slopes: FloatArray) -> FloatArray:
+    rows, probes = np.arange(len(slopes)), np.abs(slopes).argmax(axis=1)
+    extremes = slopes[rows, probes]
+    bins = np.searchsorted(AXIS_THRESHOLDS, np.abs(extremes)) - 1
+    marks = np.zeros((*slopes.shape, 2, len(AXIS_THRESHOLDS)))
+    marks[rows, probes, (extremes > 0).astype(int), bins] = bins >= 0
+    return marks
 
 
 def _compute_curvature_blocks(

@@ -3,15 +3,16 @@
 import math
 
 import msgspec
-import numpy as np
 
+from choiceledger.search.arrays import RunningMean
 from choiceledger.search.fit_statistics import TAIL_THRESHOLDS
 from choiceledger.search.records import JobContext
 from choiceledger.search.schedule import Schedule
-from choiceledger.search.verdict import MAX_WHITENED_NOISE
 
-_TYPICAL_APPROACH_COUNT = 10
+_TYPICAL_APPROACH_COUNT = 8
 _TYPICAL_QUERY_VARIANCE = 0.05
+# Above this privacy noise, in standard errors of one resident, fits begin to fail.
+_MAX_RELIABLE_NOISE = 0.04
 
 
 class Forecast(msgspec.Struct, frozen=True):
@@ -37,24 +38,25 @@ def forecast_fit(
 ) -> Forecast:
     """Follow the schedule's own allocations through a typical number of queries."""
     schedule = Schedule(context, parameter_count)
-    approach_count = round(_TYPICAL_APPROACH_COUNT * schedule.queries_per_gradient)
-    calibration_count = round(schedule.count_calibrations(0.0))
+    approach_count = _TYPICAL_APPROACH_COUNT * schedule.sweep_length
+    calibration_count = round(schedule.count_calibrations(is_curvature_known=True))
     remaining_units = int(0.99 * context.rho_units)
     for _ in range(approach_count):
         remaining_units -= schedule.allocate_approach(1.0, remaining_units).rho_units
-    for _ in range(calibration_count):
-        remaining_units -= schedule.allocate_calibration(1.0, remaining_units).rho_units
-    unknown_tail = np.zeros(len(TAIL_THRESHOLDS))
-    refinement = schedule.plan_refinement(
-        unknown_tail, 1.0, _TYPICAL_QUERY_VARIANCE, remaining_units
-    )
-    variance = refinement.clip.noise_variance + refinement.clip.bias_variance
+    for index in range(calibration_count):
+        remaining_units -= schedule.allocate_calibration(
+            1.0, calibration_count - index, remaining_units
+        ).rho_units
+    unknown_tail = RunningMean(len(TAIL_THRESHOLDS))
+    refinement = schedule.plan_refinement(unknown_tail, _TYPICAL_QUERY_VARIANCE, remaining_units)
+    # The longer reach of standard deviations and the error of the curvature add about a third.
+    variance = 1.35 * refinement.clip.noise_variance + refinement.clip.bias_variance
     variance += _TYPICAL_QUERY_VARIANCE / refinement.query_count
     required_count = 2 + approach_count + calibration_count + refinement.query_count
     warnings = []
-    if variance / context.resident_count > MAX_WHITENED_NOISE**2:
+    if variance / context.resident_count > _MAX_RELIABLE_NOISE**2:
         warnings.append(
-            "the fit will be too noisy to interpret; raise epsilon or use fewer parameters"
+            "the fit will probably be too noisy to interpret; raise epsilon or use fewer parameters"
         )
     if iteration_count is not None and iteration_count < required_count:
         warnings.append(f"{iteration_count} iterations may be too few; expect {required_count}")

@@ -17,12 +17,25 @@ class ProductFilter:
 
     Attributes:
         error: the largest eigenvalue, beyond noise, of the last release's departure from matrix.
+        slope_bound: about the largest whitened slope that the last release left unclipped.
     """
 
     def __init__(self, matrix: FloatArray) -> None:
         self.matrix = matrix
-        self.variances = np.ones_like(matrix)
-        self.error = math.inf
+        self.variances = np.zeros_like(matrix)
+        self.widen_variances(0.3**2)
+        self.error = self.slope_bound = math.inf
+        self._clipping_error = 0.0
+
+    def widen_variances(self, variance: float) -> None:
+        # The true matrix is positive definite, so a large one has small errors off the diagonal.
+        off_diagonal_share = min(8 / len(self.matrix), 1.0)
+        identity = np.eye(len(self.matrix))
+        self.variances += variance * (identity + off_diagonal_share * (1 - identity))
+
+    def measure_variance(self) -> float:
+        """Return the mean squared error of an entry, from noise and from clipping."""
+        return float(self.variances.mean()) + self._clipping_error**2
 
     def absorb_products(
         self, directions: FloatArray, axes: NDArray[np.intp], products: Measurement
@@ -35,11 +48,6 @@ class ProductFilter:
         innovation = observed - predicted
         entry_scales = np.outer(np.diag(predicted), np.diag(predicted))
         noise_variance = products.noise**2 + 1e-6
-        word_count = len(products.means)
-        excess = np.sum(innovation**2) - noise_variance * (word_count + math.sqrt(8 * word_count))
-        block = np.ix_(axes, axes)
-        prior_variances = np.maximum(self.variances[block], excess / word_count)
-        gains = prior_variances / (prior_variances + noise_variance / entry_scales)
 
         # What lies outside the semicircle of eigenvalues that noise alone fills counts in full,
         # and so does a significant change of the trace.
@@ -48,10 +56,21 @@ class ProductFilter:
         outliers = _shrink(eigenvalues, noise_edge)
         self.error = float(np.abs(outliers).max())
         outliers += _shrink(np.mean(eigenvalues - outliers), math.sqrt(noise_variance / count))
-        change = gains * innovation + (1 - gains) * ((eigenvectors * outliers) @ eigenvectors.T)
+        significant = (eigenvectors * outliers) @ eigenvectors.T
+
+        block = np.ix_(axes, axes)
+        gains = self.variances[block] / (self.variances[block] + noise_variance / entry_scales)
+        change = significant + gains * (innovation - significant)
+        # An eigenvalue that noise takes near zero would ruin the next whitening.
+        eigenvalues, eigenvectors = np.linalg.eigh(change)
+        eigenvalues /= 1 + min(noise_edge, 1.0) * np.maximum(-eigenvalues, 0)
+        change = (eigenvectors * eigenvalues) @ eigenvectors.T
         dual_directions = np.linalg.solve(predicted, directions @ self.matrix)
         self.matrix = self.matrix + dual_directions.T @ change @ dual_directions
-        self.variances[block] = prior_variances * (1 - gains)
+        self.variances[block] *= 1 - gains
+        self.slope_bound = 0.9 * math.sqrt(products.bound)
+        # Clipping lowers the heavy-tailed axes more than the others, by about this much.
+        self._clipping_error = 0.15 * math.sqrt(min(12 / count, 1)) * count / products.bound
 
 
 def _shrink(values: FloatArray, threshold: float) -> FloatArray:

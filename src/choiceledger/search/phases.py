@@ -40,12 +40,12 @@ class PhaseTracker:
         query_count, settled_count: within the current phase, or the refine phase after it ends.
     """
 
-    def __init__(self, iteration_count: int | None, queries_per_gradient: float) -> None:
+    def __init__(self, iteration_count: int | None, sweep_length: int) -> None:
         self.phase = Phase.APPROACH
         self.step_count = 1
         self.query_count = self.settled_count = 0
         self._iteration_count = iteration_count
-        self._queries_per_gradient = queries_per_gradient
+        self._sweep_length = sweep_length
 
     def get_next_phase(self, remaining_units: int) -> Phase:
         is_last = self.step_count + 1 == self._iteration_count or remaining_units <= 1
@@ -65,7 +65,7 @@ class PhaseTracker:
         self.settled_count += is_settled
         if self.phase is Phase.REFINE and self._iteration_count is not None:
             return False
-        unsettled_limit = _MAX_UNSETTLED_COUNTS[self.phase] * self._queries_per_gradient
+        unsettled_limit = _MAX_UNSETTLED_COUNTS[self.phase] * self._sweep_length
         deadline = _DEADLINES.get(self.phase, 1.0) * (self._iteration_count or math.inf)
         if (
             self.settled_count < required_count

@@ -5,6 +5,8 @@ of that basis then gives a curvature, from how far it falls below the tangent pl
 would need twice the candidates, and could not cover 40 parameters in one query.
 """
 
+import math
+
 import numpy as np
 
 from choiceledger.search.arrays import FloatArray, compute_quadratic_forms, compute_whitening
@@ -19,19 +21,23 @@ _MAX_LOGARITHMIC_OFFSET = 0.3
 
 
 def count_slope_probes(parameter_count: int) -> int:
-    """A larger model is probed along a different random subset of axes by each query."""
-    return min(parameter_count, _MAX_SLOPE_COUNT)
+    return math.ceil(parameter_count / count_sweep_queries(parameter_count))
 
 
-def create_slope_offsets(
-    scales: Scales, axes: FloatArray, generator: np.random.Generator, sign: int
-) -> FloatArray:
-    """Return offsets, one per row, along the rows of axes.
+def count_sweep_queries(parameter_count: int) -> int:
+    """Return the number of queries in a sweep, which probes every axis once."""
+    return math.ceil(parameter_count / _MAX_SLOPE_COUNT)
 
-    Alternating sign between queries cancels what remains of the error of a one-sided difference.
-    """
-    selected = np.sort(generator.permutation(len(axes))[: count_slope_probes(len(axes))])
-    return _limit_offsets(scales, sign * SLOPE_RADIUS * axes[selected])
+
+def create_slope_offsets(scales: Scales, axes: FloatArray, seed: int, index: int) -> FloatArray:
+    """Return the offsets, one per row, of the index-th query's slope probes along axes."""
+    sweep_index, position = divmod(index, count_sweep_queries(len(axes)))
+    # Each sweep groups the axes anew, so that every pair meets in some query's products.
+    order = np.random.default_rng([seed, 0, sweep_index]).permutation(len(axes))
+    count = count_slope_probes(len(axes))
+    selected = np.sort(np.roll(order, -position * count)[:count])
+    # Alternating signs cancel what remains of the error of a one-sided difference.
+    return _limit_offsets(scales, (-1) ** sweep_index * SLOPE_RADIUS * axes[selected])
 
 
 def create_curvature_offsets(
@@ -50,6 +56,8 @@ def create_curvature_offsets(
         _draw_orthonormal_rows(generator, slope_count, slope_count)
         for _ in range(PROBE_COUNT // slope_count)
     ]
+    # A one-sided probe's third-order error has the sign of its direction.
+    projected *= generator.choice([-1, 1], (len(projected), 1))
     directions = np.vstack([projected, *rotations])[: PROBE_COUNT - slope_count] @ basis
     lengths = np.sqrt(compute_quadratic_forms(metric, directions))
     return _limit_offsets(scales, CURVATURE_RADIUS * directions / lengths[:, None])

@@ -36,6 +36,8 @@ class Scales:
         units: a change that alters a typical utility by about 1, or a lognormal coefficient or a
             variance by a factor of e.
         is_logarithmic: whether the coordinate is a logarithm.
+        is_sigma: whether the parameter is the spread of a lognormal coefficient.
+        is_scale_known: whether enough residents have the attribute to show through the noise.
         information: a rough guess of one resident's information about each coordinate alone.
     """
 
@@ -46,6 +48,8 @@ class Scales:
     units: FloatArray
     is_logarithmic: NDArray[np.bool_]
     information: FloatArray
+    is_sigma: NDArray[np.bool_]
+    is_scale_known: NDArray[np.bool_]
     trip_count: float
     long_trip_count: float
 
@@ -69,16 +73,19 @@ def estimate_scales(model: Model, task: FitTask, histograms: Measurement) -> Sca
     count = len(model.parameters)
     start, units, offsets, information = np.zeros((4, count))
     random_names = {item.location.name for item in model.random_coefficients}
-    for index, (parameter, masses) in enumerate(zip(model.parameters, spread_masses, strict=True)):
+    peaks = [_locate_peak(masses, histograms.noise) for masses in spread_masses]
+    for index, (parameter, peak) in enumerate(zip(model.parameters, peaks, strict=True)):
         # An attribute that too few residents have is most often an indicator.
-        spread = _locate_peak(masses, histograms.noise) or 0.4 / (parameter.scale or 1.0)
+        spread = peak or 0.4 / (parameter.scale or 1.0)
         is_lognormal = parameter.kind in ("mu", "sigma")
         unit = 1 / _START_UTILITY if is_lognormal else 1 / spread
         own_variance = 2 * unit**2 / trip_count
         start_sd = _START_SIGMA if is_lognormal else _START_UTILITY / spread
         units[index] = 1.0 if is_lognormal or parameter.is_spread else unit
         if parameter.is_spread:
-            start[index], offsets[index], information[index] = start_sd, own_variance, 0.5
+            # Near a variance of zero, the longest diaries hold most of the information.
+            offsets[index] = own_variance / 6
+            start[index], information[index] = start_sd, 0.3
         else:
             start[index] = math.log(_START_UTILITY / spread) if is_lognormal else 0.0
             information[index] = 1 / (own_variance + (parameter.name in random_names) * start_sd**2)
@@ -95,19 +102,21 @@ def estimate_scales(model: Model, task: FitTask, histograms: Measurement) -> Sca
         units=units,
         is_logarithmic=np.array([item.kind in ("sd", "mu", "sigma") for item in model.parameters]),
         information=information,
+        is_sigma=np.array([item.kind == "sigma" for item in model.parameters]),
+        is_scale_known=np.array([peak is not None for peak in peaks]),
         trip_count=trip_count,
         long_trip_count=long_trip_count,
     )
 
 
 def _summarize_trip_counts(masses: FloatArray, noise: float) -> tuple[float, float]:
-    """Return the geometric mean, and the count 2.5 standard deviations of its logarithm above."""
+    """Return the geometric mean, and a count that is long even if noise hides the tail."""
     weights = np.where(masses > max(2.5 * noise, 1e-4), masses, 0.0)
     if weights.max() <= max(_SIGNIFICANCE * noise, 1e-4):
         return _DEFAULT_TRIP_COUNT, 10 * _DEFAULT_TRIP_COUNT
     mean = np.average(TRIP_BIN_CENTRES, weights=weights)
     variance = np.average((TRIP_BIN_CENTRES - mean) ** 2, weights=weights)
-    return math.exp(mean), math.exp(mean + max(2.5 * math.sqrt(variance), 0.3))
+    return math.exp(mean), math.exp(mean + max(3.3 * math.sqrt(variance), 0.3))
 
 
 def _locate_peak(masses: FloatArray, noise: float) -> float | None:

@@ -3,25 +3,29 @@
 import math
 from dataclasses import dataclass
 
-from choiceledger.search.arrays import FloatArray
+from choiceledger.privacy.units import RHO_UNIT
+from choiceledger.search.arrays import RunningMean
 from choiceledger.search.budget import Allocation, BlockRequest, allocate_blocks, compute_sum_noise
 from choiceledger.search.clip_choice import ClipChoice, choose_clip
 from choiceledger.search.curvature import MAX_OBSERVATION_COUNT
-from choiceledger.search.fit_statistics import NULL_OFFSET, TAIL_THRESHOLDS
+from choiceledger.search.fit_statistics import AXIS_THRESHOLDS, NULL_OFFSET, TAIL_THRESHOLDS
 from choiceledger.search.phases import Phase
-from choiceledger.search.probes import PROBE_COUNT, count_slope_probes
+from choiceledger.search.probes import PROBE_COUNT, count_slope_probes, count_sweep_queries
 from choiceledger.search.records import JobContext
 
 _CALIBRATION_COUNT = 4
-_FINAL_SHARE = 0.02
+_FINAL_SHARE = 0.03
+# The typical part of the budget that goes to slopes in the calibration and the refinement.
+_SLOPE_SHARE = 0.65
 # These parts of the job's budget are out of reach of the approach and of the calibration.
 _APPROACH_RESERVE = 0.62
-_CALIBRATION_RESERVE = 0.45
+_CALIBRATION_RESERVE = 0.25
 # Noise of this many sampling standard errors widens an interval by half a percent, so a budget
-# that allows less is left partly unspent. Below the second figure it is plainly not scarce.
+# that allows less is left partly unspent.
 _SUFFICIENT_NOISE = 0.1
-_NEGLIGIBLE_NOISE = 0.01
-_MIN_REFINEMENT_COUNT = 6
+# A budget this large (epsilon 75) protects nobody, so it is a request for precision.
+_AMPLE_RHO_UNITS = 30 / RHO_UNIT
+_MIN_REFINEMENT_COUNT = 4
 _MAX_REFINEMENT_COUNT = 48
 
 
@@ -30,11 +34,13 @@ class Refinement:
     """The plan for the refine phase.
 
     Attributes:
+        sum_noise: in the total of all its queries, for a clip norm of 1.
         reserved_units: the part of the budget that the phase leaves.
     """
 
     clip: ClipChoice
     query_count: int
+    sum_noise: float
     reserved_units: float
 
 
@@ -45,67 +51,69 @@ class Schedule:
         self._context = context
         self._parameter_count = parameter_count
         self._slope_count = count_slope_probes(parameter_count)
-        self.queries_per_gradient = parameter_count / self._slope_count
-        noise = compute_sum_noise(context, context.rho_units)
-        # The noise of an ideal fit, relative to the sampling standard error.
-        self._ideal_noise = noise * math.sqrt(parameter_count / context.resident_count)
+        self.sweep_length = count_sweep_queries(parameter_count)
+        self._is_ample = context.rho_units >= _AMPLE_RHO_UNITS
 
     def choose_draw_count(self, phase: Phase, trip_count: float) -> int:
-        """Return the minimum, unless privacy noise is negligible and the data set is small."""
-        if phase is Phase.APPROACH or self._ideal_noise > _SUFFICIENT_NOISE / 2:
+        """Return the minimum, unless the budget is ample and the data set is small."""
+        if phase is Phase.APPROACH or not self._is_ample:
             return 16
         work = self._context.resident_count * (trip_count + 20)
         return int(2 ** min(max(math.floor(math.log2(1e7 / work)), 4), 8))
 
-    def count_calibrations(self, curvature_error: float) -> float:
+    def is_exact(self, phase: Phase) -> bool:
+        """Whether noise is low enough for the kernel's error in curvatures, about 2%, to show."""
+        return self._is_ample and phase is Phase.CALIBRATE
+
+    def count_calibrations(self, is_curvature_known: bool) -> float:
         """Return the number of settled calibration queries that the standard errors need."""
-        minimum = _CALIBRATION_COUNT * self.queries_per_gradient**2
-        if curvature_error < 0.07:
+        minimum = _CALIBRATION_COUNT * self.sweep_length**2
+        if is_curvature_known:
             return minimum
         unknown_count = math.comb(self._parameter_count + 1, 2)
         observation_count = min(1.3 * unknown_count, MAX_OBSERVATION_COUNT)
         return max(minimum, observation_count / (PROBE_COUNT - self._slope_count))
 
-    def estimate_calibration_bias(self) -> float:
-        """Return a bound on the clipping bias of the calibration's whitened slopes."""
-        return 0.05 / math.sqrt(self._parameter_count)
+    def compute_slope_bound(self, magnitude: float) -> float:
+        return magnitude * math.sqrt(self._slope_count)
 
     def allocate_approach(self, step_length: float, remaining_units: int) -> Allocation:
         size = self._slope_count
         requests = [
-            BlockRequest("gain", 1, 3 * step_length, 0.15 * step_length, 1e-5, 4),
-            BlockRequest("slopes", size + 1, 1.5 * size**0.5, 0.15 / size**0.5, 2e-4, 4),
-            self._request_products(1.7, 0.35 / size**0.5, 1e-3, 16),
-            BlockRequest("curvature_level", 1, 3, 0.1, 2e-5, 8),
-            self._request_shape(0.8, 1e-4),
+            BlockRequest("gain", 1, 3 * step_length, 0.15 * step_length, 1e-5, 4, 0.001),
+            BlockRequest("slopes", size + 1, 1.5 * size**0.5, 0.15 / size**0.5, 2e-4, 4, 0.007),
+            self._request_products(1.7, 0.5 / size**0.5, 1e-3, 0.009),
+            BlockRequest("curvature_level", 1, 3, 0.1, 2e-5, 8, 0.002),
+            self._request_shape(2.4, 1e-4, 0.007),
         ]
         spendable_units = self._compute_spendable_units(remaining_units, _APPROACH_RESERVE)
-        return allocate_blocks(
-            self._context, requests, 0.05 * spendable_units / self.queries_per_gradient
-        )
+        return allocate_blocks(self._context, requests, 0.06 * spendable_units / self.sweep_length)
 
-    def allocate_calibration(self, step_length: float, remaining_units: int) -> Allocation:
+    def allocate_calibration(
+        self, step_length: float, query_count: float, remaining_units: int
+    ) -> Allocation:
+        """query_count is the number of calibration queries that are still expected."""
         size = self._slope_count
         requests = [
             BlockRequest("gain", 1, 3 * step_length, min_share=1e-4),
-            BlockRequest("slopes", size + 1, 2 * size**0.5, 0.1 / size**0.5, 5e-4, 10),
-            self._request_products(2.2, 0.08, 8e-3, 100),
-            BlockRequest("curvature_level", 1, 3, 0.05, 2e-4, 30),
-            self._request_shape(0.6, 5e-4),
-            BlockRequest("tail", len(TAIL_THRESHOLDS), len(TAIL_THRESHOLDS) ** 0.5, min_share=5e-3),
-            BlockRequest("support", size, size**0.5, 0.06, 1e-4),
+            BlockRequest("slopes", size + 1, 1.9 * size**0.5, 0.04 / size**0.5, 5e-4, 10, 0.07),
+            self._request_products(2.2, 0.1, *((0.04, 0.04) if self._is_ample else (8e-3, 0.014))),
+            BlockRequest(
+                "curvature_level", 1, 3, 0.05, 0.005 if self._is_ample else 2e-4, 30, 0.005
+            ),
+            self._request_shape(3.0, 0.016 if self._is_ample else 2e-3, 0.016),
+            BlockRequest("tail", len(TAIL_THRESHOLDS), len(TAIL_THRESHOLDS) ** 0.5, min_share=2e-3),
+            BlockRequest("extremes", size * 2 * len(AXIS_THRESHOLDS), 1.0, 0.001, 4e-3, 1, 0.009),
         ]
         spendable_units = self._compute_spendable_units(remaining_units, _CALIBRATION_RESERVE)
-        return allocate_blocks(
-            self._context, requests, 0.13 * spendable_units / self.queries_per_gradient**2
-        )
+        return allocate_blocks(self._context, requests, spendable_units / max(query_count + 1, 4))
+
+    def estimate_slope_noise(self, job_units: float) -> float:
+        """Return the noise in the total of all of a job's sums along one axis, at a bound of 1."""
+        return compute_sum_noise(self._context, _SLOPE_SHARE * job_units / self.sweep_length)
 
     def plan_refinement(
-        self,
-        tail_shares: FloatArray,
-        tail_noise: float,
-        query_variance: float,
-        remaining_units: float,
+        self, magnitude_shares: RunningMean, query_variance: float, remaining_units: float
     ) -> Refinement:
         """Plan the refine phase.
 
@@ -115,29 +123,33 @@ class Schedule:
         """
         context = self._context
 
-        def choose_clip_for(units: float) -> ClipChoice:
-            noise = compute_sum_noise(context, units)
-            return choose_clip(
-                tail_shares, tail_noise, context.resident_count, self._parameter_count, noise
-            )
+        def choose_clip_for(fraction: float) -> ClipChoice:
+            noise = self.estimate_slope_noise(fraction * context.rho_units)
+            return choose_clip(magnitude_shares, context.resident_count, self._slope_count, noise)
 
-        units = (1 - _FINAL_SHARE) * remaining_units
-        clip = choose_clip_for(units)
-        if _NEGLIGIBLE_NOISE**2 < clip.noise_variance < _SUFFICIENT_NOISE**2:
-            units *= max(clip.noise_variance / _SUFFICIENT_NOISE**2, 0.1)
-            clip = choose_clip_for(units)
-        elif clip.noise_variance <= _NEGLIGIBLE_NOISE**2:
-            units /= 2
+        fraction = 1.0
+        if self._is_ample:
+            # The rest is for the log-likelihood, which has no standard error to hide its noise in.
+            fraction = 0.7
+        elif (variance := choose_clip_for(1.0).noise_variance) < _SUFFICIENT_NOISE**2:
+            fraction = max(variance / _SUFFICIENT_NOISE**2, 0.1)
+        clip = choose_clip_for(fraction)
         tolerable_variance = max(clip.noise_variance / 10, 0.03**2)
-        query_count = min(query_variance / tolerable_variance, _MAX_REFINEMENT_COUNT)
-        query_count = max(query_count, _MIN_REFINEMENT_COUNT) * self.queries_per_gradient
-        return Refinement(clip, math.ceil(query_count), remaining_units - units)
+        sweep_count = min(query_variance / tolerable_variance, _MAX_REFINEMENT_COUNT)
+        return Refinement(
+            clip=clip,
+            query_count=max(math.ceil(sweep_count), _MIN_REFINEMENT_COUNT) * self.sweep_length,
+            sum_noise=self.estimate_slope_noise(fraction * context.rho_units),
+            reserved_units=(1 - fraction * (1 - _FINAL_SHARE)) * remaining_units,
+        )
 
     def allocate_refinement(self, step_length: float, clip: ClipChoice, units: float) -> Allocation:
         size = self._slope_count
         requests = [
             BlockRequest("gain", 1, 3 * step_length, min_share=0.005),
-            BlockRequest("slopes", size + 1, clip.magnitude * size**0.5, min_share=1.0),
+            BlockRequest(
+                "slopes", size + 1, self.compute_slope_bound(clip.magnitude), min_share=1.0
+            ),
         ]
         return allocate_blocks(self._context, requests, units)
 
@@ -145,29 +157,30 @@ class Schedule:
         self, step_length: float, longest_null: float, remaining_units: int
     ) -> Allocation:
         """longest_null is the negated null log-likelihood of a long diary."""
-        share = _FINAL_SHARE if self._ideal_noise > _NEGLIGIBLE_NOISE else 1.0
+        share = 1.0 if self._is_ample else _FINAL_SHARE
         bound = longest_null / (2 * NULL_OFFSET)
         requests = [
             BlockRequest("gain", 1, 3 * step_length, min_share=1e-4),
-            BlockRequest("likelihoods", 2, bound, 0.002 * bound, share, 6),
+            BlockRequest("likelihoods", 2, bound, 0.002 * bound, share, 7),
         ]
         max_units = min(remaining_units, 1.5 * share * self._context.rho_units)
         return allocate_blocks(self._context, requests, max_units)
 
     def _request_products(
-        self, mean_square: float, noise: float, min_share: float, max_widening: float
+        self, mean_square: float, noise: float, min_share: float, max_share: float
     ) -> BlockRequest:
         size = self._slope_count
         word_count = size * (size + 1) // 2
         return BlockRequest(
-            "products", word_count, mean_square * size, noise, min_share, max_widening
+            "products", word_count, mean_square * size, noise, min_share, 100, max_share
         )
 
-    def _request_shape(self, magnitude: float, min_share: float) -> BlockRequest:
+    def _request_shape(self, magnitude: float, min_share: float, max_share: float) -> BlockRequest:
         word_count = PROBE_COUNT - self._slope_count
-        noise = min(max(0.8 / self._slope_count, 0.02), 0.15)
-        bound = magnitude * word_count**0.5
-        return BlockRequest("curvature_shape", word_count, bound, noise, min_share, 50)
+        noise = min(max(0.7 / self._slope_count, 0.02), 0.1)
+        # A resident's curvatures along random directions differ less in higher dimensions.
+        bound = magnitude * math.sqrt(word_count / max(self._slope_count, 8))
+        return BlockRequest("curvature_shape", word_count, bound, noise, min_share, 50, max_share)
 
     def _compute_spendable_units(self, remaining_units: int, reserve: float) -> float:
         # The second term applies when voided queries have used up the phase's own part.

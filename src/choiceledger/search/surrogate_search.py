@@ -7,11 +7,17 @@ import numpy as np
 
 from choiceledger.model.structure import Model
 from choiceledger.search import probes
-from choiceledger.search.arrays import FloatArray, RunningMean, compute_norm, invert_information
+from choiceledger.search.arrays import (
+    FloatArray,
+    RunningMean,
+    compute_norm,
+    compute_quadratic_forms,
+)
 from choiceledger.search.budget import Allocation, compute_sum_noise, create_plan, round_candidates
+from choiceledger.search.curvature import MAX_OBSERVATION_COUNT
 from choiceledger.search.fit_statistics import (
     CENTRE_INDEX,
-    TAIL_THRESHOLDS,
+    SLOPE_RADIUS,
     Measurement,
     ProbeStatistic,
     decode_statistic,
@@ -21,6 +27,7 @@ from choiceledger.search.phases import Phase, PhaseTracker
 from choiceledger.search.records import Estimate, FitTask, JobContext, Move, QueryPlan, StepResult
 from choiceledger.search.scales import Scales, create_start_information
 from choiceledger.search.schedule import Refinement, Schedule
+from choiceledger.search.slope_clipping import SlopeClipping
 from choiceledger.search.surrogate import Surrogate
 from choiceledger.search.verdict import (
     Evidence,
@@ -33,7 +40,10 @@ from choiceledger.search.verdict import (
 # surrogate has averaged many queries, and one noised gain should overrule it only if gross.
 _TEMPERATURES = {Phase.APPROACH: 3.0, Phase.CALIBRATE: 10.0, Phase.REFINE: 30.0, Phase.FINAL: 1e4}
 # Bounds on the length of a step, in standard errors of a single resident.
-_MIN_RADIUS, _START_RADIUS, _MAX_RADIUS = 0.02, 1.5, 4.0
+_MIN_RADIUS, _START_RADIUS, _MAX_RADIUS = 0.05, 1.5, 4.0
+# The surrogate follows a shorter step even if it is rejected, since noise decided that.
+_MIN_REJECTED_LENGTHS = {Phase.APPROACH: 0.2, Phase.CALIBRATE: 1.0, Phase.REFINE: 1.0}
+_APPROACH_TOLERANCE, _CALIBRATION_TOLERANCE = 0.4, 0.2
 _MIN_SETTLED_COUNT = 3
 _APPROACH_OBSERVATION_COUNT = 330
 
@@ -56,12 +66,16 @@ class SurrogateSearch:
     def __init__(self, model: Model, task: FitTask, context: JobContext, scales: Scales) -> None:
         self._model, self._context, self._scales = model, context, scales
         self._schedule = Schedule(context, len(model.parameters))
-        self._tracker = PhaseTracker(task.iteration_count, self._schedule.queries_per_gradient)
+        self._tracker = PhaseTracker(task.iteration_count, self._schedule.sweep_length)
         information = create_start_information(model, task, scales, context.resident_count)
         self._surrogate = Surrogate(scales, information)
+        self._clipping = SlopeClipping(self._surrogate.frame, scales)
+        self._seed = context.seed % 2**64
         self._radius = _START_RADIUS
-        self._last_step = np.zeros(len(model.parameters))
-        self._tail = RunningMean(len(TAIL_THRESHOLDS))
+        self._absorbed_count = 0
+        self._last_step = np.zeros(len(information))
+        self._correction = np.zeros(len(information))
+        self._bias_covariance = np.zeros_like(information)
         self._information_scale = RunningMean(1)
         self._cohort_size = RunningMean(1)
         self._refinement: Refinement | None = None
@@ -69,7 +83,7 @@ class SurrogateSearch:
     def propose_query(self, incumbent: FloatArray, remaining_units: int) -> QueryPlan:
         scales, surrogate = self._scales, self._surrogate
         phase = self._tracker.get_next_phase(remaining_units)
-        points = self._place_probes(surrogate.point + surrogate.compute_step(self._radius), phase)
+        points = self._place_probes(phase)
         candidates = round_candidates(self._model, scales.coordinates.convert_to_parameters(points))
         candidates = np.vstack([incumbent, candidates])
         slope_count = 0 if phase is Phase.FINAL else probes.count_slope_probes(len(incumbent))
@@ -79,13 +93,17 @@ class SurrogateSearch:
         curvatures = surrogate.predict_curvatures(
             geometry.slope_offsets, geometry.curvature_offsets
         )
+        axes = surrogate.frame.locate_probes(geometry.slope_offsets)[0]
         statistic = ProbeStatistic(
             blocks=allocation.blocks,
             phase=phase.value,
             variance_offsets=tuple(scales.coordinates.variance_offsets.tolist()),
             draw_count=self._schedule.choose_draw_count(phase, scales.trip_count),
-            slope_count=slope_count,
-            axis_scales=tuple(surrogate.measure_lengths(geometry.slope_offsets).tolist()),
+            slope_weights=tuple(self._clipping.weights[axes].tolist()),
+            is_exact=self._schedule.is_exact(phase),
+            slope_units=tuple(
+                self._clipping.measure_units(geometry.slope_offsets / SLOPE_RADIUS).tolist()
+            ),
             expected_curvatures=tuple(curvatures.tolist()),
         )
         move = Move(CENTRE_INDEX, 0, allocation.blocks[0].bound / allocation.blocks[0].amplitude)
@@ -109,7 +127,7 @@ class SurrogateSearch:
         else:
             is_settled = self._absorb_probes(result, statistic, measurements)
             if self._tracker.record_query(is_settled, self._count_required_queries()):
-                self._start_phase(result)
+                self._start_phase(result, measurements["slopes"].bound)
         is_last = statistic.phase == Phase.FINAL or result.remaining_rho_units == 0
         progress = 1.0 if is_last else self._tracker.estimate_progress()
         if self._refinement is None or self._cohort_size.means[0] == 0:
@@ -123,32 +141,43 @@ class SurrogateSearch:
             is_settled=self._tracker.settled_count >= _MIN_SETTLED_COUNT,
             information_scale=self._information_scale.means[0],
             information_scale_noise=self._information_scale.noise,
-            bias_variance=self._refinement.clip.bias_variance,
+            bias_covariance=self._bias_covariance,
         )
         return create_estimate(
             self._model, self._surrogate, incumbent, evidence, progress, statistics
         )
 
-    def _place_probes(self, centre: FloatArray, phase: Phase) -> FloatArray:
+    def _place_probes(self, phase: Phase) -> FloatArray:
         """Return the centre, at a slope probe's distance from every bound, and the probes."""
+        scales, surrogate = self._scales, self._surrogate
+        centre = surrogate.point
+        if phase is Phase.FINAL or self._is_sweep_complete():
+            centre = centre + surrogate.compute_step(self._radius)
         if phase is Phase.FINAL:
             return centre[None]
-        scales, surrogate, step_count = self._scales, self._surrogate, self._tracker.step_count
-        generator = np.random.default_rng([self._context.seed % 2**64, step_count])
-        offsets = probes.create_slope_offsets(
-            scales, surrogate.compute_axes(), generator, sign=(-1) ** step_count
-        )
+        axes = surrogate.frame.axes
+        offsets = probes.create_slope_offsets(scales, axes, self._seed, self._absorbed_count)
         margins = np.abs(offsets).max(axis=0)
         centre = np.clip(centre, scales.lower + margins, scales.upper - margins)
         if phase is not Phase.REFINE:
-            # The next Newton step depends most on the curvature along the recent ones.
-            ascent = invert_information(surrogate.information) @ surrogate.gradient
-            directions = np.array([centre - surrogate.point, ascent, self._last_step])
             curvature_offsets = probes.create_curvature_offsets(
-                scales, surrogate.compute_probe_metric(), offsets, directions, generator
+                scales,
+                self._clipping.compute_probe_metric(surrogate.frame, surrogate.curvature),
+                offsets,
+                np.vstack(
+                    [
+                        centre - surrogate.point,
+                        self._last_step,
+                        surrogate.list_critical_directions(),
+                    ]
+                ),
+                np.random.default_rng([self._seed, 1, self._tracker.step_count]),
             )
             offsets = np.vstack([offsets, curvature_offsets])
         return np.vstack([centre, np.clip(centre + offsets, scales.lower, scales.upper)])
+
+    def _is_sweep_complete(self) -> bool:
+        return self._absorbed_count % self._schedule.sweep_length == 0
 
     def _recover_geometry(self, candidates: FloatArray, slope_count: int) -> _Geometry:
         points = self._scales.coordinates.convert_to_points(candidates)
@@ -164,7 +193,8 @@ class SurrogateSearch:
         if phase is Phase.APPROACH:
             return schedule.allocate_approach(step_length, remaining_units)
         if phase is Phase.CALIBRATE:
-            return schedule.allocate_calibration(step_length, remaining_units)
+            query_count = self._count_required_queries() - self._tracker.settled_count
+            return schedule.allocate_calibration(step_length, query_count, remaining_units)
         if phase is Phase.FINAL:
             longest_null = math.log(len(self._model.alternatives)) * self._scales.long_trip_count
             return schedule.allocate_final(step_length, longest_null, remaining_units)
@@ -178,41 +208,74 @@ class SurrogateSearch:
     ) -> bool:
         """Update the surrogate, and return whether the query was settled."""
         surrogate, phase = self._surrogate, self._tracker.phase
-        geometry = self._recover_geometry(result.plan.get_candidates(), statistic.slope_count)
+        candidates = result.plan.get_candidates().astype(np.float64)
+        geometry = self._recover_geometry(candidates, statistic.slope_count)
         step = geometry.centre - surrogate.point
         step_length = compute_norm(step, surrogate.curvature)
-        if phase is Phase.APPROACH and result.accepted_index == 0:
-            self._radius = max(step_length / 3, _MIN_RADIUS)
+        if result.accepted_index == 0 and step_length > _MIN_REJECTED_LENGTHS[phase]:
+            self._radius = step_length / 3
             return False
-        self._radius = min(max(self._radius, 2 * step_length), _MAX_RADIUS)
+        previous_gradient = surrogate.gradient
+        previous_error = compute_norm(step, surrogate.gradient_covariance)
+        self._absorbed_count += 1
         self._last_step = step
         surrogate.move_to(geometry.centre)
+        is_predicted, is_expected = self._absorb_slopes(
+            geometry, statistic, measurements["slopes"], result.cohort_size
+        )
 
-        slopes = measurements["slopes"]
-        query_variance = self._estimate_query_variance(result.cohort_size, statistic.draw_count)
-        variance = slopes.noise**2 + query_variance / result.cohort_size
-        variance += surrogate.one_sided_variance
-        is_extrapolation_precise = surrogate.measure_gradient_variance() < 16 * variance
-        is_expected = surrogate.absorb_slopes(geometry.slope_offsets, slopes.means[:-1], variance)
-        if phase is Phase.REFINE:
-            self._cohort_size.add(np.array([result.cohort_size]), slopes.noise)
-            scale = slopes.bound / np.sum(surrogate.measure_lengths(geometry.slope_offsets) ** 2)
+        is_overshoot = surrogate.gradient @ step < -0.7 * step_length**2
+        if (
+            is_overshoot
+            and step_length > _MIN_RADIUS
+            and (phase is Phase.APPROACH or not is_expected)
+        ):
+            self._radius = step_length / 2
+        else:
+            self._radius = min(max(self._radius, 2 * step_length), _MAX_RADIUS)
+        if phase is not Phase.REFINE:
+            return self._absorb_matrices(geometry, statistic, measurements, result.cohort_size)
+        if surrogate.measure_distance(step) > _MIN_RADIUS:
+            error = math.hypot(previous_error, compute_norm(step, surrogate.gradient_covariance))
+            surrogate.correct_curvature(step, surrogate.gradient - previous_gradient, error)
+        return is_expected and (is_predicted or step_length**2 * result.cohort_size < 0.01)
+
+    def _absorb_slopes(
+        self, geometry: _Geometry, statistic: ProbeStatistic, slopes: Measurement, cohort_size: int
+    ) -> tuple[bool, bool]:
+        """Return whether the surrogate predicted the slopes precisely, and whether correctly."""
+        surrogate = self._surrogate
+        directions, weights = (
+            geometry.slope_offsets / SLOPE_RADIUS,
+            np.array(statistic.slope_weights),
+        )
+        query_variance = self._estimate_query_variance(cohort_size, statistic.draw_count)
+        variances = (slopes.noise / weights) ** 2 + query_variance / cohort_size
+        variances += surrogate.one_sided_variance
+        if self._tracker.phase is Phase.CALIBRATE:
+            self._correction = self._clipping.estimate_bias(surrogate.frame, slopes.bound)[0]
+        elif self._tracker.phase is Phase.REFINE:
+            self._cohort_size.add(np.array([cohort_size]), slopes.noise)
+            # The last word is (bound**2 - squared norm) / bound.
+            scale = slopes.bound / (
+                compute_quadratic_forms(surrogate.information, directions) @ weights**2
+            )
             self._information_scale.add(
                 scale * (slopes.bound - slopes.means[-1:]), scale * slopes.noise
             )
-            is_step_negligible = step_length**2 * result.cohort_size < 0.01
-            return is_expected and (is_extrapolation_precise or is_step_negligible)
-
-        self._absorb_matrices(geometry, statistic, measurements)
-        noise_length = math.sqrt(len(step) * variance / surrogate.curvature_level)
-        next_length = compute_norm(surrogate.compute_step(), surrogate.curvature)
-        is_near = next_length < max(0.4 if phase is Phase.APPROACH else 0.2, 2 * noise_length)
-        return is_near and surrogate.is_whitened
+        is_predicted = surrogate.measure_gradient_variance() < 16 * variances.mean()
+        corrected = slopes.means[:-1] / weights + directions @ self._correction
+        return is_predicted, surrogate.absorb_slopes(geometry.slope_offsets, corrected, variances)
 
     def _absorb_matrices(
-        self, geometry: _Geometry, statistic: ProbeStatistic, measurements: Measurements
-    ) -> None:
-        surrogate = self._surrogate
+        self,
+        geometry: _Geometry,
+        statistic: ProbeStatistic,
+        measurements: Measurements,
+        cohort_size: int,
+    ) -> bool:
+        """Return whether the surrogate is near its optimum and its frame is stable."""
+        surrogate, clipping = self._surrogate, self._clipping
         surrogate.absorb_curvatures(
             geometry.slope_offsets,
             geometry.curvature_offsets,
@@ -222,36 +285,68 @@ class SurrogateSearch:
         )
         surrogate.absorb_products(geometry.slope_offsets, measurements["products"])
         if self._tracker.phase is Phase.APPROACH:
-            surrogate.refit_matrices(_APPROACH_OBSERVATION_COUNT)
-            return
-        surrogate.absorb_support(geometry.slope_offsets, measurements["support"])
-        surrogate.refit_matrices()
-        if self._tracker.settled_count == 0:
-            self._tail = RunningMean(len(TAIL_THRESHOLDS))
-        self._tail.add((measurements["tail"].means + 1) / 2, measurements["tail"].noise / 2)
+            surrogate.refit_matrices(_APPROACH_OBSERVATION_COUNT, None)
+            is_stable = surrogate.is_whitened or self._tracker.settled_count > 0
+            return is_stable and surrogate.is_near_optimum(_APPROACH_TOLERANCE)
+
+        clipping.absorb_counts(
+            surrogate.frame, geometry.slope_offsets, measurements["tail"], measurements["extremes"]
+        )
+        lost_information = clipping.estimate_lost_information(
+            surrogate.frame, surrogate.product_slope_bound
+        )
+        surrogate.refit_matrices(MAX_OBSERVATION_COUNT, lost_information)
+        previous_weights = clipping.weights
+        sum_noise = self._schedule.estimate_slope_noise(self._context.rho_units)
+        clipping.choose_weights(
+            surrogate.frame, measurements["slopes"].bound, sum_noise, cohort_size
+        )
+        if clipping.has_stale_counts(surrogate.frame):
+            clipping.restart_counts(surrogate.frame)
+            return False
+        is_stable = np.abs(np.log(clipping.weights / previous_weights)).max() < 0.4
+        return (
+            is_stable
+            and surrogate.is_whitened
+            and surrogate.is_near_optimum(_CALIBRATION_TOLERANCE)
+        )
 
     def _count_required_queries(self) -> float:
         if self._refinement is not None:
             return self._refinement.query_count
         if self._tracker.phase is Phase.APPROACH:
-            return self._schedule.queries_per_gradient
-        return self._schedule.count_calibrations(self._surrogate.curvature_error)
+            return 2 * self._schedule.sweep_length
+        surrogate = self._surrogate
+        is_curvature_known = not surrogate.is_misspecified and surrogate.is_curvature_precise
+        return self._schedule.count_calibrations(is_curvature_known)
 
-    def _start_phase(self, result: StepResult) -> None:
-        # Each phase clips less than the one before, which shifts what it measures.
+    def _start_phase(self, result: StepResult, previous_bound: float) -> None:
+        """Widen the surrogate's uncertainty, because each phase clips less than the one before."""
+        surrogate, clipping, schedule = self._surrogate, self._clipping, self._schedule
         if self._tracker.phase is Phase.CALIBRATE:
-            self._surrogate.widen_gradient(0.03**2)
-            self._surrogate.widen_information(0.1**2)
+            surrogate.end_approach()
+            surrogate.widen_gradient(0.1**2 / len(surrogate.point))
+            surrogate.widen_information(0.1**2)
+            clipping.restart_counts(surrogate.frame)
         elif self._tracker.phase is Phase.REFINE:
-            self._surrogate.widen_gradient(self._schedule.estimate_calibration_bias() ** 2)
-            draw_count = self._schedule.choose_draw_count(Phase.REFINE, self._scales.trip_count)
-            query_variance = self._estimate_query_variance(result.cohort_size, draw_count)
-            self._refinement = self._schedule.plan_refinement(
-                self._tail.means, self._tail.noise, query_variance, result.remaining_rho_units
+            frame, cohort_size = surrogate.frame, result.cohort_size
+            surrogate.widen_gradient(0.02**2 / len(surrogate.point))
+            surrogate.gradient_covariance += clipping.estimate_bias(frame, previous_bound)[1]
+            draw_count = schedule.choose_draw_count(Phase.REFINE, self._scales.trip_count)
+            self._refinement = schedule.plan_refinement(
+                clipping.magnitude_shares,
+                self._estimate_query_variance(cohort_size, draw_count),
+                result.remaining_rho_units,
             )
+            clip = self._refinement.clip
+            bound = schedule.compute_slope_bound(clip.magnitude)
+            clipping.choose_weights(frame, bound, self._refinement.sum_noise, cohort_size)
+            self._correction, self._bias_covariance = clipping.estimate_bias(frame, bound)
+            self._bias_covariance += clip.bias_variance / cohort_size * frame.information
+            surrogate.discount_matrices(clipping.estimate_sensitivities(frame, bound))
 
     def _estimate_query_variance(self, cohort_size: int, draw_count: int) -> float:
         """Return a query's variance from absences and draws over the sampling variance."""
-        absent_share = min(max(1 - cohort_size / self._context.resident_count, 1e-6), 0.2)
+        absent_share = min(max(1 - cohort_size / self._context.resident_count, 1e-6), 0.1)
         # Measured at 16 draws: 0.0005 to 0.004 on long diaries, and more on short skewed ones.
         return absent_share + bool(self._model.random_coefficients) * 0.3 / draw_count

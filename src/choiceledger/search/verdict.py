@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.model.structure import Model
-from choiceledger.search.arrays import FloatArray, invert_information
+from choiceledger.search.arrays import FloatArray, compute_quadratic_forms, invert_information
 from choiceledger.search.fit_statistics import NULL_OFFSET, Measurement
 from choiceledger.search.records import Estimate
 from choiceledger.search.scales import Scales
@@ -19,7 +19,7 @@ _MAX_VARIANCE_INFLATION = 1000
 # An estimate is too noisy above this standard error, in `Scales.units`.
 _MAX_RELATIVE_ERROR = 0.5
 # Above this privacy noise, in one resident's standard errors, the matrices are mostly noise too.
-MAX_WHITENED_NOISE = 0.06
+_MAX_WHITENED_NOISE = 0.06
 _MAX_CURVATURE_ERROR = 0.3
 
 Mask = NDArray[np.bool_]
@@ -33,14 +33,14 @@ class Evidence:
         is_settled: whether several queries agreed with the surrogate at its optimum.
         information_scale: the mean square of the slopes as the refine phase clips them, over what
             the information predicts. The information is clipped harder, so this corrects it.
-        bias_variance: the expected square of the clipping bias, over the sampling variance.
+        bias_covariance: the expected outer product of the clipping bias in the gradient.
     """
 
     resident_count: float
     is_settled: bool
     information_scale: float
     information_scale_noise: float
-    bias_variance: float
+    bias_covariance: FloatArray
 
 
 def create_estimate(
@@ -56,9 +56,9 @@ def create_estimate(
     inverse = invert_information(surrogate.curvature)
     trust = 0.1**2 / (0.1**2 + evidence.information_scale_noise**2)
     information_scale = 1 + trust * (min(max(evidence.information_scale, 0.7), 2.0) - 1)
-    sampling_scale = (information_scale + evidence.bias_variance) / evidence.resident_count
+    sampling_scale = information_scale / evidence.resident_count
     slope_covariance = sampling_scale * surrogate.information + surrogate.gradient_covariance
-    point_covariance = inverse @ slope_covariance @ inverse
+    point_covariance = inverse @ (slope_covariance + evidence.bias_covariance) @ inverse
     shortfall = surrogate.point + surrogate.compute_step() - point
     point_errors = np.sqrt(np.diag(point_covariance))
     if progress == 1:
@@ -74,7 +74,7 @@ def create_estimate(
 
     is_noisy = point_errors > _MAX_RELATIVE_ERROR * scales.units
     is_noisy |= (
-        surrogate.measure_gradient_variance() > MAX_WHITENED_NOISE**2 and evidence.is_settled
+        surrogate.measure_gradient_variance() > _MAX_WHITENED_NOISE**2 and evidence.is_settled
     )
     is_unsettled = (np.abs(shortfall) > point_errors) | (not evidence.is_settled)
     failures = [
@@ -104,6 +104,11 @@ def create_estimate(
         _describe(model, is_at_bound, "at a bound", "the interval is one-sided"),
         f"standard errors are uncertain by {surrogate.curvature_error:.0%}" if is_imprecise else "",
     ]
+    if statistics and not any(failures):
+        # Noise in the slopes leaves the log-likelihood below its maximum by a quadratic form.
+        losses = evidence.resident_count * inverse @ surrogate.gradient_covariance
+        moments = float(np.trace(losses)) / 2, math.sqrt(np.trace(losses @ losses) / 2)
+        statistics = {**statistics, "log_likelihood_shortfall": moments}
     return Estimate(
         progress=1.0,
         converged=not any(failures),
@@ -171,10 +176,15 @@ def _find_unidentified(surrogate: Surrogate, inverse_curvature: FloatArray) -> M
     variances = np.diag(inverse_curvature)
     own_information = np.maximum(np.diag(surrogate.curvature), 0.1 * surrogate.scales.information)
     is_unidentified: Mask = variances * own_information > _MAX_VARIANCE_INFLATION
+    # An attribute that the scale query did not see, and that informs nothing, is zero throughout.
+    scales = surrogate.scales
+    is_unidentified |= ~scales.is_scale_known & (
+        np.diag(surrogate.curvature) < 0.005 * scales.information
+    )
     if surrogate.curvature_fit is not None:
-        for direction in surrogate.curvature_fit.flat_directions:
-            contributions = direction**2 / (direction @ surrogate.curvature @ direction)
-            is_unidentified |= contributions > 0.5 * variances
+        directions = surrogate.curvature_fit.flat_directions
+        curvatures = compute_quadratic_forms(surrogate.curvature, directions)
+        is_unidentified |= (1 / curvatures) @ directions**2 > 0.5 * variances
     return is_unidentified
 
 

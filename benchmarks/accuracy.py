@@ -1,0 +1,162 @@
+"""Measures the accuracy and the interval coverage of private fits on synthetic populations.
+
+    python -m benchmarks.accuracy town small --seeds 40 --first-seed 1000 --pooled pooled-cache
+
+Distance is the root mean square over parameters of (estimate - pooled estimate) / pooled clustered
+standard error. Coverage is the share of 95% intervals that contain the generating value.
+"""
+
+import os
+
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+import json
+import multiprocessing
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any
+
+import click
+import numpy as np
+
+from benchmarks.accuracy_harness import InProcessNodes, run_job
+from benchmarks.population_cases import CASES
+from choiceledger.model.pooled import fit_pooled
+from choiceledger.model.specification import parse_model
+from choiceledger.search.records import FitTask
+from choiceledger.search.resident_vectors import warm_up
+from choiceledger.search.verdict import INTERVAL_Z
+from choiceledger.simulation.populations import (
+    DEMO_PURPOSE,
+    PopulationSpec,
+    concatenate_diaries,
+    generate_node,
+    generate_population,
+    generate_residents,
+)
+
+
+@dataclass(frozen=True)
+class Trial:
+    case: str
+    seed: int
+    epsilon: float | None
+    iteration_count: int | None
+    proposer: str
+    thread_count: int
+    pooled_directory: Path | None
+
+
+def run_trial(trial: Trial) -> dict[str, Any]:
+    spec = CASES[trial.case]
+    task = FitTask(spec.model_text, trial.iteration_count, trial.proposer)
+    # Merging nodes saves Python overhead, and does not change the sums.
+    groups = np.array_split(range(spec.node_count), max(spec.resident_count // 2000, 1))
+    diaries = (
+        concatenate_diaries([generate_node(spec, trial.seed, int(index))[1] for index in group])
+        for group in groups
+    )
+    nodes = InProcessNodes(task, diaries, trial.seed)
+    rows = select_eligible_rows(spec, trial.seed)
+    epsilon = trial.epsilon or spec.epsilon
+    result = run_job(task, nodes, epsilon, trial.seed, rows=rows, thread_count=trial.thread_count)
+    del nodes
+    truth = np.array([spec.truth[name] for name in result.parameter_names])
+    record = {
+        "case": trial.case,
+        "seed": trial.seed,
+        "names": result.parameter_names,
+        "z": ((result.parameters - truth) / result.standard_errors).tolist(),
+        "converged": result.estimate.converged,
+        "warnings": result.estimate.warnings,
+        "step_count": len(result.steps),
+        "spent_share": result.spent_share,
+        "planner_ms": 1000 * result.planner_seconds / len(result.steps),
+    }
+    if trial.pooled_directory is not None:
+        estimates, errors = load_pooled_fit(trial, rows, truth)
+        record["distances"] = ((result.parameters - estimates) / errors).tolist()
+        record["error_ratios"] = (result.standard_errors / errors).tolist()
+    return record
+
+
+def select_eligible_rows(spec: PopulationSpec, seed: int) -> np.ndarray:
+    """Return the residents who consent to the demo's purpose and can fund one fit."""
+    return np.flatnonzero(
+        [
+            DEMO_PURPOSE in resident.purposes and resident.epsilon_allowance >= spec.epsilon
+            for index in range(spec.node_count)
+            for resident in generate_residents(spec, seed, index)
+        ]
+    )
+
+
+def load_pooled_fit(trial: Trial, rows: np.ndarray, truth: np.ndarray) -> np.ndarray:
+    """Return the pooled estimates and standard errors, computing them on first use."""
+    path = trial.pooled_directory / f"{trial.case}-{trial.seed}.npy"
+    if not path.exists():
+        spec = CASES[trial.case]
+        diaries = generate_population(spec, trial.seed)[1]
+        model = parse_model(spec.model_text)
+        pooled = fit_pooled(model, diaries, rows, start=truth, thread_count=trial.thread_count)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        np.save(path, [pooled.estimates, pooled.standard_errors])
+    return np.load(path)
+
+
+def summarize_case(records: list[dict[str, Any]]) -> str:
+    z = np.array([record["z"] for record in records])
+    is_covered = np.abs(z) <= INTERVAL_Z
+    worst_index = is_covered.mean(axis=0).argmin()
+    step_counts = [record["step_count"] for record in records]
+    parts = [
+        f"{records[0]['case']}: {len(records)} seeds",
+        f"{sum(record['converged'] for record in records)} converged",
+        f"coverage {is_covered.mean():.1%}",
+        f"lowest {is_covered[:, worst_index].mean():.0%} ({records[0]['names'][worst_index]})",
+        f"rms z {np.sqrt(np.mean(z**2)):.2f}",
+        f"steps {np.median(step_counts):.0f} (max {max(step_counts)})",
+        f"spent {np.mean([record['spent_share'] for record in records]):.0%}",
+        f"planner {np.mean([record['planner_ms'] for record in records]):.1f} ms a step",
+    ]
+    if "distances" in records[0]:
+        distances = np.sqrt(np.nanmean(np.square([item["distances"] for item in records]), axis=1))
+        parts.append(f"distance {distances.mean():.2f} (max {distances.max():.2f})")
+        parts.append(f"s.e. ratio {np.nanmedian([item['error_ratios'] for item in records]):.2f}")
+    return ", ".join(parts)
+
+
+@click.command(help=__doc__)
+@click.argument("cases", nargs=-1, required=True, type=click.Choice(list(CASES)))
+@click.option("--seeds", "seed_count", default=1)
+@click.option("--first-seed", default=1)
+@click.option("--epsilon", type=float, help="Default: the case's own.")
+@click.option("--iterations", "iteration_count", type=int)
+@click.option("--proposer", type=click.Choice(["surrogate", "plain"]), default="surrogate")
+@click.option("--processes", "process_count", default=os.cpu_count())
+@click.option(
+    "--pooled", "pooled_directory", type=Path, help="Cache of pooled fits, for distances."
+)
+@click.option("--output", "output_file", type=click.File("a"), help="One JSON line per fit.")
+def main(cases, seed_count, first_seed, process_count, output_file, **settings) -> None:
+    warm_up()
+    thread_count = max(process_count // seed_count, 1)
+    template = Trial(cases[0], first_seed, thread_count=thread_count, **settings)
+    seeds = range(first_seed, first_seed + seed_count)
+    with multiprocessing.get_context("fork").Pool(min(process_count, seed_count)) as pool:
+        batches = [
+            pool.map_async(
+                run_trial, [replace(template, case=case, seed=seed) for seed in seeds], 1
+            )
+            for case in cases
+        ]
+        for batch in batches:
+            records = batch.get()
+            click.echo(summarize_case(records))
+            if output_file:
+                output_file.writelines(json.dumps(record) + "\n" for record in records)
+                output_file.flush()
+
+
+if __name__ == "__main__":
+    main()
