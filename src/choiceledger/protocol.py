@@ -14,6 +14,9 @@ from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.entries import NodeRegistered, NodeSigned
 from choiceledger.ledger.outcomes import Outcome
 
+# The limit on a node's signed statement.
+MAX_STATEMENT_BYTES = 1024 * 1024
+
 
 def _create_tag(class_name: str) -> str:
     return f"{class_name}/1"

@@ -1,3 +1,5 @@
+import pickle
+
 import numpy as np
 import pytest
 
@@ -124,3 +126,25 @@ def test_end_of_job_releases_reservations(ledger):
     assert ledger.submit_job("second").error is ErrorCode.TOO_FEW_RESIDENTS
     ledger.run_step(progress=1.0)
     assert ledger.submit_job("second", rho_units=ALLOWANCE - 10).error is None
+
+
+def test_replaced_rules_are_not_kept(ledger):
+    def measure_table():
+        return len(pickle.dumps(ledger.state.consent))
+
+    initial_size = measure_table()
+    for index in range(200):
+        ledger.grant_consent(7, purposes=(f"{index:0200}",))
+    assert measure_table() < initial_size + 1000
+    ledger.grant_consent(8, purposes=("planning", "other"))
+    ledger.grant_consent(9, purposes=("other",))
+    assert ledger.state.consent.get_rule(7).purposes == (f"{199:0200}",)
+    assert list_ineligible(ledger) == [7, 9]
+
+
+def test_forecasts_for_many_column_sets_are_not_kept(ledger):
+    registry = ledger.state.registry
+    initial_size = len(pickle.dumps(registry))
+    for index in range(2000):
+        registry.get_usable_nodes((str(index),))
+    assert len(pickle.dumps(registry)) < initial_size + 5000

@@ -16,6 +16,9 @@ from choiceledger.transport.identity import Role
 from choiceledger.transport.links import MAX_FRAME_BYTES, maintain_link, serve_links
 from tests.transport.support import CredentialFactory
 
+# Trailing bytes, a string that is not UTF-8, and nesting beyond the recursion limit.
+UNDECODABLE_FRAMES = (b"\0\0", b"\xa1\xff", b"\x91" * 100_000 + b"\0")
+
 
 class RecordingHandler:
     def __init__(self):
@@ -27,8 +30,8 @@ class RecordingHandler:
         self.links.append(link)
 
     def handle_frame(self, link, frame):
-        if frame == b"undecodable":
-            msgspec.msgpack.decode(frame, type=str)
+        if frame in UNDECODABLE_FRAMES:
+            msgspec.msgpack.decode(frame)
         if frame == b"failing":
             raise OSError("the disk is full")
         self.frames.append(bytes(frame))
@@ -138,13 +141,15 @@ async def test_undecodable_frame_closes_only_its_link(network):
     relay = await network.start_server()
     faulty, healthy = network.start_client([relay]), network.start_client([relay])
     await wait_until(lambda: faulty.links and healthy.links)
-    faulty.links[0].send(b"undecodable")
-    faulty.links[0].send(b"discarded")
-    await wait_until(lambda: len(faulty.links) == 2)
+    for frame in UNDECODABLE_FRAMES:
+        link = faulty.links[-1]
+        link.send(frame)
+        link.send(b"discarded")
+        await wait_until(lambda link=link: faulty.links[-1] is not link)
     healthy.links[0].send(b"delivered")
     await wait_until(lambda: relay.frames)
     assert relay.frames == [b"delivered"]
-    assert (len(relay.disconnected), healthy.disconnected, errors) == (1, [], [])
+    assert (len(relay.disconnected), healthy.disconnected, errors) == (3, [], [])
 
 
 @with_network

@@ -1,5 +1,6 @@
 """The consent table: one row per resident, stored as NumPy columns."""
 
+from collections import Counter
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -56,6 +57,31 @@ class _Scope(NamedTuple):
         )
 
 
+class _ScopeTable:
+    """The distinct scopes in use. Every rule change would otherwise slow all later queries."""
+
+    def __init__(self) -> None:
+        self.scopes: list[_Scope] = []
+        self._indices: dict[_Scope, int] = {}
+        self._reference_counts: Counter[int] = Counter()
+        self._free_indices: list[int] = []
+
+    def acquire_scope(self, scope: _Scope) -> int:
+        index = self._indices.get(scope)
+        if index is None:
+            index = self._free_indices.pop() if self._free_indices else len(self.scopes)
+            self.scopes[index : index + 1] = [scope]
+            self._indices[scope] = index
+        self._reference_counts[index] += 1
+        return index
+
+    def release_scope(self, index: int) -> None:
+        self._reference_counts[index] -= 1
+        if not self._reference_counts[index]:
+            del self._indices[self.scopes[index]]
+            self._free_indices.append(index)
+
+
 class ConsentTable:
     """Residents' rules and spending. `table["spent"]` is a writable view of one column.
 
@@ -68,8 +94,7 @@ class ConsentTable:
         self._columns: dict[str, NDArray[Any]] = {
             name: np.zeros(0, dtype) for name, dtype in _COLUMN_TYPES.items()
         }
-        self._scope_indices: dict[_Scope, int] = {}
-        self._scopes: list[_Scope] = []
+        self._scope_table = _ScopeTable()
         self._rows_by_key: dict[bytes, int] = {}
         self._rows_by_node: dict[int, dict[str, int]] = {}
         self._tombstones: set[bytes] = set()
@@ -89,7 +114,7 @@ class ConsentTable:
         return self._rows_by_node.get(node_index, {})
 
     def get_rule(self, resident_index: int) -> Rule:
-        scope = self._scopes[self["scope_index"][resident_index]]
+        scope = self._scope_table.scopes[self["scope_index"][resident_index]]
         expires_at_ms = int(self["expires_at_ms"][resident_index])
         return Rule(
             scope.purposes,
@@ -104,7 +129,8 @@ class ConsentTable:
         if use not in self._permissions:
             if len(self._permissions) >= _MAX_CACHED_USE_COUNT:
                 self._permissions.clear()
-            is_permitted = np.array([scope.permits_use(use) for scope in self._scopes], np.bool_)
+            scopes = self._scope_table.scopes
+            is_permitted = np.array([scope.permits_use(use) for scope in scopes], np.bool_)
             self._permissions[use] = is_permitted.take(self["scope_index"])
         consent: NDArray[np.bool_] = self._permissions[use] & ~self["is_revoked"]
         consent &= self["expires_at_ms"] > time_ms
@@ -128,6 +154,7 @@ class ConsentTable:
             self.public_keys.append(public_key)
             rule_indices.append(rule_index)
         self._grow_columns()
+        self._permissions.clear()
         self["node_index"][first_row:] = node_index
         self["version"][first_row:] = 1
         self["is_revoked"][tombstone_rows] = True
@@ -156,18 +183,17 @@ class ConsentTable:
             f"the grant replaces rule version {grant.replaces_version}, "
             f"but the current version is {version}",
         )
+        self._scope_table.release_scope(int(self["scope_index"][row]))
         self._write_rule(row, grant.rule, allowance)
         self["is_revoked"][row] = False
         self["version"][row] += 1
 
     def _write_rule(self, row: int, rule: Rule, allowance: int) -> None:
         scope = _Scope(rule.purposes, rule.institutions, rule.columns)
-        scope_index = self._scope_indices.setdefault(scope, len(self._scopes))
-        if scope_index == len(self._scopes):
-            self._scopes.append(scope)
-        self._permissions.clear()
+        for use, is_permitted in self._permissions.items():
+            is_permitted[row] = scope.permits_use(use)
         columns = self._columns
-        columns["scope_index"][row] = scope_index
+        columns["scope_index"][row] = self._scope_table.acquire_scope(scope)
         columns["expires_at_ms"][row] = (
             _NO_EXPIRY_MS if rule.expires_at_ms is None else rule.expires_at_ms
         )

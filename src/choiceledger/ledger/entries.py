@@ -2,6 +2,9 @@
 
 Replay depends on these types, so a released one never changes its meaning: a new meaning gets a
 new type. Times are milliseconds since the Unix epoch.
+
+Unknown fields are forbidden. Skipping one recurses, so whether a deeply nested field decodes would
+depend on the caller's stack, and an entry could pass its check and then fail to replay.
 """
 
 from typing import Annotated
@@ -18,7 +21,7 @@ Label = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
 Labels = Annotated[tuple[Label, ...], msgspec.Meta(max_length=1024)]
 
 
-class _Record(msgspec.Struct, frozen=True, tag=True, array_like=True):
+class _Record(msgspec.Struct, frozen=True, tag=True, array_like=True, forbid_unknown_fields=True):
     pass
 
 
@@ -59,11 +62,15 @@ class Rule(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     expires_at_ms: Annotated[int, msgspec.Meta(ge=0, le=2**62)] | None = None
 
 
-class Revocation(msgspec.Struct, frozen=True, tag_field="action", tag="revoke"):
+class _ResidentRequest(msgspec.Struct, frozen=True, tag_field="action", forbid_unknown_fields=True):
+    pass
+
+
+class Revocation(_ResidentRequest, frozen=True, tag="revoke"):
     request_id: Label
 
 
-class Grant(msgspec.Struct, frozen=True, tag_field="action", tag="grant"):
+class Grant(_ResidentRequest, frozen=True, tag="grant"):
     """A new rule. ledger_id is the genesis hash in hexadecimal."""
 
     request_id: Label

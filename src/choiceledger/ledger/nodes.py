@@ -11,6 +11,7 @@ from choiceledger.ledger.outcomes import ErrorCode, require
 
 # Privacy holds while at most one in this many registered nodes reveals its noise.
 _NODES_PER_COLLUDER = 5
+_MAX_CACHED_COLUMN_SET_COUNT = 32
 
 
 @dataclass(frozen=True, slots=True)
@@ -76,6 +77,8 @@ class NodeRegistry:
         A node without any diary has no columns; its residents contribute zeros.
         """
         if column_names not in self._usable_nodes:
+            if len(self._usable_nodes) >= _MAX_CACHED_COLUMN_SET_COUNT:
+                self._usable_nodes.clear()
             required = fold_names(column_names)
             unusable = {schema for schema in self._schemas if schema and not required <= schema}
             self._usable_nodes[column_names] = np.array(

@@ -7,8 +7,6 @@ entry is appended and again in an audit.
 
 from typing import assert_never
 
-import msgspec
-
 from choiceledger.consensus.entries import LogEntry, Membership
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
@@ -17,6 +15,7 @@ from choiceledger.ledger.job_table import JobTable
 from choiceledger.ledger.jobs import JobState
 from choiceledger.ledger.nodes import Node, NodeRegistry
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
+from choiceledger.transport.decoding import DECODE_ERRORS
 from choiceledger.transport.identity import read_identity
 
 
@@ -30,6 +29,7 @@ class LedgerState:
     Attributes:
         genesis, genesis_hash: set by the first entry.
         revoked_names: the holders of revoked credentials.
+        unenrolled_request_count: the entries signed by a key that no resident had at the time.
     """
 
     genesis: entries.Genesis
@@ -43,6 +43,7 @@ class LedgerState:
         self.registry = NodeRegistry()
         self.jobs = JobTable(self.consent, self.registry)
         self.revoked_names: set[str] = set()
+        self.unenrolled_request_count = 0
         self._request_indices: dict[tuple[bytes, str, str], int] = {}
 
     def apply_entry(self, log_entry: LogEntry) -> Outcome:
@@ -51,7 +52,7 @@ class LedgerState:
         assert index == self.applied_index + 1, f"{index=} does not follow {self.applied_index=}"
         try:
             entry = entries.decode_entry(log_entry.payload) if log_entry.payload else None
-        except msgspec.DecodeError as error:
+        except DECODE_ERRORS as error:
             raise LedgerFormatError(
                 f"entry {index} cannot be decoded ({error}); it may be from a later release"
             ) from error
@@ -62,7 +63,7 @@ class LedgerState:
             return Outcome(index if entry is None else self._apply_payload(entry))
         except RejectedError as error:
             return Outcome(index, error.code, str(error))
-        except msgspec.DecodeError as error:
+        except DECODE_ERRORS as error:
             return Outcome(index, ErrorCode.INVALID, f"malformed signed message: {error}")
 
     def get_node(self, node_name: str) -> Node:
@@ -162,6 +163,7 @@ class LedgerState:
 
     def _apply_resident_request(self, entry: entries.ResidentSigned) -> int:
         request = entries.decode_resident_request(entry.message)
+        self.unenrolled_request_count += self.consent.find_resident(entry.public_key) is None
         request_key = (entry.public_key, type(request).__name__, request.request_id)
         if request_key not in self._request_indices:
             if isinstance(request, entries.Revocation):

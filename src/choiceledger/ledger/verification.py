@@ -4,7 +4,6 @@ They are outside the state machine because signatures are slow to check on every
 because a conversion from epsilon may differ between machines in its last bits.
 """
 
-import msgspec
 from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
@@ -13,6 +12,7 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.ledger.state import LedgerState
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
+from choiceledger.transport.decoding import DECODE_ERRORS
 from choiceledger.transport.identity import (
     CredentialError,
     Role,
@@ -44,7 +44,7 @@ def verify_entry(state: LedgerState, entry: entries.Entry) -> None:
                 _verify_conversion(entry.rho_units, entry.epsilon, entry.delta)
     except RejectedError:
         raise
-    except (ChoiceLedgerError, msgspec.DecodeError) as error:
+    except (ChoiceLedgerError, *DECODE_ERRORS) as error:
         raise RejectedError(ErrorCode.INVALID, str(error)) from error
 
 

@@ -20,7 +20,7 @@ from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.node.store import StoredResident, StoreSnapshot
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
 from choiceledger.privacy.masks import Keystream, create_session_keys
-from choiceledger.protocol import NodeRecord, SyncReply, SyncRequest
+from choiceledger.protocol import MAX_STATEMENT_BYTES, NodeRecord, SyncReply, SyncRequest
 
 logger = logging.getLogger(__name__)
 
@@ -202,16 +202,9 @@ class LedgerSync:
         batch = list(itertools.islice(unenrolled, _ENROLMENT_BATCH_SIZE))
         if not batch:
             return None
-        self._batch_ids = tuple(resident.resident_id for resident in batch)
-        rules: dict[entries.Rule, int] = {}
-        rule_indices = [rules.setdefault(_create_rule(each), len(rules)) for each in batch]
-        return entries.ResidentsEnrolled(
-            self._batch_ids,
-            tuple(resident.public_key for resident in batch),
-            tuple(rule_indices),
-            tuple(rules),
-            tuple(convert_epsilon_to_rho_units(rule.epsilon_allowance, delta) for rule in rules),
-        )
+        statement = _create_enrolment_prefix(batch, delta)
+        self._batch_ids = statement.resident_ids
+        return statement
 
     def _create_session(self, record: NodeRecord) -> entries.NodeSessionStarted | None:
         """Return None if this process's session is current, or if none can be started yet."""
@@ -255,6 +248,24 @@ class LedgerSync:
         if message != self._last_warning:
             self._last_warning = message
             logger.warning("%s", message)
+
+
+def _create_enrolment_prefix(
+    residents: list[StoredResident], delta: float
+) -> entries.ResidentsEnrolled:
+    """Enrol residents, or as long a prefix of them as halving fits into one statement."""
+    rules: dict[entries.Rule, int] = {}
+    rule_indices = [rules.setdefault(_create_rule(each), len(rules)) for each in residents]
+    statement = entries.ResidentsEnrolled(
+        tuple(resident.resident_id for resident in residents),
+        tuple(resident.public_key for resident in residents),
+        tuple(rule_indices),
+        tuple(rules),
+        tuple(convert_epsilon_to_rho_units(rule.epsilon_allowance, delta) for rule in rules),
+    )
+    if len(residents) > 1 and len(entries.encode_entry(statement)) > MAX_STATEMENT_BYTES:
+        return _create_enrolment_prefix(residents[: len(residents) // 2], delta)
+    return statement
 
 
 def _create_rule(resident: StoredResident) -> entries.Rule:

@@ -16,6 +16,7 @@ from choiceledger.ledger.verification import verify_entry
 from choiceledger.operator.fleet import Fleet
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.protocol import (
+    MAX_STATEMENT_BYTES,
     NodeRecord,
     OperatorToRelay,
     RelayedSyncRequest,
@@ -25,7 +26,6 @@ from choiceledger.protocol import (
 from choiceledger.transport.identity import read_identity
 
 _MAX_QUEUED_REQUEST_COUNT = 65_536
-_MAX_STATEMENT_BYTES = 1024 * 1024
 # The work of one batch, in bytes of statements. Every request counts as at least the minimum.
 _BATCH_BYTES = 192 * 1024
 _MINIMUM_REQUEST_BYTES = 1024
@@ -96,9 +96,9 @@ class NodeSyncServer:
         if entry is None:
             return
         require(
-            queued.request.entry_size <= _MAX_STATEMENT_BYTES,
+            queued.request.entry_size <= MAX_STATEMENT_BYTES,
             ErrorCode.INVALID,
-            f"the statement exceeds {_MAX_STATEMENT_BYTES} bytes",
+            f"the statement exceeds {MAX_STATEMENT_BYTES} bytes",
         )
         verify_entry(ledger.state, entry)
         author = (

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TypeVar
 
+import msgspec
 import numpy as np
 
 from choiceledger.ledger.cohorts import CHECK_WORD_COUNT
@@ -114,7 +115,9 @@ class PlannerCache:
             try:
                 if progress.planner is None:
                     progress.planner = self._create_planner(job.submission.task, job.context)
-                return function(progress.planner)
+                result = function(progress.planner)
+                # A committed entry that does not decode would stop every operator for good.
+                return msgspec.msgpack.decode(msgspec.msgpack.encode(result), type=type(result))
             except Exception as error:
                 logger.exception("The planner of job %s failed", job.job_id)
                 progress.failure = f"the search failed: {type(error).__name__}: {error}"

@@ -17,11 +17,10 @@ import struct
 from collections.abc import Callable, Collection, Sequence
 from typing import NoReturn, Protocol, cast
 
-import msgspec
-
 from choiceledger.transport.addresses import AddressError
 from choiceledger.transport.addresses import parse_address as parse_address
 from choiceledger.transport.credentials import Credentials
+from choiceledger.transport.decoding import DECODE_ERRORS
 from choiceledger.transport.identity import CredentialError, Identity, Role, read_identity
 
 MAX_FRAME_BYTES = 16 * 2**20
@@ -64,7 +63,7 @@ class Link(Protocol):
 class LinkHandler(Protocol):
     """An exception from a handler closes the link.
 
-    A `msgspec.DecodeError` is the peer's fault and is only logged. Any other exception is passed
+    One of DECODE_ERRORS is the peer's fault and is only logged. Any other exception is passed
     to the event loop's exception handler.
     """
 
@@ -147,7 +146,7 @@ class _TlsLink(asyncio.BufferedProtocol):
             data = memoryview(self._incomplete_frame)
         try:
             offset = self._deliver_frames(data)
-        except msgspec.DecodeError as error:
+        except DECODE_ERRORS as error:
             self._abort(f"undecodable frame: {error}")
         except Exception as error:
             self._report_handler_error(error)

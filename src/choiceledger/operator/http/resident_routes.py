@@ -22,6 +22,7 @@ from choiceledger.operator.http.metrics import measure_consent_change
 from choiceledger.operator.http.resident_records import create_resident_record, get_resident_index
 from choiceledger.operator.http.routing import PUBLIC, Call, Route
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
+from choiceledger.transport.decoding import DECODE_ERRORS
 
 if TYPE_CHECKING:
     from choiceledger.operator.service import OperatorService
@@ -31,6 +32,8 @@ _MAX_REQUEST_AGE_MS = 300_000
 _MAX_SHORT_BODY_BYTES = 1024
 _KEY_REQUESTS_PER_SECOND = 10
 _KEY_BURST_COUNT = 100
+# Anyone can make a key and revoke it, and each such entry stays in the log and in memory.
+_MAX_UNENROLLED_REQUEST_COUNT = 100_000
 
 _Request = TypeVar("_Request", Revocation, Grant, RecordRequest)
 _decode_message = msgspec.json.Decoder(Revocation | Grant | RecordRequest).decode
@@ -38,7 +41,11 @@ _decode_message = msgspec.json.Decoder(Revocation | Grant | RecordRequest).decod
 
 async def revoke_consent(call: Call) -> Receipt:
     signed, revocation = _decode_request(call, Revocation)
-    return await _commit_request(call.service, signed, revocation, 0)
+    service = call.service
+    if service.state.unenrolled_request_count >= _MAX_UNENROLLED_REQUEST_COUNT:
+        await service.confirm_read()
+        get_resident_index(service.state, signed.public_key)
+    return await _commit_request(service, signed, revocation, 0)
 
 
 async def grant_consent(call: Call) -> Receipt:
@@ -70,7 +77,7 @@ def _decode_request(call: Call, request_type: type[_Request]) -> tuple[SignedReq
     try:
         # Decoding the union makes "action" mandatory, so a signature is valid on one route only.
         request = _decode_message(signed.message)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+    except DECODE_ERRORS as error:
         raise HttpError(HttpErrorCode.BAD_REQUEST, f"invalid signed message: {error}") from error
     if not isinstance(request, request_type):
         expected_action = request_type.__struct_config__.tag
