@@ -137,8 +137,8 @@ class RelayProcess(Process):
         self._links: dict[str, tuple[Process, int]] = {}
 
     def boot(self) -> None:
-        self.core = RelayCore(self._send_message, self._send_message, self.now_ms)
-        self._operator_names = dict.fromkeys(self._system.log.memberships[-1].names)
+        members = self._system.log.memberships[-1].members
+        self.core = RelayCore(members, self._send_message, self._send_message, self.now_ms)
 
     def crash(self) -> None:
         super().crash()
@@ -152,9 +152,12 @@ class RelayProcess(Process):
         for peer, start_count in list(self._links.values()):
             if not peer.is_running or peer.start_count != start_count:
                 self.disconnect_peer(peer)
-        for members in self.core.operator_lists.values():
-            self._operator_names.update((member.name, None) for member in members)
-        for name in self._operator_names:
+        operator_names = [member.name for member in self.core.members]
+        for name, (peer, _) in list(self._links.items()):
+            if isinstance(peer, OperatorProcess) and name not in operator_names:
+                self.disconnect_peer(peer)
+                self._notify(peer, peer.core.disconnect_relay)
+        for name in operator_names:
             operator = self._system.operators[name]
             if name not in self._links and self._system.can_connect(self, operator):
                 self._links[name] = operator, operator.start_count

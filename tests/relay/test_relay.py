@@ -3,6 +3,7 @@ import numpy as np
 import pytest
 
 from choiceledger import protocol
+from choiceledger.consensus.entries import Member
 from choiceledger.relay.core import NODE_TIMEOUT_MS, TICK_INTERVAL_MS, RelayCore
 
 VIEW = protocol.View(1, b"view", ("job",))
@@ -33,6 +34,7 @@ class Relay:
     def __init__(self):
         self.to_leader, self.to_nodes, self.now_ms = [], [], 0
         self.core = RelayCore(
+            (),
             lambda _, message: self.to_leader.append(message),
             lambda *arguments: self.to_nodes.append(arguments),
             self.now_ms,
@@ -105,3 +107,17 @@ def test_view_of_deposed_leader_is_ignored(relay):
     relay.core.receive_from_operator("deposed", protocol.View(0, b"old", ()))
     relay.core.receive_from_node("b", ANSWER_B)
     assert relay.sums == [SUM_OF_BOTH]
+
+
+def test_only_the_leader_removes_operators(relay):
+    leader, retired, added = (Member(name, "", "") for name in ("leader", "retired", "added"))
+
+    def report_members(sender_name, *members):
+        relay.core.receive_from_operator(sender_name, protocol.OperatorList(members))
+        return set(relay.core.members)
+
+    assert report_members("leader", leader, retired) == {leader, retired}
+    assert report_members("leader", leader) == {leader}
+    assert report_members("retired", retired) == {leader}
+    relay.core.disconnect_operator("leader")
+    assert report_members("follower", added) == {leader, added}

@@ -3,7 +3,7 @@
 The driver reports events and calls tick() every TICK_INTERVAL_MS.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from choiceledger.consensus.entries import Member
@@ -43,15 +43,16 @@ class _Node:
 
 
 class RelayCore:
-    """operator_lists holds the membership as each connected operator reports it."""
+    """members holds the operators to keep links to."""
 
     def __init__(
         self,
+        members: Iterable[Member],
         send_to_operator: Callable[[str, RelayToOperator], None],
         send_to_node: Callable[[str, RelayToNode], None],
         now_ms: float,
     ) -> None:
-        self.operator_lists: dict[str, tuple[Member, ...]] = {}
+        self.members = dict.fromkeys(members)
         self._send_to_operator = send_to_operator
         self._send = send_to_node
         self._clock = RunningClock(now_ms)
@@ -75,7 +76,6 @@ class RelayCore:
             del self._nodes[name]
 
     def disconnect_operator(self, name: str) -> None:
-        self.operator_lists.pop(name, None)
         if name == self._leader_name:
             self._follow_leader(None, _NO_VIEW)
 
@@ -107,8 +107,11 @@ class RelayCore:
                 self._forward_sync_requests()
                 if message.node_name in self._nodes:
                     self._send(message.node_name, message)
-            case OperatorList():
-                self.operator_lists[name] = message.members
+            case OperatorList() if name == self._leader_name:
+                self.members = dict.fromkeys(message.members)
+            case OperatorList() if self._leader_name is None:
+                # An operator that is catching up reports an old membership, so it can only add.
+                self.members.update(dict.fromkeys(message.members))
 
     def tick(self, now_ms: float) -> None:
         self._clock.advance(now_ms)

@@ -1,13 +1,12 @@
 """Runs one relay on its directory."""
 
 import contextlib
-import itertools
 import logging
 from pathlib import Path
 
 import msgspec
 
-from choiceledger.protocol import NodeToRelay, OperatorToRelay
+from choiceledger.protocol import MAX_STATEMENT_BYTES, NodeToRelay, OperatorToRelay
 from choiceledger.relay.core import TICK_INTERVAL_MS, RelayCore
 from choiceledger.runtime import LinkTable, OperatorDialer, read_monotonic_ms, run_periodically
 from choiceledger.transport.credentials import Credentials
@@ -15,6 +14,9 @@ from choiceledger.transport.identity import Role
 from choiceledger.transport.links import Link, serve_links
 
 logger = logging.getLogger(__name__)
+
+# Forwarding a request near the frame limit would close the link that all the nodes share.
+_MAX_NODE_FRAME_BYTES = 4 * MAX_STATEMENT_BYTES
 
 _decode_node_message = msgspec.msgpack.Decoder(NodeToRelay).decode
 _decode_operator_message = msgspec.msgpack.Decoder(OperatorToRelay).decode
@@ -24,16 +26,16 @@ class _RelayDriver:
     def __init__(self, credentials: Credentials) -> None:
         self._operator_links, self._node_links = LinkTable(), LinkTable()
         self._dialer = OperatorDialer(credentials, self)
-        self._members = set(credentials.operators)
         self._core = RelayCore(
-            self._operator_links.send_message, self._node_links.send_message, read_monotonic_ms()
+            credentials.operators,
+            self._operator_links.send_message,
+            self._node_links.send_message,
+            read_monotonic_ms(),
         )
 
     def tick(self) -> None:
         self._core.tick(read_monotonic_ms())
-        # An operator that is catching up reports an old membership, so none is ever dropped.
-        self._members.update(itertools.chain(*self._core.operator_lists.values()))
-        self._dialer.set_members(self._members)
+        self._dialer.set_members(self._core.members)
 
     def handle_connect(self, link: Link) -> None:
         if link.peer.role is Role.OPERATOR:
@@ -53,6 +55,9 @@ class _RelayDriver:
     def handle_frame(self, link: Link, frame: memoryview | bytes) -> None:
         if link.peer.role is Role.OPERATOR:
             self._core.receive_from_operator(link.peer.name, _decode_operator_message(frame))
+        elif len(frame) > _MAX_NODE_FRAME_BYTES:
+            logger.warning("Closing the link to %s: a frame has %d bytes", link.peer, len(frame))
+            link.close()
         else:
             self._core.receive_from_node(link.peer.name, _decode_node_message(frame))
 
