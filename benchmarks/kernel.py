@@ -154,7 +154,7 @@ def main() -> None:
     evaluator = LikelihoodEvaluator(model, diaries, generator)
     truth = np.array([spec.truth[name] for name in model.parameter_names])
     candidates = truth + 0.01 * generator.standard_normal((WIDTH, len(truth)))
-    work = allocate_workspace(build_layout(build_terms(model), len(model.alternatives)), WIDTH, 16)
+    work = allocate_workspace(build_layout(build_terms(model), len(model.alternatives)), 16)
     xlogit_rate = arguments.xlogit_python and measure_xlogit_rate(
         arguments.xlogit_python, model, diaries
     )

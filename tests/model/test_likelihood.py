@@ -133,6 +133,30 @@ def test_scores_follow_a_jump_of_the_incumbent_and_changing_rows():
     np.testing.assert_allclose(scores.differences, expected[rows] - expected[rows, :1], atol=1e-3)
 
 
+def test_scores_follow_many_small_moves_of_the_incumbent():
+    problem, candidates, expected = prepare_regime("typical")
+    evaluator = create_evaluator(problem)
+    for distance in np.linspace(0.5, 0, 200):
+        scores = score_all(evaluator, candidates + distance, 16 if distance else 256)
+    np.testing.assert_allclose(scores.log_likelihoods, expected[:, 0], atol=0.05)
+    np.testing.assert_allclose(scores.differences, expected - expected[:, :1], atol=1e-3)
+
+
+@pytest.mark.parametrize("candidate_count", [2, 17, 42, 64])
+def test_attributes_that_a_diary_never_varies_match_the_oracle(candidate_count):
+    problem = Problem([FIXED, Taste(0.3), Taste(0.5, 0.0)], [40, 40, 40], 4)
+    problem.attributes[:80, :, 1] = [0.7, -1.0, 0.0, 2.0]
+    problem.attributes[40:, :, 2] = [1.0, 0.0, -0.5, 3.0]
+    problem.available[::3, 0] = problem.available[:40, 3] = problem.available[80:, 0] = False
+    problem.chosen[~problem.available[np.arange(120), problem.chosen]] = 1
+    steps = np.random.default_rng(0).normal(0, 0.05, (candidate_count, 4)) * [1, 1, 1, 0]
+    candidates, evaluator = problem.truth + steps, create_evaluator(problem)
+    expected = problem.compute_log_likelihoods(candidates)
+    score_all(evaluator, candidates[::-1].repeat(2, axis=0)[:48])
+    differences = score_all(evaluator, candidates).differences
+    np.testing.assert_allclose(differences, expected - expected[:, :1], atol=1e-4)
+
+
 @pytest.mark.parametrize("value", [np.nan, np.inf, 1e300, 1e14, -1e9, 0.0])
 @pytest.mark.parametrize("column", ["choice", "available_1", "x0_0", "x1_1", "x2_1"])
 def test_one_diary_changes_no_other_residents_scores(column, value):

@@ -126,11 +126,32 @@ class Design:
                 totals[:, 1, coefficient] -= self._sum_by_resident(values)
         return totals
 
+    def find_constant_attributes(self, terms: Terms) -> NDArray[np.float64]:
+        """Return shape (resident_count, term_count): a term's value, or NaN if it varies by trip.
+
+        Trips on which the term's alternative is unavailable do not count, except for alternative 0,
+        against which `compute_attribute_totals` measures every trip.
+        """
+        columns = []
+        for alternative, feature in zip(terms.alternatives, terms.features, strict=True):
+            is_used = self.available[alternative] | (alternative == 0)
+            values = np.where(is_used, self.features[feature], np.nan)
+            lowest, highest = (
+                self._reduce_by_resident(item, values) for item in (np.fmin, np.fmax)
+            )
+            columns.append(np.where(lowest < highest, np.nan, np.nan_to_num(lowest)))
+        return np.stack(columns, axis=1)
+
     def _sum_by_resident(self, values: NDArray[np.floating]) -> NDArray[np.float64]:
+        return self._reduce_by_resident(np.add, values.astype(np.float64, copy=False))
+
+    def _reduce_by_resident(
+        self, ufunc: np.ufunc, values: NDArray[np.floating]
+    ) -> NDArray[np.float64]:
         has_trips = np.diff(self.offsets) > 0
-        totals = np.zeros(len(has_trips))
-        totals[has_trips] = np.add.reduceat(values, self.offsets[:-1][has_trips], dtype=np.float64)
-        return totals
+        results = np.zeros(len(has_trips))
+        results[has_trips] = ufunc.reduceat(values, self.offsets[:-1][has_trips])
+        return results
 
 
 def build_terms(model: Model) -> Terms:

@@ -60,11 +60,16 @@ class LikelihoodEvaluator:
         self._layout = build_layout(self._terms, len(model.alternatives))
         self._attribute_variances = design.compute_attribute_variances(self._terms)
         self._generator = generator
+        self._workspaces: dict[int, Workspace] = {}
         state_shape = (diaries.resident_count, self._terms.random_count)
+        variances_per_trip = self._attribute_variances / np.maximum(self.trip_counts, 1)[:, None]
         self._residents = Residents(
             *pack_blocks(design),
             self.trip_counts,
             design.compute_attribute_totals(self._terms).astype(np.float32),
+            design.find_constant_attributes(self._terms).astype(np.float32),
+            np.sqrt(variances_per_trip).astype(np.float32),
+            np.full((diaries.resident_count, self._layout.expansion_length), np.nan, np.float32),
             np.full(state_shape, np.nan, np.float32),
             np.full(state_shape, np.nan),
         )
@@ -125,14 +130,16 @@ class LikelihoodEvaluator:
         return Scores(differences, log_likelihoods)
 
     def _prepare_workspace(self, candidates: NDArray[np.floating], draw_count: int) -> Workspace:
-        work = allocate_workspace(self._layout, len(candidates), draw_count)
+        if draw_count not in self._workspaces:
+            self._workspaces[draw_count] = allocate_workspace(self._layout, draw_count)
+        work = self._workspaces[draw_count]
         padding = np.repeat(candidates[:1], WIDTH - len(candidates), axis=0)
         locations, spreads = self._terms.expand_parameters(np.concatenate([candidates, padding]))
         work.locations[:] = locations.T
         work.spreads[:] = np.abs(spreads.T)
         work.changes[:] = (locations - locations[0]).T
         work.coefficients[:] = locations[0]
-        return work
+        return work._replace(lane_count=-(-len(candidates) // LANE_COUNT) * LANE_COUNT)
 
 
 def compile_kernels() -> None:

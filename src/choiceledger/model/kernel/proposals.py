@@ -15,6 +15,7 @@ from choiceledger.model.kernel.simd import (
     Pointer,
     Tile,
     add_lanes,
+    broadcast_tile,
     compile_function,
     equal,
     exp,
@@ -30,12 +31,16 @@ from choiceledger.model.kernel.simd import (
 from choiceledger.model.kernel.workspace import (
     BLOCK_SIZE,
     RANDOM_TILE,
+    TILE_SIZE,
     WIDE,
     WIDTH,
     Layout,
     Workspace,
+    load_draw_tile,
+    load_lanes,
     load_vector,
     load_wide,
+    store_draw_tile,
     store_vector,
     store_wide,
 )
@@ -47,11 +52,19 @@ _MAX_NEWTON_EVALUATION_COUNT = 60
 _NEWTON_TOLERANCE = 0.02
 _MAX_NEWTON_STEP = 3.0
 _MAX_WARM_START = 8.0
+# An expansion is reused until utilities have changed by this much (root mean square, at most).
+_MAX_UTILITY_DRIFT = 0.05
 
 
 @compile_function
 def fit_proposals(
-    layout: Layout, work: Workspace, blocks: Pointer, block_count: int, mode: Pointer
+    layout: Layout,
+    work: Workspace,
+    blocks: Pointer,
+    block_count: int,
+    scales: Pointer,
+    saved: Pointer,
+    mode: Pointer,
 ) -> None:
     """Find the mode by damped Newton steps from `mode` (location + spread * u), and update it."""
     random_count = layout.random_count
@@ -68,7 +81,11 @@ def fit_proposals(
             sign = layout.exponential_signs[k]
             work.coefficients[k] = sign * math.exp(min(mode[k], _MAX_EXPONENT)) if sign else mode[k]
             value -= 0.5 * point[k] * point[k]
-        value += _expand_log_likelihood(layout, work, blocks, block_count)
+        if evaluation == 0 and _restore_expansion(layout, work, scales, saved):
+            value = -math.inf
+        else:
+            value += _expand_log_likelihood(layout, work, blocks, block_count)
+            _save_expansion(layout, work, saved)
         if value < best_value and evaluation + 1 < _MAX_NEWTON_EVALUATION_COUNT:
             for k in range(random_count):
                 point[k] -= 0.7 * step[k]
@@ -101,60 +118,63 @@ def fit_proposals(
         _locate_centres(layout, work)
 
 
+@compile_function
+def transform_draws(layout: Layout, work: Workspace) -> None:
+    """Write each candidate's coefficients at each draw, and start their log-weights."""
+    if not layout.random_count:
+        store_wide(work.log_weights, 0, fill_tile(0, WIDE))
+        return
+    for lane in range(0, work.lane_count, LANE_COUNT):
+        log_determinant = fill_tile(0, 1)
+        for k in range(layout.random_count):
+            log_determinant += log(load_lanes(work.factor, k * layout.random_count + k, lane))
+        for draw in range(0, work.draw_count, TILE_SIZE):
+            log_weights = log_determinant + _transform_draw_tile(layout, work, draw, lane)
+            store_tile(work.log_weights + (draw * WIDTH + lane), WIDTH, log_weights)
+
+
 @inline_function
-def transform_draw(layout: Layout, work: Workspace, draw: Pointer, coefficients: Pointer) -> Tile:
-    """Write each candidate's coefficients (K, WIDTH) for a draw, and return their log-prior."""
+def _transform_draw_tile(layout: Layout, work: Workspace, draw: int, lane: int) -> Tile:
+    """Write the coefficients of a tile of draws for 16 candidates, and return their log-prior."""
     random_count = layout.random_count
-    squared_norm = fill_tile(0, WIDE)
+    squared_norm = fill_tile(0, TILE_SIZE)
     for k in range(random_count - 1, -1, -1):
-        deviation = _substitute_backward(
-            layout, work, k, fill_tile(draw[k], WIDE), work.by_coefficient
-        )
-        point = load_wide(work.means, k) + deviation
+        index = draw * random_count + k
+        deviation = broadcast_tile(work.draws + index, TILE_SIZE, random_count)
+        for m in range(random_count - 1, k, -1):
+            factor = load_lanes(work.factor, m * random_count + k, lane)
+            deviation -= factor * load_draw_tile(work.by_coefficient, m)
+        deviation *= load_lanes(work.factor, k * random_count + k, lane)
+        point = load_lanes(work.means, k, lane) + deviation
         squared_norm += point * point
-        change = load_wide(work.spreads, k) * deviation
+        centre, spread = load_lanes(work.centres, k, lane), load_lanes(work.spreads, k, lane)
+        change, target = spread * deviation, work.draw_coefficients + (index * WIDTH + lane)
         if layout.exponential_signs[k]:
             growth = exp(minimum(change, _MAX_EXPONENT))
-            store_wide(coefficients, k, load_wide(work.centres, k) * growth)
+            store_tile(target, random_count * WIDTH, centre * growth)
             # The data tie other coefficients to this one, not to its logarithm, so they follow a
             # curved ridge. The map stays triangular, and its determinant unchanged.
-            deviation += (growth - 1 - change) / maximum(load_wide(work.spreads, k), 1e-2)
+            deviation += (growth - 1 - change) * (1 / maximum(spread, 1e-2))
         else:
-            store_wide(coefficients, k, load_wide(work.centres, k) + change)
-        store_wide(work.by_coefficient, k, deviation)
+            store_tile(target, random_count * WIDTH, centre + change)
+        store_draw_tile(work.by_coefficient, k, deviation)
     return -0.5 * squared_norm
-
-
-@inline_function
-def _substitute_backward(
-    layout: Layout, work: Workspace, k: int, right_side: Tile, solution: Pointer
-) -> Tile:
-    """Return row k of the solution of factor.T @ x = right side, given its later rows."""
-    column = work.factor + k * WIDTH
-    for m in range(layout.random_count - 1, k, -1):
-        right_side -= load_wide(column, m * layout.random_count) * load_wide(solution, m)
-    return right_side * load_wide(column, k * layout.random_count)
 
 
 @compile_function
 def _locate_centres(layout: Layout, work: Workspace) -> None:
-    for k in range(layout.random_count - 1, -1, -1):
-        mean = _substitute_backward(layout, work, k, load_wide(work.means, k), work.means)
+    random_count = layout.random_count
+    for k in range(random_count - 1, -1, -1):
+        mean = load_wide(work.means, k)
+        for m in range(random_count - 1, k, -1):
+            mean -= load_wide(work.factor, m * random_count + k) * load_wide(work.means, m)
+        mean *= load_wide(work.factor, k * random_count + k)
         store_wide(work.means, k, mean)
         centre = load_wide(work.locations, k) + load_wide(work.spreads, k) * mean
         if layout.exponential_signs[k]:
             store_wide(work.exponents, k, centre)
             centre = layout.exponential_signs[k] * exp(minimum(centre, _MAX_EXPONENT))
         store_wide(work.centres, k, centre)
-
-
-@inline_function
-def compute_log_determinants(layout: Layout, work: Workspace) -> Tile:
-    """Return the logarithm of the Jacobian determinant of u by the draw."""
-    total = fill_tile(0, WIDE)
-    for k in range(layout.random_count):
-        total += log(load_wide(work.factor, k * layout.random_count + k))
-    return total
 
 
 @compile_function
@@ -202,6 +222,38 @@ def compute_base_utilities(
             coefficient = work.coefficients[layout.term_coefficients[term]]
             utility += coefficient * load_vector(block + layout.term_offsets[term], 0)
         store_vector(work.base_utilities, j, utility)
+
+
+@compile_function
+def _save_expansion(layout: Layout, work: Workspace, saved: Pointer) -> None:
+    gradient = saved + layout.coefficient_count
+    information = gradient + layout.random_count
+    for m in range(layout.coefficient_count):
+        saved[m] = work.coefficients[m]
+    for k in range(layout.random_count):
+        gradient[k] = work.gradient[k]
+    for index in range(layout.coefficient_count * layout.random_count):
+        information[index] = work.information[index]
+
+
+@compile_function
+def _restore_expansion(layout: Layout, work: Workspace, scales: Pointer, saved: Pointer) -> bool:
+    """Move the saved expansion to work.coefficients, or return False if that is too far."""
+    gradient = saved + layout.coefficient_count
+    information = gradient + layout.random_count
+    drift = 0.0
+    for m in range(layout.coefficient_count - 1):
+        drift += scales[m] * abs(work.coefficients[m] - saved[m])
+    if not drift < _MAX_UTILITY_DRIFT:
+        return False
+    for k in range(layout.random_count):
+        slope = gradient[k]
+        for m in range(layout.coefficient_count - 1):
+            index = m * layout.random_count + k
+            work.information[index] = information[index]
+            slope -= information[index] * (work.coefficients[m] - saved[m])
+        work.gradient[k] = slope
+    return True
 
 
 @compile_function

@@ -8,11 +8,7 @@ from typing import Any, NamedTuple
 from numba import njit
 
 from choiceledger.model.kernel.draws import draw_uniform, generate_draws
-from choiceledger.model.kernel.proposals import (
-    compute_log_determinants,
-    fit_proposals,
-    transform_draw,
-)
+from choiceledger.model.kernel.proposals import fit_proposals, transform_draws
 from choiceledger.model.kernel.simd import (
     Pointer,
     absolute,
@@ -51,6 +47,9 @@ class Residents(NamedTuple):
     block_offsets: Pointer
     trip_counts: Pointer
     attribute_totals: Pointer  # (resident_count, 2, C): `Design.compute_attribute_totals`.
+    constant_attributes: Pointer  # `Design.find_constant_attributes`.
+    attribute_scales: Pointer  # (resident_count, C - 1): standard deviations within a trip.
+    expansions: Pointer  # (resident_count, expansion_length); NaN before the first query.
     modes: Pointer  # (resident_count, K)
     retained_draws: Pointer  # (resident_count, K): quantiles; NaN before the first query.
 
@@ -87,18 +86,15 @@ def _has_small_residuals(layout: Layout, work: Workspace) -> bool:
 def _compute_log_weights(
     layout: Layout, work: Workspace, residents: Residents, batch: Batch, index: int, factorize: bool
 ) -> bool:
-    row, draw_count, random_count = batch.rows[index], work.draw_count, layout.random_count
+    row, random_count = batch.rows[index], layout.random_count
     retained = residents.retained_draws + row * random_count
     generate_draws(work, random_count, retained, batch.random_states + index)
-    log_determinants = compute_log_determinants(layout, work)
-    for draw in range(draw_count):
-        coefficients = work.draw_coefficients + draw * random_count * WIDTH
-        log_priors = transform_draw(layout, work, work.draws + draw * random_count, coefficients)
-        store_wide(work.log_weights, draw, log_priors + log_determinants)
+    transform_draws(layout, work)
     blocks = residents.blocks + residents.block_offsets[row] * layout.block_length
     trip_count = residents.trip_counts[row]
     if factorize:
-        return bool(add_factorized_log_likelihoods(layout, work, blocks, trip_count))
+        constants = residents.constant_attributes + row * layout.term_count
+        return bool(add_factorized_log_likelihoods(layout, work, blocks, trip_count, constants))
     add_direct_log_likelihoods(layout, work, blocks, trip_count)
     return True
 
@@ -148,7 +144,10 @@ def _score_resident(
         first_block = residents.block_offsets[row]
         blocks = residents.blocks + first_block * layout.block_length
         block_count = residents.block_offsets[row + 1] - first_block
-        fit_proposals(layout, work, blocks, block_count, residents.modes + row * random_count)
+        scales = residents.attribute_scales + row * (layout.coefficient_count - 1)
+        saved = residents.expansions + row * layout.expansion_length
+        mode = residents.modes + row * random_count
+        fit_proposals(layout, work, blocks, block_count, scales, saved, mode)
         # Without a retained draw, a first pass supplies one.
         pass_count += math.isnan(retained[0])
     factorize = batch.may_factorize and _has_small_residuals(layout, work)

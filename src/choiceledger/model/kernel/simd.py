@@ -35,6 +35,8 @@ inline_function = njit(forceinline=True, **_OPTIONS)
 
 _FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
 _INTEGERS = ir.VectorType(ir.IntType(32), LANE_COUNT)
+# A minimax fit to exp(x) on |x| <= log(2) / 2, with relative error 1.1e-7.
+_EXP_COEFFICIENTS = (1.0, 1.0, 0.49999231, 0.16667114, 0.04189012, 0.00831252)
 
 
 class _TileType(types.Type):  # type: ignore[misc]
@@ -89,9 +91,18 @@ def _emit_exp(builder: Any, value: Any) -> Any:
     biased = _emit_fma(builder, value, _FLOATS(1 / math.log(2)), bias)
     remainder = _emit_fma(builder, builder.fsub(biased, bias), _FLOATS(-math.log(2)), value)
     power = builder.bitcast(builder.shl(builder.bitcast(biased, _INTEGERS), _INTEGERS(23)), _FLOATS)
-    # A minimax fit on |remainder| <= log(2) / 2, with relative error 1.1e-7.
-    coefficients = (1.0, 1.0, 0.49999231, 0.16667114, 0.04189012, 0.00831252)
-    return builder.fmul(_emit_polynomial(builder, remainder, coefficients), power)
+    return builder.fmul(_emit_polynomial(builder, remainder, _EXP_COEFFICIENTS), power)
+
+
+def _emit_exp2(builder: Any, value: Any) -> Any:
+    # In base 2 the range reduction and the scaling need no multiplier, which is the busiest unit.
+    bias = _FLOATS(1.5 * 2**23)
+    biased = builder.fadd(value, bias)
+    remainder = builder.fsub(value, builder.fsub(biased, bias))
+    coefficients = tuple(factor * math.log(2) ** n for n, factor in enumerate(_EXP_COEFFICIENTS))
+    bits = builder.bitcast(_emit_polynomial(builder, remainder, coefficients), _INTEGERS)
+    exponent = builder.shl(builder.bitcast(biased, _INTEGERS), _INTEGERS(23))
+    return builder.bitcast(builder.add(bits, exponent), _FLOATS)
 
 
 def _emit_log(builder: Any, value: Any) -> Any:
@@ -166,8 +177,8 @@ equal = _define_binary(
 absolute = _define_unary(lambda builder, x: _emit_call(builder, "llvm.fabs.v16f32", _FLOATS, x))
 sqrt = _define_unary(lambda builder, x: _emit_call(builder, "llvm.sqrt.v16f32", _FLOATS, x))
 log = _define_unary(_emit_log)
-# Valid for |x| < 87.
-exp_bounded = _define_unary(_emit_exp)
+# 2**x; valid for |x| < 125.
+exp2 = _define_unary(_emit_exp2)
 # Valid for x < 87; exactly 0 below -88.
 exp = _define_unary(
     lambda builder, x: _emit_exp(builder, _emit_maximum(builder, _FLOATS(-88.0), x))
@@ -253,18 +264,20 @@ multiply_vectors = _define_fold(lambda builder, left, right: builder.fmul(left, 
 maximize_vectors = _define_fold(_emit_maximum)
 
 
-def _define_reduction(name: str, *initial_values: Any) -> Any:
+def _define_reduction(emit: Callable[..., Any]) -> Any:
     def lower(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        operands = (*initial_values, builder.extract_value(arguments[0], 0))
-        function = f"llvm.vector.reduce.{name}.v16f32"
-        return _emit_call(builder, function, ir.FloatType(), *operands, fastmath=["reassoc", "nsz"])
+        vector = builder.extract_value(arguments[0], 0)
+        for distance in (8, 4, 2, 1):
+            partners = _INTEGERS([lane ^ distance for lane in range(LANE_COUNT)])
+            vector = emit(builder, vector, builder.shuffle_vector(vector, vector, partners))
+        return builder.extract_element(vector, ir.IntType(32)(0))
 
     return intrinsic(lambda _, vector: (types.float32(_TileType(1)), lower))
 
 
 # Combine the lanes of one vector into a number.
-add_lanes = _define_reduction("fadd", ir.FloatType()(0))
-maximize_lanes = _define_reduction("fmax")
+add_lanes = _define_reduction(lambda builder, left, right: builder.fadd(left, right))
+maximize_lanes = _define_reduction(_emit_maximum)
 
 
 @type_callable(operator.add)

@@ -11,9 +11,10 @@ which needs no exponential per (trip, candidate, draw). The residual enters by a
 expansion whose first order is exact, so both loops give the same slopes.
 """
 
+import math
+
 from choiceledger.model.kernel.proposals import compute_base_utilities
 from choiceledger.model.kernel.simd import (
-    HAS_AVX512,
     LANE_COUNT,
     Pointer,
     Tile,
@@ -22,7 +23,7 @@ from choiceledger.model.kernel.simd import (
     broadcast_tile,
     compile_function,
     exp,
-    exp_bounded,
+    exp2,
     fill_tile,
     inline_function,
     load_tile,
@@ -35,21 +36,24 @@ from choiceledger.model.kernel.simd import (
 )
 from choiceledger.model.kernel.workspace import (
     BLOCK_SIZE,
+    TILE_SIZE,
     WIDE,
     WIDTH,
     Layout,
     Workspace,
     add_to_vector,
+    load_draw_tile,
+    load_lanes,
     load_vector,
     load_wide,
+    store_draw_tile,
     store_vector,
     store_wide,
 )
 
-_TRIP_TILE = 8 if HAS_AVX512 else 4
-_DRAW_TILE = 4
-# The logarithm of a running product stays within this bound, and so within float32.
-_MAX_LOG_PRODUCT = 85.0
+# The base-2 logarithm of a running product stays within this bound, and so within float32.
+_MAX_LOG_PRODUCT = 122.0
+_LOG2_E = 1 / math.log(2)
 
 
 @compile_function
@@ -60,12 +64,12 @@ def add_direct_log_likelihoods(
     for first_trip in range(0, trip_count, BLOCK_SIZE):
         block = blocks + first_trip // BLOCK_SIZE * layout.block_length
         size = min(BLOCK_SIZE, trip_count - first_trip)
-        for trip in range(0, size, _TRIP_TILE):
+        for trip in range(0, size, TILE_SIZE):
             for lane in range(0, work.lane_count, LANE_COUNT):
                 for j in range(layout.alternative_count):
                     utility = _add_terms(
                         layout,
-                        fill_tile(0, _TRIP_TILE),
+                        fill_tile(0, TILE_SIZE),
                         block + trip,
                         layout.random_stops[j],
                         layout.term_starts[j + 1],
@@ -87,7 +91,7 @@ def add_direct_log_likelihoods(
 
 @compile_function
 def add_factorized_log_likelihoods(
-    layout: Layout, work: Workspace, blocks: Pointer, trip_count: int
+    layout: Layout, work: Workspace, blocks: Pointer, trip_count: int, constants: Pointer
 ) -> bool:
     """Return False, leaving the log-weights invalid, if utilities differ too much for float32."""
     random_count = layout.random_count
@@ -103,6 +107,7 @@ def add_factorized_log_likelihoods(
     for draw in range(work.draw_count):
         store_wide(work.log_weights, draw, load_wide(work.log_weights, draw) + chosen_changes)
         store_wide(work.products, draw, fill_tile(1, WIDE))
+    _fold_constant_terms(layout, work, constants)
     product_bound, diary_length = 0.0, -(-trip_count // BLOCK_SIZE) * layout.block_length
     for first_trip in range(0, trip_count, BLOCK_SIZE):
         block = blocks + first_trip // BLOCK_SIZE * layout.block_length
@@ -138,7 +143,7 @@ def _add_terms(
 ) -> Tile:
     """Add terms start:stop to the utilities of a tile of trips, with coefficients in lanes."""
     for term in range(start, stop):
-        features = broadcast_tile(trips + layout.term_offsets[term], _TRIP_TILE, 1)
+        features = broadcast_tile(trips + layout.term_offsets[term], TILE_SIZE, 1)
         utility += features * load_vector(coefficients + layout.term_coefficients[term] * stride, 0)
     return utility
 
@@ -154,11 +159,11 @@ def _exponentiate_utilities(
     stride = layout.alternative_count * LANE_COUNT
     chosen = trips + (layout.block_length - BLOCK_SIZE)
     total = 0 - add_vectors(peak)
-    for trip in range(_TRIP_TILE):
+    for trip in range(TILE_SIZE):
         total += load_vector(values + trip * stride, int(chosen[trip]))
-    denominator = fill_tile(0, _TRIP_TILE)
+    denominator = fill_tile(0, TILE_SIZE)
     for j in range(layout.alternative_count):
-        odds = exp(load_tile(values + j * LANE_COUNT, _TRIP_TILE, stride) - peak)
+        odds = exp(load_tile(values + j * LANE_COUNT, TILE_SIZE, stride) - peak)
         store_tile(values + j * LANE_COUNT, stride, odds)
         denominator += odds
     return total, denominator
@@ -171,11 +176,11 @@ def _evaluate_candidate_logits(
     """Return a block's log-likelihood at one draw, for the 16 candidates from `lane` on."""
     stride = layout.alternative_count * LANE_COUNT
     total, product = fill_tile(0, 1), fill_tile(1, 1)
-    for trip in range(0, size, _TRIP_TILE):
-        peak = fill_tile(-3e38, _TRIP_TILE)
+    for trip in range(0, size, TILE_SIZE):
+        peak = fill_tile(-3e38, TILE_SIZE)
         for j in range(layout.alternative_count):
             fixed = work.fixed_utilities + ((trip * layout.alternative_count + j) * WIDTH + lane)
-            utility = load_tile(fixed, _TRIP_TILE, layout.alternative_count * WIDTH)
+            utility = load_tile(fixed, TILE_SIZE, layout.alternative_count * WIDTH)
             start, stop = layout.term_starts[j], layout.random_stops[j]
             utility = _add_terms(
                 layout, utility, block + trip, start, stop, coefficients + lane, WIDTH
@@ -199,11 +204,11 @@ def _evaluate_incumbent_logits(
     coefficients = work.incumbent_draws + first_draw * layout.random_count
     gradients = work.draw_gradients + first_draw * layout.random_count
     total, product = fill_tile(0, 1), fill_tile(1, 1)
-    for trip in range(0, size, _TRIP_TILE):
+    for trip in range(0, size, TILE_SIZE):
         trips, values = block + trip, work.probabilities + trip * stride
-        peak = fill_tile(-3e38, _TRIP_TILE)
+        peak = fill_tile(-3e38, TILE_SIZE)
         for j in range(layout.alternative_count):
-            utility = broadcast_tile(work.base_utilities + (j * BLOCK_SIZE + trip), _TRIP_TILE, 1)
+            utility = broadcast_tile(work.base_utilities + (j * BLOCK_SIZE + trip), TILE_SIZE, 1)
             start, stop = layout.term_starts[j], layout.random_stops[j]
             utility = _add_terms(layout, utility, trips, start, stop, coefficients, LANE_COUNT)
             store_tile(values + j * LANE_COUNT, stride, utility)
@@ -213,10 +218,10 @@ def _evaluate_incumbent_logits(
         product *= multiply_vectors(denominator)
         reciprocal = 1 / denominator
         for j in range(layout.alternative_count):
-            probability = load_tile(values + j * LANE_COUNT, _TRIP_TILE, stride) * reciprocal
+            probability = load_tile(values + j * LANE_COUNT, TILE_SIZE, stride) * reciprocal
             store_tile(values + j * LANE_COUNT, stride, probability)
             for term in range(layout.term_starts[j], layout.random_stops[j]):
-                features = broadcast_tile(trips + layout.term_offsets[term], _TRIP_TILE, 1)
+                features = broadcast_tile(trips + layout.term_offsets[term], TILE_SIZE, 1)
                 expected = add_vectors(probability * features)
                 add_to_vector(gradients, layout.term_coefficients[term], 0 - expected)
     store_vector(work.lane_values, 0, total - log(product))
@@ -225,23 +230,52 @@ def _evaluate_incumbent_logits(
 
 
 @compile_function
+def _fold_constant_terms(layout: Layout, work: Workspace, constants: Pointer) -> None:
+    """Sum the changes of terms that all of a diary's trips share, and list the other terms.
+
+    Both give the logarithm in base 2 of the odds against alternative 0.
+    """
+    count = 0
+    for j in range(layout.alternative_count):
+        scale = _LOG2_E if j else -_LOG2_E
+        total = fill_tile(0, WIDE)
+        for term in range(layout.term_starts[j], layout.parameter_stops[j]):
+            change = scale * load_wide(work.changes, layout.term_coefficients[term])
+            if math.isnan(constants[term - j]):
+                work.varying_offsets[count] = layout.term_offsets[term]
+                store_wide(work.varying_changes, count, change)
+                count += 1
+            else:
+                total += constants[term - j] * change
+        store_wide(work.constant_changes, j, total)
+        work.varying_starts[j + 1] = count
+
+
+@inline_function
+def _add_changes(work: Workspace, total: Tile, trips: Pointer, j: int, lane: int) -> Tile:
+    total += load_lanes(work.constant_changes, j, lane)
+    for term in range(work.varying_starts[j], work.varying_starts[j + 1]):
+        features = broadcast_tile(trips + work.varying_offsets[term], TILE_SIZE, 1)
+        total += features * load_lanes(work.varying_changes, term, lane)
+    return total
+
+
+@compile_function
 def _compute_odds_changes(layout: Layout, work: Workspace, block: Pointer, size: int) -> float:
     """Compute the change in each alternative's odds against alternative 0, by candidate.
 
-    Returns a bound on the magnitude of the logarithm of the block's product of ratios.
+    Returns a bound on the magnitude of the base-2 logarithm of the block's product of ratios.
     """
     stride = layout.alternative_count * WIDTH
-    bound, zero = fill_tile(0, 1), fill_tile(0, _TRIP_TILE)
+    bound, zero = fill_tile(0, 1), fill_tile(0, TILE_SIZE)
     for lane in range(0, work.lane_count, LANE_COUNT):
-        lane_bound, changes = fill_tile(0, 1), work.changes + lane
-        for trip in range(0, size, _TRIP_TILE):
+        lane_bound = fill_tile(0, 1)
+        for trip in range(0, size, TILE_SIZE):
             trips, odds = block + trip, work.fixed_utilities + (trip * stride + lane)
-            stop = layout.parameter_stops[0]
-            reference = 0 - _add_terms(layout, zero, trips, 0, stop, changes, WIDTH)
+            reference = _add_changes(work, zero, trips, 0, lane)
             for j in range(1, layout.alternative_count):
-                start, stop = layout.term_starts[j], layout.parameter_stops[j]
-                change = _add_terms(layout, reference, trips, start, stop, changes, WIDTH)
-                store_tile(odds + j * WIDTH, stride, exp_bounded(change))
+                change = _add_changes(work, reference, trips, j, lane)
+                store_tile(odds + j * WIDTH, stride, exp2(change))
                 lane_bound += add_vectors(absolute(change))
         bound = maximum(bound, lane_bound)
     return float(maximize_lanes(bound))
@@ -251,24 +285,20 @@ def _compute_odds_changes(layout: Layout, work: Workspace, block: Pointer, size:
 def _multiply_ratios(layout: Layout, work: Workspace, size: int, products: Pointer) -> None:
     """The innermost loop: one multiply-add per (trip, alternative, candidate, draw)."""
     alternative_count = layout.alternative_count
-    for lane in range(0, work.lane_count, 2 * LANE_COUNT):
-        for draw in range(0, LANE_COUNT, _DRAW_TILE):
+    for lane in range(0, work.lane_count, LANE_COUNT):
+        for draw in range(0, LANE_COUNT, TILE_SIZE):
             target = products + (draw * WIDTH + lane)
-            low_product = load_tile(target, _DRAW_TILE, WIDTH)
-            high_product = load_tile(target + LANE_COUNT, _DRAW_TILE, WIDTH)
+            product = load_tile(target, TILE_SIZE, WIDTH)
             probabilities, odds = work.probabilities + draw, work.fixed_utilities + lane
             for _ in range(size):
-                low = high = broadcast_tile(probabilities, _DRAW_TILE, 1)
+                ratio = broadcast_tile(probabilities, TILE_SIZE, 1)
                 for j in range(1, alternative_count):
-                    probability = broadcast_tile(probabilities + j * LANE_COUNT, _DRAW_TILE, 1)
-                    low += probability * load_vector(odds + j * WIDTH, 0)
-                    high += probability * load_vector(odds + j * WIDTH, 1)
-                low_product *= low
-                high_product *= high
+                    probability = broadcast_tile(probabilities + j * LANE_COUNT, TILE_SIZE, 1)
+                    ratio += probability * load_vector(odds + j * WIDTH, 0)
+                product *= ratio
                 probabilities = probabilities + alternative_count * LANE_COUNT
                 odds = odds + alternative_count * WIDTH
-            store_tile(target, WIDTH, low_product)
-            store_tile(target + LANE_COUNT, WIDTH, high_product)
+            store_tile(target, WIDTH, product)
 
 
 @compile_function
@@ -287,19 +317,23 @@ def _add_residuals(layout: Layout, work: Workspace) -> None:
         for m in range(random_count):
             change -= work.information[k * random_count + m] * load_wide(work.changes, m)
         store_wide(work.gradient_changes, k, change)
-    for draw in range(work.draw_count):
-        coefficients = work.draw_coefficients + draw * random_count * WIDTH
-        first_index = draw // LANE_COUNT * random_count * LANE_COUNT + draw % LANE_COUNT
-        total = load_wide(work.log_weights, draw)
-        for k in range(random_count):
-            index = first_index + k * LANE_COUNT
-            residual = load_wide(coefficients, k) - work.incumbent_draws[index]
-            residual -= load_wide(work.changes, k)
-            store_wide(work.by_coefficient, k, residual)
-            information = work.information + k * random_count
-            slope = load_wide(work.gradient_changes, k) + work.draw_gradients[index]
-            slope -= 0.5 * information[k] * residual
-            for m in range(k):
-                slope -= information[m] * load_wide(work.by_coefficient, m)
-            total += slope * residual
-        store_wide(work.log_weights, draw, total)
+    for lane in range(0, work.lane_count, LANE_COUNT):
+        for draw in range(0, work.draw_count, TILE_SIZE):
+            first_index = draw // LANE_COUNT * random_count * LANE_COUNT + draw % LANE_COUNT
+            log_weights = work.log_weights + (draw * WIDTH + lane)
+            total = load_tile(log_weights, TILE_SIZE, WIDTH)
+            for k in range(random_count):
+                index = first_index + k * LANE_COUNT
+                coefficients = work.draw_coefficients + ((draw * random_count + k) * WIDTH + lane)
+                residual = load_tile(coefficients, TILE_SIZE, random_count * WIDTH)
+                residual -= broadcast_tile(work.incumbent_draws + index, TILE_SIZE, 1)
+                residual -= load_lanes(work.changes, k, lane)
+                store_draw_tile(work.by_coefficient, k, residual)
+                information = work.information + k * random_count
+                slope = broadcast_tile(work.draw_gradients + index, TILE_SIZE, 1)
+                slope += load_lanes(work.gradient_changes, k, lane)
+                slope -= 0.5 * information[k] * residual
+                for m in range(k):
+                    slope -= information[m] * load_draw_tile(work.by_coefficient, m)
+                total += slope * residual
+            store_tile(log_weights, WIDTH, total)

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from choiceledger.model.design import Design, Terms
 from choiceledger.model.kernel.simd import (
+    HAS_AVX512,
     LANE_COUNT,
     Pointer,
     Tile,
@@ -23,6 +24,7 @@ from choiceledger.model.kernel.simd import (
 WIDTH = 64  # Candidates per query.
 WIDE = WIDTH // LANE_COUNT  # Vectors in a tile that holds one value per candidate.
 BLOCK_SIZE = LANE_COUNT  # Trips per block.
+TILE_SIZE = 8 if HAS_AVX512 else 4  # Trips or draws per tile.
 RANDOM_TILE = 6  # Random coefficients per tile of derivatives.
 _UNAVAILABLE_UTILITY = -1e37
 
@@ -38,6 +40,8 @@ class Layout(NamedTuple):
     random_count: int
     coefficient_count: int
     padded_random_count: int  # A multiple of RANDOM_TILE.
+    term_count: int  # Without the availability terms, which follow each alternative's own.
+    expansion_length: int  # Of the expansion point, the gradient and the information together.
     block_length: int
     term_starts: Pointer
     random_stops: Pointer
@@ -71,7 +75,7 @@ class Workspace(NamedTuple):
     means: Pointer  # (K, WIDTH)
     centres: Pointer  # (K, WIDTH): the coefficients of the draw 0.
     exponents: Pointer  # (K, WIDTH): the logarithms of lognormal centres.
-    by_coefficient: Pointer  # (K, WIDTH): intermediate values of one draw.
+    by_coefficient: Pointer  # (K, TILE_SIZE, 16) or (K, WIDTH): intermediate values.
     # Draws.
     strata: Pointer  # (R,)
     quantiles: Pointer  # (R, K)
@@ -80,6 +84,10 @@ class Workspace(NamedTuple):
     shared_log_weights: Pointer  # (R,): the part of the log-weight that all candidates share.
     log_weights: Pointer  # (R, WIDTH): the rest.
     # The loops over trips.
+    constant_changes: Pointer  # (J, WIDTH): the change in utility that a resident's trips share.
+    varying_starts: Pointer  # (J + 1,): as `term_starts`, for the terms that vary by trip,
+    varying_offsets: Pointer  # (term_count,): their `term_offsets`,
+    varying_changes: Pointer  # (term_count, WIDTH): and their `changes`.
     base_utilities: Pointer  # (J, 16)
     fixed_utilities: Pointer  # (16, J, WIDTH)
     probabilities: Pointer  # (16, J, 16)
@@ -103,6 +111,8 @@ def build_layout(terms: Terms, alternative_count: int) -> Layout:
         terms.random_count,
         terms.coefficient_count,
         -(-terms.random_count // RANDOM_TILE) * RANDOM_TILE,
+        len(terms.features),
+        (terms.coefficient_count + 1) * (terms.random_count + 1) - 1,
         (len(terms.expressions) + alternative_count + 1) * BLOCK_SIZE,
         np.searchsorted(keys, first_keys),
         np.searchsorted(keys, first_keys + terms.random_count),
@@ -141,10 +151,10 @@ def allocate_aligned(*shape: int) -> NDArray[np.float32]:
     return buffer[start : start + size].reshape(shape)
 
 
-def allocate_workspace(layout: Layout, candidate_count: int, draw_count: int) -> Workspace:
+def allocate_workspace(layout: Layout, draw_count: int) -> Workspace:
     alternative_count, random_count, coefficient_count, padded_count = layout[:4]
     return Workspace(
-        lane_count=-(-candidate_count // LANE_COUNT) * LANE_COUNT,
+        lane_count=WIDTH,
         draw_count=draw_count,
         locations=allocate_aligned(coefficient_count, WIDTH),
         spreads=allocate_aligned(random_count, WIDTH),
@@ -161,7 +171,7 @@ def allocate_workspace(layout: Layout, candidate_count: int, draw_count: int) ->
         jacobians=allocate_aligned(random_count, WIDTH),
         factor=allocate_aligned(random_count, random_count, WIDTH),
         means=allocate_aligned(random_count, WIDTH),
-        by_coefficient=allocate_aligned(random_count, WIDTH),
+        by_coefficient=allocate_aligned(random_count, TILE_SIZE, LANE_COUNT),
         centres=allocate_aligned(random_count, WIDTH),
         exponents=allocate_aligned(random_count, WIDTH),
         strata=np.zeros(draw_count, np.int64),
@@ -170,6 +180,10 @@ def allocate_workspace(layout: Layout, candidate_count: int, draw_count: int) ->
         draw_coefficients=allocate_aligned(draw_count, random_count, WIDTH),
         shared_log_weights=np.zeros(draw_count + draw_count % 2),
         log_weights=allocate_aligned(draw_count, WIDTH),
+        constant_changes=allocate_aligned(alternative_count, WIDTH),
+        varying_starts=np.zeros(alternative_count + 1, np.int64),
+        varying_offsets=np.zeros(layout.term_count, np.int64),
+        varying_changes=allocate_aligned(layout.term_count, WIDTH),
         base_utilities=allocate_aligned(alternative_count, BLOCK_SIZE),
         fixed_utilities=allocate_aligned(BLOCK_SIZE, alternative_count, WIDTH),
         probabilities=allocate_aligned(BLOCK_SIZE, alternative_count, LANE_COUNT),
@@ -204,3 +218,19 @@ def load_wide(pointer: Pointer, index: int) -> Tile:
 @inline_function
 def store_wide(pointer: Pointer, index: int, tile: Tile) -> None:
     store_tile(pointer + index * WIDTH, LANE_COUNT, tile)
+
+
+@inline_function
+def load_lanes(pointer: Pointer, index: int, lane: int) -> Tile:
+    """Load 16 candidates from row `index` of an array with one column per candidate."""
+    return load_tile(pointer + (index * WIDTH + lane), 1, 0)
+
+
+@inline_function
+def load_draw_tile(pointer: Pointer, index: int) -> Tile:
+    return load_tile(pointer + index * TILE_SIZE * LANE_COUNT, TILE_SIZE, LANE_COUNT)
+
+
+@inline_function
+def store_draw_tile(pointer: Pointer, index: int, tile: Tile) -> None:
+    store_tile(pointer + index * TILE_SIZE * LANE_COUNT, LANE_COUNT, tile)
