@@ -86,7 +86,9 @@ async def run_nodes(consortium, secret, node_indices, resident_count, credential
     )
     for index in node_indices:
         directory = credentials_directory / str(index)
-        consortium.issue_credentials(Role.NODE, f"scripted-{index}", directory, institution="none")
+        consortium.issue_credentials(
+            Role.NODE, f"scripted-{index}", directory, institution="none", is_renewal=True
+        )
         credentials = Credentials.load(directory)
         indices = range(index * resident_count, (index + 1) * resident_count)
         node = ScriptedNode(credentials, [create_resident(i, secret) for i in indices], generator)

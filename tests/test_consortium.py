@@ -105,3 +105,14 @@ def test_commands_give_changed_addresses_to_new_credentials(tmp_path):
     assert credentials.genesis_hash.hex() == created["genesis_hash"]
     assert credentials.operators == (Member("north", "a:1", "a:2"),)
     assert credentials.relay_addresses == ("b:2", "b:3")
+
+
+def test_name_is_issued_again_only_as_a_renewal_in_the_same_role(consortium, tmp_path):
+    arguments = ("issue", consortium.directory, "researcher", "lab", "--output")
+    run_command(*arguments, tmp_path / "first")
+    with pytest.raises(ChoiceLedgerError, match=r"'lab' was issued before.*--renew"):
+        run_command(*arguments, tmp_path / "second")
+    with pytest.raises(ChoiceLedgerError, match="'north' belongs to a holder with role operator"):
+        consortium.issue_credentials(Role.NODE, "north", tmp_path / "second", is_renewal=True)
+    assert not (tmp_path / "second").exists()
+    assert run_command(*arguments, tmp_path / "second", "--renew")["name"] == "lab"

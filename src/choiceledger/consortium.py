@@ -2,6 +2,7 @@
 
     authority-key.pem   the certificate authority's private key and certificate
     consortium.json     the genesis hash, and the addresses that new credentials receive
+    holders/NAME        the role under which each name has been issued
     operators/NAME/     each founding operator's directory, to be moved to its machine
 
 No running process reads this directory, so it can be kept offline.
@@ -74,24 +75,33 @@ class Consortium:
         institution: str = "",
         hosts: Sequence[str] = (),
         lifetime_days: int = DEFAULT_LIFETIME_DAYS,
+        is_renewal: bool = False,
     ) -> CertifiedKey:
         """Write OUTPUT_DIRECTORY/credentials/ with a new key, and client.toml for a client role.
 
         Credentials already there are renewed: they must have the same role and name, and they
         supply the institution and hosts unless those are given. An operator's certificate also
-        covers the host of its HTTP address.
+        covers the host of its HTTP address. Issuing a name again into any other directory needs
+        is_renewal, because the ledger takes all holders of a name for one party.
         """
+        validate_name(name)
         identity = Identity(Role(role), name, institution)
         previous_path = output_directory / CREDENTIALS_DIRECTORY_NAME / IDENTITY_FILE_NAME
         if previous_path.exists():
             previous_key = read_key(previous_path)
             identity = self._get_renewed_identity(identity, previous_key, output_directory)
             hosts = hosts or _read_hosts(previous_key.certificate)
+            is_renewal = True
+        holder_path = self.directory / "holders" / name
+        if holder_path.exists():
+            _require_renewal(identity, holder_path.read_text(), is_renewal)
         if identity.role == Role.OPERATOR:
             members = [member for member in self.profile.operators if member.name == name]
             hosts = [*(parse_address(member.http_address)[0] for member in members), *hosts]
         key = issue_certificate(self.authority, identity, hosts, lifetime_days)
         write_credentials(output_directory, key, self.authority.certificate_pem, self.profile)
+        holder_path.parent.mkdir(exist_ok=True)
+        write_file_atomically(holder_path, identity.role.encode(), 0o644)
         config_path = output_directory / "client.toml"
         if identity.role in CLIENT_ROLES and not config_path.exists():
             write_file_atomically(config_path, tomli_w.dumps({str(role): "."}).encode(), 0o644)
@@ -167,6 +177,16 @@ def validate_addresses(operators: Sequence[Member], relay_addresses: Sequence[st
         [(value, count)] = Counter(values).most_common(1)
         if count > 1:
             raise ConsortiumError(f"{kind} {value!r} is given {count} times")
+
+
+def _require_renewal(identity: Identity, issued_role: str, is_renewal: bool) -> None:
+    if issued_role != identity.role:
+        raise ConsortiumError(f"{identity.name!r} belongs to a holder with role {issued_role}")
+    if not is_renewal:
+        raise ConsortiumError(
+            f"{identity.name!r} was issued before; choose another name, "
+            "or pass --renew if this is the same holder"
+        )
 
 
 def _read_hosts(certificate: x509.Certificate) -> list[str]:

@@ -114,6 +114,7 @@ def addresses_command(
     help="A host name or IP address under which clients reach an operator. Repeatable.",
 )
 @click.option("--days", "lifetime_days", default=365, show_default=True, help="Validity period.")
+@click.option("--renew", "is_renewal", is_flag=True, help="Issue a known NAME to its holder again.")
 @json_option
 def issue_command(
     directory: Path,
@@ -123,6 +124,7 @@ def issue_command(
     institution: str,
     hosts: tuple[str, ...],
     lifetime_days: int,
+    is_renewal: bool,
     as_json: bool,
 ) -> None:
     """Issue or renew the credentials of NAME with the authority in DIRECTORY."""
@@ -136,6 +138,7 @@ def issue_command(
         institution=institution,
         hosts=hosts,
         lifetime_days=lifetime_days,
+        is_renewal=is_renewal,
     )
     identity = read_identity(key.certificate_der)
     expires_at = key.certificate.not_valid_after_utc
