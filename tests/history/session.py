@@ -26,8 +26,7 @@ OK, NOT_SENT, NO_ANSWER = "ok", "not_sent", "no_answer"
 
 @dataclass(frozen=True)
 class Response:
-    """outcome is _LOGGED_LAG_SECONDS = 0.1
-    OK, NOT_SENT, NO_ANSWER or the operator's error code."""
+    """outcome is OK, NOT_SENT, NO_ANSWER or the operator's error code."""
 
     outcome: str
     body: Any = None
