@@ -10,6 +10,9 @@ from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS
 from choiceledger.search import records
 
+# tomllib takes time and memory quadratic in the parts of a dotted key, which lie on one line.
+_MAX_PERIODS_PER_LINE = 512
+
 
 def get_own_job(call: Call, job_id: str) -> Job:
     """Another researcher's job is reported exactly as a job that does not exist."""
@@ -54,6 +57,11 @@ def create_task(call: Call, request: api.TaskRequest) -> records.Task:
 
 
 def create_fit_task(call: Call, request: api.FitRequest) -> records.FitTask:
+    if any(line.count(".") > _MAX_PERIODS_PER_LINE for line in request.model.split("\n")):
+        raise HttpError(
+            HttpErrorCode.BAD_REQUEST,
+            f"a line of the model has more than {_MAX_PERIODS_PER_LINE} periods; split it",
+        )
     start_values, start_covariance = {}, b""
     if request.start_from is not None:
         job, _, estimate = _get_finished_fit(call, request.start_from)
