@@ -31,6 +31,7 @@ from choiceledger.model.kernel.simd import (
 )
 from choiceledger.model.kernel.workspace import (
     WIDTH,
+    Workspace,
     allocate_workspace,
     build_layout,
 )
@@ -81,7 +82,7 @@ TimedModel().fit(
 
 
 @numba.njit
-def run_multiply_add_chains(work):
+def run_multiply_add_chains(work: Workspace) -> None:
     values = get_pointers(work).products
     chains, factor = load_tile(values, CHAIN_COUNT, LANE_COUNT), load_tile(values, 1, 0)
     for _ in range(CHAIN_LENGTH):

@@ -123,6 +123,19 @@ def test_distant_candidate_does_not_saturate(fixed_value):
         np.testing.assert_allclose(differences, expected - expected[:, :1], rtol=1e-5)
 
 
+@pytest.mark.parametrize("distant_count", [1, 4, 9])
+def test_candidates_with_a_much_smaller_spread_match_the_oracle(distant_count):
+    problem = Problem([FIXED, NORMAL], [20, 60, 150] * 2)
+    near = problem.truth + STEP * np.vstack([np.zeros(3), np.eye(3)])
+    distant = [[-0.4 - 0.05 * index, 0.3, 0.002 * index] for index in range(distant_count)]
+    candidates = np.vstack([near[:2], distant, near[2:]])
+    # The oracle keeps only the points that matter to its first candidate.
+    expected = np.hstack([problem.compute_log_likelihoods(row[np.newaxis]) for row in candidates])
+    scores = score_all(create_evaluator(problem), candidates, 1024)
+    np.testing.assert_allclose(scores.log_likelihoods, expected[:, 0], atol=0.005)
+    np.testing.assert_allclose(scores.differences, expected - expected[:, :1], atol=0.005)
+
+
 def test_scores_follow_a_jump_of_the_incumbent_and_changing_rows():
     problem, candidates, expected = prepare_regime("typical")
     evaluator = create_evaluator(problem)

@@ -120,17 +120,17 @@ def fit_proposals(
 
 @compile_function
 def transform_draws(layout: Layout, work: Workspace) -> None:
-    """Write each candidate's coefficients at each draw, and start their log-weights."""
+    """Write each candidate's coefficients at each draw, and their log-priors."""
     if not layout.random_count:
-        store_wide(work.log_weights, 0, fill_tile(0, WIDE))
+        store_wide(work.log_priors, 0, fill_tile(0, WIDE))
         return
     for lane in range(0, work.lane_count, LANE_COUNT):
         log_determinant = fill_tile(0, 1)
         for k in range(layout.random_count):
             log_determinant += log(load_lanes(work.factor, k * layout.random_count + k, lane))
         for draw in range(0, work.draw_count, TILE_SIZE):
-            log_weights = log_determinant + _transform_draw_tile(layout, work, draw, lane)
-            store_tile(work.log_weights + (draw * WIDTH + lane), WIDTH, log_weights)
+            log_priors = log_determinant + _transform_draw_tile(layout, work, draw, lane)
+            store_tile(work.log_priors + (draw * WIDTH + lane), WIDTH, log_priors)
 
 
 @inline_function

@@ -17,13 +17,12 @@ from choiceledger.model.kernel.simd import (
     fill_tile,
     get_pointers,
     log,
-    maximize_lanes,
-    maximize_vectors,
     maximum,
 )
 from choiceledger.model.kernel.trips import (
     add_direct_log_likelihoods,
     add_factorized_log_likelihoods,
+    replace_log_ratios,
 )
 from choiceledger.model.kernel.workspace import (
     WIDE,
@@ -38,6 +37,8 @@ from choiceledger.model.kernel.workspace import (
 _MAX_SCALE_CHANGE = 0.35
 # unless the rescaling changes the log-likelihood by less than about half of this.
 _NEGLIGIBLE_RESIDUAL = 1e-5
+# Other candidates are evaluated one by one. Beyond this share, the direct loop is used for all.
+_MAX_DISTANT_SHARE = 0.25
 
 
 class Residents(NamedTuple):
@@ -66,20 +67,23 @@ class Batch(NamedTuple):
 
 
 @compile_function
-def _has_small_residuals(layout: Layout, work: Workspace) -> bool:
+def _count_distant_candidates(layout: Layout, work: Workspace) -> int:
+    """Fill in work.distances, and return the number of positive ones."""
+    distances = fill_tile(0, WIDE)
     for k in range(layout.random_count):
         diagonal = k * layout.random_count + k
         scale = load_wide(work.spreads, k) * load_wide(work.factor, diagonal)
         if layout.exponential_signs[k]:
             scale *= absolute(load_wide(work.centres, k))
         store_wide(work.lane_values, 0, scale)
-        change = maximize_lanes(maximize_vectors(absolute(scale - work.lane_values[0])))
-        if (
-            change > _MAX_SCALE_CHANGE * work.lane_values[0]
-            and change * change * work.information[diagonal] > _NEGLIGIBLE_RESIDUAL
-        ):
-            return False
-    return True
+        negligible_change = math.sqrt(_NEGLIGIBLE_RESIDUAL / abs(work.information[diagonal]))
+        limit = max(_MAX_SCALE_CHANGE * work.lane_values[0], negligible_change)
+        distances = maximum(absolute(scale - work.lane_values[0]) - limit, distances)
+    store_wide(work.distances, 0, distances)
+    count = 0
+    for candidate in range(WIDTH):
+        count += work.distances[candidate] > 0
+    return count
 
 
 @compile_function
@@ -92,40 +96,46 @@ def _compute_log_weights(
     transform_draws(layout, work)
     blocks = residents.blocks + residents.block_offsets[row] * layout.block_length
     trip_count = residents.trip_counts[row]
-    if factorize:
-        constants = residents.constant_attributes + row * layout.term_count
-        return bool(add_factorized_log_likelihoods(layout, work, blocks, trip_count, constants))
-    add_direct_log_likelihoods(layout, work, blocks, trip_count)
+    for draw in range(work.draw_count):
+        work.log_likelihoods[draw] = 0
+        store_wide(work.log_ratios, draw, fill_tile(0, WIDE))
+    if not factorize:
+        add_direct_log_likelihoods(layout, work, blocks, trip_count)
+        return True
+    constants = residents.constant_attributes + row * layout.term_count
+    if not add_factorized_log_likelihoods(layout, work, blocks, trip_count, constants):
+        return False
+    for candidate in range(work.lane_count):
+        if work.distances[candidate] > 0:
+            replace_log_ratios(layout, work, blocks, trip_count, candidate)
     return True
 
 
 @compile_function
 def _reduce_log_weights(work: Workspace, batch: Batch, index: int) -> int:
     """Write a resident's results, and return a draw chosen by its weight under candidate 0."""
-    draw_count = work.draw_count
+    draw_count, weights = work.draw_count, work.log_ratios  # Overwritten in two passes.
     shared_peak = -math.inf
     for draw in range(draw_count):
+        work.shared_log_weights[draw] += work.log_likelihoods[draw]
         shared_peak = max(shared_peak, work.shared_log_weights[draw])
     peak = fill_tile(-3e38, WIDE)
     for draw in range(draw_count):
-        log_weight = load_wide(work.log_weights, draw) + (
-            work.shared_log_weights[draw] - shared_peak
-        )
-        store_wide(work.log_weights, draw, log_weight)
+        log_weight = load_wide(work.log_priors, draw) + load_wide(work.log_ratios, draw)
+        log_weight += work.shared_log_weights[draw] - shared_peak
+        store_wide(weights, draw, log_weight)
         peak = maximum(peak, log_weight)
     total = fill_tile(0, WIDE)
     for draw in range(draw_count):
-        total += exp(load_wide(work.log_weights, draw) - peak)
-        store_wide(work.log_weights, draw, total)
+        total += exp(load_wide(weights, draw) - peak)
+        store_wide(weights, draw, total)
     store_wide(work.lane_values, 0, peak + log(total) + 0 * total)  # log drops a NaN.
     batch.log_likelihoods[index] = shared_peak + work.lane_values[0]
     store_wide(batch.differences, index, load_wide(work.lane_values, 0) - work.lane_values[0])
-    threshold = (
-        draw_uniform(batch.random_states + index) * work.log_weights[(draw_count - 1) * WIDTH]
-    )
+    threshold = draw_uniform(batch.random_states + index) * weights[(draw_count - 1) * WIDTH]
     selected = 0
     for draw in range(draw_count - 1):
-        selected += work.log_weights[draw * WIDTH] < threshold
+        selected += weights[draw * WIDTH] < threshold
     return selected
 
 
@@ -150,7 +160,9 @@ def _score_resident(
         fit_proposals(layout, work, blocks, block_count, scales, saved, mode)
         # Without a retained draw, a first pass supplies one.
         pass_count += math.isnan(retained[0])
-    factorize = batch.may_factorize and _has_small_residuals(layout, work)
+    factorize = batch.may_factorize and (
+        _count_distant_candidates(layout, work) <= _MAX_DISTANT_SHARE * work.lane_count
+    )
     while pass_count:
         if _compute_log_weights(layout, work, residents, batch, index, factorize):
             selected = _reduce_log_weights(work, batch, index)

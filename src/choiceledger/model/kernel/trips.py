@@ -1,4 +1,4 @@
-"""The loops over trips. Each adds log P(diary | candidate, draw) to the log-weights.
+"""The loops over trips. Each adds log P(diary | candidate, draw) to log_likelihoods and log_ratios.
 
 The direct loop evaluates every logit in the log domain. The factorized loop is several times
 faster: it splits a candidate's coefficients at a draw into candidate 0's coefficients at that
@@ -84,28 +84,27 @@ def add_direct_log_likelihoods(
                 total = _evaluate_candidate_logits(layout, work, block, size, coefficients, lane)
                 store_vector(work.lane_values + lane, 0, total)
             # Candidate 0's total goes to float64, so that long diaries keep their precision.
-            work.shared_log_weights[draw] += work.lane_values[0]
+            work.log_likelihoods[draw] += work.lane_values[0]
             change = load_wide(work.lane_values, 0) - work.lane_values[0]
-            store_wide(work.log_weights, draw, load_wide(work.log_weights, draw) + change)
+            store_wide(work.log_ratios, draw, load_wide(work.log_ratios, draw) + change)
 
 
 @compile_function
 def add_factorized_log_likelihoods(
     layout: Layout, work: Workspace, blocks: Pointer, trip_count: int, constants: Pointer
 ) -> bool:
-    """Return False, leaving the log-weights invalid, if utilities differ too much for float32."""
+    """Return False, leaving the results invalid, if utilities differ too much for float32."""
     random_count = layout.random_count
     for k in range(random_count):
         store_wide(work.changes, k, load_wide(work.centres, k) - work.centres[k * WIDTH])
-        for draw in range(work.draw_count):
-            index = (draw // LANE_COUNT * random_count + k) * LANE_COUNT + draw % LANE_COUNT
-            work.incumbent_draws[index] = work.draw_coefficients[(draw * random_count + k) * WIDTH]
-            work.draw_gradients[index] = work.chosen_totals[k]
+        for index in range(k, work.draw_count // LANE_COUNT * random_count, random_count):
+            store_vector(work.draw_gradients, index, fill_tile(work.chosen_totals[k], 1))
+    _select_candidate(layout, work, 0)
     chosen_changes = fill_tile(0, WIDE)
     for k in range(layout.coefficient_count - 1):
         chosen_changes += work.relative_totals[k] * load_wide(work.changes, k)
     for draw in range(work.draw_count):
-        store_wide(work.log_weights, draw, load_wide(work.log_weights, draw) + chosen_changes)
+        store_wide(work.log_ratios, draw, chosen_changes)
         store_wide(work.products, draw, fill_tile(1, WIDE))
     _fold_constant_terms(layout, work, constants)
     product_bound, diary_length = 0.0, -(-trip_count // BLOCK_SIZE) * layout.block_length
@@ -124,11 +123,31 @@ def add_factorized_log_likelihoods(
         product_bound += block_bound
         compute_base_utilities(layout, work, block, layout.random_stops)
         for first_draw in range(0, work.draw_count, LANE_COUNT):
-            _evaluate_incumbent_logits(layout, work, block, size, first_draw)
+            _evaluate_draw_logits(layout, work, block, size, first_draw, work.log_likelihoods)
             _multiply_ratios(layout, work, size, work.products + first_draw * WIDTH)
     _flush_products(work)
     _add_residuals(layout, work)
     return True
+
+
+@compile_function
+def replace_log_ratios(
+    layout: Layout, work: Workspace, blocks: Pointer, trip_count: int, candidate: int
+) -> None:
+    """After the factorized loop, evaluate the logits of one candidate that it cannot serve."""
+    _select_candidate(layout, work, candidate)
+    for draw in range(work.draw_count):
+        work.candidate_totals[draw] = -work.log_likelihoods[draw]
+    for first_trip in range(0, trip_count, BLOCK_SIZE):
+        block = blocks + first_trip // BLOCK_SIZE * layout.block_length
+        size = min(BLOCK_SIZE, trip_count - first_trip)
+        compute_base_utilities(layout, work, block, layout.random_stops)
+        for first_draw in range(0, work.draw_count, LANE_COUNT):
+            _evaluate_draw_logits(layout, work, block, size, first_draw, work.candidate_totals)
+    for draw in range(work.draw_count):
+        work.log_ratios[draw * WIDTH + candidate] = work.candidate_totals[draw]
+    # The next resident's expansion reads candidate 0's coefficients.
+    _select_candidate(layout, work, 0)
 
 
 @inline_function
@@ -196,12 +215,25 @@ def _evaluate_candidate_logits(
 
 
 @compile_function
-def _evaluate_incumbent_logits(
-    layout: Layout, work: Workspace, block: Pointer, size: int, first_draw: int
+def _select_candidate(layout: Layout, work: Workspace, candidate: int) -> None:
+    """Copy one candidate's coefficients for `_evaluate_draw_logits`, with draws in lanes."""
+    random_count = layout.random_count
+    for k in range(random_count, layout.coefficient_count):
+        work.coefficients[k] = work.locations[k * WIDTH + candidate]
+    for draw in range(work.draw_count):
+        source = work.draw_coefficients + (draw * random_count * WIDTH + candidate)
+        first_index = draw // LANE_COUNT * random_count * LANE_COUNT + draw % LANE_COUNT
+        for k in range(random_count):
+            work.selected_draws[first_index + k * LANE_COUNT] = source[k * WIDTH]
+
+
+@compile_function
+def _evaluate_draw_logits(
+    layout: Layout, work: Workspace, block: Pointer, size: int, first_draw: int, totals: Pointer
 ) -> None:
-    """Compute candidate 0's probabilities, log-likelihood and gradient at 16 draws."""
+    """Compute the selected candidate's probabilities, log-likelihood and gradient at 16 draws."""
     stride = layout.alternative_count * LANE_COUNT
-    coefficients = work.incumbent_draws + first_draw * layout.random_count
+    coefficients = work.selected_draws + first_draw * layout.random_count
     gradients = work.draw_gradients + first_draw * layout.random_count
     total, product = fill_tile(0, 1), fill_tile(1, 1)
     for trip in range(0, size, TILE_SIZE):
@@ -226,7 +258,7 @@ def _evaluate_incumbent_logits(
                 add_to_vector(gradients, layout.term_coefficients[term], 0 - expected)
     store_vector(work.lane_values, 0, total - log(product))
     for lane in range(LANE_COUNT):
-        work.shared_log_weights[first_draw + lane] += work.lane_values[lane]
+        totals[first_draw + lane] += work.lane_values[lane]
 
 
 @compile_function
@@ -305,7 +337,7 @@ def _multiply_ratios(layout: Layout, work: Workspace, size: int, products: Point
 def _flush_products(work: Workspace) -> None:
     for draw in range(work.draw_count):
         change = log(load_wide(work.products, draw))
-        store_wide(work.log_weights, draw, load_wide(work.log_weights, draw) - change)
+        store_wide(work.log_ratios, draw, load_wide(work.log_ratios, draw) - change)
         store_wide(work.products, draw, fill_tile(1, WIDE))
 
 
@@ -320,13 +352,13 @@ def _add_residuals(layout: Layout, work: Workspace) -> None:
     for lane in range(0, work.lane_count, LANE_COUNT):
         for draw in range(0, work.draw_count, TILE_SIZE):
             first_index = draw // LANE_COUNT * random_count * LANE_COUNT + draw % LANE_COUNT
-            log_weights = work.log_weights + (draw * WIDTH + lane)
-            total = load_tile(log_weights, TILE_SIZE, WIDTH)
+            log_ratios = work.log_ratios + (draw * WIDTH + lane)
+            total = load_tile(log_ratios, TILE_SIZE, WIDTH)
             for k in range(random_count):
                 index = first_index + k * LANE_COUNT
                 coefficients = work.draw_coefficients + ((draw * random_count + k) * WIDTH + lane)
                 residual = load_tile(coefficients, TILE_SIZE, random_count * WIDTH)
-                residual -= broadcast_tile(work.incumbent_draws + index, TILE_SIZE, 1)
+                residual -= broadcast_tile(work.selected_draws + index, TILE_SIZE, 1)
                 residual -= load_lanes(work.changes, k, lane)
                 store_draw_tile(work.by_coefficient, k, residual)
                 information = work.information + k * random_count
@@ -336,4 +368,4 @@ def _add_residuals(layout: Layout, work: Workspace) -> None:
                 for m in range(k):
                     slope -= information[m] * load_draw_tile(work.by_coefficient, m)
                 total += slope * residual
-            store_tile(log_weights, WIDTH, total)
+            store_tile(log_ratios, WIDTH, total)

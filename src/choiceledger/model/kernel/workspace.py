@@ -81,8 +81,11 @@ class Workspace(NamedTuple):
     quantiles: Pointer  # (R, K)
     draws: Pointer  # (R, K)
     draw_coefficients: Pointer  # (R, K, WIDTH)
-    shared_log_weights: Pointer  # (R,): the part of the log-weight that all candidates share.
-    log_weights: Pointer  # (R, WIDTH): the rest.
+    # The terms of a draw's log-weight. Those that all candidates share are float64.
+    shared_log_weights: Pointer  # (R,): minus the draw's log-density.
+    log_priors: Pointer  # (R, WIDTH): with the determinant of the map from the draw.
+    log_likelihoods: Pointer  # (R,): under candidate 0.
+    log_ratios: Pointer  # (R, WIDTH): log-likelihoods minus candidate 0's.
     # The loops over trips.
     constant_changes: Pointer  # (J, WIDTH): the change in utility that a resident's trips share.
     varying_starts: Pointer  # (J + 1,): as `term_starts`, for the terms that vary by trip,
@@ -92,8 +95,10 @@ class Workspace(NamedTuple):
     fixed_utilities: Pointer  # (16, J, WIDTH)
     probabilities: Pointer  # (16, J, 16)
     lane_values: Pointer  # (WIDTH,)
+    distances: Pointer  # (WIDTH,): positive for candidates that the factorized loop cannot serve.
+    candidate_totals: Pointer  # (R,): the log-likelihoods of one such candidate.
     products: Pointer  # (R, WIDTH)
-    incumbent_draws: Pointer  # (R / 16, K, 16)
+    selected_draws: Pointer  # (R / 16, K, 16)
     draw_gradients: Pointer  # (R / 16, K, 16)
 
 
@@ -179,7 +184,9 @@ def allocate_workspace(layout: Layout, draw_count: int) -> Workspace:
         draws=allocate_aligned(draw_count, random_count),
         draw_coefficients=allocate_aligned(draw_count, random_count, WIDTH),
         shared_log_weights=np.zeros(draw_count + draw_count % 2),
-        log_weights=allocate_aligned(draw_count, WIDTH),
+        log_priors=allocate_aligned(draw_count, WIDTH),
+        log_likelihoods=np.zeros(draw_count),
+        log_ratios=allocate_aligned(draw_count, WIDTH),
         constant_changes=allocate_aligned(alternative_count, WIDTH),
         varying_starts=np.zeros(alternative_count + 1, np.int64),
         varying_offsets=np.zeros(layout.term_count, np.int64),
@@ -188,8 +195,10 @@ def allocate_workspace(layout: Layout, draw_count: int) -> Workspace:
         fixed_utilities=allocate_aligned(BLOCK_SIZE, alternative_count, WIDTH),
         probabilities=allocate_aligned(BLOCK_SIZE, alternative_count, LANE_COUNT),
         lane_values=allocate_aligned(WIDTH),
+        distances=allocate_aligned(WIDTH),
+        candidate_totals=np.zeros(draw_count),
         products=allocate_aligned(draw_count, WIDTH),
-        incumbent_draws=allocate_aligned(draw_count, random_count),
+        selected_draws=allocate_aligned(draw_count, random_count),
         draw_gradients=allocate_aligned(draw_count, random_count),
     )
 
