@@ -52,7 +52,22 @@ def main() -> None:
     # Matrices here are small, and a BLAS thread pool in each of thousands of processes is not.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
-        root_command(prog_name="choiceledger")
-    except (ChoiceLedgerError, OSError) as error:
-        click.echo(f"Error: {error}", err=True)
-        sys.exit(1)
+        # In standalone mode click prints four lines for a usage error.
+        sys.exit(root_command(prog_name="choiceledger", standalone_mode=False))
+    except click.exceptions.NoArgsIsHelpError as error:
+        error.show()
+        sys.exit(error.exit_code)
+    except (ChoiceLedgerError, OSError, click.ClickException, click.Abort) as error:
+        click.echo(f"Error: {_describe_error(error)}", err=True)
+        sys.exit(error.exit_code if isinstance(error, click.ClickException) else 1)
+
+
+def _describe_error(error: Exception) -> str:
+    if isinstance(error, click.UsageError) and error.ctx:
+        message = " ".join(error.format_message().split())
+        return f"{message} (see `{error.ctx.command_path} --help`)"
+    if isinstance(error, click.Abort):
+        return "interrupted"
+    if isinstance(error, OSError) and error.filename:
+        return f"{error.filename}: {error.strerror}"
+    return str(error)

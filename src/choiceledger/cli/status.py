@@ -71,8 +71,16 @@ def _format_status(status: "ConsortiumStatus") -> str:
     header = ["OPERATOR", "ADDRESS", "ROLE", "TERM", "COMMITTED", "APPLIED", "DETAIL"]
     lines.append(format_table([header, *map(_format_operator, status.operators)], len(header)))
     if status.jobs:
+        # repr escapes the control characters in a researcher's text.
         rows = [
-            [job.job_id, repr(job.name), job.researcher, job.state, str(job.step), job.reason]
+            [
+                job.job_id,
+                job.name and repr(job.name),
+                job.researcher,
+                job.state,
+                str(job.step),
+                job.reason,
+            ]
             for job in status.jobs
         ]
         header = ["JOB", "NAME", "RESEARCHER", "STATE", "STEP", "REASON"]
