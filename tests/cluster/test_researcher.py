@@ -1,5 +1,7 @@
 """A researcher's work, from Python and from the command line, on a running cluster."""
 
+import json
+
 import numpy as np
 import pytest
 
@@ -69,7 +71,9 @@ def test_repeated_submission_starts_one_job_and_cancel_ends_it(shared_cluster, c
         client.predict("once", **BUDGET)
     assert shared_cluster.run_json("job", "cancel", "once")["state"] == "cancelled"
     assert client.cancel("once").state == "cancelled"
-    assert "was cancelled" in get_error_line(shared_cluster.run_command("job", "wait", "once"))
+    waited = shared_cluster.run_command("job", "wait", "once", "--json")
+    assert "was cancelled" in get_error_line(waited)
+    assert json.loads(waited.stdout)["state"] == "cancelled"
     with pytest.raises(JobError):
         client.get_result("once")
     jobs = shared_cluster.run_json("job", "list")["jobs"]

@@ -87,11 +87,16 @@ def print_job(job: "JobStatus", as_json: bool) -> None:
 
 
 def follow_job(client: "Client", job_id: str, as_json: bool, detach: bool = False) -> None:
+    from choiceledger.client.errors import JobEndedError
+
     if detach:
         print_result({"job_id": job_id}, "", as_json=True)
         return
     try:
         print_job(client.wait(job_id), as_json)
+    except JobEndedError as error:
+        print_job(error.job, as_json)
+        raise
     except KeyboardInterrupt:
         click.echo(f"\nJob {job_id} continues; see `choiceledger job wait|cancel`.", err=True)
         raise click.exceptions.Exit(130) from None

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Required, TypedDict, TypeVar, Unpack
 from choiceledger.api import jobs as api
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
-from choiceledger.client.errors import ApiError, JobError, UnavailableError
+from choiceledger.client.errors import ApiError, JobEndedError, UnavailableError
 from choiceledger.client.progress import ProgressCallback, display_progress
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.privacy.accounting import DEFAULT_DELTA
@@ -185,15 +185,14 @@ class Client(contextlib.AbstractContextManager["Client"]):
         on_status receives each reading, or None while no operator can confirm one.
 
         Raises:
-            JobError: the job failed or was cancelled.
+            JobEndedError: the job failed or was cancelled.
             TimeoutError: timeout_seconds elapsed. The job continues.
         """
         silence = contextlib.nullcontext(lambda job: None)
         with display_progress(job_id) if self._shows_progress else silence as report_progress:
             job = self._poll_job(job_id, (report_progress, on_status), timeout_seconds)
         if job.state != "finished":
-            outcome = "failed" if job.state == "failed" else "was cancelled"
-            raise JobError(f"job {job_id} {outcome}" + (f": {job.reason}" if job.reason else ""))
+            raise JobEndedError(job)
         return job
 
     def get_result(self, job_id: str) -> "FitResult":

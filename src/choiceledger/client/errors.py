@@ -1,5 +1,6 @@
 """The errors that client calls raise."""
 
+from choiceledger.api.jobs import JobStatus
 from choiceledger.errors import ChoiceLedgerError
 
 
@@ -28,3 +29,12 @@ class DivergedError(ApiError):
 
 class JobError(ChoiceLedgerError):
     """A job ended without a result, or is not in the state that a call needs."""
+
+
+class JobEndedError(JobError):
+    """A job failed or was cancelled. job is its final status, with what it has spent."""
+
+    def __init__(self, job: JobStatus) -> None:
+        outcome = "failed" if job.state == "failed" else "was cancelled"
+        super().__init__(f"job {job.job_id} {outcome}" + (f": {job.reason}" if job.reason else ""))
+        self.job = job
