@@ -110,6 +110,11 @@ def test_link_needs_no_configuration_and_receipt_verifies_offline(
     assert "not authentic" in get_error_line(result)
 
 
+def test_link_in_place_of_an_identifier_is_used_as_a_link(shared_cluster):
+    record = shared_cluster.run_json("consent", "show", format_link(shared_cluster, "r2"))
+    assert record["resident_id"] == "r2"
+
+
 def test_truncated_link_is_rejected_without_echoing_it():
     with pytest.raises(ConfigError, match="43-character") as caught:
         PrivateLink.parse("https://127.0.0.1:1/resident#" + "s" * 42)

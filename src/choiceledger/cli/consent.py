@@ -68,6 +68,9 @@ def _run_as_resident(
         from choiceledger.ledger.outcomes import ErrorCode
         from choiceledger.transport.files import write_file_atomically
 
+        if resident_id and resident_id.startswith("https://"):
+            # As an identifier, the private key would be echoed and the wrong key revoked.
+            resident_id, link = None, resident_id
         client = _create_client(resident_id, link, authority_path, config_path, operator_name)
         subject = f"resident {resident_id!r}" if resident_id else "the link's resident"
         unknown_message = f"{subject} is unknown: the key is not enrolled"
