@@ -77,3 +77,13 @@ def test_links_name_the_first_operator_of_the_credentials(tmp_path):
     consortium.issue_credentials(Role.NODE, "north", tmp_path / "node")
     run_command("import", tmp_path / "node", "--residents", EXAMPLES / "residents.csv")
     assert "r001,https://host0.example:8443/resident#" in (tmp_path / "node/links.csv").read_text()
+
+
+def test_first_import_needs_the_credentials_of_a_node(tmp_path):
+    operator = Member("operator-0", "host.example:7000", "host.example:8443")
+    consortium = create_consortium(tmp_path / "consortium", [operator], ["relay.example:7100"])
+    consortium.issue_credentials(Role.RESEARCHER, "lab", tmp_path / "lab")
+    for name, message in [("lab", "expected role node"), ("typo", "does not exist")]:
+        with pytest.raises(ChoiceLedgerError, match=message):
+            run_command("import", tmp_path / name, "--residents", EXAMPLES / "residents.csv")
+        assert not (tmp_path / name / "diaries").exists()

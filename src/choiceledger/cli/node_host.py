@@ -57,12 +57,18 @@ def import_command(
     from choiceledger.errors import ChoiceLedgerError
     from choiceledger.node.importer import import_diaries
     from choiceledger.node.inputs.mapping import DiaryMapping, read_mapping
+    from choiceledger.node.store import DiaryStore
     from choiceledger.transport.addresses import parse_address
+    from choiceledger.transport.credentials import Credentials
+    from choiceledger.transport.identity import Role
 
     if not diary_paths and not residents_path:
         raise ChoiceLedgerError("name at least one diary file, or --residents")
     if operator_address is not None:
         parse_address(operator_address)
+    elif not DiaryStore(directory).read_import_counter():
+        # Links written to a mistyped directory would never be enrolled.
+        Credentials.load(directory, Role.NODE)
     summary = import_diaries(
         directory,
         diary_paths,

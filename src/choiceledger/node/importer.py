@@ -75,7 +75,7 @@ def import_diaries(
         def find_row(resident_id: str) -> int:
             if resident_id not in resident_rows:
                 raise ValueError(
-                    f"unknown resident {resident_id!r}; add a row to the residents file"
+                    f"unknown resident {resident_id!r}: no residents file assigns them to this node"
                 )
             return resident_rows[resident_id]
 
