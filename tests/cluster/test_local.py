@@ -126,3 +126,12 @@ def test_agents_go_offline_and_revoke(start_cluster, tmp_path):
 def test_relay_count_follows_node_count(node_count, relay_count):
     operators, relay_addresses = allocate_addresses(5, node_count)
     assert (len(operators), len(relay_addresses)) == (5, relay_count)
+
+
+def test_population_may_have_a_mapping_file(start_cluster, tmp_path):
+    population = write_small_population(tmp_path, resident_count=2, node_count=1)
+    (population / "diaries/node-0.csv").write_text("person,choice,income\nr0,bus,\nr1,bus,3\n")
+    (population / "mapping.toml").write_text('resident_id = "person"\noptional = ["income"]\n')
+    [*_, node] = start_cluster(population=population, operator_count=1).list_processes()
+    exported = run_command("node", "export", node["directory"], "r0")
+    assert exported.stdout.splitlines() == ["resident_id,choice,income", "r0,bus,"]

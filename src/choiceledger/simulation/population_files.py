@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from choiceledger.node.importer import import_diaries
+from choiceledger.node.inputs.mapping import DiaryMapping, read_mapping
 from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import DiaryStore, StoreError
 from choiceledger.node.tables import read_residents
@@ -78,8 +79,10 @@ def needs_import(cluster: Cluster, name: str) -> bool:
 def import_nodes(cluster: Cluster, nodes: Sequence[NodeInput]) -> None:
     sizes = {node.name: node.diary_path.stat().st_size for node in nodes}
     nodes = sorted(nodes, key=lambda node: -sizes[node.name])
+    mapping_path = Path(cluster.workload.population_directory) / "mapping.toml"
+    mapping = read_mapping(mapping_path) if mapping_path.exists() else None
     map_in_processes(
-        functools.partial(_import_node, cluster.resident_secret),
+        functools.partial(_import_node, cluster.resident_secret, mapping),
         nodes,
         [cluster.get_data_directory(node.name) for node in nodes],
         [cluster.get_import_counter_path(node.name) for node in nodes],
@@ -90,8 +93,14 @@ def import_nodes(cluster: Cluster, nodes: Sequence[NodeInput]) -> None:
 
 
 def _import_node(
-    resident_secret: bytes, node: NodeInput, data_directory: Path, counter_path: Path
+    resident_secret: bytes,
+    mapping: DiaryMapping | None,
+    node: NodeInput,
+    data_directory: Path,
+    counter_path: Path,
 ) -> None:
     seeds = functools.partial(derive_resident_seed, resident_secret)
-    summary = import_diaries(data_directory, [node.diary_path], node.residents, derive_seed=seeds)
+    summary = import_diaries(
+        data_directory, [node.diary_path], node.residents, mapping=mapping, derive_seed=seeds
+    )
     counter_path.write_text(str(summary.import_counter))
