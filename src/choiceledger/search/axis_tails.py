@@ -57,14 +57,19 @@ _LOST_VARIANCES = _integrate_tail(2 * _SLOPES * _compute_survival(_SLOPES))
 _SHORT_PRIOR = _compute_log_prior(0.001, 1.1, 4.5)
 
 
-def _compute_spread_prior(information: float) -> FloatArray:
-    """Return the prior for the upper tail of a log-variance with that information per resident.
+def measure_weakness(information: float) -> float:
+    """Return, from 0 to 1, how few residents inform a log-variance with that mean information.
 
     One well informed resident holds about 0.3. A much lower mean says that few residents hold it
-    all, so that the tail is long. The constants are fitted to the synthetic populations.
+    all, so that the tail is long.
     """
-    weakness = min(max(math.log(0.15 / information), 0.0), 3.0)
-    return _compute_log_prior(0.012 + 0.002 * weakness, 0.4, 3.2 - 1.1 * weakness)
+    return min(max(math.log(0.15 / information) / 3, 0.0), 1.0)
+
+
+def _compute_spread_prior(information: float) -> FloatArray:
+    """Return the prior for a log-variance's upper tail, fitted to the synthetic populations."""
+    weakness = measure_weakness(information)
+    return _compute_log_prior(0.012 + 0.006 * weakness, 0.4, 3.2 - 3.3 * weakness)
 
 
 class AxisTails:

@@ -34,6 +34,11 @@ class ClipChoice:
     bias_variance: float
 
 
+def compute_max_norm(resident_count: int) -> float:
+    """Return a bound on whitened slopes, since no resident holds more than all the information."""
+    return math.sqrt(resident_count)
+
+
 def choose_clip(
     tail_shares: RunningMean, resident_count: int, slope_count: int, sum_noise: float
 ) -> ClipChoice:
@@ -50,6 +55,7 @@ def choose_clip(
     noise_variances = slope_count * (sum_noise * _MAGNITUDES) ** 2 / resident_count
     bias_variances = (_SKEW * excess_sums) ** 2 / (slope_count * resident_count)
     losses = noise_variances + BIAS_PENALTY * bias_variances + squared_excess_sums / resident_count
+    losses[_MAGNITUDES * math.sqrt(slope_count) > compute_max_norm(resident_count)] = np.inf
     best = losses.argmin()
     return ClipChoice(
         float(_MAGNITUDES[best]), float(noise_variances[best]), float(bias_variances[best])

@@ -1,14 +1,20 @@
 """Plans a fit: the scale query, and then the steps of the chosen proposer."""
 
+from contextlib import suppress
+
 import numpy as np
 
 from choiceledger.model.specification import parse_model
-from choiceledger.search.fit_statistics import decode_statistic, unpack_blocks
+from choiceledger.search.fit_statistics import ScaleStatistic, decode_statistic, unpack_blocks
 from choiceledger.search.plain_search import PlainSearch
 from choiceledger.search.records import Estimate, FitTask, JobContext, QueryPlan, StepResult
 from choiceledger.search.scales import estimate_scales, propose_scale_query
 from choiceledger.search.surrogate_search import SurrogateSearch
 from choiceledger.search.verdict import create_unconverged_estimate
+
+# Sums that fit no quadratic can make the matrices overflow or turn singular. That ends the job as
+# not converged. It must not raise, because every operator would replay the same steps.
+_NUMERICAL_ERRORS = (ArithmeticError, np.linalg.LinAlgError)
 
 
 class FitPlanner:
@@ -17,16 +23,33 @@ class FitPlanner:
         self._model = parse_model(task.model_text)
         self._incumbent = self._model.start_values
         self._search: SurrogateSearch | PlainSearch | None = None
+        self._has_failed = False
 
     def propose_query(self, remaining_rho_units: int) -> QueryPlan:
+        model, context = self._model, self._context
         if self._search is None:
-            return propose_scale_query(self._model, self._task, self._context, remaining_rho_units)
-        return self._search.propose_query(self._incumbent, remaining_rho_units)
+            start = [
+                self._task.start_values.get(item.name, item.value) for item in model.parameters
+            ]
+            return propose_scale_query(model, np.array(start), context, remaining_rho_units)
+        if not self._has_failed:
+            with suppress(*_NUMERICAL_ERRORS), np.errstate(all="raise", under="ignore"):
+                return self._search.propose_query(self._incumbent, remaining_rho_units)
+        # A job can end only with a step, so ask the cheapest query that keeps the incumbent.
+        return propose_scale_query(model, self._incumbent, context, 1)
 
     def record_result(self, result: StepResult) -> Estimate:
         self._incumbent = result.plan.get_candidates()[result.accepted_index].astype(np.float64)
-        if self._search is not None:
-            return self._search.record_result(result, self._incumbent)
+        if self._search is None:
+            return self._start_search(result)
+        self._has_failed |= isinstance(decode_statistic(result.plan.statistic), ScaleStatistic)
+        if not self._has_failed:
+            with suppress(*_NUMERICAL_ERRORS), np.errstate(all="raise", under="ignore"):
+                return self._search.record_result(result, self._incumbent)
+        self._has_failed = True
+        return create_unconverged_estimate(self._model, {})
+
+    def _start_search(self, result: StepResult) -> Estimate:
         model, task = self._model, self._task
         measurements = unpack_blocks(decode_statistic(result.plan.statistic).blocks, result)
         scales = estimate_scales(model, task, measurements["histograms"])

@@ -47,6 +47,9 @@ class PhaseTracker:
         self._iteration_count = iteration_count
         self._sweep_length = sweep_length
 
+    def precedes(self, phase: Phase) -> bool:
+        return list(Phase).index(self.phase) < list(Phase).index(phase)
+
     def get_next_phase(self, remaining_units: int) -> Phase:
         is_last = self.step_count + 1 == self._iteration_count or remaining_units <= 1
         return Phase.FINAL if is_last else self.phase
@@ -73,10 +76,13 @@ class PhaseTracker:
             and self.step_count < deadline
         ):
             return False
+        self.advance_phase()
+        return True
+
+    def advance_phase(self) -> None:
         self.phase = list(Phase)[list(Phase).index(self.phase) + 1]
         if self.phase is not Phase.FINAL:
             self.query_count = self.settled_count = 0
-        return True
 
     def estimate_progress(self) -> float:
         """Return a fraction below 1 that never falls."""

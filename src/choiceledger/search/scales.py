@@ -55,14 +55,13 @@ class Scales:
 
 
 def propose_scale_query(
-    model: Model, task: FitTask, context: JobContext, remaining_units: int
+    model: Model, incumbent: FloatArray, context: JobContext, remaining_units: int
 ) -> QueryPlan:
     histogram_count = len(model.parameters) + 1
     word_count = histogram_count * len(SCALE_BIN_CENTRES)
     request = BlockRequest("histograms", word_count, math.sqrt(histogram_count), 0.02, 1e-3)
     allocation = allocate_blocks(context, [request], 0.025 * remaining_units)
-    start = [task.start_values.get(item.name, item.value) for item in model.parameters]
-    candidates = round_candidates(model, np.array([start]))
+    candidates = round_candidates(model, incumbent[None])
     return create_plan(candidates, ScaleStatistic(allocation.blocks), allocation.rho_units)
 
 

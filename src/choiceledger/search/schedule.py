@@ -1,4 +1,9 @@
-"""What each phase of a fit measures, and what it may spend."""
+"""What each phase of a fit measures, and what it may spend.
+
+The lists of block requests are tables with the columns: name, word count, bound, tolerable noise,
+minimum share, maximum widening, maximum share. Slopes and curvatures are whitened, so their unit
+is 1. The values were tuned on the populations of benchmarks/population_cases.py.
+"""
 
 import math
 from dataclasses import dataclass
@@ -8,7 +13,11 @@ from choiceledger.search.arrays import RunningMean
 from choiceledger.search.budget import Allocation, BlockRequest, allocate_blocks, compute_sum_noise
 from choiceledger.search.clip_choice import ClipChoice, choose_clip
 from choiceledger.search.curvature import MAX_OBSERVATION_COUNT
-from choiceledger.search.fit_statistics import AXIS_THRESHOLDS, NULL_OFFSET, TAIL_THRESHOLDS
+from choiceledger.search.fit_statistics import (
+    AXIS_THRESHOLDS,
+    NULL_OFFSET,
+    TAIL_THRESHOLDS,
+)
 from choiceledger.search.phases import Phase
 from choiceledger.search.probes import PROBE_COUNT, count_slope_probes, count_sweep_queries
 from choiceledger.search.records import JobContext
@@ -94,14 +103,14 @@ class Schedule:
     ) -> Allocation:
         """query_count is the number of calibration queries that are still expected."""
         size = self._slope_count
+        product_shares = (0.04, 0.04) if self._is_ample else (0.008, 0.014)
+        level_share, shape_share = (0.005, 0.016) if self._is_ample else (2e-4, 0.002)
         requests = [
             BlockRequest("gain", 1, 3 * step_length, min_share=1e-4),
             BlockRequest("slopes", size + 1, 1.9 * size**0.5, 0.04 / size**0.5, 5e-4, 10, 0.07),
-            self._request_products(2.2, 0.1, *((0.04, 0.04) if self._is_ample else (8e-3, 0.014))),
-            BlockRequest(
-                "curvature_level", 1, 3, 0.05, 0.005 if self._is_ample else 2e-4, 30, 0.005
-            ),
-            self._request_shape(3.0, 0.016 if self._is_ample else 2e-3, 0.016),
+            self._request_products(2.2, 0.1, *product_shares),
+            BlockRequest("curvature_level", 1, 3, 0.05, level_share, 30, 0.005),
+            self._request_shape(3.0, shape_share, 0.016),
             BlockRequest("tail", len(TAIL_THRESHOLDS), len(TAIL_THRESHOLDS) ** 0.5, min_share=2e-3),
             BlockRequest("extremes", size * 2 * len(AXIS_THRESHOLDS), 1.0, 0.001, 4e-3, 1, 0.009),
         ]

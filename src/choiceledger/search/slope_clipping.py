@@ -4,7 +4,8 @@ import numpy as np
 
 from choiceledger.search.arrays import FloatArray, RunningMean, compute_quadratic_forms
 from choiceledger.search.axis_tails import AxisTails
-from choiceledger.search.fit_statistics import SLOPE_RADIUS, TAIL_THRESHOLDS, Measurement
+from choiceledger.search.clip_choice import compute_max_norm
+from choiceledger.search.fit_statistics import TAIL_THRESHOLDS, Measurement
 from choiceledger.search.frame import Frame
 from choiceledger.search.scales import Scales
 
@@ -21,7 +22,8 @@ class SlopeClipping:
         magnitude_shares: the shares of residents above each of TAIL_THRESHOLDS.
     """
 
-    def __init__(self, frame: Frame, scales: Scales) -> None:
+    def __init__(self, frame: Frame, scales: Scales, resident_count: int) -> None:
+        self._max_norm = compute_max_norm(resident_count)
         self._is_spread = scales.coordinates.is_spread
         # A lognormal coefficient's tail shortens quickly as its sigma rises, so that a full
         # correction of the bias would overshoot.
@@ -41,7 +43,7 @@ class SlopeClipping:
         self, frame: Frame, offsets: FloatArray, tail: Measurement, extremes: Measurement
     ) -> None:
         self.magnitude_shares.add((tail.means + 1) / 2, tail.noise / 2)
-        self._tails.absorb_counts(*frame.locate_probes(offsets / SLOPE_RADIUS), extremes)
+        self._tails.absorb_counts(*frame.locate_probes(offsets), extremes)
 
     def has_stale_counts(self, frame: Frame) -> bool:
         return bool(np.abs(np.log(self.measure_units(frame.axes))).max() > _MAX_UNIT_CHANGE)
@@ -51,12 +53,15 @@ class SlopeClipping:
     ) -> None:
         """Weight down the axes whose slopes need more than bound."""
         reaches = self._tails.choose_reaches(sum_noise, resident_count)
-        self.weights = np.minimum(bound / reaches / self.measure_units(frame.axes), 1.0)
+        reaches = np.minimum(reaches * self.measure_units(frame.axes), self._max_norm)
+        self.weights = np.minimum(bound / reaches, 1.0)
 
     def estimate_bias(self, frame: Frame, bound: float) -> tuple[FloatArray, FloatArray]:
         """Return the correction to a gradient clipped at bound, and the covariance of its error."""
         units = self.measure_units(frame.axes)
         biases, variances = self._tails.estimate_biases(bound / self.weights / units)
+        # The family has no largest slope, but a finite population does.
+        units *= bound / self.weights < 0.9 * self._max_norm
         correction = (self._corrected_shares * biases * units) @ frame.dual_axes
         return correction, frame.compose_covariance(variances * units**2)
 

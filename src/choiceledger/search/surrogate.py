@@ -88,11 +88,6 @@ class Surrogate:
         )
 
     @property
-    def one_sided_variance(self) -> float:
-        """What the error of the curvature leaves in a corrected one-sided slope."""
-        return (SLOPE_RADIUS / 2 * min(self.curvature_error, 0.3)) ** 2
-
-    @property
     def is_whitened(self) -> bool:
         """Whether the last query found the shape of the slopes' distribution as expected."""
         return self._products.error < 0.6
@@ -171,9 +166,11 @@ class Surrogate:
     def widen_information(self, whitened_variance: float) -> None:
         self._products.widen_variances(whitened_variance)
 
-    def absorb_slopes(self, offsets: FloatArray, slopes: FloatArray, variances: FloatArray) -> bool:
+    def absorb_slopes(
+        self, directions: FloatArray, slopes: FloatArray, variances: FloatArray
+    ) -> bool:
         """Apply a Kalman update, and return whether the slopes agreed with the prediction."""
-        directions = offsets / SLOPE_RADIUS
+        variances = variances + (SLOPE_RADIUS / 2 * min(self.curvature_error, 0.3)) ** 2
         one_sided_errors = SLOPE_RADIUS / 2 * compute_quadratic_forms(self.curvature, directions)
         innovation = slopes + one_sided_errors - directions @ self.gradient
         expected_squares = compute_quadratic_forms(self.gradient_covariance, directions) + variances

@@ -45,6 +45,8 @@ _MIN_RADIUS, _START_RADIUS, _MAX_RADIUS = 0.05, 1.5, 4.0
 _MIN_REJECTED_LENGTHS = {Phase.APPROACH: 0.2, Phase.CALIBRATE: 1.0, Phase.REFINE: 1.0}
 _APPROACH_TOLERANCE, _CALIBRATION_TOLERANCE = 0.4, 0.2
 _MIN_SETTLED_COUNT = 3
+# In sampling standard errors.
+_NEGLIGIBLE_ERROR = 0.005
 _APPROACH_OBSERVATION_COUNT = 330
 
 Measurements = dict[str, Measurement]
@@ -69,7 +71,7 @@ class SurrogateSearch:
         self._tracker = PhaseTracker(task.iteration_count, self._schedule.sweep_length)
         information = create_start_information(model, task, scales, context.resident_count)
         self._surrogate = Surrogate(scales, information)
-        self._clipping = SlopeClipping(self._surrogate.frame, scales)
+        self._clipping = SlopeClipping(self._surrogate.frame, scales, context.resident_count)
         self._seed = context.seed % 2**64
         self._radius = _START_RADIUS
         self._absorbed_count = 0
@@ -94,6 +96,7 @@ class SurrogateSearch:
             geometry.slope_offsets, geometry.curvature_offsets
         )
         axes = surrogate.frame.locate_probes(geometry.slope_offsets)[0]
+        units = self._clipping.measure_units(geometry.slope_offsets / SLOPE_RADIUS)
         statistic = ProbeStatistic(
             blocks=allocation.blocks,
             phase=phase.value,
@@ -101,9 +104,7 @@ class SurrogateSearch:
             draw_count=self._schedule.choose_draw_count(phase, scales.trip_count),
             slope_weights=tuple(self._clipping.weights[axes].tolist()),
             is_exact=self._schedule.is_exact(phase),
-            slope_units=tuple(
-                self._clipping.measure_units(geometry.slope_offsets / SLOPE_RADIUS).tolist()
-            ),
+            slope_units=tuple(units.tolist()),
             expected_curvatures=tuple(curvatures.tolist()),
         )
         move = Move(CENTRE_INDEX, 0, allocation.blocks[0].bound / allocation.blocks[0].amplitude)
@@ -125,9 +126,7 @@ class SurrogateSearch:
                 measurements["likelihoods"], result.cohort_size, len(incumbent)
             )
         else:
-            is_settled = self._absorb_probes(result, statistic, measurements)
-            if self._tracker.record_query(is_settled, self._count_required_queries()):
-                self._start_phase(result, measurements["slopes"].bound)
+            self._record_probes(result, statistic, measurements)
         is_last = statistic.phase == Phase.FINAL or result.remaining_rho_units == 0
         progress = 1.0 if is_last else self._tracker.estimate_progress()
         if self._refinement is None or self._cohort_size.means[0] == 0:
@@ -146,6 +145,21 @@ class SurrogateSearch:
         return create_estimate(
             self._model, self._surrogate, incumbent, evidence, progress, statistics
         )
+
+    def _record_probes(
+        self, result: StepResult, statistic: ProbeStatistic, measurements: Measurements
+    ) -> None:
+        # Rounding may have ended a phase one step earlier or later on the leader that asked.
+        tracker, phase, bound = self._tracker, Phase(statistic.phase), measurements["slopes"].bound
+        while tracker.precedes(phase):
+            tracker.advance_phase()
+            self._start_phase(result, bound)
+        if tracker.phase is not phase:
+            tracker.step_count += 1
+            return
+        is_settled = self._absorb_probes(result, statistic, measurements)
+        if tracker.record_query(is_settled, self._count_required_queries()):
+            self._start_phase(result, bound)
 
     def _place_probes(self, phase: Phase) -> FloatArray:
         """Return the centre, at a slope probe's distance from every bound, and the probes."""
@@ -238,20 +252,17 @@ class SurrogateSearch:
         if surrogate.measure_distance(step) > _MIN_RADIUS:
             error = math.hypot(previous_error, compute_norm(step, surrogate.gradient_covariance))
             surrogate.correct_curvature(step, surrogate.gradient - previous_gradient, error)
-        return is_expected and (is_predicted or step_length**2 * result.cohort_size < 0.01)
+        return is_expected and is_predicted
 
     def _absorb_slopes(
         self, geometry: _Geometry, statistic: ProbeStatistic, slopes: Measurement, cohort_size: int
     ) -> tuple[bool, bool]:
         """Return whether the surrogate predicted the slopes precisely, and whether correctly."""
         surrogate = self._surrogate
-        directions, weights = (
-            geometry.slope_offsets / SLOPE_RADIUS,
-            np.array(statistic.slope_weights),
-        )
+        directions = geometry.slope_offsets / SLOPE_RADIUS
+        weights = np.array(statistic.slope_weights)
         query_variance = self._estimate_query_variance(cohort_size, statistic.draw_count)
         variances = (slopes.noise / weights) ** 2 + query_variance / cohort_size
-        variances += surrogate.one_sided_variance
         if self._tracker.phase is Phase.CALIBRATE:
             self._correction = self._clipping.estimate_bias(surrogate.frame, slopes.bound)[0]
         elif self._tracker.phase is Phase.REFINE:
@@ -263,9 +274,11 @@ class SurrogateSearch:
             self._information_scale.add(
                 scale * (slopes.bound - slopes.means[-1:]), scale * slopes.noise
             )
-        is_predicted = surrogate.measure_gradient_variance() < 16 * variances.mean()
+        tolerable_variance = 16 * max(variances.mean(), _NEGLIGIBLE_ERROR**2 / cohort_size)
+        is_predicted = surrogate.measure_gradient_variance() < tolerable_variance
         corrected = slopes.means[:-1] / weights + directions @ self._correction
-        return is_predicted, surrogate.absorb_slopes(geometry.slope_offsets, corrected, variances)
+        is_expected = surrogate.absorb_slopes(directions, corrected, variances)
+        return is_predicted, is_expected
 
     def _absorb_matrices(
         self,

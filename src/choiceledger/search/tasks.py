@@ -33,18 +33,22 @@ def describe_task(task: Task) -> TaskDescription:
 
 def create_planner(task: Task, context: JobContext) -> Planner:
     if not isinstance(task, FitTask):
-        return AnalysisPlanner(task, _require_resident(context))
-    return FitPlanner(task, _require_resident(context))
+        return AnalysisPlanner(task, _apply_minimums(context))
+    return FitPlanner(task, _apply_minimums(context))
 
 
 def forecast_precision(task: FitTask, context: JobContext) -> Forecast:
     parameter_count = len(describe_task(task).parameter_names)
-    return forecast_fit(_require_resident(context), parameter_count, task.iteration_count)
+    return forecast_fit(_apply_minimums(context), parameter_count, task.iteration_count)
 
 
-def _require_resident(context: JobContext) -> JobContext:
-    """Return context with the minimum cohort, if fewer residents can fund the whole budget."""
-    return replace(context, resident_count=max(context.resident_count, 500))
+def _apply_minimums(context: JobContext) -> JobContext:
+    """Return context with at least the smallest cohort and budget that a query can have."""
+    return replace(
+        context,
+        resident_count=max(context.resident_count, 500),
+        rho_units=max(context.rho_units, 1),
+    )
 
 
 def _validate_fit(task: FitTask) -> None:

@@ -2,12 +2,14 @@
 
 import math
 from dataclasses import dataclass
+from itertools import compress
 
 import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.model.structure import Model
 from choiceledger.search.arrays import FloatArray, compute_quadratic_forms, invert_information
+from choiceledger.search.axis_tails import measure_weakness
 from choiceledger.search.fit_statistics import NULL_OFFSET, Measurement
 from choiceledger.search.records import Estimate
 from choiceledger.search.scales import Scales
@@ -21,6 +23,11 @@ _MAX_RELATIVE_ERROR = 0.5
 # Above this privacy noise, in one resident's standard errors, the matrices are mostly noise too.
 _MAX_WHITENED_NOISE = 0.06
 _MAX_CURVATURE_ERROR = 0.3
+
+_UNIDENTIFIED = "not identified by these data at this epsilon: {} (remove or fix one of them)"
+_NOISY = "too noisy to interpret: {} (raise epsilon or use fewer parameters)"
+_UNCONVERGED = "not converged: {} (allow more iterations or raise epsilon)"
+_AT_BOUND = "at a bound: {} (the interval is one-sided)"
 
 Mask = NDArray[np.bool_]
 
@@ -54,16 +61,13 @@ def create_estimate(
     scales = surrogate.scales
     point = scales.coordinates.convert_to_points(incumbent)
     inverse = invert_information(surrogate.curvature)
-    trust = 0.1**2 / (0.1**2 + evidence.information_scale_noise**2)
-    information_scale = 1 + trust * (min(max(evidence.information_scale, 0.7), 2.0) - 1)
-    sampling_scale = information_scale / evidence.resident_count
-    slope_covariance = sampling_scale * surrogate.information + surrogate.gradient_covariance
-    point_covariance = inverse @ (slope_covariance + evidence.bias_covariance) @ inverse
+    point_covariance = inverse @ _compute_slope_covariance(surrogate, evidence) @ inverse
+    point_covariance += np.diag(_compute_ridge_variances(model, surrogate, evidence, inverse))
+    errors = np.sqrt(np.diag(point_covariance))
     shortfall = surrogate.point + surrogate.compute_step() - point
-    point_errors = np.sqrt(np.diag(point_covariance))
-    if progress == 1:
-        point_covariance += np.outer(shortfall, shortfall)
-    covariance = _convert_covariance(scales, point, point_covariance)
+    covariance = _convert_covariance(
+        scales, point, point_covariance + np.outer(shortfall, shortfall)
+    )
     is_unidentified = _find_unidentified(surrogate, inverse)
     standard_errors = tuple(
         None if unidentified else math.sqrt(variance)
@@ -72,49 +76,29 @@ def create_estimate(
     if progress < 1:
         return Estimate(progress, standard_errors=standard_errors)
 
-    is_noisy = point_errors > _MAX_RELATIVE_ERROR * scales.units
-    is_noisy |= (
-        surrogate.measure_gradient_variance() > _MAX_WHITENED_NOISE**2 and evidence.is_settled
-    )
-    is_unsettled = (np.abs(shortfall) > point_errors) | (not evidence.is_settled)
+    is_swamped = surrogate.measure_gradient_variance() > _MAX_WHITENED_NOISE**2
+    is_noisy = (errors > _MAX_RELATIVE_ERROR * scales.units) | (is_swamped and evidence.is_settled)
+    is_unsettled = (np.abs(shortfall) > errors) | (not evidence.is_settled)
+    is_at_bound = np.minimum(point - scales.lower, scales.upper - point) < 1e-3 * errors
     failures = [
-        _describe(
-            model,
-            is_unidentified,
-            "not identified by these data at this epsilon",
-            "remove or fix one of them",
-        ),
-        _describe(
-            model,
-            is_noisy & ~is_unidentified,
-            "too noisy to interpret",
-            "raise epsilon or use fewer parameters",
-        ),
-        _describe(
-            model,
-            is_unsettled & ~is_unidentified,
-            "not converged",
-            "allow more iterations or raise epsilon",
-        ),
+        *_format_warnings(model, is_unidentified, _UNIDENTIFIED),
+        *_format_warnings(model, is_noisy & ~is_unidentified, _NOISY),
+        *_format_warnings(model, is_unsettled & ~is_unidentified, _UNCONVERGED),
     ]
-    margins = np.minimum(point - scales.lower, scales.upper - point)
-    is_at_bound = (margins < 1e-3 * point_errors) & ~is_unidentified
-    is_imprecise = surrogate.curvature_error > _MAX_CURVATURE_ERROR and not is_unidentified.any()
-    cautions = [
-        _describe(model, is_at_bound, "at a bound", "the interval is one-sided"),
-        f"standard errors are uncertain by {surrogate.curvature_error:.0%}" if is_imprecise else "",
-    ]
-    if statistics and not any(failures):
+    cautions = _format_warnings(model, is_at_bound & ~is_unidentified, _AT_BOUND)
+    if surrogate.curvature_error > _MAX_CURVATURE_ERROR and not failures:
+        cautions.append(f"standard errors are uncertain by {surrogate.curvature_error:.0%}")
+    if statistics and not failures:
         # Noise in the slopes leaves the log-likelihood below its maximum by a quadratic form.
         losses = evidence.resident_count * inverse @ surrogate.gradient_covariance
         moments = float(np.trace(losses)) / 2, math.sqrt(np.trace(losses @ losses) / 2)
         statistics = {**statistics, "log_likelihood_shortfall": moments}
     return Estimate(
         progress=1.0,
-        converged=not any(failures),
+        converged=not failures,
         standard_errors=standard_errors,
         covariance=covariance[np.tril_indices(len(point))].astype("<f8").tobytes(),
-        warnings=tuple(filter(None, failures + cautions)),
+        warnings=(*failures, *cautions),
         statistics=statistics,
     )
 
@@ -123,11 +107,10 @@ def create_unconverged_estimate(
     model: Model, statistics: dict[str, tuple[float, float]]
 ) -> Estimate:
     """Return the last estimate of a fit that ended before it could measure standard errors."""
-    is_affected = np.ones(len(model.parameters), bool)
-    warning = _describe(model, is_affected, "not converged", "allow more iterations")
-    standard_errors = (None,) * len(model.parameters)
+    count = len(model.parameters)
+    warnings = _format_warnings(model, np.ones(count, bool), _UNCONVERGED)
     return Estimate(
-        1.0, standard_errors=standard_errors, warnings=(warning,), statistics=statistics
+        1.0, standard_errors=(None,) * count, warnings=tuple(warnings), statistics=statistics
     )
 
 
@@ -151,6 +134,48 @@ def compute_fit_statistics(
         ratio_noise = word_noise * math.hypot(1, ratio) / -null_log_likelihood
         statistics["rho_squared"] = (ratio, ratio_noise)
     return statistics
+
+
+def _compute_slope_covariance(surrogate: Surrogate, evidence: Evidence) -> FloatArray:
+    """Return the sandwich's filling: sampling, then noise and search error, then clipping bias."""
+    trust = 0.1**2 / (0.1**2 + evidence.information_scale_noise**2)
+    information_scale = 1 + trust * (min(max(evidence.information_scale, 0.7), 2.0) - 1)
+    sampling = information_scale / evidence.resident_count * surrogate.information
+    return sampling + surrogate.gradient_covariance + evidence.bias_covariance
+
+
+def _compute_ridge_variances(
+    model: Model, surrogate: Surrogate, evidence: Evidence, inverse_curvature: FloatArray
+) -> FloatArray:
+    """Return the variances that clipping hides around a weakly informed standard deviation.
+
+    The data then fix the mean of exp(coefficient), which is location + variance / 2 on the log
+    scale, much better than either term. The curvature along that ridge comes from the residents
+    who are clipped hardest, so the matrices understate how far noise moves both parameters.
+    """
+    indices = {name: index for index, name in enumerate(model.parameter_names)}
+    noise_variances = compute_quadratic_forms(
+        surrogate.gradient_covariance + evidence.bias_covariance, inverse_curvature
+    )
+    variances = np.zeros(len(indices))
+    for coefficient in model.random_coefficients:
+        assert coefficient.spread is not None
+        spread, location = (
+            indices.get(coefficient.spread.name),
+            indices.get(coefficient.location.name),
+        )
+        if spread is None:
+            continue
+        weakness = measure_weakness(1 / inverse_curvature[spread, spread])
+        variances[spread] = 1.5 * weakness * noise_variances[spread]
+        if location is not None:
+            # An indicator's spread across the alternatives is about 0.4.
+            attribute = (
+                1.0 if coefficient.exponential_sign else 2.5 / surrogate.scales.units[location]
+            )
+            slope = attribute * math.exp(surrogate.point[spread]) / 2
+            variances[location] = slope**2 * variances[spread]
+    return variances
 
 
 def _convert_covariance(scales: Scales, point: FloatArray, covariance: FloatArray) -> FloatArray:
@@ -188,6 +213,7 @@ def _find_unidentified(surrogate: Surrogate, inverse_curvature: FloatArray) -> M
     return is_unidentified
 
 
-def _describe(model: Model, is_affected: Mask, problem: str, advice: str) -> str:
-    names = [name for name, flag in zip(model.parameter_names, is_affected, strict=True) if flag]
-    return f"{problem}: {', '.join(names)} ({advice})" if names else ""
+def _format_warnings(model: Model, is_affected: Mask, template: str) -> list[str]:
+    """Return one warning that names the affected parameters, or none."""
+    names = list(compress(model.parameter_names, is_affected))
+    return [template.format(", ".join(names))] if names else []
