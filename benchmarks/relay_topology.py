@@ -6,6 +6,7 @@ Revocations are timed during a fit, and again while all the nodes reconnect at o
 
 import asyncio
 import json
+import math
 import signal
 import subprocess
 import time
@@ -29,6 +30,7 @@ from choiceledger.transport.identity import Role
 REVOCATIONS_PER_SECOND = 30
 # The first steps have long vectors, and are not typical of a long fit.
 WARMUP_STEP_COUNT = 40
+RECONNECT_TIMEOUT_SECONDS = 20
 
 
 def start_direct_servers(workspace, cluster):
@@ -53,8 +55,8 @@ def start_revocations(workspace, cluster, seconds):
     )
 
 
-def wait_for_step(client, job, step, cohort_size=0):
-    while job.step < step or job.cohort_size < cohort_size:
+def wait_for_step(client, job, step, cohort_size=0, deadline=math.inf):
+    while (job.step < step or job.cohort_size < cohort_size) and time.monotonic() < deadline:
         assert job.is_active, f"the job ended at {job.step=}"
         time.sleep(0.05)
         job = client.get_job(job.job_id)
@@ -76,8 +78,13 @@ def measure_fit(workspace, cluster, nodes, client):
     job, start_time = client.get_job(job.job_id), time.monotonic()
     nodes.send_signal(signal.SIGUSR1)
     # The next two steps may have been collected before the signal arrived.
-    wait_for_step(client, job, job.step + 3, 0.995 * job.cohort_size)
-    result["reconnect_to_full_cohort_seconds"] = round(time.monotonic() - start_time, 1)
+    deadline = start_time + RECONNECT_TIMEOUT_SECONDS
+    latest = wait_for_step(client, job, job.step + 3, 0.995 * job.cohort_size, deadline)
+    result["reconnect"] = {
+        "seconds": round(time.monotonic() - start_time, 1),
+        "step_count": latest.step - job.step,
+        "cohort_share": round(latest.cohort_size / job.cohort_size, 2),
+    }
     result["revocations_during_reconnect"] = json.loads(revocations.communicate()[0])
     return result
 
