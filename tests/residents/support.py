@@ -1,6 +1,5 @@
 """Residents of a running cluster."""
 
-import base64
 import contextlib
 import signal
 from collections.abc import Iterator
@@ -8,6 +7,7 @@ from collections.abc import Iterator
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
 from choiceledger.client.resident import ResidentClient
+from choiceledger.node.enrolment import format_private_link
 from choiceledger.simulation.resident_keys import derive_resident_seed
 from choiceledger.transport.credentials import Credentials
 from tests.cluster.harness import RunningCluster, wait_until
@@ -26,8 +26,8 @@ def derive_seed(cluster: RunningCluster, resident_id: str) -> bytes:
 
 
 def format_link(cluster: RunningCluster, resident_id: str, operator_name="operator-0") -> str:
-    fragment = base64.urlsafe_b64encode(derive_seed(cluster, resident_id)).decode().rstrip("=")
-    return f"https://{get_address(cluster, operator_name)}/resident#{fragment}"
+    address = get_address(cluster, operator_name)
+    return format_private_link(address, derive_seed(cluster, resident_id))
 
 
 @contextlib.contextmanager

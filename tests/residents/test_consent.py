@@ -111,8 +111,8 @@ def test_link_needs_no_configuration_and_receipt_verifies_offline(
 
 
 def test_link_in_place_of_an_identifier_is_used_as_a_link(shared_cluster):
-    record = shared_cluster.run_json("consent", "show", format_link(shared_cluster, "r2"))
-    assert record["resident_id"] == "r2"
+    link = shared_cluster.run_json("local", "link", shared_cluster.layout.directory, "r2")["link"]
+    assert shared_cluster.run_json("consent", "show", link)["resident_id"] == "r2"
 
 
 def test_truncated_link_is_rejected_without_echoing_it():

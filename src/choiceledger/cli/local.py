@@ -125,6 +125,23 @@ def start_command(directory: Path, names: tuple[str, ...], as_json: bool) -> Non
     print_result({"started": started_names}, f"Processes started: {len(started_names):,}", as_json)
 
 
+@local_command.command("link")
+@_cluster_argument
+@click.argument("resident_id")
+@json_option
+def link_command(directory: Path, resident_id: str, as_json: bool) -> None:
+    """Print the private link that opens a simulated resident's page."""
+    from choiceledger.node.enrolment import format_private_link
+    from choiceledger.simulation.cluster import Cluster
+    from choiceledger.simulation.resident_keys import derive_resident_seed
+    from choiceledger.transport.identity import Role
+
+    cluster = Cluster.load(directory)
+    address = str(cluster.select_processes(Role.OPERATOR)[0].address)
+    link = format_private_link(address, derive_resident_seed(cluster.resident_secret, resident_id))
+    print_result({"link": link}, link, as_json)
+
+
 @local_command.command("down")
 @_cluster_argument
 @json_option

@@ -44,8 +44,8 @@ class LinkFile:
         if resident_id not in self._links:
             if self._operator_address is None:
                 self._operator_address = Credentials.load(self._directory).operators[0].http_address
-            fragment = secrets.token_urlsafe(_SEED_BYTES)
-            self._links[resident_id] = f"https://{self._operator_address}/resident#{fragment}"
+            seed = secrets.token_bytes(_SEED_BYTES)
+            self._links[resident_id] = format_private_link(self._operator_address, seed)
         self.issued_count += 1
         return _decode_seed(self._links[resident_id])
 
@@ -53,6 +53,11 @@ class LinkFile:
         if self.issued_count:
             text = format_csv(("resident_id", "link"), self._links.items())
             write_file_atomically(self.path, text.encode())
+
+
+def format_private_link(operator_address: str, seed: bytes) -> str:
+    fragment = base64.urlsafe_b64encode(seed).decode().rstrip("=")
+    return f"https://{operator_address}/resident#{fragment}"
 
 
 def _decode_seed(link: str) -> bytes:
