@@ -12,7 +12,7 @@ from choiceledger.search.schedule import Schedule
 _TYPICAL_APPROACH_COUNT = 8
 _TYPICAL_QUERY_VARIANCE = 0.05
 # Above this privacy noise, in standard errors of one resident, fits begin to fail.
-_MAX_RELIABLE_NOISE = 0.04
+_MAX_RELIABLE_NOISE = 0.033
 
 
 class Forecast(msgspec.Struct, frozen=True):
@@ -60,12 +60,13 @@ def forecast_fit(
         )
     if iteration_count is not None and iteration_count < required_count:
         warnings.append(f"{iteration_count} iterations may be too few; expect {required_count}")
-    unspent_share = refinement.reserved_units / max(context.rho_units, 1)
+    reserved_units = int(refinement.reserved_units)
+    unspent_units = reserved_units - schedule.allocate_final(1.0, 1.0, reserved_units).rho_units
     return Forecast(
         iteration_count=iteration_count or required_count,
         noise_ratio=math.sqrt(variance),
         standard_error_ratio=math.sqrt(1 + variance),
         effective_resident_count=round(context.resident_count / (1 + variance)),
-        budget_share=min(1.0, 1.02 - unspent_share),
+        budget_share=min(1.0, 1 - unspent_units / context.rho_units),
         warnings=tuple(warnings),
     )

@@ -20,8 +20,10 @@ INTERVAL_Z = 1.96
 _MAX_VARIANCE_INFLATION = 1000
 # An estimate is too noisy above this standard error, in `Scales.units`.
 _MAX_RELATIVE_ERROR = 0.5
-# Above this privacy noise, in one resident's standard errors, the matrices are mostly noise too.
+# Privacy noise in the gradient, in standard errors of one resident. Above the first figure the
+# matrices are unreliable, and above the second they are noise, and so are the standard errors.
 _MAX_WHITENED_NOISE = 0.06
+_MEANINGLESS_WHITENED_NOISE = 0.15
 _MAX_CURVATURE_ERROR = 0.3
 
 _UNIDENTIFIED = "not identified by these data at this epsilon: {} (remove or fix one of them)"
@@ -68,16 +70,20 @@ def create_estimate(
     covariance = _convert_covariance(
         scales, point, point_covariance + np.outer(shortfall, shortfall)
     )
-    is_unidentified = _find_unidentified(surrogate, inverse)
+    whitened_noise = math.sqrt(surrogate.measure_gradient_variance())
+    is_unknown = _find_unidentified(surrogate, inverse) | (
+        whitened_noise > _MEANINGLESS_WHITENED_NOISE
+    )
     standard_errors = tuple(
-        None if unidentified else math.sqrt(variance)
-        for variance, unidentified in zip(np.diag(covariance), is_unidentified, strict=True)
+        None if unknown else math.sqrt(variance)
+        for variance, unknown in zip(np.diag(covariance), is_unknown, strict=True)
     )
     if progress < 1:
         return Estimate(progress, standard_errors=standard_errors)
 
-    is_swamped = surrogate.measure_gradient_variance() > _MAX_WHITENED_NOISE**2
-    is_noisy = (errors > _MAX_RELATIVE_ERROR * scales.units) | (is_swamped and evidence.is_settled)
+    is_swamped = whitened_noise > _MAX_WHITENED_NOISE
+    is_unidentified = is_unknown & (not is_swamped)
+    is_noisy = (errors > _MAX_RELATIVE_ERROR * scales.units) | is_swamped
     is_unsettled = (np.abs(shortfall) > errors) | (not evidence.is_settled)
     is_at_bound = np.minimum(point - scales.lower, scales.upper - point) < 1e-3 * errors
     failures = [
