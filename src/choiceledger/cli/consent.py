@@ -109,7 +109,7 @@ def _create_client(
     from choiceledger.simulation.resident_keys import derive_resident_seed
 
     if bool(resident_id) == bool(link):
-        raise ConfigError("give either RESIDENT_ID or --link")
+        raise ConfigError("give exactly one of RESIDENT_ID and --link (or CHOICELEDGER_LINK)")
     if link and not config_path and not operator_name:
         return ResidentClient.from_link(link, authority_path)
     config = load_config(config_path)
