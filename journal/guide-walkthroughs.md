@@ -2,7 +2,7 @@
 
 A model that wrote none of the product installed a wheel of the committed tree in a fresh environment
 and followed the README and each role's guide from outside the checkout, on loopback. It also ran every
-command with ordinary mistakes, and `local up` on 21 hand-edited variants of a population directory.
+command with ordinary mistakes, and `local up` on 19 edited variants of a population directory.
 
 | Role | Done |
 |---|---|
@@ -43,7 +43,7 @@ list the modes in a mapping file, which makes them an import error.
 The test population had 1,500 residents with 11 trips each, and the model 6 parameters.
 
 - At epsilon 0.001, an early planner reported `converged` at its starting values, with standard errors
-  below 1e-4. Its successor failed in 2 of 10 fits on a singular matrix. At commit 42270ef all 8 fits
+  below 1e-4. Its successor failed in 2 of 9 fits on a singular matrix. At commit 42270ef all 8 fits
   ended as not converged.
 - At epsilon 1 and that commit, 17 of 60 fits converged. In those, 8% of the estimates were more than 1.96
   standard errors from the pooled fit, and the median standard errors were 2.2 to 2.9 times the pooled
