@@ -30,7 +30,7 @@ from choiceledger.consortium import CLIENT_ROLES, create_consortium
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.simulation.processes import PidFile
 from choiceledger.transport.credentials import CREDENTIALS_DIRECTORY_NAME
-from choiceledger.transport.files import write_file_atomically
+from choiceledger.transport.files import create_directory, write_file_atomically
 from choiceledger.transport.identity import Role
 
 INSTITUTION = "simulation"
@@ -114,11 +114,12 @@ class Cluster:
         return self.directory / "run" / f"{name}.import-counter"
 
     def restore_credentials(self, name: str) -> None:
-        """Put the issued credentials into a data directory that has none."""
+        """Put the issued credentials into a data directory that lacks them, durably."""
         destination = self.get_data_directory(name) / CREDENTIALS_DIRECTORY_NAME
-        if not any(destination.glob("*")):
-            source = self.get_credentials_directory(name) / CREDENTIALS_DIRECTORY_NAME
-            shutil.copytree(source, destination, dirs_exist_ok=True)
+        for source in (self.get_credentials_directory(name) / CREDENTIALS_DIRECTORY_NAME).iterdir():
+            if not (destination / source.name).exists():
+                create_directory(destination)
+                write_file_atomically(destination / source.name, source.read_bytes())
 
 
 def require_unused_directory(directory: Path) -> None:
