@@ -3,7 +3,7 @@
     python benchmarks/kernel.py [--xlogit-python PYTHON] [--avx2]
 
 PYTHON is an interpreter that has xlogit installed. Each timing of the kernel alternates with one of
-the limit, so that both see the same clock rate and neighbours.
+the limit, so that both see the same clock rate and neighbours. Times are thread CPU time.
 """
 
 import argparse
@@ -16,6 +16,7 @@ import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 import numba
 import numpy as np
@@ -47,6 +48,26 @@ CHAIN_LENGTH = 100_000
 CHAIN_COUNT = 16 if HAS_AVX512 else 6
 # The range reduction takes 2, the polynomial 5 and the scaling 1.
 EXP_OPERATION_COUNT = 8
+EXP2_OPERATION_COUNT = 5
+
+
+class Case(NamedTuple):
+    candidate_count: int = WIDTH
+    draw_count: int = 16
+    # The standard deviation of each parameter of the incumbent, from query to query. The default
+    # is as in the refinement of a `city` fit.
+    incumbent_scatter: float = 0.0015
+    exact: bool = False
+
+
+CASES = (
+    Case(),
+    Case(candidate_count=42),
+    Case(incumbent_scatter=0.05),
+    Case(draw_count=64),
+    Case(draw_count=256),
+    Case(exact=True),
+)
 
 # xlogit's lognormal coefficients are positive, so the caller negates their attributes.
 XLOGIT_PROGRAM = """
@@ -59,9 +80,9 @@ durations = []
 class TimedModel(xlogit.MixedLogit):
     def _loglik_gradient(self, *arguments, **options):
         for _ in range(3):
-            started = time.perf_counter()
+            started = time.thread_time()
             super()._loglik_gradient(*arguments[:9], return_gradient=False)
-            durations.append(time.perf_counter() - started)
+            durations.append(time.thread_time() - started)
         print(min(durations))
         sys.exit()
 
@@ -91,28 +112,30 @@ def run_multiply_add_chains(work: Workspace) -> None:
 
 
 def measure_seconds(function: Callable[[], object]) -> float:
-    started = time.perf_counter()
+    started = time.thread_time()
     function()
-    return time.perf_counter() - started
+    return time.thread_time() - started
 
 
-def count_operations(model: Model, draw_count: int) -> tuple[int, int]:
-    """Return the multiply-adds per trip of the innermost loop, and of the whole method."""
+def count_operations(model: Model, diaries: Diaries, case: Case) -> tuple[float, float]:
+    """Return the multiply-adds per trip of the innermost loop, and of the whole method.
+
+    Work that the kernel usually skips does not count: constant terms, and finding the mode.
+    """
     terms, alternative_count = build_terms(model), len(model.alternatives)
-    term_count = len(terms.coefficients)
+    design, candidate_count, draw_count = build_design(model, diaries), *case[:2]
+    is_varying = np.isnan(design.find_constant_attributes(terms))
+    varying_term_count = np.average(is_varying.sum(axis=1), weights=np.diff(design.offsets))
     random_term_count = int((terms.coefficients < terms.random_count).sum())
-    innermost = alternative_count * WIDTH * draw_count
-    per_candidate = term_count + (alternative_count - 1) * EXP_OPERATION_COUNT
+    innermost = alternative_count * candidate_count * draw_count
+    per_candidate = varying_term_count + (alternative_count - 1) * EXP2_OPERATION_COUNT
     per_draw = 2 * random_term_count + alternative_count * (EXP_OPERATION_COUNT + 1)
-    expansion = term_count * (terms.random_count + 2) + alternative_count * EXP_OPERATION_COUNT
     # Per resident, candidate and draw: a triangular solve, a quadratic form and the weight.
     exp_count = 1 + np.count_nonzero(terms.exponential_signs)
     per_weight = terms.random_count * (terms.random_count + 4) + exp_count * EXP_OPERATION_COUNT
-    weights = int(per_weight) * WIDTH * draw_count * RESIDENT_COUNT // TRIP_COUNT
-    return (
-        innermost,
-        innermost + per_candidate * WIDTH + per_draw * draw_count + expansion + weights,
-    )
+    weights = per_weight * candidate_count * draw_count * RESIDENT_COUNT / TRIP_COUNT
+    total = innermost + per_candidate * candidate_count + per_draw * draw_count + weights
+    return innermost, float(total)
 
 
 def measure_xlogit_rate(python: str, model: Model, diaries: Diaries) -> float:
@@ -160,28 +183,30 @@ def main() -> None:
         arguments.xlogit_python, model, diaries
     )
 
-    for draw_count, exact in ((16, False), (64, False), (256, False), (16, True)):
+    for case in CASES:
 
-        def score_candidates(draw_count: int = draw_count, exact: bool = exact) -> None:
+        def score_candidates(case: Case = case) -> None:
+            shift = generator.normal(0, case.incumbent_scatter, len(truth))
             evaluator.score_candidates(
-                candidates, np.arange(RESIDENT_COUNT), draw_count, exact=exact
+                candidates[: case.candidate_count] + shift,
+                np.arange(RESIDENT_COUNT),
+                case.draw_count,
+                exact=case.exact,
             )
 
         functions = (score_candidates, lambda: run_multiply_add_chains(work))
         durations = [list(map(measure_seconds, functions)) for _ in range(arguments.repeats + 1)]
         seconds, chain_seconds = np.median(durations[1:], axis=0)
         limit = CHAIN_LENGTH * CHAIN_COUNT * LANE_COUNT / chain_seconds
-        rate = TRIP_COUNT * WIDTH * draw_count / seconds
-        result = {
-            "draw_count": draw_count,
-            "exact": exact,
+        rate = TRIP_COUNT * case.candidate_count * case.draw_count / seconds
+        result = case._asdict() | {
             "median_ms": round(1e3 * seconds, 2),
             "slowest_ms": round(1e3 * np.max(durations[1:], axis=0)[0], 2),
             "billion_evaluations_per_second": round(rate / 1e9, 2),
             "limit_billion_multiply_adds_per_second": round(limit / 1e9),
         }
-        if not exact:
-            shares = np.array(count_operations(model, draw_count)) * TRIP_COUNT / seconds / limit
+        if not case.exact:
+            shares = np.array(count_operations(model, diaries, case)) * TRIP_COUNT / seconds / limit
             result["innermost_share_of_limit"], result["total_share_of_limit"] = shares.round(2)
         if xlogit_rate:
             result["ratio_to_xlogit"] = round(rate / xlogit_rate)

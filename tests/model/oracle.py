@@ -100,8 +100,8 @@ class Problem:
     def _create_rule(self, trip_count: int) -> tuple[np.ndarray, np.ndarray]:
         """Return standard normal points and log-weights: a dense grid, or else quasi-random."""
         if self.random_count > 2:
-            points = ndtri(qmc.Sobol(self.random_count, seed=0).random(2**12))
-            return np.vstack([points, -points]), np.full(2**13, -np.log(2**13))
+            points = ndtri(qmc.Sobol(self.random_count, seed=0).random(2**14))
+            return np.vstack([points, -points]), np.full(2**15, -np.log(2**15))
         if self.random_count == 0:
             return np.zeros((1, 0)), np.zeros(1)
         axis = np.linspace(

@@ -85,7 +85,7 @@ def test_slopes_are_unbiased_and_precise(name, exact):
 @pytest.mark.parametrize("name", REGIMES)
 def test_exact_curvatures_match_the_oracle(name):
     problem, candidates, log_likelihoods = prepare_regime(name)
-    differences = score_all(create_evaluator(problem), candidates, 512, exact=True).differences
+    differences = score_all(create_evaluator(problem), candidates, 2048, exact=True).differences
     expected = compute_curvatures(log_likelihoods)
     errors = (compute_curvatures(differences) - expected).mean(axis=0)
     assert (np.abs(errors) < 0.04 * np.sqrt(np.mean(expected**2, axis=0))).all()
@@ -155,8 +155,9 @@ def test_scores_follow_many_small_moves_of_the_incumbent():
     np.testing.assert_allclose(scores.differences, expected - expected[:, :1], atol=1e-3)
 
 
+@pytest.mark.parametrize("draw_count", [16, 32])
 @pytest.mark.parametrize("candidate_count", [2, 17, 42, 64])
-def test_attributes_that_a_diary_never_varies_match_the_oracle(candidate_count):
+def test_attributes_that_a_diary_never_varies_match_the_oracle(candidate_count, draw_count):
     problem = Problem([FIXED, Taste(0.3), Taste(0.5, 0.0)], [40, 40, 40], 4)
     problem.attributes[:80, :, 1] = [0.7, -1.0, 0.0, 2.0]
     problem.attributes[40:, :, 2] = [1.0, 0.0, -0.5, 3.0]
@@ -165,8 +166,8 @@ def test_attributes_that_a_diary_never_varies_match_the_oracle(candidate_count):
     steps = np.random.default_rng(0).normal(0, 0.05, (candidate_count, 4)) * [1, 1, 1, 0]
     candidates, evaluator = problem.truth + steps, create_evaluator(problem)
     expected = problem.compute_log_likelihoods(candidates)
-    score_all(evaluator, candidates[::-1].repeat(2, axis=0)[:48])
-    differences = score_all(evaluator, candidates).differences
+    score_all(evaluator, candidates[::-1].repeat(2, axis=0)[:48], draw_count)
+    differences = score_all(evaluator, candidates, draw_count).differences
     np.testing.assert_allclose(differences, expected - expected[:, :1], atol=1e-4)
 
 

@@ -125,17 +125,20 @@ def _reduce_log_weights(work: Workspace, batch: Batch, index: int) -> int:
         log_weight += work.shared_log_weights[draw] - shared_peak
         store_wide(weights, draw, log_weight)
         peak = maximum(peak, log_weight)
-    total = fill_tile(0, WIDE)
+    # Summing differences from candidate 0 keeps their rounding errors in proportion to them.
+    total, total_change = 0.0, fill_tile(0, WIDE)
     for draw in range(draw_count):
-        total += exp(load_wide(weights, draw) - peak)
-        store_wide(weights, draw, total)
-    store_wide(work.lane_values, 0, peak + log(total) + 0 * total)  # log drops a NaN.
-    batch.log_likelihoods[index] = shared_peak + work.lane_values[0]
-    store_wide(batch.differences, index, load_wide(work.lane_values, 0) - work.lane_values[0])
-    threshold = draw_uniform(batch.random_states + index) * weights[(draw_count - 1) * WIDTH]
-    selected = 0
+        store_wide(weights, draw, exp(load_wide(weights, draw) - peak))
+        total += weights[draw * WIDTH]
+        total_change += load_wide(weights, draw) - weights[draw * WIDTH]
+    store_wide(work.lane_values, 0, peak)
+    batch.log_likelihoods[index] = shared_peak + work.lane_values[0] + math.log(total)
+    log_ratio = log(1 + total_change / total) + 0 * total_change  # log drops a NaN.
+    store_wide(batch.differences, index, peak - work.lane_values[0] + log_ratio)
+    remainder, selected = draw_uniform(batch.random_states + index) * total, 0
     for draw in range(draw_count - 1):
-        selected += weights[draw * WIDTH] < threshold
+        remainder -= weights[draw * WIDTH]
+        selected += remainder > 0
     return selected
 
 

@@ -1,7 +1,7 @@
 """Explicit SIMD for Numba: tiles of 16-lane float32 vectors, and raw pointers.
 
 A tile is a fixed number of vectors that stay in registers. Arithmetic is elementwise; a number or a
-one-vector tile is repeated to match the other operand. LLVM lowers a vector to AVX-512, AVX2 or
+shorter tile is tiled to match the other operand. LLVM lowers a vector to AVX-512, AVX2 or
 NEON, whichever the host has. Nothing here checks bounds.
 """
 
@@ -127,7 +127,7 @@ def _lower_elementwise(emit: Callable[..., Any]) -> Callable[..., Any]:
     def lower(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         def get_vector(value: Any, value_type: Any, index: int) -> Any:
             if isinstance(value_type, _TileType):
-                return builder.extract_value(value, index if value_type.count > 1 else 0)
+                return builder.extract_value(value, index % value_type.count)
             return _emit_splat(builder, context.cast(builder, value, value_type, types.float32))
 
         operands = list(zip(arguments, signature.args, strict=True))
@@ -218,6 +218,20 @@ def fill_tile(_: Any, value: Any, count: Any) -> Any:
         return None
     lower = _lower_elementwise(lambda builder, vector, _: vector)
     return _TileType(count.literal_value)(types.float32, count), lower
+
+
+@intrinsic(prefer_literal=True)
+def repeat_vectors(_: Any, tile: Any, count: Any) -> Any:
+    """Repeat each vector count times. Multiplied by count vectors, that is an outer product."""
+    if not isinstance(count, types.IntegerLiteral):
+        return None
+
+    def lower(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        vectors = cgutils.unpack_tuple(builder, arguments[0], tile.count)
+        repeated = [vector for vector in vectors for _ in range(count.literal_value)]
+        return cgutils.pack_array(builder, repeated)
+
+    return _TileType(tile.count * count.literal_value)(tile, count), lower
 
 
 @intrinsic

@@ -14,6 +14,7 @@ expansion whose first order is exact, so both loops give the same slopes.
 import math
 
 from choiceledger.model.kernel.proposals import compute_base_utilities
+from choiceledger.model.kernel.ratios import flush_products, multiply_ratios, reset_products
 from choiceledger.model.kernel.simd import (
     LANE_COUNT,
     Pointer,
@@ -105,7 +106,7 @@ def add_factorized_log_likelihoods(
         chosen_changes += work.relative_totals[k] * load_wide(work.changes, k)
     for draw in range(work.draw_count):
         store_wide(work.log_ratios, draw, chosen_changes)
-        store_wide(work.products, draw, fill_tile(1, WIDE))
+    reset_products(work)
     _fold_constant_terms(layout, work, constants)
     product_bound, diary_length = 0.0, -(-trip_count // BLOCK_SIZE) * layout.block_length
     for first_trip in range(0, trip_count, BLOCK_SIZE):
@@ -118,14 +119,14 @@ def add_factorized_log_likelihoods(
         if not block_bound < _MAX_LOG_PRODUCT:
             return False
         if product_bound + block_bound > _MAX_LOG_PRODUCT:
-            _flush_products(work)
+            flush_products(work)
             product_bound = 0.0
         product_bound += block_bound
         compute_base_utilities(layout, work, block, layout.random_stops)
         for first_draw in range(0, work.draw_count, LANE_COUNT):
             _evaluate_draw_logits(layout, work, block, size, first_draw, work.log_likelihoods)
-            _multiply_ratios(layout, work, size, work.products + first_draw * WIDTH)
-    _flush_products(work)
+            multiply_ratios(work, size, first_draw, layout.alternative_count)
+    flush_products(work)
     _add_residuals(layout, work)
     return True
 
@@ -298,47 +299,18 @@ def _compute_odds_changes(layout: Layout, work: Workspace, block: Pointer, size:
 
     Returns a bound on the magnitude of the base-2 logarithm of the block's product of ratios.
     """
-    stride = layout.alternative_count * WIDTH
     bound, zero = fill_tile(0, 1), fill_tile(0, TILE_SIZE)
     for lane in range(0, work.lane_count, LANE_COUNT):
         lane_bound = fill_tile(0, 1)
         for trip in range(0, size, TILE_SIZE):
-            trips, odds = block + trip, work.fixed_utilities + (trip * stride + lane)
+            trips, odds = block + trip, work.odds_changes + (lane * BLOCK_SIZE + trip * LANE_COUNT)
             reference = _add_changes(work, zero, trips, 0, lane)
             for j in range(1, layout.alternative_count):
                 change = _add_changes(work, reference, trips, j, lane)
-                store_tile(odds + j * WIDTH, stride, exp2(change))
+                store_tile(odds + j * BLOCK_SIZE * WIDTH, LANE_COUNT, exp2(change))
                 lane_bound += add_vectors(absolute(change))
         bound = maximum(bound, lane_bound)
     return float(maximize_lanes(bound))
-
-
-@compile_function
-def _multiply_ratios(layout: Layout, work: Workspace, size: int, products: Pointer) -> None:
-    """The innermost loop: one multiply-add per (trip, alternative, candidate, draw)."""
-    alternative_count = layout.alternative_count
-    for lane in range(0, work.lane_count, LANE_COUNT):
-        for draw in range(0, LANE_COUNT, TILE_SIZE):
-            target = products + (draw * WIDTH + lane)
-            product = load_tile(target, TILE_SIZE, WIDTH)
-            probabilities, odds = work.probabilities + draw, work.fixed_utilities + lane
-            for _ in range(size):
-                ratio = broadcast_tile(probabilities, TILE_SIZE, 1)
-                for j in range(1, alternative_count):
-                    probability = broadcast_tile(probabilities + j * LANE_COUNT, TILE_SIZE, 1)
-                    ratio += probability * load_vector(odds + j * WIDTH, 0)
-                product *= ratio
-                probabilities = probabilities + alternative_count * LANE_COUNT
-                odds = odds + alternative_count * WIDTH
-            store_tile(target, WIDTH, product)
-
-
-@compile_function
-def _flush_products(work: Workspace) -> None:
-    for draw in range(work.draw_count):
-        change = log(load_wide(work.products, draw))
-        store_wide(work.log_ratios, draw, load_wide(work.log_ratios, draw) - change)
-        store_wide(work.products, draw, fill_tile(1, WIDE))
 
 
 @compile_function

@@ -93,11 +93,12 @@ class Workspace(NamedTuple):
     varying_changes: Pointer  # (term_count, WIDTH): and their `changes`.
     base_utilities: Pointer  # (J, 16)
     fixed_utilities: Pointer  # (16, J, WIDTH)
+    odds_changes: Pointer  # (J, WIDE, 16 trips, 16)
     probabilities: Pointer  # (16, J, 16)
     lane_values: Pointer  # (WIDTH,)
     distances: Pointer  # (WIDTH,): positive for candidates that the factorized loop cannot serve.
     candidate_totals: Pointer  # (R,): the log-likelihoods of one such candidate.
-    products: Pointer  # (R, WIDTH)
+    products: Pointer  # (R, lane_count)
     selected_draws: Pointer  # (R / 16, K, 16)
     draw_gradients: Pointer  # (R / 16, K, 16)
 
@@ -193,6 +194,7 @@ def allocate_workspace(layout: Layout, draw_count: int) -> Workspace:
         varying_changes=allocate_aligned(layout.term_count, WIDTH),
         base_utilities=allocate_aligned(alternative_count, BLOCK_SIZE),
         fixed_utilities=allocate_aligned(BLOCK_SIZE, alternative_count, WIDTH),
+        odds_changes=allocate_aligned(alternative_count, WIDE, BLOCK_SIZE, LANE_COUNT),
         probabilities=allocate_aligned(BLOCK_SIZE, alternative_count, LANE_COUNT),
         lane_values=allocate_aligned(WIDTH),
         distances=allocate_aligned(WIDTH),
