@@ -308,7 +308,10 @@ class SurrogateSearch:
         lost_information = clipping.estimate_lost_information(
             surrogate.frame, surrogate.product_slope_bound
         )
-        surrogate.refit_matrices(MAX_OBSERVATION_COUNT, lost_information)
+        # No affordable number of probes determines a wide model, so its regression is kept quick.
+        surrogate.refit_matrices(
+            MAX_OBSERVATION_COUNT // self._schedule.sweep_length, lost_information
+        )
         previous_weights = clipping.weights
         sum_noise = self._schedule.estimate_slope_noise(self._context.rho_units)
         clipping.choose_weights(

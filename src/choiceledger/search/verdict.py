@@ -64,8 +64,8 @@ def create_estimate(
     point = scales.coordinates.convert_to_points(incumbent)
     inverse = invert_information(surrogate.curvature)
     point_covariance = inverse @ _compute_slope_covariance(surrogate, evidence) @ inverse
-    point_covariance += np.diag(_compute_ridge_variances(model, surrogate, evidence, inverse))
     errors = np.sqrt(np.diag(point_covariance))
+    point_covariance += np.diag(_compute_ridge_variances(model, surrogate, evidence, inverse))
     shortfall = surrogate.point + surrogate.compute_step() - point
     covariance = _convert_covariance(
         scales, point, point_covariance + np.outer(shortfall, shortfall)
@@ -173,7 +173,10 @@ def _compute_ridge_variances(
         if spread is None:
             continue
         weakness = measure_weakness(1 / inverse_curvature[spread, spread])
-        variances[spread] = 1.5 * weakness * noise_variances[spread]
+        # Fitted to the synthetic populations. A sigma needs more, since its standard error also
+        # falls when noise raises it.
+        inflation = (12 if coefficient.exponential_sign else 2.5) * max(weakness - 0.2, 0.0)
+        variances[spread] = inflation * noise_variances[spread]
         if location is not None:
             # An indicator's spread across the alternatives is about 0.4.
             attribute = (

@@ -1,0 +1,75 @@
+# The search
+
+Distance is the root mean square over parameters of (estimate - pooled estimate) / pooled clustered
+standard error. Unless a line says otherwise, figures come from `benchmarks/accuracy.py` on tuning
+seeds 1 to 56, at epsilon 1. With 14 seeds a mean distance is good to about 10% and a coverage to
+about 2 points. `docs/estimation.md` has the figures on other seeds. Clipping has
+[its own entry](search-clipping.md).
+
+## The problem
+
+The whole budget at epsilon 1 gives a sum a noise of 11.4 clip norms. With whitened slopes of norm
+c times the square root of the parameter count, that is 0.42 c sampling standard errors for 6,000
+residents and 8 parameters, 0.30 c for `town`, 0.18 c for `city` and 0.12 c for `metro`. So c must stay near
+2, and most of the budget must go to slopes measured near the optimum. Yet whitening needs the
+information matrix, standard errors need the curvature too, and both are noisier than the slopes.
+
+## Plain annealing
+
+PLAIN_SECTION
+
+## What each query measures
+
+| Option | Result |
+|---|---|
+| 31 mirrored pairs a query (the first prototype) | Cannot cover 40 parameters in one query. It took 400 iterations for distance 0.58 at 400,000 residents, and diverged at 19,200 |
+| One short one-sided probe per whitened axis, and the other candidates as long probes (chosen) | A full gradient, the full matrix of slope products and 22 curvatures in each query at 40 parameters. 15 to 25 iterations |
+| Scoring twice to cancel simulation variance | Built, then removed. That variance is 0.0005 (`town`) to 0.004 (`city`) of the sampling variance at 16 draws, against 0.03 from absent residents |
+| 256 draws on small populations | 85 s against about 3 s a fit, for no visible gain. More draws are now used only when the budget is ample |
+| Probes 5 times shorter at a large epsilon | No change (0.014 standard errors on Swissmetro either way). The wrong guess was third derivatives; the cause was the bias correction |
+| Slopes with only 1.5% of the budget in each calibration query | The matrices were measured up to 0.7 of a resident's standard error from the optimum. Raising it to 7%, and keeping those slopes in the final average, took `small` from 1.40 (worst 5.1) to 1.28 (worst 2.1), together with a step limit per logarithmic coordinate |
+
+## Small populations diverged three times
+
+| Cause | Fix | `small` before | After |
+|---|---|---|---|
+| Noise took an eigenvalue of either matrix near zero, the next probes were huge, and their surprise raised every filter gain | Believe only eigenvalues outside the noise's semicircle in full; soften negative changes; floor curvature eigenvalues at twice their posterior error; halve the radius after an overshoot | 105, 2 of 14 converged | 2.6 |
+| The coordinate log(sd² + offset) had an offset 6 times too large. The information in sd² falls 160-fold between sd = 0.08 and 0.45 in `town`, because the longest diaries dominate near zero | Divide the offset by 6 | 2.6 | 1.16 |
+| Shortening the probes of long-tailed axes also multiplied the noise in their products | Weight only the slopes block | 5.0 | 2.5 |
+| The new block of tail counts asked for 44% of the budget and starved the others | A maximum share per block (with the bias correction) | 2.5 | 1.6 |
+
+A wrong lead: one curvature looked 55% too low in four runs, and a clipping bias was sought for
+it. The four runs shared a seed, and so their noise.
+
+## Misspecified and wide models
+
+A multinomial logit on 150-trip diaries with taste heterogeneity has directions in which the
+curvature is a few percent of the information. With 34 parameters, 20,000 residents and epsilon 4:
+
+| Change | Distance | Standard error / pooled, lowest to highest |
+|---|---|---|
+| Prior proportional to the information; each calibration takes a fifth of what is left | 1.9 to 2.3 | 0.34 to 4.4 |
+| Spread the calibration's budget over the queries that it still needs | 0.75 (one seed) | 0.46 to 3.5 |
+| Once the misfit is clear, regress around the last estimate instead | 0.67 to 1.15 | 0.47 to 2.9 |
+| Also probe the three flattest directions, and scale prior variances with the dimension | 0.70 to 0.78 | 0.43 to 2.6 |
+
+The lowest ratio is still open. Part of it may be real, since clipping evens out the weights of long
+and short diaries; that was not separated.
+
+Above 48 parameters a gradient takes several queries. Moving after each one diverged (distance over
+200 at 119 parameters). Moving once per sweep was not enough: entry variances that suit 8 parameters
+let in a spectral error of about 4. Scaling them by 8 / parameter count gave a root mean square z of
+1.18 in 53 iterations (122 parameters, 8,000 residents, epsilon 15, one seed; the worst z was 5.6,
+after which the calibration of such models was made three times longer).
+
+## Long runs
+
+A gradient filter that widens on a 0.1% surprise forgets everything about five times in 5,000
+queries. The threshold is now 6 standard deviations once the filter knows more than a query. An early
+version without this had 5 times the default standard errors on a 5,000-iteration `town` fit.
+
+## Sums that fit nothing
+
+Random sums made 37 of 120 planners overflow or meet a singular matrix. Bounding every matrix was
+rejected, because the legitimate range spans many orders. A numerical error now ends the job as
+not converged: 0 of 200.
