@@ -114,7 +114,7 @@ class JobTable:
             + (
                 f" and have allowance left for epsilon {entry.epsilon:g}"
                 if forecast.consenting_count >= MINIMUM_COHORT_SIZE
-                else ""
+                else " for this institution and the model's columns, on nodes that hold them all"
             ),
         )
         context = JobContext(
