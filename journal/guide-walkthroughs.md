@@ -18,12 +18,13 @@ Not run: the systemd units (`systemd-analyze verify` only) and Prometheus itself
 
 | Problem | Fix |
 |---|---|
-| After the public certificate step, Chromium refused every link: links name the operator's consortium address, which gets the consortium's certificate | Both guides now give `--link-address`. The default is still that address; see below |
+| After the public certificate step, Chromium refused every link: links named the operator's consortium address, which gets the consortium's certificate | The credentials carry the public addresses, and links and `operator run` default to them. Documenting `--link-address` came first, but left the default wrong for every real deployment |
 | A local cluster had no way to get a resident's link, so its page could not be tried | `local link` |
 | `job wait --json` printed nothing for a cancelled or failed job | It prints the last status, then fails |
 | `node import` into a researcher's directory wrote links that would never be enrolled, and a mistyped directory was left behind | A first import without `--link-address` checks for a node's credentials |
 | Errors of `local up` advised a mapping file, which it could not take | It reads `mapping.toml` in the population |
 | A resident listed under the wrong node was reported as having no row | The message says that none assigns them to this node |
+| A node without one of the model's columns made the refusal say that too few residents consent to the purpose | It names the institution and columns as well |
 | A link given in place of `RESIDENT_ID` was taken for an identifier | It is used as a link |
 | Usage errors took four lines, and file errors showed an errno | One line each |
 | The systemd steps installed a wheel that no step built; `vouch --yes` and the saturation of huge budgets were undocumented | Documented |
@@ -51,7 +52,5 @@ The test population had 1,500 residents with 11 trips each, and the model 6 para
 
 ## Left as it is
 
-- The right default for links is the consortium's public addresses, stored in the credentials. That
-  changes a stored format and was not done.
-- `job wait` on a stopped cluster waits for ever, after one line that says so. The client cannot tell that
-  from a partition, through which it must wait.
+`job wait` on a stopped cluster waits for ever, after one line that says so. The client cannot tell that
+from a partition, through which it must wait.

@@ -100,11 +100,13 @@ def test_commands_give_changed_addresses_to_new_credentials(tmp_path):
         "create", directory, "--operator", "north", "a:1", "a:2", "--relay", "b:1"
     )
     run_command("addresses", directory, "--relay", "b:2", "--relay", "b:3")
+    run_command("addresses", directory, "--public-address", "c:443")
     run_command("issue", directory, "node", "node-1", "--output", tmp_path / "node")
     credentials = Credentials.load(tmp_path / "node", Role.NODE)
     assert credentials.genesis_hash.hex() == created["genesis_hash"]
     assert credentials.operators == (Member("north", "a:1", "a:2"),)
     assert credentials.relay_addresses == ("b:2", "b:3")
+    assert credentials.public_addresses == ("c:443",)
 
 
 def test_name_is_issued_again_only_as_a_renewal_in_the_same_role(consortium, tmp_path):

@@ -107,11 +107,19 @@ class Consortium:
             write_file_atomically(config_path, tomli_w.dumps({str(role): "."}).encode(), 0o644)
         return key
 
-    def set_addresses(self, operators: Sequence[Member], relay_addresses: Sequence[str]) -> None:
+    def set_addresses(
+        self,
+        operators: Sequence[Member],
+        relay_addresses: Sequence[str],
+        public_addresses: Sequence[str],
+    ) -> None:
         """Change the addresses that later credentials receive. The ledger is unaffected."""
-        validate_addresses(operators, relay_addresses)
+        validate_addresses(operators, [*relay_addresses, *public_addresses])
         profile = msgspec.structs.replace(
-            self.profile, operators=tuple(operators), relay_addresses=tuple(relay_addresses)
+            self.profile,
+            operators=tuple(operators),
+            relay_addresses=tuple(relay_addresses),
+            public_addresses=tuple(public_addresses),
         )
         write_file_atomically(self.directory / PROFILE_FILE_NAME, profile.encode_json(), 0o644)
         self.profile = profile
@@ -132,10 +140,11 @@ def create_consortium(
     operators: Sequence[Member],
     relay_addresses: Sequence[str],
     delta: float = DEFAULT_DELTA,
+    public_addresses: Sequence[str] = (),
 ) -> Consortium:
     """Create the certificate authority, the genesis entry and the founding operators."""
     validate_delta(delta)
-    validate_addresses(operators, relay_addresses)
+    validate_addresses(operators, [*relay_addresses, *public_addresses])
     authority = create_authority()
     genesis = Genesis(
         format_version=FORMAT_VERSION,
@@ -145,7 +154,11 @@ def create_consortium(
     )
     genesis_entry = create_genesis_entry(operators, encode_entry(genesis))
     profile = ConsortiumProfile(
-        1, genesis_entry.hash.hex(), tuple(operators), tuple(relay_addresses)
+        1,
+        genesis_entry.hash.hex(),
+        tuple(operators),
+        tuple(relay_addresses),
+        tuple(public_addresses),
     )
     consortium = Consortium(directory, authority, profile)
     key_path = directory / _AUTHORITY_KEY_FILE_NAME
@@ -159,15 +172,15 @@ def create_consortium(
         consortium.issue_credentials(Role.OPERATOR, member.name, operator_directory)
         create_ledger(operator_directory / "ledger.sqlite", genesis_entry)
         sync_directory(operator_directory)
-    consortium.set_addresses(operators, relay_addresses)
+    consortium.set_addresses(operators, relay_addresses, public_addresses)
     write_file_atomically(key_path, authority.encode_pem())
     return consortium
 
 
-def validate_addresses(operators: Sequence[Member], relay_addresses: Sequence[str]) -> None:
+def validate_addresses(operators: Sequence[Member], other_addresses: Sequence[str]) -> None:
     if not operators:
         raise ConsortiumError("a consortium needs at least one operator")
-    addresses = list(relay_addresses)
+    addresses = list(other_addresses)
     for member in operators:
         validate_name(member.name)
         addresses += [member.peer_address, member.http_address]

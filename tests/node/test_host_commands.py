@@ -68,15 +68,29 @@ def test_unknown_resident_is_named(tmp_path, command):
         run_command(command, tmp_path, "r999")
 
 
-def test_links_name_the_first_operator_of_the_credentials(tmp_path):
+@pytest.mark.parametrize(
+    ("public_addresses", "expected_address"),
+    [
+        ([], "host0.example:8443"),
+        (["public0.example:443", "public1.example:443"], "public0.example:443"),
+    ],
+)
+def test_links_name_the_first_address_of_the_credentials(
+    tmp_path, public_addresses, expected_address
+):
     operators = [
         Member(f"operator-{index}", f"host{index}.example:7000", f"host{index}.example:8443")
         for index in range(3)
     ]
-    consortium = create_consortium(tmp_path / "consortium", operators, ["relay.example:7100"])
+    consortium = create_consortium(
+        tmp_path / "consortium",
+        operators,
+        ["relay.example:7100"],
+        public_addresses=public_addresses,
+    )
     consortium.issue_credentials(Role.NODE, "north", tmp_path / "node")
     run_command("import", tmp_path / "node", "--residents", EXAMPLES / "residents.csv")
-    assert "r001,https://host0.example:8443/resident#" in (tmp_path / "node/links.csv").read_text()
+    assert f"r001,https://{expected_address}/resident#" in (tmp_path / "node/links.csv").read_text()
 
 
 def test_first_import_needs_the_credentials_of_a_node(tmp_path):

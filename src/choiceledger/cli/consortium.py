@@ -12,6 +12,7 @@ from choiceledger.cli.options import (
     json_option,
     operator_option,
     print_result,
+    public_addresses_option,
 )
 from choiceledger.privacy.accounting import DEFAULT_DELTA
 
@@ -46,6 +47,7 @@ def consortium_command() -> None:
 @directory_argument
 @_operators_option
 @_relays_option
+@public_addresses_option
 @click.option(
     "--delta",
     default=DEFAULT_DELTA,
@@ -57,6 +59,7 @@ def create_command(
     directory: Path,
     operators: tuple[tuple[str, str, str], ...],
     relay_addresses: tuple[str, ...],
+    public_addresses: tuple[str, ...],
     delta: float,
     as_json: bool,
 ) -> None:
@@ -65,32 +68,36 @@ def create_command(
     from choiceledger.consortium import create_consortium
 
     members = [Member(*operator) for operator in operators]
-    _print_consortium(create_consortium(directory, members, relay_addresses, delta), as_json)
+    consortium = create_consortium(directory, members, relay_addresses, delta, public_addresses)
+    _print_consortium(consortium, as_json)
 
 
 @consortium_command.command("addresses")
 @directory_argument
 @_operators_option
 @_relays_option
+@public_addresses_option
 @json_option
 def addresses_command(
     directory: Path,
     operators: tuple[tuple[str, str, str], ...],
     relay_addresses: tuple[str, ...],
+    public_addresses: tuple[str, ...],
     as_json: bool,
 ) -> None:
     """Show or change the addresses that new credentials receive.
 
-    --operator replaces the whole list of operators, and --relay the whole list of relays.
+    Each of --operator, --relay and --public-address replaces its whole list.
     """
     from choiceledger.consensus.entries import Member
     from choiceledger.consortium import Consortium
 
     consortium = Consortium.load(directory)
-    if operators or relay_addresses:
+    if operators or relay_addresses or public_addresses:
         consortium.set_addresses(
             [Member(*operator) for operator in operators] or consortium.profile.operators,
             relay_addresses or consortium.profile.relay_addresses,
+            public_addresses or consortium.profile.public_addresses,
         )
     _print_consortium(consortium, as_json)
 
@@ -181,10 +188,12 @@ def _print_consortium(consortium: "Consortium", as_json: bool) -> None:
         "genesis_hash": profile.genesis_hash,
         "operators": [asdict(member) for member in profile.operators],
         "relay_addresses": profile.relay_addresses,
+        "public_addresses": profile.public_addresses,
     }
     lines = [
         f"genesis hash {profile.genesis_hash}",
         *map(format_operator, profile.operators),
         *(f"relay {address}" for address in profile.relay_addresses),
+        *(f"public address {address}" for address in profile.public_addresses),
     ]
     print_result(document, "\n".join(lines), as_json)

@@ -38,7 +38,7 @@ _INPUT_FILE = click.Path(dir_okay=False, path_type=Path)
     "--link-address",
     "operator_address",
     metavar="HOST:PORT",
-    help="The operator in new private links.  [default: the first in the node's credentials]",
+    help="The operator in new private links.  [default: from the node's credentials]",
 )
 @json_option
 def import_command(

@@ -5,7 +5,7 @@ from pathlib import Path
 import click
 
 from choiceledger.cli.operator_admin import ADMINISTRATION_COMMANDS
-from choiceledger.cli.options import directory_argument
+from choiceledger.cli.options import directory_argument, public_addresses_option
 
 _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
@@ -25,13 +25,7 @@ def operator_command() -> None:
     metavar="CHAIN KEY",
     help="PEM files of a publicly trusted certificate, for residents' browsers.",
 )
-@click.option(
-    "--public-address",
-    "public_addresses",
-    multiple=True,
-    metavar="HOST:PORT",
-    help="The address of an operator under its public certificate. Repeat for each operator.",
-)
+@public_addresses_option
 def run_operator_command(
     directory: Path,
     listen: str | None,
@@ -41,7 +35,7 @@ def run_operator_command(
 ) -> None:
     """Run the operator whose credentials are in DIRECTORY, in the foreground.
 
-    --listen and --http default to the operator's addresses in the consortium.
+    --listen, --http and --public-address default to the addresses in the credentials.
     """
     from choiceledger.operator.process import run_operator
     from choiceledger.runtime import run_process

@@ -18,6 +18,13 @@ config_option = click.option(
 operator_option = click.option(
     "--operator", "operator_name", metavar="NAME", help="Contact this operator only."
 )
+public_addresses_option = click.option(
+    "--public-address",
+    "public_addresses",
+    multiple=True,
+    metavar="HOST:PORT",
+    help="The address of an operator under its public certificate. Repeat for each operator.",
+)
 directory_argument = click.argument("directory", type=click.Path(path_type=Path))
 
 

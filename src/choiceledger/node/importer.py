@@ -58,8 +58,7 @@ def import_diaries(
         mapping: None reads the diaries of a population directory.
         derive_seed: returns a simulated resident's private key. Without it, keys are random and
             go to the links file.
-        operator_address: the host and port in new links; by default, the first operator in the
-            node's credentials.
+        operator_address: the host and port in new links; by default, from the node's credentials.
         replace_trips: whether to discard the stored trips.
     """
     store = DiaryStore(directory)

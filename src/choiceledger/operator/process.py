@@ -31,6 +31,8 @@ async def run_operator(
     """Run until cancelled. The addresses default to those in the operator's credentials."""
     credentials = Credentials.load(directory, Role.OPERATOR)
     name = credentials.identity.name
+    if public_certificate:
+        public_addresses = public_addresses or credentials.public_addresses
     for member in credentials.operators:
         if member.name == name:
             peer_address = peer_address or member.peer_address

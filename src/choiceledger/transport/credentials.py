@@ -30,13 +30,19 @@ PROFILE_FILE_NAME = "consortium.json"
 _Decoded = TypeVar("_Decoded")
 
 
-class ConsortiumProfile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """What a party needs to find the consortium and recognize its ledger."""
+class ConsortiumProfile(
+    msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
+):
+    """What a party needs to find the consortium and recognize its ledger.
+
+    public_addresses are those under which the operators serve certificates that browsers trust.
+    """
 
     format_version: Literal[1]
     genesis_hash: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]
     operators: Annotated[tuple[Member, ...], msgspec.Meta(min_length=1)]
     relay_addresses: tuple[str, ...]
+    public_addresses: tuple[str, ...] = ()
 
     def encode_json(self) -> bytes:
         return msgspec.json.format(msgspec.json.encode(self)) + b"\n"
@@ -53,6 +59,7 @@ class Credentials:
         self.genesis_hash = bytes.fromhex(profile.genesis_hash)
         self.operators = profile.operators
         self.relay_addresses = profile.relay_addresses
+        self.public_addresses = profile.public_addresses
         self._private_key = key.private_key
         self._identity_path = directory.absolute() / CREDENTIALS_DIRECTORY_NAME / IDENTITY_FILE_NAME
 
