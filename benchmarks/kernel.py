@@ -55,7 +55,7 @@ class Case(NamedTuple):
     candidate_count: int = WIDTH
     draw_count: int = 16
     # The standard deviation of each parameter of the incumbent, from query to query. The default
-    # is as in the refinement of a `city` fit.
+    # is as in the last queries of a fit.
     incumbent_scatter: float = 0.0015
     exact: bool = False
 
@@ -210,6 +210,7 @@ def main() -> None:
             result["innermost_share_of_limit"], result["total_share_of_limit"] = shares.round(2)
         if xlogit_rate:
             result["ratio_to_xlogit"] = round(rate / xlogit_rate)
+            result["xlogit_million_evaluations_per_second"] = round(xlogit_rate / 1e6, 1)
         print(json.dumps(result), flush=True)
 
 
