@@ -28,11 +28,15 @@ def check_history(history: History) -> tuple[Violations, Replay]:
 
 
 def group_revocations(history: History) -> list[list[Request]]:
-    """Return the attempts of each revocation, in the order in which they started."""
-    attempts = collections.defaultdict(list)
+    """Return each revocation's first pass over the operators, in the order of its attempts.
+
+    The recorder sends a duplicate only after the whole pass has ended. A pass without an answer
+    has tried every operator, so its duplicate is a second attempt at one of them and is left out.
+    """
+    attempts: dict[str | None, dict[str, Request]] = collections.defaultdict(dict)
     for request in history.select_requests("revoke"):
-        attempts[request.revocation_id].append(request)
-    return list(attempts.values())
+        attempts[request.revocation_id].setdefault(request.operator, request)
+    return [list(by_operator.values()) for by_operator in attempts.values()]
 
 
 def get_answer_seconds(attempts: list[Request]) -> float | None:
@@ -126,13 +130,13 @@ def _check_revocation_deadlines(history: History, violations: Violations) -> Non
             "P3.deadline",
             f"the first answer to {attempts[0]} took {seconds} s",
         )
-        for attempt in attempts:
-            violations.require(
-                attempt.end - attempt.start <= REVOCATION_DEADLINE_SECONDS
-                or not was_responsive(attempt),
-                "P3.deadline",
-                f"{attempt} is late, although the operator answered every status poll",
-            )
+    for attempt in history.select_requests("revoke"):
+        violations.require(
+            attempt.end - attempt.start <= REVOCATION_DEADLINE_SECONDS
+            or not was_responsive(attempt),
+            "P3.deadline",
+            f"{attempt} is late, although the operator answered every status poll",
+        )
 
 
 def _check_progress(history: History, replay: Replay, violations: Violations) -> None:

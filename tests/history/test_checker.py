@@ -189,6 +189,40 @@ def ignore_revocation_at_responsive_operator(history, replay):
     )
 
 
+def append_unanswered_revocation(history: History, duplicate_delay: float, latency: float) -> None:
+    """Append an unanswered attempt at each operator, and then an answered duplicate."""
+    answered = history.select_successes("revoke")[-1]
+    start = max(each.end for each in history.requests) + 20
+    attempt = dataclasses.replace(answered, revocation_id="appended", start=start, end=start)
+    history.requests += [
+        dataclasses.replace(attempt, operator=operator, outcome="no_answer")
+        for operator in history.operators
+    ]
+    start += duplicate_delay
+    history.requests.append(dataclasses.replace(attempt, start=start, end=start + latency))
+
+
+def append_outage(history: History) -> None:
+    """Make every operator fail a status poll when the appended revocation starts."""
+    history.faults = []
+    history.requests += [
+        Request("status", each.operator, each.start, each.end, "not_sent", None)
+        for each in history.requests
+        if each.revocation_id == "appended" and not each.is_answered
+    ]
+
+
+@expect_violation("P3.deadline")
+def answer_only_the_duplicate(history, replay):
+    append_unanswered_revocation(history, duplicate_delay=1, latency=0.1)
+
+
+@expect_violation("P3.deadline")
+def answer_duplicate_late_after_outage(history, replay):
+    append_unanswered_revocation(history, duplicate_delay=13, latency=10.01)
+    append_outage(history)
+
+
 @expect_violation("P3.record")
 def misreport_revocation(history, replay):
     record = get_last_success(history, "record").body
@@ -313,6 +347,13 @@ def test_falsified_history_is_reported(directory, replay, falsify):
     falsify(history, replay)
     violations, _ = check_history(history)
     assert {code for code, each in FALSIFICATIONS if each is falsify} <= violations.keys()
+
+
+def test_prompt_duplicate_after_total_outage_is_not_late(directory):
+    history = History.load(directory)
+    append_unanswered_revocation(history, duplicate_delay=13, latency=0.1)
+    append_outage(history)
+    assert not check_history(history)[0]
 
 
 def test_every_check_has_a_falsification():
