@@ -64,6 +64,8 @@ The fade was a wrong guess. The scale is 0.75, and short diaries get twice the d
 
 ## Speed
 
+### First round
+
 The first version spent 15% of its time in the innermost loop. The machine was too loaded to time
 each change alone, so these are shares of a sampling profile and of the multiply-add limit.
 
@@ -75,10 +77,60 @@ each change alone, so these are shares of a sampling profile and of the multiply
 | Cache misses on a diary's first read, 5%; derivatives one coefficient at a time, 9%; register spills | Prefetching, tiles of six, one running bound: together from 34% to 51% of the limit |
 | Tiles of 8 trips spill under AVX2 | Tiles of 4 there: from 19.5 to 13.8 ms |
 
-At 16 draws the innermost loop now takes a quarter of the time and runs near the limit. Another 30%
-goes to each candidate's utilities and exponentials, which do not depend on the number of draws. Not
-tried, with the gain that the profile allows: skipping alternatives that a resident never has (10%),
-reusing the expansion while the incumbent stays close (10%), folding resident-level columns (6%).
+That left 7.3 ms for 200 `metro` residents: a quarter in the innermost loop, and 30% in each
+candidate's utilities and exponentials.
+
+### Second round
+
+One process per variant, all pinned to one core, took turns query by query, 60 or 100 times each.
+Figures are median changes in thread CPU time against the row above. Ratios varied by about 2% between
+runs, while absolute times varied by half. "Fit" replays the 30 queries of a `city` fit (70 nodes,
+epsilon 6) on one node, three times.
+
+| Change | 64 candidates | 42 candidates | Fit |
+|---|---|---|---|
+| Innermost loop over 48 lanes when 64 are not needed | +2% | -4% | 0% |
+| Odds in base 2: 5 multiplies per exponential instead of 8 | -1% | 0% | -1% |
+| Sum the terms that a diary never varies once per resident | -4% | -4% | -3% |
+| Reuse the expansion while the incumbent stays close | -10% | -10% | -3% |
+| Transform 8 draws at a time, in the used lanes only | 0% | -3% | -2% |
+| Keep workspaces between queries; reduce lanes by shuffles (not timed apart) | -6% | -2% | -3% |
+| Give a distant candidate its own pass, with draws in lanes | 0% | +1% | -19% |
+| Innermost tiles over candidates and draws, unrolled for 3 and 4 alternatives | -6% | -5% | -2% |
+| Store odds so that a tile of trips is contiguous | -4% | -5% | -2% |
+| All of these against the start, in one run | -21% | -28% | -30% |
+| The same under AVX2 | -28% | -35% | -39% |
+
+The last two changes together gained 10% in one run and 4% in another. Unrolling without the new tiles
+gained 2%, and the tiles without unrolling 3%: the loop was bound by loads and by loop overhead at once.
+
+The profile of one repeated query hid the largest gain. In a real fit the previous incumbent is a
+candidate, and it alone sent up to 46% of the trips through the direct loop for all 64. The first query
+now takes a third of the time. The round has two costs: compiling takes 16 s instead of 10 s, and the
+saved expansion takes 1 KB per `metro` resident.
+
+Reuse does not bias slopes, which come from the exact gradient at each draw. A move of 0.045 in a fixed
+coefficient changed curvatures by at most 0.05%. Over five late queries of the fit, the mean squared
+error against the direct loop at 512 draws was 0.05 to 0.07% of the variance between residents, both
+before and after this round.
+
+| Not kept | Change at 64 candidates | Remark |
+|---|---|---|
+| Skip alternatives that no trip of a block has | +9% | I expected -10%, but 86% are available and the loops become indirect |
+| The same with trips sorted by availability | +5% | |
+| Exponentials by `vreduceps` and `vscalefps` | 0% | |
+| Estrin's scheme for the polynomial | +3% | |
+| LLVM's `ilpmax` scheduler | +1% | |
+| Odds for 16 trips at a time | +4% | |
+| Odds in tiles over candidates and trips | -2% | Needs four more specializations and a new overflow bound |
+| Contiguous tiles for probabilities too | +1% | |
+| Prefetch two blocks ahead instead of the next diary | +2% | |
+| A constant number of alternatives everywhere | +1% | Against unrolling the innermost loop only |
+
+The curvature test in twelve dimensions turned out to pass by luck: it failed under AVX2 and for half of
+other seeds, before this round too. The oracle's own error was about 0.03 of a tolerance of 0.04, and
+float32 sums of weights added noise with a standard deviation of 0.023. The oracle now has four times the
+points, and summing weights as differences from candidate 0 cut the noise to 0.011.
 
 Numba's cache key covers only the file of the entry point, so an edit elsewhere silently ran old code.
 The key now includes a digest of the whole package.
