@@ -36,6 +36,14 @@ simulation); receipts' signatures (`tests/residents/`); full and corrupt disks, 
 operators, vouching and revoked credentials (`tests/cluster/`); lost unsynced writes and clock jumps
 (simulation). SIGKILL does not drop the page cache, so a local run cannot show a missing `fsync`.
 
+A second model that wrote none of the product then went through the README and the six guides. The
+resulting list is in [promises.md](../docs/promises.md#safety-statements-in-the-guides), and a test
+requires each test that it names to exist. Nine statements had no test: a node's lack of a port, the
+locations of the authority's and the residents' private keys, `audit verify` with another consortium's
+configuration, erasure on a running node (with a revocation while the node is down), a revoked name's later
+certificate, restoring a backup, a grant for another ledger, and the client's error when every operator is
+silent. All nine passed when first written, so they found no defect.
+
 ## Design
 
 - **Linearizability.** A general search over orders is exponential, and is unnecessary here: the ledger
@@ -91,3 +99,68 @@ repeated query. Meeting the target with slow steps would need a new leader to co
 predecessor's open query.
 
 The short form in CI (9 faults, `small`) took 99 s on 2 cores.
+
+## Separate machines
+
+A `city` history was recorded on 119 machines at commit 2150e5a. Times are seconds into the fault plan.
+
+| Time | Fault |
+|---|---|
+| 8, 24, 40 | SIGKILL of the leader |
+| 56 to 64 | SIGSTOP of the leader |
+| 72 to 84, 92 to 104 | Partitions into a majority and a minority |
+| 112 to 126, 138 to 148 | A three-way and a one-way partition |
+| 158 to 162 | Power loss of one operator |
+| 174, restarts from 179 | Power loss of all operators |
+| 198 | One operator wiped |
+| 214 to 224 | Power loss of a relay |
+| 230 to 244 | A tenth of the node machines cut off |
+| 255, restarts from 262 | Power loss of all operators, relays and nodes |
+
+The check failed with three codes. The run was not repeated to make it pass.
+
+**`progress.stalled`: a real defect, in the launcher.** It had restored the wiped operator's credentials
+without `fsync`, so the last power loss destroyed them and the operator could not start. No local run could
+show this. The last read succeeded at 255.0; afterwards the other four reported `recovering`, waiting for
+operator-2, and refused requests, as documented for a majority that was down at once. The operator was
+repaired by hand about 20 minutes later, the interrupted job then finished, and the ledger was exported by
+hand. Commit b14ae61 has the fix, which this history cannot confirm.
+
+**`P2.replay`, 5 times: the same outage.** The recorder asks for step lists only at the end. All 31 requests
+failed (25 refused, 6 not sent), so each job's list was empty. No list differed from the replay; none was compared.
+
+**`P3.deadline`, once, 13.6 s: an error of the checker.** The attempts of that revocation were:
+
+| Start | End | Operator | Outcome |
+|---|---|---|---|
+| 173.75 | 187.31 | 1 | No answer: it lost power, and the recorder's 13 s timeout ended the attempt |
+| 174.14 to 174.64 | 174.57 to 175.15 | 0, 4, 3, 2 | Not sent: they had lost power too |
+| 187.31 | 187.37 | 3 | Confirmed |
+
+The last row is not a retry. It is the duplicate that the recorder sends after a tenth of all revocations,
+to check that a request takes effect once. The checker took its answer for the first one, and so charged the
+recorder's own timeout to the product, while it accepted 209 revocations that met the same outages and got no
+answered duplicate. The product's client would have reported `unconfirmed` after 7 s (the page after 9 s).
+
+Commit 0437ff1 judges the first pass over the operators alone, and still holds each duplicate to its own
+10 s. No limit, rate or seed changed. It is stricter in one case: a prompt duplicate used to hide a pass that
+running operators had left unanswered. Two falsifications and this case are in `test_checker.py`. My first
+version still let the duplicate's operator count as one that could have answered the pass; the new test
+and the history both failed on it. The slowest answered revocation of the history now took 4.5 s. The slowest answered
+attempt took 7.4 s, at the paused leader.
+
+The histories never exercise the product's client, on which P3 rests when no operator answers. A new test
+pauses every operator and requires its error within 10 s.
+
+**Replay on another machine.** Only operator-0's export was copied back, with 9,725 entries and 575 steps.
+The `trajectory_sha256` computed remotely (b0330e7d) covers the longest export, with 586 steps, so the two
+**cannot be compared**. What could be compared was equal:
+
+| Comparison | Result |
+|---|---|
+| The checker's replay against the parameters from `audit queries`, as float32 | The same SHA-256, 565bea89 |
+| Both, and the whole output of `audit verify`, with `NPY_DISABLE_CPU_FEATURES="X86_V3 X86_V4 AVX512_ICL AVX512_SPR"` | Identical |
+| The local replay against what the remote operators answered | Equal in all 43,646 reads of a step, which cover 536 distinct steps |
+
+The fork check over all five exports ran only remotely, and passed. The replay here used later code than
+the cluster's, but the processor may be of the same model, so this is not a test across architectures.

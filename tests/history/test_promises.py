@@ -1,4 +1,7 @@
-"""The short form of `python -m tests.history run`."""
+"""The short form of `python -m tests.history run`, and the references of docs/promises.md."""
+
+import re
+from pathlib import Path
 
 from tests.history.checker import check_history
 from tests.history.driver import run_faults
@@ -26,3 +29,11 @@ def test_promises_hold_under_faults(tmp_path):
     assert len(history.faults) == len(FAULT_NAMES)
     assert list(history.exports) == history.operators
     assert any(request.outcome == "refused" for request in history.select_requests("revoke"))
+
+
+def test_documented_tests_and_checks_exist():
+    root = Path(__file__).parents[2]
+    source = "".join(path.read_text() for path in root.glob("tests/**/*.py"))
+    page = (root / "docs" / "promises.md").read_text()
+    assert set(re.findall(r"`(test_\w+)`", page)) <= set(re.findall(r"def (test_\w+)", source))
+    assert all(f'"{code}"' in source for code in re.findall(r"`((?:P\d|progress)\.\w+)`", page))

@@ -1,11 +1,12 @@
 import pickle
 
+import msgspec
 import numpy as np
 import pytest
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.outcomes import ErrorCode
-from tests.ledger.harness import ALLOWANCE, NODE_SIZE, Ledger
+from tests.ledger.harness import ALLOWANCE, NODE_SIZE, RULE, Ledger, get_key
 
 
 @pytest.fixture
@@ -35,6 +36,15 @@ def test_repeated_revocation_reports_original_index_and_keeps_later_grant(ledger
 def test_delayed_grant_cannot_undo_revocation(ledger):
     ledger.revoke_consent(7)
     assert ledger.grant_consent(7, version=1).error is ErrorCode.VERSION_CONFLICT
+    assert list_ineligible(ledger) == [7]
+
+
+def test_grant_for_another_ledger_cannot_undo_revocation(ledger):
+    ledger.revoke_consent(7)
+    version = int(ledger.state.consent["version"][7])
+    message = msgspec.json.encode(entries.Grant("request", "00" * 32, version, RULE))
+    outcome = ledger.apply_entry(entries.ResidentSigned(get_key(7), message, b"", ALLOWANCE))
+    assert outcome.error is ErrorCode.FORBIDDEN
     assert list_ineligible(ledger) == [7]
 
 

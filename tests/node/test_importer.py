@@ -141,6 +141,20 @@ def test_new_residents_follow_the_stored_ones_and_keys_never_change(host):
         host.import_files(residents=[ResidentRow("r004", (), 1.0, public_key=first_keys["r003"])])
 
 
+def test_private_keys_are_only_in_the_links_file(host):
+    host.import_files(HEADER + "r001,bus,10\n", residents=RESIDENTS, **RANDOM_KEYS)
+    links_path = host.directory / "links.csv"
+    links = [row["link"] for row in csv.DictReader(links_path.read_text().splitlines())]
+    links_path.unlink()
+    content = b"".join(path.read_bytes() for path in host.directory.rglob("*") if path.is_file())
+    assert len(links) == len(RESIDENTS)
+    for link in links:
+        fragment = link.split("#")[1]
+        seed = base64.urlsafe_b64decode(fragment + "=")
+        assert bytes(SigningKey(seed).verify_key) in content
+        assert seed not in content and fragment.encode() not in content
+
+
 def test_import_killed_before_its_commit_keeps_the_links_valid(host):
     script = """
 import os, pathlib, signal, sys
