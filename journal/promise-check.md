@@ -124,7 +124,7 @@ without `fsync`, so the last power loss destroyed them and the operator could no
 show this. The last read succeeded at 255.0; afterwards the other four reported `recovering`, waiting for
 operator-2, and refused requests, as documented for a majority that was down at once. The operator was
 repaired by hand about 20 minutes later, the interrupted job then finished, and the ledger was exported by
-hand. Commit b14ae61 has the fix, which this history cannot confirm.
+hand. Commit b14ae61 has the fix, which the second history below confirms.
 
 **`P2.replay`, 5 times: the same outage.** The recorder asks for step lists only at the end. All 31 requests
 failed (25 refused, 6 not sent), so each job's list was empty. No list differed from the replay; none was compared.
@@ -164,3 +164,23 @@ The `trajectory_sha256` computed remotely (b0330e7d) covers the longest export, 
 
 The fork check over all five exports ran only remotely, and passed. The replay here used later code than
 the cluster's, but the processor may be of the same model, so this is not a test across architectures.
+
+**A second history** (`town`, 12 machines, 42 s, commit b14ae61) repeated only the wipe and the power loss of
+everything. It had no violation, under the old checker there and the corrected one here. All five exports were
+copied back, so the hashes are comparable: the remote checker, the local checker and `audit queries` all give
+d339c6c4 for its 186 steps, the last two also with vector instructions disabled.
+
+## Second readings of changed tests
+
+- **84878ce** (the simulation waits for earlier jobs before it submits its last) keeps every requirement and
+  the timeout's value. The earlier jobs and the last one now have a timeout each, where they shared one.
+- **3aa874d** (the curvature test) keeps its tolerance of 0.04, but refines the oracle and raises the draws from
+  512 to 2,048. It is as strict: the former kernel fails the new test, and the new kernel passes at 512 draws too.
+  The former oracle's error does not shrink with more draws, so it was the oracle's. Worst error over all regimes:
+
+| Kernel | Oracle | 512 draws | 2,048 draws |
+|---|---|---|---|
+| Former | Former | 0.039 | 0.066 (0.043 in twelve dimensions) |
+| Former | Refined | 0.035 | 0.066 (0.038) |
+| New | Former | 0.047 | 0.059 |
+| New | Refined | 0.034 | 0.024 (0.017) |
