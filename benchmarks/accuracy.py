@@ -122,7 +122,9 @@ def summarize_case(records: list[dict[str, Any]]) -> str:
     if "distances" in records[0]:
         distances = np.sqrt(np.nanmean(np.square([item["distances"] for item in records]), axis=1))
         parts.append(f"distance {distances.mean():.2f} (max {distances.max():.2f})")
-        parts.append(f"s.e. ratio {np.nanmedian([item['error_ratios'] for item in records]):.2f}")
+        ratios = np.ma.masked_invalid([item["error_ratios"] for item in records])
+        if ratios.count():
+            parts.append(f"s.e. ratio {np.ma.median(ratios):.2f}")
     return ", ".join(parts)
 
 

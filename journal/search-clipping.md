@@ -39,11 +39,15 @@ The chosen option, change by change, as distance and coverage:
 | Precise slopes during the calibration | 1.43, 90% | 0.98, 94% |
 | A longer prior tail where the information per resident is low | 1.04, 96% | 1.82, 89% |
 | A milder prior, and half the correction | 1.46, 93% | 1.29, 92% |
-| The whole correction for normal standard deviations (28 seeds) | 93.5% | unchanged in kind |
+| The whole correction for normal standard deviations (28 seeds) | 93.5% | not run |
 | Whitening that confines a standard deviation to its own axis (28 seeds). Removed | 92.9% | 89.8% |
 | Extra variance along the ridge between a weak standard deviation and its mean (28 seeds) | 97.0% | 91.8% |
+| More of it for a lognormal sigma (56 seeds) | not run | 92.3% |
 
-The last row answers a defect that the overall coverage hid: the rare mode's constant was covered in
+The last change followed a look at seeds 2000 to 2039, where `two_alternatives` had 88.6% before it
+and 92.5% after. Seeds 3000 to 3039, used once, gave 93.9%.
+
+The ridge variance answers a defect that the overall coverage hid: the rare mode's constant was covered in
 half the fits. Its errors correlate about -0.95 with those of its standard deviation, but the clipped
 matrices said -0.15 (exact slopes: -0.69).
 
@@ -57,5 +61,8 @@ the square root of the cohort size. Capping the reach there gives 0.002.
 ## Still open
 
 A lognormal sigma that few residents inform (`two_alternatives`) has a skewed error: when noise raises
-it, its standard error falls. Its own interval covers about 70% of the time. Scaling its correction
+it, its standard error falls. Its own interval covers 71% (tuning seeds) to 82% of the time. Scaling its correction
 by 0, 0.25 or 0.5 made no difference. A profile interval would need queries away from the optimum.
+
+Intervals on `small` are about 10% too wide (coverage 96% to 99% in three sets of 40 seeds). Probably
+its tail counts are all noise, so that the prior's whole spread enters the variance.

@@ -16,7 +16,28 @@ information matrix, standard errors need the curvature too, and both are noisier
 
 ## Plain annealing
 
-PLAIN_SECTION
+`--proposer plain` takes the best of 63 random moves under the Metropolis rule, with moves that shrink
+from one resident's standard error to the cohort's. It gives no standard errors. On seeds from 2000:
+
+| Proposer | `small` | `town` | Iterations |
+|---|---|---|---|
+| Plain | 4.6 (3 seeds, worst 6.6) | 4.8 (1 seed) | 400 |
+| Surrogate | 1.28 (40 seeds) | 0.77 (40 seeds) | 15 to 19 |
+
+Plain annealing decides each step on 1/400 of the budget and keeps none of it. The surrogate averages all of it.
+
+## One cohort for all candidates
+
+`python -m benchmarks.accuracy_drift --seed N` starts best-of-63 search at the pooled estimate of
+`small`, without privacy noise, with 3% of the residents offline. Mean distance over steps 51 to 100:
+
+| Scoring | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| One cohort a step | 0.28 | 0.25 | 0.30 |
+| A cohort per candidate, compared by mean log-likelihood | 3.00 | 3.08 | 1.71 |
+
+On separate cohorts the difference between two candidates contains whole log-likelihoods of the
+absent residents, and not just their differences, so the search mostly selects lucky cohorts.
 
 ## What each query measures
 
@@ -66,7 +87,8 @@ after which the calibration of such models was made three times longer).
 
 A gradient filter that widens on a 0.1% surprise forgets everything about five times in 5,000
 queries. The threshold is now 6 standard deviations once the filter knows more than a query. An early
-version without this had 5 times the default standard errors on a 5,000-iteration `town` fit.
+version had 5 times the default standard errors on a 5,000-iteration `town` fit; this is the likely
+cause, though it was not isolated.
 
 ## Sums that fit nothing
 
