@@ -83,6 +83,14 @@ let in a spectral error of about 4. Scaling them by 8 / parameter count gave a r
 1.18 in 53 iterations (122 parameters, 8,000 residents, epsilon 15, one seed; the worst z was 5.6,
 after which the calibration of such models was made three times longer).
 
+## Duplicated columns
+
+A column that is a multiple of another passes the model's structural check. The first rule, a variance
+inflation above 1,000, looked right on two seeds, but 10 of 24 `town` fits ended as converged, up to 7
+standard errors off: each query raised the inflation only about 1.4-fold, and the calibration stopped first.
+Now an inflation above 15 is probed directly, six probes a query, and the calibration goes on while it
+grows. It rises about 3.5-fold a query, and 24 of 24 name both parameters, in fewer iterations.
+
 ## Long runs
 
 A gradient filter that widens on a 0.1% surprise forgets everything about five times in 5,000

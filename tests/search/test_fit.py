@@ -144,9 +144,10 @@ def test_interval_of_a_zero_standard_deviation_reaches_zero():
     ("column", "expected_names"),
     [("cost_copy", ["b_cost", "b_extra"]), ("one", ["asc", "b_extra"]), ("zero", ["b_extra"])],
 )
-def test_unidentified_parameters_are_named(column, expected_names):
+@pytest.mark.parametrize("seed", range(4))
+def test_unidentified_parameters_are_named(column, expected_names, seed):
     task = FitTask(create_logit_text("b_extra = {}", f" + b_extra * {column}"))
-    result = run_job(task, generate_binary_diaries(), 3.0, 0)
+    result = run_job(task, generate_binary_diaries(), 2.0, seed)
     assert not result.estimate.converged
     assert (
         f"not identified by these data at this epsilon: {', '.join(expected_names)} ("
@@ -154,6 +155,15 @@ def test_unidentified_parameters_are_named(column, expected_names):
     )
     names = np.array(result.parameter_names)
     assert list(names[np.isnan(result.standard_errors)]) == expected_names
+
+
+def test_collinear_but_identified_parameters_get_their_standard_errors():
+    task = FitTask(create_logit_text("b_extra = {}", " + b_extra * (cost + 0.1 * time * time)"))
+    diaries = generate_binary_diaries()
+    pooled = fit_pooled(parse_model(task.model_text), diaries, thread_count=1)
+    result = run_job(task, diaries, 5.0, 0)
+    assert result.estimate.converged
+    assert result.standard_errors == pytest.approx(pooled.standard_errors, rel=0.3)
 
 
 def test_bound_is_respected_and_reported():

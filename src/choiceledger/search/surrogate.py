@@ -1,8 +1,10 @@
 """A quadratic model of the mean log-likelihood per resident, filtered from noised sums."""
 
 import math
+from collections import deque
 
 import numpy as np
+from numpy.typing import NDArray
 
 from choiceledger.search.arrays import (
     FloatArray,
@@ -26,6 +28,10 @@ from choiceledger.search.scales import Scales
 # The matrices are kept above this multiple of their diagonals, so that they stay invertible when
 # a parameter is unidentified.
 _COLLINEARITY_FLOOR = 1e-4
+# Collinearity that multiplies a variance by more than this counts as a lack of identification.
+MAX_VARIANCE_INFLATION = 1000
+# Above this, the collinear direction is probed directly until the inflation stops growing.
+_SUSPECT_VARIANCE_INFLATION = 15
 # One query lowers a matrix by at most this factor in any direction.
 _MAX_SHRINKAGE = 4.0
 # The longest step in the logarithm of a coefficient, and in that of a variance.
@@ -62,6 +68,7 @@ class Surrogate:
         self.curvature_fit: CurvatureFit | None = None
         self._products = ProductFilter(information)
         self._batches: list[CurvatureBatch] = []
+        self._inflation_history = deque([np.ones(len(information))], maxlen=5)
 
     @property
     def information(self) -> FloatArray:
@@ -91,6 +98,17 @@ class Surrogate:
     def is_whitened(self) -> bool:
         """Whether the last query found the shape of the slopes' distribution as expected."""
         return self._products.error < 0.6
+
+    def find_unresolved(self) -> NDArray[np.bool_]:
+        """Mark the parameters whose variance inflation is high and still growing.
+
+        Noise lets a query lower a curvature only part of the way, so that of an unidentified
+        direction falls geometrically, while that of a merely collinear one levels off.
+        """
+        earlier, latest = self._inflation_history[0], self._inflation_history[-1]
+        is_high = (latest > _SUSPECT_VARIANCE_INFLATION) & (latest <= MAX_VARIANCE_INFLATION)
+        is_unresolved: NDArray[np.bool_] = is_high & (latest > 1.5 * earlier)
+        return is_unresolved
 
     def end_approach(self) -> None:
         self._lower = self.scales.lower
@@ -122,6 +140,9 @@ class Surrogate:
         directions = [axes @ self.gradient @ axes]
         if self.is_misspecified:
             directions += list(np.linalg.eigh(axes @ self.curvature @ axes.T)[1].T[:3] @ axes)
+        if self.find_unresolved().any():
+            index = self._inflation_history[-1].argmax()
+            directions += 6 * [invert_information(self.curvature)[index]]
         return np.array(directions)
 
     def measure_distance(self, step: FloatArray) -> float:
@@ -254,6 +275,8 @@ class Surrogate:
         self.curvature_fit = fit
         self.curvature = self._regularize(fit.matrix, self.curvature)
         self.frame = Frame(self._regularize(corrected, products))
+        variances = np.diag(invert_information(self.curvature))
+        self._inflation_history.append(variances * np.diag(self.curvature))
 
     def compute_step(self, radius: float = math.inf) -> FloatArray:
         """Return the Newton step within the bounds, shortened to a length of at most radius."""

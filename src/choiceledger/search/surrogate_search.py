@@ -334,7 +334,11 @@ class SurrogateSearch:
             return 2 * self._schedule.sweep_length
         surrogate = self._surrogate
         is_curvature_known = not surrogate.is_misspecified and surrogate.is_curvature_precise
-        return self._schedule.count_calibrations(is_curvature_known)
+        required_count = self._schedule.count_calibrations(is_curvature_known)
+        if surrogate.find_unresolved().any():
+            extended_count = min(self._tracker.settled_count + 8, required_count + 30)
+            return max(required_count, extended_count)
+        return required_count
 
     def _start_phase(self, result: StepResult, previous_bound: float) -> None:
         """Widen the surrogate's uncertainty, because each phase clips less than the one before."""

@@ -13,11 +13,9 @@ from choiceledger.search.axis_tails import measure_weakness
 from choiceledger.search.fit_statistics import NULL_OFFSET, Measurement
 from choiceledger.search.records import Estimate
 from choiceledger.search.scales import Scales
-from choiceledger.search.surrogate import Surrogate
+from choiceledger.search.surrogate import MAX_VARIANCE_INFLATION, Surrogate
 
 INTERVAL_Z = 1.96
-# Collinearity that multiplies a variance by more than this counts as a lack of identification.
-_MAX_VARIANCE_INFLATION = 1000
 # An estimate is too noisy above this standard error, in `Scales.units`.
 _MAX_RELATIVE_ERROR = 0.5
 # Privacy noise in the gradient, in standard errors of one resident. Above the first figure the
@@ -209,7 +207,8 @@ def _convert_covariance(scales: Scales, point: FloatArray, covariance: FloatArra
 def _find_unidentified(surrogate: Surrogate, inverse_curvature: FloatArray) -> Mask:
     variances = np.diag(inverse_curvature)
     own_information = np.maximum(np.diag(surrogate.curvature), 0.1 * surrogate.scales.information)
-    is_unidentified: Mask = variances * own_information > _MAX_VARIANCE_INFLATION
+    is_unidentified: Mask = variances * own_information > MAX_VARIANCE_INFLATION
+    is_unidentified |= surrogate.find_unresolved()
     # An attribute that the scale query did not see, and that informs nothing, is zero throughout.
     scales = surrogate.scales
     is_unidentified |= ~scales.is_scale_known & (
