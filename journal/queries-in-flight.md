@@ -23,7 +23,7 @@ so the largest node limits throughput at any depth. A wide-area delay would rais
 
 ## Decision
 
-One query per job. A default fit has about 24 steps. The roughly 17 wide ones each choose their candidates from the
+One query per job. A default fit has about 24 steps. The 15 to 17 wide ones each choose their candidates from the
 previous result, so a second query in flight would probe a stale point and spend privacy budget on it. The narrow
 steps could overlap, but they are a tenth of `metro`'s time, so a factor of 1.5 there saves 3%. A fit of thousands
 of narrow steps could gain the whole factor, at the price of several open queries per job in the state machine.

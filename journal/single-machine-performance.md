@@ -23,7 +23,7 @@ abandoned queries of the baseline probably came from the other load, and no time
 |---|---|
 | Less kernel work per query (`c9e5c37`) | Kernel time fell 17% at 64 candidates and 22% at 42 |
 | Distant candidates evaluated one by one (`d2b254c`) | A fit's first query takes a third of its kernel time |
-| The search's longer calibration (`b2ebc05`, `6f7aeca`) | A cost: 17 wide queries instead of 12, some with 1,130 words. It used up the kernel's gain in the fit's total |
+| The search's longer calibration (`b2ebc05`, `6f7aeca`) | A cost: 15 to 17 wide queries instead of 12, some with 1,130 words. It used up the kernel's gain in the fit's total |
 
 ## The kernel's share
 
@@ -40,7 +40,7 @@ own share, so the 70% is missed by more than before.
 | Let each node add noise to only some words | Not built. Colluding nodes could then concentrate on one word, which changes the guarantee |
 | An exact sampler of our own | Not built; see `query-coordination.md` |
 
-So none of my own attempts was kept. Fewer words per query is the remaining lever that leaves the guarantee alone.
+None of these was kept. Fewer words per query is the remaining lever that leaves the guarantee alone.
 
 ## A hang that the scripted nodes found
 
