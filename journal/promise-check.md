@@ -89,8 +89,8 @@ An earlier trial had reached only 169 reads a second, because the loop started o
 
 ## Results
 
-The figures are in [promises.md](../docs/promises.md#results-on-one-machine). The full `city` run was at
-commit abfdd7b. Its export gave the same trajectory and the same `audit verify` report with NumPy's
+The current figures are in [promises.md](../docs/promises.md#results-on-one-machine). The first passing
+`city` run was at commit abfdd7b (130 steps, 60,236 reads, 4,883 revocations, the slowest 3.4 s). Its export gave the same trajectory and the same `audit verify` report with NumPy's
 AVX2 and AVX-512 paths disabled.
 
 The 3 s target was missed on `city` with 6 cores: 4.2 s in the full run, 6.7 s in the first run, and 3 of
@@ -184,3 +184,17 @@ d339c6c4 for its 186 steps, the last two also with vector instructions disabled.
 | Former | Refined | 0.035 | 0.066 (0.038) |
 | New | Former | 0.047 | 0.059 |
 | New | Refined | 0.034 | 0.024 (0.017) |
+
+## The repeat after the last fixes
+
+`python -m tests.history run DIRECTORY --preset city` ran once, from a `git archive` of commit bc4570f, on
+10 cores, with the default seed and all 16 faults. **It had no violation.**
+
+| Measure | Result |
+|---|---|
+| Recording | 302 s, 7 fits, 229 steps (median 1.05 s), 9 terms, 5 equal exports of 10,342 entries |
+| Reads answered | 51,168 |
+| Revocations answered | 4,251: median 0.38 s, slowest 3.4 s. Another 6 met `kill_all_operators` |
+| Residents refused, summed over jobs | 4,624 |
+| Next step after the leader was killed, isolated, paused | 2.0, 1.9, 2.1 s (once each) |
+| The recorder's worst lag | 0.43 s |
