@@ -60,7 +60,7 @@ def recover_from_unrecovered_operators(patch: MonkeyPatch) -> None:
     def has_any_majority(recovery: Recovery, reports, membership) -> bool:
         return 2 * len(reports.keys() & set(membership.names)) > len(membership.names)
 
-    patch.setattr(Recovery, "_has_quorum", has_any_majority)
+    patch.setattr(Recovery, "_has_every_report", has_any_majority)
 
 
 def release_share_before_seal_commits(patch: MonkeyPatch) -> None:

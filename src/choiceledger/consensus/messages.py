@@ -74,6 +74,8 @@ class ReadReply(_Body, frozen=True):
 class RecoveryRequest(_Body, frozen=True):
     """Announces the sender's incarnation, which is in the enclosing Message."""
 
+    survey_round: int = 0
+
 
 class RecoveryReport(_Body, frozen=True):
     """Describes the sender's durable log. membership is None if the log is empty."""
@@ -82,6 +84,7 @@ class RecoveryReport(_Body, frozen=True):
     position: LogPosition
     last_hash: bytes
     membership: Membership | None
+    survey_round: int = 0
 
 
 class FetchRequest(_Body, frozen=True):

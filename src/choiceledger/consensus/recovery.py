@@ -5,7 +5,9 @@
    announcement above that one.
 2. Quorum. Against the membership of the most advanced log seen, the reports must come from a
    majority's worth of other, recovered operators, or from all the others, or from every operator
-   that an administrator vouched for.
+   that an administrator vouched for. Reports from all the others count only in a second round,
+   begun after the first was complete, with no new incarnation since: otherwise an entry could
+   move to an operator that has reported, and be lost by one that has yet to report.
 3. Fetch. The replica copies the most advanced log. On a timeout it surveys again.
 
 The quorum intersects every majority that counted a vote or acknowledgement of an earlier
@@ -61,6 +63,8 @@ class Recovery:
         self._vouched_names: frozenset[str] = frozenset()
         self._fetch: _Fetch | None = None
         self._next_survey_ms = 0.0
+        self._survey_round = 0
+        self._is_confirming = False
         self._learn_members(state.log.membership)
         state.start_incarnation()
 
@@ -75,15 +79,14 @@ class Recovery:
             for name in list(self._reports):
                 if now_ms - self._report_times_ms[name] >= RECOVERY_TIMEOUT_MS:
                     self.discard_report(name)
-            for name in self._contact_names:
-                if name != self._state.name:
-                    self._state.queue_message(name, RecoveryRequest())
+            self._request_reports()
             self._evaluate_reports()
 
     def restart(self) -> None:
         """Start again above an incarnation of this replica that another one remembers."""
         self._state.start_incarnation()
         self._reports.clear()
+        self._is_confirming = False
         self._fetch = None
         self._next_survey_ms = 0.0
 
@@ -93,6 +96,7 @@ class Recovery:
 
     def discard_report(self, name: str) -> None:
         self._reports.pop(name, None)
+        self._is_confirming = False
 
     def vouch(self, names: Collection[str]) -> None:
         check_vouched_names(names, self._get_newest_membership())
@@ -103,7 +107,7 @@ class Recovery:
         self._vouched_names = frozenset(names)
 
     def handle_report(self, sender_name: str, report: RecoveryReport) -> None:
-        if self._fetch is None:
+        if self._fetch is None and report.survey_round == self._survey_round:
             self._reports[sender_name] = report
             self._report_times_ms[sender_name] = self._state.clock.elapsed_ms
             self._learn_members(report.membership)
@@ -168,10 +172,17 @@ class Recovery:
         source_name, target = max(reports.items(), key=lambda item: item[1].position)
         if target.membership is None:
             return
-        if not self._has_quorum(reports, target.membership):
-            if not self._has_vouched_quorum(reports, target.membership):
+        recovered_names = [name for name in reports if reports[name].is_recovered]
+        if not is_majority(recovered_names, target.membership):
+            if self._has_every_report(reports, target.membership):
+                if not self._is_confirming and len(reports) > 1:
+                    self._start_confirmation()
+                    return
+            elif self._has_vouched_quorum(reports, target.membership):
+                self.minimum_term = (target.membership.vouch_count + 1) * TERMS_PER_VOUCH
+            else:
                 return
-            self.minimum_term = (target.membership.vouch_count + 1) * TERMS_PER_VOUCH
+        self._is_confirming = False
         if source_name == self._state.name:
             self.is_complete = True
             return
@@ -180,9 +191,18 @@ class Recovery:
         self._reports.clear()
         self._request_entries(self._fetch)
 
-    def _has_quorum(self, reports: dict[str, RecoveryReport], membership: Membership) -> bool:
-        if is_majority([name for name in reports if reports[name].is_recovered], membership):
-            return True
+    def _start_confirmation(self) -> None:
+        self._survey_round += 1
+        self._is_confirming = True
+        self._reports.clear()
+        self._request_reports()
+
+    def _request_reports(self) -> None:
+        for name in self._contact_names:
+            if name != self._state.name:
+                self._state.queue_message(name, RecoveryRequest(self._survey_round))
+
+    def _has_every_report(self, reports: dict[str, RecoveryReport], membership: Membership) -> bool:
         # An empty log is known to have lost everything, and a majority of them may have been the
         # only holders of a committed entry.
         empty_names = [name for name in reports if reports[name].membership is None]
@@ -203,9 +223,9 @@ class Recovery:
         self._state.queue_message(fetch.source_name, request)
 
 
-def create_report(state: ReplicaState, is_recovered: bool) -> RecoveryReport:
+def create_report(state: ReplicaState, is_recovered: bool, survey_round: int = 0) -> RecoveryReport:
     log = state.log
-    return RecoveryReport(is_recovered, log.position, log.last_hash, log.membership)
+    return RecoveryReport(is_recovered, log.position, log.last_hash, log.membership, survey_round)
 
 
 def answer_fetch_request(state: ReplicaState, sender_name: str, request: FetchRequest) -> None:

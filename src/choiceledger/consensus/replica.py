@@ -204,7 +204,9 @@ class Replica:
 
         if isinstance(body, RecoveryRequest):
             # A superseded sender is answered too, which tells it the incarnation to exceed.
-            state.queue_message(sender_name, create_report(state, self.is_recovered))
+            state.queue_message(
+                sender_name, create_report(state, self.is_recovered, body.survey_round)
+            )
         elif message.incarnations.get(sender_name) != state.incarnations.get(sender_name):
             return
         elif isinstance(body, FetchRequest):
