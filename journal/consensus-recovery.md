@@ -16,6 +16,22 @@ The cost: a start that reached only one operator and was then forgotten can leav
 incarnation there. The owner recovers again when it hears of it. Adopting the number without
 recovering was rejected, because no quorum would have stored it and a later start could fall below it.
 
+## The exception: reports from all the others
+
+One round was wrong for the quorum of all the others. 3,000 seeds passed, but 2 of 200,000 runs with 5 operators
+(`system` 83345 and `consensus` 82350, at `b65c31b`) elected a leader that lacked a committed entry. The entry was
+on A, B and E. A and B were restored, and B reported its old log to A. B then recovered the entry from E, E was
+restored, and E reported its old log to A. Never had a majority lost data at once, yet no report showed the entry.
+
+That quorum now counts only in a second round, started after the first is complete, with no new incarnation since.
+At the instant between the rounds a minority at most has lost data, and no disk rolls back before it reports again.
+A directed test replays the sequence and fails on the earlier code. Using a new incarnation as the second round was
+rejected on paper: at first boot the operators would keep invalidating one another's rounds.
+
+Two more seeds (`system` 54191, `consensus` 95938) reported a commit without a majority. Both were errors of the
+checker: the leader had counted by a membership that it had proposed, and had crashed or proposed the next one before
+the commit was observed. The checker now remembers the pending membership of each term's leader.
+
 ## Quorum size
 
 For an even membership, `N/2` other operators already intersect every majority, which would let a

@@ -84,6 +84,7 @@ class ReplicaProcess(Process):
 
     def propose_membership(self, members: Sequence[Member]) -> None:
         self.replica.propose_membership(members)
+        self.cluster.log.record_membership(self.replica)
 
     def vouch(self, names: Sequence[str]) -> None:
         self.replica.vouch(names)

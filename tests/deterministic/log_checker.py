@@ -17,6 +17,7 @@ class LogChecker:
         self.disks: dict[str, SimulatedDisk] = {}
         self.handle_commit: Callable[[LogEntry], None] = lambda _: None
         self._commit_term = 0
+        self._leader_memberships: dict[tuple[int, int], Membership] = {}
         self._leaders: dict[int, Replica] = {}
         self._checked_indexes: dict[Replica, int] = {}
 
@@ -24,7 +25,13 @@ class LogChecker:
     def commit_index(self) -> int:
         return len(self.entries)
 
+    def record_membership(self, replica: Replica) -> None:
+        """Remember what a leader counts by: it may crash or move on before a commit is seen."""
+        if replica.is_leader:
+            self._leader_memberships[replica.term, replica.membership.epoch] = replica.membership
+
     def check_replica(self, replica: Replica) -> None:
+        self.record_membership(replica)
         if replica.is_leader and self._leaders.get(replica.term) is not replica:
             self._check_new_leader(replica)
         commit_index, checked_index = replica.commit_index, self._checked_indexes.get(replica, 0)
@@ -68,8 +75,10 @@ class LogChecker:
             return 2 * sum(disk.counts_toward_commit(entry) for disk in disks) > len(disks)
 
         # A leader counts the latest membership in its log, which may be uncommitted.
+        proposed = self._leader_memberships.get((replica.term, self.memberships[-1].epoch + 1))
         require(
             is_stored_by_majority(self.memberships[-1])
+            or (proposed and is_stored_by_majority(proposed))
             or is_stored_by_majority(replica.membership),
             f"P1: entry {entry.index} committed without being stored by a majority",
         )
