@@ -4,7 +4,7 @@
 processes almost never produce and cannot repeat. The cores take time, randomness and I/O as
 arguments, so one thread can drive them all from a seed.
 
-No seed broke a promise on unmodified code during development. (One, with 4 operators, exposed an
+No seed broke a promise on unmodified code in the first few thousand. (One, with 4 operators, exposed an
 error in the final check, which submitted its job while the limit of 16 was reached; it now waits for
 the earlier jobs to end.) Passing says little by itself, so the simulation was tuned
 against planted bugs, counting the seeds that catch each.
@@ -34,3 +34,10 @@ several faults, so a second scope runs consensus alone at a tenth of the cost in
 **Progress.** Over 900 seeds with 3 operators, the time from the end of the faults until a revocation
 had committed and every job, including a new one, had ended was 0.57 s of simulated time at the
 median and 4.2 s at worst.
+
+## 100,000 seeds
+
+The first run found a lost entry in 2 seeds and a checker error in 2; see `consensus-recovery.md`. After both fixes,
+399,999 of 400,000 runs pass. `system` seed 92800 with 3 operators has its final job refused for too few residents,
+under a second after the first leader since the faults began to commit. The guess, unconfirmed, is that the check
+waits for all nodes but one, and that the last had not enrolled yet. The check is unchanged until that is known.

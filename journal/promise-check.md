@@ -198,3 +198,10 @@ d339c6c4 for its 186 steps, the last two also with vector instructions disabled.
 | Residents refused, summed over jobs | 4,624 |
 | Next step after the leader was killed, isolated, paused | 2.0, 1.9, 2.1 s (once each) |
 | The recorder's worst lag | 0.43 s |
+
+## After the second recovery round
+
+The same `city` check, with all 16 faults, ran once more at 68c08c4, the last change to the source. The checker
+was unchanged, but the author of that change started the run. No violation: 494 steps of 0.44 s, 47,046 answered
+reads, 3,927 answered revocations (slowest 3.4 s) and 45 sent while no operator ran. The next step came 1.4 s after
+the leader was killed, isolated or paused.
