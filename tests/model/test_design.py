@@ -4,6 +4,7 @@ import pytest
 from choiceledger.model.design import ColumnReader, build_design
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import parse_data_expression
+from choiceledger.model.likelihood import LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
 
 NAN = np.nan
@@ -71,7 +72,11 @@ def test_unusable_trips_are_dropped_and_counted_by_cause():
     ]
     names = ("keep", "mode", "has_car", "time_walk", "time_drive")
     columns = dict(zip(names, np.transpose(trips), strict=True))
-    design = build_design(MODEL, create_diaries([0, 2, 9, 10], **columns))
+    diaries = create_diaries([0, 2, 9, 10], **columns)
+    evaluator = LikelihoodEvaluator(MODEL, diaries, np.random.default_rng(0))
+    assert evaluator.skipped_trip_counts.tolist() == [1, 7, 0]
+    assert evaluator.filtered_trip_counts.tolist() == [1, 0, 0]
+    design = build_design(MODEL, diaries)
     assert design.offsets.tolist() == [0, 1, 1, 2]
     assert design.features.tolist() == [[0, 0], [0, 7]]
     assert design.dropped_counts == {

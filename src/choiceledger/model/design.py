@@ -80,6 +80,7 @@ class Design:
         available: shape (alternative_count, trip_count).
         chosen: shape (trip_count,), alternative indexes.
         dropped_counts: cause -> number of trips. Derived from diaries, so it must not leave a node.
+        filtered_trip_counts: shape (resident_count,), the dropped trips whose filter is false.
     """
 
     offsets: NDArray[np.int64]
@@ -87,6 +88,7 @@ class Design:
     available: NDArray[np.bool]
     chosen: NDArray[np.int8]
     dropped_counts: dict[str, int]
+    filtered_trip_counts: NDArray[np.int64]
 
     def compute_null_log_likelihoods(self) -> NDArray[np.float64]:
         """Return each resident's log-likelihood if available alternatives are equally likely."""
@@ -197,7 +199,9 @@ def build_design(model: Model, diaries: Diaries, dtype: type[np.floating] = np.f
         is_true: NDArray[np.bool] = values != 0
         return is_true
 
-    drop_trips(~evaluate_condition(model.filter, "the filter"), "excluded by the filter")
+    is_filtered = ~evaluate_condition(model.filter, "the filter")
+    drop_trips(is_filtered, "excluded by the filter")
+    filtered_counts = np.diff(_select_offsets(diaries.offsets, is_filtered))
     chosen = reader.match_labels(
         model.choice_column,
         {
@@ -224,10 +228,15 @@ def build_design(model: Model, diaries: Diaries, dtype: type[np.floating] = np.f
         values[is_invalid] = 0
         features[index] = values
     if not dropped_counts:
-        return Design(diaries.offsets, features, available, chosen, dropped_counts)
-    offsets = np.cumulative_sum(is_usable.astype(np.int64), include_initial=True)[diaries.offsets]
+        return Design(diaries.offsets, features, available, chosen, dropped_counts, filtered_counts)
+    offsets = _select_offsets(diaries.offsets, is_usable)
     features, available = features.compress(is_usable, 1), available.compress(is_usable, 1)
-    return Design(offsets, features, available, chosen[is_usable], dropped_counts)
+    return Design(offsets, features, available, chosen[is_usable], dropped_counts, filtered_counts)
+
+
+def _select_offsets(offsets: NDArray[np.int64], is_selected: NDArray[np.bool]) -> NDArray[np.int64]:
+    """Return the residents' offsets among the trips in is_selected."""
+    return np.cumulative_sum(is_selected.astype(np.int64), include_initial=True)[offsets]
 
 
 class ColumnReader:

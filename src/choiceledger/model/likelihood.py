@@ -48,12 +48,17 @@ class LikelihoodEvaluator:
 
     Attributes:
         trip_counts: usable trips by row.
+        skipped_trip_counts: stored trips minus usable trips, by row.
+        filtered_trip_counts: the skipped trips whose filter is false, by row. The model excludes
+            these on purpose, so only the other skipped trips deserve a warning.
         null_log_likelihoods: by row, with equal probabilities for available alternatives.
     """
 
     def __init__(self, model: Model, diaries: Diaries, generator: np.random.Generator) -> None:
         design = build_design(model, diaries, np.float32)
         self.trip_counts = np.diff(design.offsets).astype(np.int64)
+        self.skipped_trip_counts = np.diff(diaries.offsets).astype(np.int64) - self.trip_counts
+        self.filtered_trip_counts = design.filtered_trip_counts
         self.null_log_likelihoods = design.compute_null_log_likelihoods()
         self._parameter_count = len(model.parameters)
         self._terms = build_terms(model)
