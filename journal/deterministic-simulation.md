@@ -41,3 +41,19 @@ The first run found a lost entry in 2 seeds and a checker error in 2; see `conse
 399,999 of 400,000 runs pass. `system` seed 92800 with 3 operators has its final job refused for too few residents,
 under a second after the first leader since the faults began to commit. The guess, unconfirmed, is that the check
 waits for all nodes but one, and that the last had not enrolled yet. The check is unchanged until that is known.
+
+## A stale count of ready nodes
+
+`system` seed 92800 with 3 operators failed the progress check: its final job was refused for having fewer than 500
+residents. The first guess was that the check, which waited for all nodes but one, had not waited for the last node.
+The trace shows that it had waited for none:
+
+| Time, ms | Event |
+|---|---|
+| 10,686 | The faults end. Nodes 1 and 2 have never enrolled anyone, so 369 residents are on the ledger. The repair imports a complete store into all six nodes, and none is ready. The leader's count, from before the imports, is 5 |
+| 10,736 | The count is still 5, since relays report at their next tick. The job has been submitted and refused, correctly |
+| 10,786 | All 729 residents are enrolled |
+
+The product was right and the check was wrong. Waiting for a count of 6 would have had the same race. The check now
+waits, under the same 60 s timeout, until every unrevoked node is ready, the ledger holds its import counter and all its
+residents, and the leader counts it. That implies the earlier condition, and no longer excuses one arbitrary node.

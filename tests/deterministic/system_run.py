@@ -184,11 +184,31 @@ def run_system_seed(operator_count: int, seed: int) -> RunReport:
     return RunReport.create(system, system.promises.counts)
 
 
+def are_all_nodes_ready(system: System) -> bool:
+    """Return whether every unrevoked node has enrolled its residents and the leader counts it.
+
+    The leader's count alone is not sufficient: it lags behind an import, and includes nodes that
+    were ready with an empty store.
+    """
+    reference, leader = system.promises.reference, system.find_leader()
+    nodes = [node for node in system.nodes if node.name not in reference.revoked_names]
+    for node in nodes:
+        record, readiness = (
+            reference.registry.nodes_by_name.get(node.name),
+            node.core.sync.readiness,
+        )
+        if not record or not readiness or record.import_counter != node.store.import_counter:
+            return False
+        if len(reference.consent.get_roster(record.index)) != fixtures.NODE_SIZES[node.node_index]:
+            return False
+    return leader is not None and leader.core.get_status().ready_node_count >= len(nodes)
+
+
 def check_progress(system: System) -> None:
     """After the faults: consent can change, every job ends, a new one finishes, and all agree."""
     reference = system.promises.reference
     system.commit_command(system.create_revocation(fixtures.SIGNER_IDS[0]))
-    system.wait_for_nodes(len(system.nodes) - 1)
+    system.wait_until(lambda: are_all_nodes_ready(system), "ready nodes", _PROGRESS_TIMEOUT_MS, 100)
     # Submissions that waited for a leader can fill the job table, which would refuse a new job.
     system.wait_until(lambda: not reference.jobs.active, "end of jobs", _PROGRESS_TIMEOUT_MS, 50)
     job = system.create_job(step_count=2)
