@@ -7,7 +7,8 @@ import msgspec
 
 from choiceledger.consensus.entries import LogEntry, Member, create_genesis_entry
 from choiceledger.consensus.messages import Message
-from choiceledger.consensus.replica import Replica
+from choiceledger.consensus.replica import ReadResult, Replica
+from choiceledger.consensus.state import Send
 from choiceledger.consensus.storage import DurableState, LogStorage
 from tests.deterministic.disk import EMPTY_IMAGE, DiskImage, SimulatedDisk
 from tests.deterministic.log_checker import LogChecker
@@ -42,7 +43,7 @@ class ReplicaProcess(Process):
         self._minimum_read_indexes: dict[int, int] = {}
 
     def boot(self) -> None:
-        self.replica = Replica(
+        replica = Replica(
             self.name,
             self.cluster.genesis_entry.hash,
             self.bootstrap_members,
@@ -50,6 +51,22 @@ class ReplicaProcess(Process):
             self.scheduler.create_random(),
             self.now_ms,
         )
+        self.attach_replica(replica)
+
+    def attach_replica(self, replica: Replica) -> None:
+        """Wrap replica.flush, the only call in which a leader advances its commit index."""
+        flush = replica.flush
+
+        def flush_and_check(now_ms: float, send: Send) -> list[ReadResult]:
+            is_leader = replica.is_leader
+            try:
+                return flush(now_ms, send)
+            finally:
+                if is_leader:
+                    self.cluster.log.check_commit_decision(replica)
+
+        replica.flush = flush_and_check
+        self.replica = replica
 
     def tick(self) -> None:
         self.replica.tick(self.now_ms)
@@ -84,7 +101,6 @@ class ReplicaProcess(Process):
 
     def propose_membership(self, members: Sequence[Member]) -> None:
         self.replica.propose_membership(members)
-        self.cluster.log.record_membership(self.replica)
 
     def vouch(self, names: Sequence[str]) -> None:
         self.replica.vouch(names)
@@ -136,8 +152,8 @@ class Cluster:
 
     def forget_commits(self) -> None:
         """Check a new history from genesis, after an administrator has accepted a loss."""
-        disks, self.log = self.log.disks, LogChecker(self.genesis_entry)
-        self.log.disks = disks
+        previous, self.log = self.log, LogChecker(self.genesis_entry)
+        self.log.disks, self.log.decided_memberships = previous.disks, previous.decided_memberships
 
     def start(self, processes: Iterable[Process] | None = None) -> None:
         for process in self.processes if processes is None else processes:

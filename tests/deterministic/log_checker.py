@@ -16,8 +16,9 @@ class LogChecker:
         self.memberships: list[Membership] = [genesis_entry.membership]
         self.disks: dict[str, SimulatedDisk] = {}
         self.handle_commit: Callable[[LogEntry], None] = lambda _: None
-        self._commit_term = 0
-        self._leader_memberships: dict[tuple[int, int], Membership] = {}
+        # By hash, the entries that a leader has committed, with the membership in force after each.
+        self.decided_memberships = {genesis_entry.hash: genesis_entry.membership}
+        self._last_decided_entries: dict[int, LogEntry] = {}  # By the deciding leader's term.
         self._leaders: dict[int, Replica] = {}
         self._checked_indexes: dict[Replica, int] = {}
 
@@ -25,13 +26,33 @@ class LogChecker:
     def commit_index(self) -> int:
         return len(self.entries)
 
-    def record_membership(self, replica: Replica) -> None:
-        """Remember what a leader counts by: it may crash or move on before a commit is seen."""
-        if replica.is_leader:
-            self._leader_memberships[replica.term, replica.membership.epoch] = replica.membership
+    def check_commit_decision(self, leader: Replica) -> None:
+        """Check the quorum of a commit, at the end of the flush in which leader decided it.
+
+        That flush may have ended in a power loss, or with the leader stepping down.
+        """
+        # Replica.commit_index omits entries that the leader has announced but not yet written.
+        commit_index = leader._state.log.commit_index
+        if leader.get_hash(commit_index) in self.decided_memberships:
+            return
+        undecided, index = [], leader.last_index
+        while (entry_hash := leader.get_hash(index)) not in self.decided_memberships:
+            undecided[:0] = leader.read_entries(index, index + 1, 0)
+            index -= 1
+        membership = self.decided_memberships[entry_hash]
+        memberships = [membership, *(entry.membership for entry in undecided if entry.membership)]
+        decided = undecided[: commit_index - index]
+        last = decided[-1]
+        require(last.term == leader.term, f"P1: entry {last.index} committed in a later term")
+        # The latest membership counts at once. After an addition, so does the one before it.
+        for required in memberships:
+            if set(required.names) <= set(memberships[-1].names):
+                self._check_majority_stores(last, required)
+        for entry in decided:
+            self.decided_memberships[entry.hash] = membership = entry.membership or membership
+        self._last_decided_entries[leader.term] = last
 
     def check_replica(self, replica: Replica) -> None:
-        self.record_membership(replica)
         if replica.is_leader and self._leaders.get(replica.term) is not replica:
             self._check_new_leader(replica)
         commit_index, checked_index = replica.commit_index, self._checked_indexes.get(replica, 0)
@@ -47,38 +68,31 @@ class LogChecker:
         )
         while self.commit_index < commit_index:
             (entry,) = replica.read_entries(self.commit_index + 1, self.commit_index + 2, 0)
-            self._record_commit(entry, replica)
+            self._record_commit(entry)
 
     def _check_new_leader(self, leader: Replica) -> None:
         require(leader.term not in self._leaders, f"P1: two leaders in term {leader.term}")
         self._leaders[leader.term] = leader
-        if leader.term > self._commit_term:
+        for term, entry in self._last_decided_entries.items():
             require(
-                leader.get_hash(self.commit_index) == self.entries[-1].hash,
-                f"P1: leader {leader.name} lacks committed entry {self.commit_index}",
+                term > leader.term or leader.get_hash(entry.index) == entry.hash,
+                f"P1: leader {leader.name} lacks committed entry {entry.index}",
             )
 
-    def _record_commit(self, entry: LogEntry, replica: Replica) -> None:
+    def _record_commit(self, entry: LogEntry) -> None:
         require(is_successor(self.entries[-1].hash, entry), f"P1: broken chain at {entry.index}")
-        self._check_majority_stores(entry, replica)
+        require(entry.hash in self.decided_memberships, f"P1: no leader committed {entry.index}")
         if entry.membership:
             expected_epoch = self.memberships[-1].epoch + 1
             require(entry.membership.epoch == expected_epoch, f"epoch is not {expected_epoch}")
             self.memberships.append(entry.membership)
         self.entries.append(entry)
-        self._commit_term = max(self._commit_term, replica.term)
         self.handle_commit(entry)
 
-    def _check_majority_stores(self, entry: LogEntry, replica: Replica) -> None:
-        def is_stored_by_majority(membership: Membership) -> bool:
-            disks = [self.disks[name] for name in membership.names]
-            return 2 * sum(disk.counts_toward_commit(entry) for disk in disks) > len(disks)
-
-        # A leader counts the latest membership in its log, which may be uncommitted.
-        proposed = self._leader_memberships.get((replica.term, self.memberships[-1].epoch + 1))
+    def _check_majority_stores(self, entry: LogEntry, membership: Membership) -> None:
+        disks = [self.disks[name] for name in membership.names]
         require(
-            is_stored_by_majority(self.memberships[-1])
-            or (proposed and is_stored_by_majority(proposed))
-            or is_stored_by_majority(replica.membership),
-            f"P1: entry {entry.index} committed without being stored by a majority",
+            2 * sum(disk.counts_toward_commit(entry) for disk in disks) > len(disks),
+            f"P1: entry {entry.index} committed without being stored by a majority "
+            f"of epoch {membership.epoch}",
         )

@@ -63,6 +63,16 @@ def recover_from_unrecovered_operators(patch: MonkeyPatch) -> None:
     patch.setattr(Recovery, "_has_every_report", has_any_majority)
 
 
+def commit_addition_without_earlier_majority(patch: MonkeyPatch) -> None:
+    """Count only the latest membership, as plain Raft does."""
+    get_majority_value = Leadership._get_majority_value
+
+    def count_latest_membership(leadership: Leadership, _membership, own_value, get_value):
+        return get_majority_value(leadership, leadership._membership, own_value, get_value)
+
+    patch.setattr(Leadership, "_get_majority_value", count_latest_membership)
+
+
 def release_share_before_seal_commits(patch: MonkeyPatch) -> None:
     """Release as soon as the seal is in the local log."""
     advance = ShareHolder.advance

@@ -70,7 +70,7 @@ class OperatorProcess(ReplicaProcess):
             self.now_ms,
             pickle.loads(self.snapshot) if self.snapshot else None,
         )
-        self.replica = self.core.replica
+        self.attach_replica(self.core.replica)
 
     def tick(self) -> None:
         self.core.tick(self.now_ms)

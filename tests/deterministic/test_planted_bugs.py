@@ -20,6 +20,7 @@ MAX_SEED_COUNT = 1000
         (bugs.charge_twice_after_failover, run_system_seed, "P4: a query was sealed and charged"),
         (bugs.read_before_first_commit, run_consensus_seed, "P5: stale read"),
         (bugs.recover_from_unrecovered_operators, run_consensus_seed, "P1"),
+        (bugs.commit_addition_without_earlier_majority, run_consensus_seed, "stored by a majority"),
     ],
 )
 def test_planted_bug_is_caught(monkeypatch, plant_bug, run_seed, expected_message):
