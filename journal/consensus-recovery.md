@@ -30,7 +30,30 @@ rejected on paper: at first boot the operators would keep invalidating one anoth
 
 Two more seeds (`system` 54191, `consensus` 95938) reported a commit without a majority. Both were errors of the
 checker: the leader had counted by a membership that it had proposed, and had crashed or proposed the next one before
-the commit was observed. The checker now remembers the pending membership of each term's leader.
+the commit was observed.
+
+## A vouch during the second round
+
+The second round first began by discarding the first round's reports. If the vouched operators then answered before an
+unvouched one, recovery completed without that operator's log, which it had already seen. With intact vouched disks
+this loses nothing, because a majority holds every commit. With old ones it lost an entry that a running operator had
+reported: a directed test with 3 operators elected a leader that lacked it. The random seeds vouch only for intact
+disks, so they cannot find this.
+
+The first round's reports now stay until they are replaced or expire after 1.5 s, and the vouch applies only once a
+report is missing. An operator that stops between the rounds delays a vouch by that timeout.
+
+## Checking a commit where it is decided
+
+The first correction of the checker accepted a majority of *any* of three memberships, and looked up the pending one
+by the term of whichever operator showed the commit first. It therefore did not enforce the two majorities of an
+addition. With that rule removed from the product, 1 of 400 `consensus` seeds failed (3 operators), and only through
+the later loss of an entry.
+
+The checker now wraps `Replica.flush` and judges each commit in the flush that decides it, even one that ends in a power
+loss. It derives the required memberships from the leader's log, requires the entry to be of the leader's term, and
+holds every later term's leader to it. No operator may show a commit that no leader decided. The same bug now fails 4
+of the 400 seeds, at the commit itself, and is one of the planted bugs.
 
 ## Quorum size
 

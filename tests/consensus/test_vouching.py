@@ -2,6 +2,7 @@ import pytest
 
 from choiceledger.consensus.log import ForkError
 from choiceledger.consensus.membership import MembershipError
+from choiceledger.consensus.timing import RECOVERY_TIMEOUT_MS
 from tests.consensus.helpers import restart_operator, start_cluster
 from tests.deterministic.disk import EMPTY_IMAGE
 
@@ -47,6 +48,40 @@ def test_vouching_needs_a_majority_of_disks_that_are_not_empty():
     for operator in (a, b):
         with pytest.raises(MembershipError, match="B: its ledger is empty"):
             operator.vouch(["A", "B"])
+
+
+def start_survey_with_old_vouched_disks():
+    """Let survivors[0] get a report from the only holder of a commit, then partition that holder.
+
+    survivors[1] has not started, so its first report completes the first round.
+    """
+    cluster, holder, survivors = start_cluster(3)
+    images = [operator.disk.image for operator in survivors]
+    entry = cluster.commit_payload(b"revocation")
+    cluster.crash(cluster.members)
+    for operator, image in zip(survivors, images, strict=True):
+        operator.restore_disk(image)
+    cluster.start([holder, survivors[0]])
+    cluster.run_for(300)
+    cluster.partition([holder], survivors)
+    return cluster, holder, survivors, entry
+
+
+def test_vouching_during_the_second_round_keeps_a_commit_reported_in_the_first():
+    cluster, _, survivors, entry = start_survey_with_old_vouched_disks()
+    vouch_for(survivors)
+    cluster.run_for(RECOVERY_TIMEOUT_MS * 2 / 3)
+    cluster.network.heal()
+    assert cluster.wait_for_leader().replica.get_hash(entry.index) == entry.hash
+    cluster.wait_for_convergence()
+
+
+def test_vouching_completes_when_an_operator_stops_after_its_first_report():
+    cluster, holder, survivors, _ = start_survey_with_old_vouched_disks()
+    holder.crash()
+    cluster.forget_commits()
+    vouch_for(survivors)
+    cluster.wait_until(lambda: cluster.log.memberships[-1].vouch_count == 1, "vouched epoch")
 
 
 def fork_by_vouching_for_old_disks(has_absent_commits: bool):

@@ -177,6 +177,7 @@ class Recovery:
             if self._has_every_report(reports, target.membership):
                 if not self._is_confirming and len(reports) > 1:
                     self._start_confirmation()
+                if not self._has_every_confirmation(target.membership):
                     return
             elif self._has_vouched_quorum(reports, target.membership):
                 self.minimum_term = (target.membership.vouch_count + 1) * TERMS_PER_VOUCH
@@ -192,9 +193,10 @@ class Recovery:
         self._request_entries(self._fetch)
 
     def _start_confirmation(self) -> None:
+        # The first round's reports stay until they expire. Without them, a vouched quorum that
+        # answers first would complete the recovery and ignore another operator's longer log.
         self._survey_round += 1
         self._is_confirming = True
-        self._reports.clear()
         self._request_reports()
 
     def _request_reports(self) -> None:
@@ -208,6 +210,13 @@ class Recovery:
         empty_names = [name for name in reports if reports[name].membership is None]
         has_every_report = all(name in reports for name in membership.names)
         return has_every_report and not is_majority(empty_names, membership)
+
+    def _has_every_confirmation(self, membership: Membership) -> bool:
+        return all(
+            report.survey_round == self._survey_round
+            for name, report in self._reports.items()
+            if name in membership.names
+        )
 
     def _has_vouched_quorum(
         self, reports: dict[str, RecoveryReport], membership: Membership
