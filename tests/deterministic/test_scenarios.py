@@ -9,7 +9,7 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.operator.messages import ShareReply
-from choiceledger.protocol import NodeAnswer, PartialSum, SyncReply, SyncRequest
+from choiceledger.protocol import NodeAnswer, NodeQuery, PartialSum, SyncReply, SyncRequest
 from tests.deterministic import fixtures
 from tests.deterministic.cluster import create_member
 from tests.deterministic.disk import PowerLossError
@@ -389,3 +389,32 @@ def run_step_with_power_loss(fault_index: int) -> bool:
 def test_power_loss_at_every_write_of_a_job_loses_no_step_and_charges_once():
     fault_count = next(index for index in itertools.count() if not run_step_with_power_loss(index))
     assert fault_count >= 36
+
+
+@pytest.mark.parametrize("is_leader_replaced", [False, True])
+def test_revoked_node_that_keeps_its_link_gets_no_query(system, is_leader_replaced):
+    """The node goes on reporting its session to its relay, which knows of no revocation."""
+    job, node = submit_job(system, step_count=40), system.nodes[4]
+    query_indices, sync_errors = [], set()
+
+    def record_message(_sender_name, recipient_name, message):
+        if recipient_name == node.name and isinstance(message, NodeQuery):
+            query_indices.append(message.query.index)
+        elif recipient_name == node.name and isinstance(message, SyncReply):
+            sync_errors.add((message.outcome.error, message.record))
+        return True
+
+    system.filter_message = record_message
+    system.wait_until(lambda: query_indices, "query")
+    relay, session_index = node.relay, node.core.sync.readiness.session_index
+    revoked_index = system.commit_command(entries.CredentialRevoked(node.name, "administrator"))
+    step_count = len(job.steps)
+    system.wait_until(lambda: len(job.steps) > step_count + 3, "steps")
+    assert node.core.sync.readiness.session_index == session_index
+    if is_leader_replaced:
+        system.find_leader().crash()
+    wait_until_finished(system, job)
+
+    assert node.relay is relay and relay.is_linked(node)
+    assert max(query_indices) < revoked_index
+    assert sync_errors == ({(ErrorCode.FORBIDDEN, None)} if is_leader_replaced else set())

@@ -32,7 +32,8 @@ logger = logging.getLogger(__name__)
 
 CHECKPOINT_FILE_NAME = "checkpoint.json"
 _CHECKPOINT_INTERVAL_MS = 30_000
-_STORE_POLL_INTERVAL_MS = 2000
+# Polls happen at ticks, so an import is noticed within 1.5 s.
+_STORE_POLL_INTERVAL_MS = 1250
 
 _decode_message = msgspec.msgpack.Decoder(RelayToNode).decode
 
