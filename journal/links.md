@@ -36,3 +36,10 @@ ever, so only a link that lasted a second resets it.
 `python benchmarks/link_costs.py`, 128 links, three runs on a shared AMD EPYC machine. Per link, for
 the server: a handshake takes 3.8 to 5.6 ms of CPU time, an 11 KB query with its 600-byte answer 34 to
 41 us, and memory is 64 to 68 KiB. All links of a server share one receive buffer.
+
+## Expiry on open connections
+
+TLS checks a certificate's validity period only during the handshake. The first tests of expiry showed that new
+connections were rejected in both directions, but that an open link stayed open, and a keep-alive HTTPS connection was
+still served. The guide's claim that a revoked node keeps its link only until its certificate expires was thus false.
+A link now closes on a timer, and each authenticated request compares the expiry with the clock.

@@ -5,16 +5,19 @@ import signal
 import sqlite3
 import time
 
+import httpx
 import psutil
 import pytest
 
 from choiceledger.client.errors import UnavailableError
 from choiceledger.consensus.entries import Member
 from choiceledger.consortium import create_consortium
-from choiceledger.transport.identity import Role
-from tests.cluster.harness import get_error_line
-from tests.cluster.population import RESIDENT_COUNT
+from choiceledger.transport.credentials import read_key
+from choiceledger.transport.identity import Identity, Role
+from tests.cluster.harness import get_error_line, wait_until
+from tests.cluster.population import PURPOSE, RESIDENT_COUNT
 from tests.history.checker import REVOCATION_DEADLINE_SECONDS
+from tests.transport.support import issue_expiring_credentials
 
 OPERATOR_NAMES = ("operator-0", "operator-1", "operator-2")
 
@@ -35,6 +38,51 @@ def test_authority_key_is_in_no_other_directory(shared_cluster):
     key_text = b"\n".join(key_lines)
     paths = [path for path in shared_cluster.directory.rglob("*") if path.is_file()]
     assert [path for path in paths if key_text in path.read_bytes()] == [key_path]
+
+
+def test_https_rejects_an_expired_certificate_on_open_and_new_connections(shared_cluster, tmp_path):
+    authority = read_key(shared_cluster.directory / "consortium" / "authority-key.pem")
+    identity = Identity(Role.RESEARCHER, "expiring", "university")
+    url = f"https://{shared_cluster.layout.processes['operator-0'].address}/v1/jobs"
+    with contextlib.ExitStack() as stack:
+        # On a slow machine, the certificate can expire before the first request.
+        for lifetime_seconds in (2, 8, 32):
+            credentials = issue_expiring_credentials(
+                authority, identity, tmp_path, lifetime_seconds
+            )
+            options = {"verify": credentials.create_client_context(), "trust_env": False}
+            limits = httpx.Limits(keepalive_expiry=None)
+            client = stack.enter_context(httpx.Client(**options, limits=limits, timeout=None))
+            with contextlib.suppress(httpx.TransportError):
+                if client.get(url).is_success:
+                    break
+        else:
+            pytest.fail("no request with a valid certificate succeeded")
+        wait_until(lambda: time.time() > credentials.expires_at.timestamp() + 1)
+        response = client.get(url)
+    assert response.status_code == 401
+    assert "expired" in response.json()["error"]["message"]
+    with pytest.raises(httpx.TransportError):
+        httpx.get(url, **options)
+
+
+def test_running_node_notices_an_import(start_cluster, tmp_path):
+    cluster = start_cluster()
+    assert cluster.fit_model(iteration_count=12)["cohort_size"] == RESIDENT_COUNT
+    pid_file = cluster.layout.get_pid_file("node-0")
+    expected_pid = pid_file.find_process().pid
+    residents_path, diary_path = tmp_path / "residents.csv", tmp_path / "diary.csv"
+    residents_path.write_text(f"resident_id,purposes,epsilon_allowance\nadded,{PURPOSE},1000000\n")
+    diary_path.write_text(
+        "resident_id,time_drive,time_transit,cost_drive,cost_transit,choice\nadded,1,2,1,2,drive\n"
+    )
+    directory = cluster.layout.get_data_directory("node-0")
+    cluster.run_json("node", "import", directory, diary_path, "--residents", residents_path)
+
+    wait_until(lambda: cluster.run_json("status")["resident_count"] == RESIDENT_COUNT + 1)
+    job_id = cluster.submit_job(iteration_count=10_000, epsilon=5000)
+    cluster.wait_for_cohort(job_id, RESIDENT_COUNT + 1)
+    assert pid_file.find_process().pid == expected_pid
 
 
 def test_audit_accepts_only_the_configured_ledger(shared_cluster, tmp_path):

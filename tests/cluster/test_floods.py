@@ -2,14 +2,17 @@
 
 import asyncio
 import functools
+import sys
 from collections import Counter
 
 import aiohttp
+import pytest
 
 from choiceledger.node.importer import import_diaries
 from choiceledger.node.residents import ResidentRow
 from choiceledger.simulation.resident_keys import derive_resident_seed
 from choiceledger.transport.credentials import Credentials
+from tests.cluster import handshake_flood
 from tests.cluster.harness import TIMEOUT_SECONDS, wait_until
 from tests.cluster.population import PURPOSE, RESIDENT_COUNT
 
@@ -61,3 +64,13 @@ def test_floods_of_reads_and_enrolments_do_not_fail_revocations(start_cluster):
     )
     assert status_counts[200] >= READER_COUNT
     assert commit_indices == sorted(set(commit_indices))
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs several loopback addresses")
+@pytest.mark.parametrize("port_kind", ["http", "peer"])
+def test_flood_of_handshakes_does_not_fail_revocations(shared_cluster, port_kind):
+    ports = handshake_flood.list_operator_ports(shared_cluster, [port_kind])
+    hello = handshake_flood.create_client_hello()
+    with handshake_flood.flood_ports(ports, [handshake_flood.OTHER_HOST], 2000, hello):
+        for resident_index in range(10):  # Each raises unless it is confirmed.
+            handshake_flood.revoke_on_new_connection(shared_cluster, resident_index)

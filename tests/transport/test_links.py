@@ -5,6 +5,7 @@ import random
 import socket
 import ssl
 import struct
+import time
 
 import msgspec
 import pytest
@@ -12,9 +13,9 @@ import uvloop
 
 from choiceledger.transport import links
 from choiceledger.transport.addresses import AddressError
-from choiceledger.transport.identity import Role
+from choiceledger.transport.identity import Identity, Role
 from choiceledger.transport.links import MAX_FRAME_BYTES, maintain_link, serve_links
-from tests.transport.support import CredentialFactory
+from tests.transport.support import CredentialFactory, issue_expiring_credentials
 
 # Trailing bytes, a string that is not UTF-8, and nesting beyond the recursion limit.
 UNDECODABLE_FRAMES = (b"\0\0", b"\xa1\xff", b"\x91" * 100_000 + b"\0")
@@ -48,9 +49,14 @@ class Network(contextlib.AsyncExitStack):
         self.factory = CredentialFactory(directory)
         self.node = self.factory.issue_credentials(Role.NODE, "node-1")
 
-    async def start_server(self, name="relay-1", role=Role.RELAY):
+    def issue_expiring_credentials(self, role, remaining_seconds):
+        identity, directory = Identity(role, "expiring"), self.factory.directory / "expiring"
+        authority = self.factory.authority
+        return issue_expiring_credentials(authority, identity, directory, remaining_seconds)
+
+    async def start_server(self, name="relay-1", role=Role.RELAY, credentials=None):
         handler = RecordingHandler()
-        credentials = self.factory.issue_credentials(role, name)
+        credentials = credentials or self.factory.issue_credentials(role, name)
         handler.server = await serve_links("127.0.0.1:0", credentials, {Role.NODE}, handler)
         handler.port = handler.server.sockets[0].getsockname()[1]
         self.callback(handler.server.close)
@@ -227,6 +233,41 @@ async def test_server_rejects_other_roles_and_other_consortia(network):
     clients = [network.start_client([relay], party) for party in (researcher, foreign_node)]
     await wait_until(lambda: all(len(client.disconnected) >= 2 for client in clients))
     assert not relay.links
+
+
+@with_network
+async def test_server_rejects_an_expired_certificate(network):
+    relay = await network.start_server()
+    client = network.start_client([relay], network.issue_expiring_credentials(Role.NODE, -60))
+    await wait_until(lambda: len(client.disconnected) >= 2)
+    assert not relay.links
+
+
+@with_network
+async def test_client_rejects_an_expired_certificate(network):
+    credentials = network.issue_expiring_credentials(Role.RELAY, -60)
+    expired, valid = (
+        await network.start_server(credentials=credentials),
+        await network.start_server(),
+    )
+    client = network.start_client([expired, valid])
+    await wait_until(lambda: client.links)
+    assert [link.peer.name for link in client.links] == ["relay-1"]
+    assert not expired.links
+
+
+@with_network
+async def test_open_link_closes_when_the_certificate_of_its_peer_expires(network):
+    relay = await network.start_server()
+    lifetime_seconds = 1
+    while not relay.links:  # On a slow machine, the certificate can expire before the handshake.
+        lifetime_seconds *= 2
+        credentials = network.issue_expiring_credentials(Role.NODE, lifetime_seconds)
+        client = network.start_client([relay], credentials)
+        await wait_until(lambda client=client: relay.links or client.disconnected)
+    await wait_until(lambda: relay.disconnected)
+    assert "expired" in relay.links[0].close_reason
+    assert time.time() >= credentials.expires_at.timestamp()
 
 
 @with_network

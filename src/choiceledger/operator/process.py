@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import logging
+import resource
 from pathlib import Path
 
 from choiceledger.consensus.sqlite_storage import SqliteLogStorage
@@ -19,6 +20,8 @@ from choiceledger.transport.links import serve_links
 logger = logging.getLogger(__name__)
 
 LEDGER_FILE_NAME = "ledger.sqlite"
+# Covers the limits on open and queued connections. The usual soft limit of 1,024 does not.
+_DESCRIPTOR_LIMIT = 16_384
 
 
 async def run_operator(
@@ -41,6 +44,7 @@ async def run_operator(
         raise ChoiceLedgerError(
             f"the credentials give no address for operator {name}; pass --listen and --http"
         )
+    _raise_descriptor_limit()
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(lock_directory(directory))
         storage = SqliteLogStorage(directory / LEDGER_FILE_NAME)
@@ -48,10 +52,18 @@ async def run_operator(
         service = OperatorService(directory, credentials, storage)
         server = await serve_links(peer_address, credentials, {Role.OPERATOR, Role.RELAY}, service)
         stack.callback(server.close)
-        runner = await serve_http(service, http_address, public_certificate, public_addresses)
-        stack.push_async_callback(runner.cleanup)
+        await stack.enter_async_context(
+            serve_http(service, http_address, public_certificate, public_addresses)
+        )
         stack.callback(service.stop)
         # A full collection that visits every imported module would stall consensus.
         gc.freeze()
         logger.info("Operator %s listens on %s and https://%s", name, peer_address, http_address)
         await run_periodically(TICK_INTERVAL_MS, service.tick)
+
+
+def _raise_descriptor_limit() -> None:
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    new_limit = max(soft_limit, min(hard_limit, _DESCRIPTOR_LIMIT))
+    with contextlib.suppress(ValueError):  # macOS has a lower limit than the one that it reports.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (new_limit, hard_limit))

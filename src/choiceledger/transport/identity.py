@@ -88,6 +88,12 @@ def read_identity(certificate_der: bytes) -> Identity:
 
 
 @functools.lru_cache(maxsize=4096)
+def read_expiry_time(certificate_der: bytes) -> float:
+    """Return the end of the certificate's validity period, in seconds since the Unix epoch."""
+    return x509.load_der_x509_certificate(certificate_der).not_valid_after_utc.timestamp()
+
+
+@functools.lru_cache(maxsize=4096)
 def verify_certificate(certificate_der: bytes, authority_der: bytes) -> Identity:
     """Check that the authority signed a certificate, and return its identity.
 

@@ -14,6 +14,7 @@ import logging
 import random
 import socket
 import struct
+import time
 from collections.abc import Callable, Collection, Sequence
 from typing import NoReturn, Protocol, cast
 
@@ -21,20 +22,30 @@ from choiceledger.transport.addresses import AddressError
 from choiceledger.transport.addresses import parse_address as parse_address
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.decoding import DECODE_ERRORS
-from choiceledger.transport.identity import CredentialError, Identity, Role, read_identity
+from choiceledger.transport.identity import (
+    CredentialError,
+    Identity,
+    Role,
+    read_expiry_time,
+    read_identity,
+)
+from choiceledger.transport.listener import (
+    HANDSHAKE_TIMEOUT_SECONDS,
+    SHUTDOWN_TIMEOUT_SECONDS,
+    TlsListener,
+    listen_for_tls,
+)
 
 MAX_FRAME_BYTES = 16 * 2**20
 MAX_WRITE_BUFFER_BYTES = 2 * MAX_FRAME_BYTES
 CONNECT_TIMEOUT_SECONDS = 2.0
-# Long enough for a busy relay that all of its nodes dial at once.
-HANDSHAKE_TIMEOUT_SECONDS = 10.0
-SHUTDOWN_TIMEOUT_SECONDS = 1.0
 MIN_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 1.0
 
 _HEADER = struct.Struct("!I")
 _RECEIVE_BUFFER_BYTES = 64 * 2**10
-_LISTEN_BACKLOG = 4096
+# Timers are monotonic, so a step of the wall clock is noticed only at the next check.
+_MAX_EXPIRY_CHECK_INTERVAL_SECONDS = 60.0
 
 # Unacknowledged data or keepalive probes close a link after 5 s. Systems other than Linux lack
 # some of these options.
@@ -78,6 +89,7 @@ class LinkHandler(Protocol):
 class _TlsLink(asyncio.BufferedProtocol):
     peer: Identity
     _transport: asyncio.Transport
+    _expiry_timer: asyncio.TimerHandle
 
     def __init__(
         self,
@@ -114,8 +126,9 @@ class _TlsLink(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        certificate_der = transport.get_extra_info("ssl_object").getpeercert(True)
         try:
-            self.peer = read_identity(transport.get_extra_info("ssl_object").getpeercert(True))
+            self.peer = read_identity(certificate_der)
             if not self._is_peer_allowed(self.peer):
                 raise CredentialError(f"{self.peer} is not an expected peer")
         except CredentialError as error:
@@ -125,6 +138,7 @@ class _TlsLink(asyncio.BufferedProtocol):
             self.closed.set()
             return
         self._is_open = True
+        self._schedule_expiry_check(read_expiry_time(certificate_der))
         try:
             self._handler.handle_connect(self)
         except Exception as error:
@@ -168,6 +182,17 @@ class _TlsLink(asyncio.BufferedProtocol):
                 self._handler.handle_frame(self, data[start:offset])
         return offset if self._is_open else len(data)
 
+    def _schedule_expiry_check(self, expiry_time: float) -> None:
+        delay_seconds = min(expiry_time - time.time(), _MAX_EXPIRY_CHECK_INTERVAL_SECONDS)
+        self._expiry_timer = self._loop.call_later(delay_seconds, self._check_expiry, expiry_time)
+
+    def _check_expiry(self, expiry_time: float) -> None:
+        """TLS checks the validity period only during the handshake."""
+        if time.time() >= expiry_time:
+            self._abort("the peer's certificate has expired")
+        else:
+            self._schedule_expiry_check(expiry_time)
+
     def _abort(self, reason: str) -> None:
         logger.warning("Closing the link to %s: %s", self.peer, reason)
         self._incomplete_frame = bytearray()
@@ -182,28 +207,21 @@ class _TlsLink(asyncio.BufferedProtocol):
         self._loop.call_exception_handler({"message": "A link handler failed", "exception": error})
 
     def _report_disconnect(self) -> None:
+        self._expiry_timer.cancel()
         self.closed.set()
         self._handler.handle_disconnect(self)
 
 
 async def serve_links(
     address: str, credentials: Credentials, allowed_roles: Collection[Role], handler: LinkHandler
-) -> asyncio.Server:
+) -> TlsListener:
     """Accept links from allowed_roles. Closing the server leaves its links open."""
-    host, port = parse_address(address)
     receive_buffer = memoryview(bytearray(_RECEIVE_BUFFER_BYTES))
-    try:
-        server = await asyncio.get_running_loop().create_server(
-            lambda: _TlsLink(handler, lambda peer: peer.role in allowed_roles, receive_buffer),
-            host,
-            port,
-            backlog=_LISTEN_BACKLOG,
-            ssl=credentials.create_server_context(),
-            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
-            ssl_shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
-        )
-    except OSError as error:
-        raise AddressError(f"cannot listen on {address}: {error.strerror}") from error
+    server = await listen_for_tls(
+        address,
+        credentials.create_server_context(),
+        lambda: _TlsLink(handler, lambda peer: peer.role in allowed_roles, receive_buffer),
+    )
     for listener in server.sockets:
         _configure_socket(listener)  # Accepted sockets inherit the options.
     return server

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Mapping
 from typing import TYPE_CHECKING
 
@@ -15,7 +16,7 @@ from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.operator.http.admission import Limiter, RequestClass
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.routing import Call, Route
-from choiceledger.transport.identity import Identity, verify_certificate
+from choiceledger.transport.identity import Identity, read_expiry_time, verify_certificate
 
 if TYPE_CHECKING:
     from choiceledger.operator.service import OperatorService
@@ -65,6 +66,10 @@ class Endpoint:
         identity = None
         if certificate_der:
             identity = verify_certificate(certificate_der, self._service.credentials.authority_der)
+            # TLS checks the validity period only during the handshake.
+            if time.time() >= read_expiry_time(certificate_der):
+                message = f"the certificate of {identity} has expired"
+                raise HttpError(HttpErrorCode.UNAUTHENTICATED, message)
             if identity.role in roles:
                 return identity
         message = f"this route needs a client certificate with role {' or '.join(sorted(roles))}"

@@ -1,8 +1,13 @@
 """The HTTPS listener. It keeps no access log, which would record who revoked and from where."""
 
+import asyncio
+import collections
+import contextlib
 import importlib
 import pkgutil
+import resource
 import ssl
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -14,21 +19,24 @@ from choiceledger.operator.http.admission import LIMITS, Limiter
 from choiceledger.operator.http.endpoint import Endpoint
 from choiceledger.operator.http.errors import convert_errors
 from choiceledger.operator.http.routing import PUBLIC_ADDRESSES, Route
-from choiceledger.transport.addresses import parse_address
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import CredentialError
+from choiceledger.transport.listener import get_source, listen_for_tls
 
 if TYPE_CHECKING:
     from choiceledger.operator.service import OperatorService
 
+_MAX_CONNECTION_COUNT = 8192
 
+
+@contextlib.asynccontextmanager
 async def serve_http(
     service: "OperatorService",
     address: str,
     public_certificate: tuple[Path, Path] | None = None,
     public_addresses: tuple[str, ...] = (),
-) -> web.AppRunner:
-    """Listen on address until the returned runner is cleaned up.
+) -> AsyncIterator[None]:
+    """Listen on address until the context exits.
 
     public_certificate is a (chain, private key) pair of PEM files that browsers trust, and
     public_addresses are all the operators' addresses under such certificates.
@@ -49,9 +57,39 @@ async def serve_http(
         shutdown_timeout=0.5,
     )
     await runner.setup()
-    host, port = parse_address(address)
-    await web.TCPSite(runner, host, port, ssl_context=ssl_context, backlog=1024).start()
-    return runner
+    server = runner.server
+    assert server is not None, "setup() creates the server"
+    # Half of the file descriptors stay available for queued connections, links and files.
+    descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    max_connection_count = min(_MAX_CONNECTION_COUNT, descriptor_limit // 2)
+
+    def create_protocol() -> asyncio.BaseProtocol:
+        handlers = server.connections
+        if len(handlers) >= max_connection_count:
+            transports = [handler.transport for handler in handlers if handler.transport]
+            # Ranking takes linear time, so one call frees capacity for many connections.
+            close_surplus_connections(transports, max_connection_count * 15 // 16)
+        return server()
+
+    try:
+        with contextlib.closing(await listen_for_tls(address, ssl_context, create_protocol)):
+            yield
+    finally:
+        await runner.cleanup()
+
+
+def close_surplus_connections(transports: Sequence[asyncio.Transport], kept_count: int) -> None:
+    """Abort the oldest connections of the sources with the most. transports is oldest first."""
+    counts: collections.Counter[str] = collections.Counter()
+    ranked = []
+    for transport in reversed(transports):
+        host, *_ = transport.get_extra_info("peername") or ("",)
+        source = get_source(host)
+        counts[source] += 1
+        ranked.append((counts[source], transport))
+    ranked.sort(key=lambda item: item[0])
+    for _, transport in ranked[kept_count:]:
+        transport.abort()
 
 
 async def _allow_other_origins(request: web.Request, response: web.StreamResponse) -> None:

@@ -1,0 +1,162 @@
+"""A TLS listener that limits the rate of handshakes and divides it among source addresses.
+
+A handshake costs the server milliseconds of CPU time on the event loop, and a client can start
+one by replaying a recorded message. An asyncio server performs every pending handshake in one
+loop iteration, in arrival order, so a flood stalls the process and starves other clients.
+
+This listener accepts at once, which costs microseconds, and queues each connection under its
+source. It starts one handshake per interval, taking the sources in round-robin order.
+"""
+
+import asyncio
+import collections
+import contextlib
+import errno
+import ipaddress
+import socket
+import ssl
+from collections.abc import Callable, Sequence
+
+from choiceledger.transport.addresses import AddressError, parse_address
+
+# Also at most one per loop iteration, so a slower machine starts fewer.
+HANDSHAKE_INTERVAL_SECONDS = 0.005
+MAX_QUEUED_CONNECTION_COUNT = 1024
+# Unfinished handshakes can all resume in one loop iteration, so this bounds the longest stall.
+MAX_HANDSHAKE_COUNT = 128
+MAX_HANDSHAKE_COUNT_PER_SOURCE = 32
+# Long enough for a busy relay that all of its nodes dial at once.
+HANDSHAKE_TIMEOUT_SECONDS = 10.0
+SHUTDOWN_TIMEOUT_SECONDS = 1.0
+
+_LISTEN_BACKLOG = 4096
+_ACCEPT_BATCH_SIZE = 256
+_ACCEPT_RETRY_SECONDS = 0.1
+_RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
+
+
+def get_source(host: str) -> str:
+    """Return the IPv4 address, or the /64 prefix of an IPv6 one, since a client can own a /64."""
+    return ipaddress.IPv6Address(host).packed[:8].hex() if ":" in host else host
+
+
+class TlsListener:
+    """Closing the listener leaves established connections open."""
+
+    def __init__(
+        self,
+        sockets: Sequence[socket.socket],
+        context: ssl.SSLContext,
+        create_protocol: Callable[[], asyncio.BaseProtocol],
+    ) -> None:
+        self.sockets = tuple(sockets)
+        self._context = context
+        self._create_protocol = create_protocol
+        self._loop = asyncio.get_running_loop()
+        # No queue is empty. The first source is the next in the round robin.
+        self._queues: dict[str, collections.deque[socket.socket]] = {}
+        self._queued_count = 0
+        # The source of each unfinished handshake, oldest first.
+        self._handshakes: dict[asyncio.Task[None], str] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        for listening_socket in self.sockets:
+            listening_socket.setblocking(False)
+            self._start_accepting(listening_socket)
+
+    def close(self) -> None:
+        for listening_socket in self.sockets:
+            if listening_socket.fileno() >= 0:
+                self._loop.remove_reader(listening_socket)
+                listening_socket.close()
+        while self._queues:
+            self._take_connection(next(iter(self._queues))).close()
+        for task in self._handshakes:
+            task.cancel()
+
+    def _start_accepting(self, listening_socket: socket.socket) -> None:
+        if listening_socket.fileno() >= 0:
+            self._loop.add_reader(listening_socket, self._accept_connections, listening_socket)
+
+    def _accept_connections(self, listening_socket: socket.socket) -> None:
+        for _ in range(_ACCEPT_BATCH_SIZE):
+            try:
+                connection, (host, *_) = listening_socket.accept()
+            except OSError as error:
+                if error.errno in _RESOURCE_ERRORS:
+                    # The socket stays readable, so retrying at once would spin.
+                    self._loop.remove_reader(listening_socket)
+                    self._loop.call_later(
+                        _ACCEPT_RETRY_SECONDS, self._start_accepting, listening_socket
+                    )
+                break
+            self._queue_connection(get_source(host), connection)
+        if self._timer is None:
+            self._start_next_handshake()
+
+    def _queue_connection(self, source: str, connection: socket.socket) -> None:
+        if self._queued_count >= MAX_QUEUED_CONNECTION_COUNT:
+            if len(self._queues.get(source, ())) * len(self._queues) >= self._queued_count:
+                connection.close()  # This source has at least an equal share of the queue.
+                return
+            longest_source = max(self._queues, key=lambda each: len(self._queues[each]))
+            self._take_connection(longest_source).close()
+        self._queues.setdefault(source, collections.deque()).append(connection)
+        self._queued_count += 1
+
+    def _take_connection(self, source: str) -> socket.socket:
+        """Dequeue the oldest connection of source, which moves to the end of the round robin."""
+        queue = self._queues.pop(source)
+        connection = queue.popleft()
+        self._queued_count -= 1
+        if queue:
+            self._queues[source] = queue
+        return connection
+
+    def _start_next_handshake(self) -> None:
+        self._timer = None
+        if not self._queues:
+            return
+        self._timer = self._loop.call_later(HANDSHAKE_INTERVAL_SECONDS, self._start_next_handshake)
+        counts = collections.Counter(self._handshakes.values())
+        sources = (each for each in self._queues if counts[each] < MAX_HANDSHAKE_COUNT_PER_SOURCE)
+        if (source := next(sources, None)) is None:
+            return
+        if len(self._handshakes) >= MAX_HANDSHAKE_COUNT:
+            # Waiting for a timeout instead would let silent connections block all others.
+            oldest_task = next(iter(self._handshakes))
+            del self._handshakes[oldest_task]
+            oldest_task.cancel()
+        task = self._loop.create_task(self._perform_handshake(self._take_connection(source)))
+        self._handshakes[task] = source
+        task.add_done_callback(lambda _: self._handshakes.pop(task, None))
+
+    async def _perform_handshake(self, connection: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            await self._loop.connect_accepted_socket(
+                self._create_protocol,
+                connection,
+                ssl=self._context,
+                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+                ssl_shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
+            )
+
+
+async def listen_for_tls(
+    address: str, context: ssl.SSLContext, create_protocol: Callable[[], asyncio.BaseProtocol]
+) -> TlsListener:
+    """Listen on every IP address of the host in address, or raise AddressError."""
+    host, port = parse_address(address)
+    loop = asyncio.get_running_loop()
+    with contextlib.ExitStack() as stack:
+        try:
+            results = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+            sockets = [
+                stack.enter_context(
+                    socket.create_server(endpoint, family=family, backlog=_LISTEN_BACKLOG)
+                )
+                for family, _, _, _, endpoint in dict.fromkeys(results)
+            ]
+        except OSError as error:
+            raise AddressError(f"cannot listen on {address}: {error.strerror}") from error
+        stack.pop_all()
+    return TlsListener(sockets, context, create_protocol)

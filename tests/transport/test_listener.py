@@ -1,0 +1,90 @@
+"""The limits on handshakes. Linux routes all of 127.0.0.0/8 to the loopback interface."""
+
+import asyncio
+import contextlib
+import socket
+import sys
+from unittest import mock
+
+import pytest
+
+from choiceledger.operator.http.server import close_surplus_connections
+from choiceledger.transport import listener
+from tests.transport.test_links import wait_until, with_network
+
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs several loopback addresses")
+
+
+def open_silent_connections(network, relay, source_hosts):
+    """Each connection holds a handshake slot or a queue slot until the server closes it."""
+    endpoint = "127.0.0.1", relay.port
+    return [
+        network.enter_context(socket.create_connection(endpoint, source_address=(host, 0)))
+        for host in source_hosts
+    ]
+
+
+def count_closed(connections):
+    closed_count = 0
+    for connection in connections:
+        with contextlib.suppress(BlockingIOError):
+            closed_count += connection.recv(1, socket.MSG_DONTWAIT) == b""
+    return closed_count
+
+
+def set_limits(network, **limits):
+    patch = network.enter_context(pytest.MonkeyPatch.context())
+    for name, value in {"HANDSHAKE_TIMEOUT_SECONDS": 600, **limits}.items():
+        patch.setattr(listener, name, value)
+
+
+@with_network
+async def test_source_that_fills_the_queue_does_not_block_another(network):
+    set_limits(network, MAX_QUEUED_CONNECTION_COUNT=20, MAX_HANDSHAKE_COUNT_PER_SOURCE=4)
+    relay = await network.start_server()
+    connections = open_silent_connections(network, relay, ["127.0.0.2"] * 4)
+    await wait_until(lambda: len(relay.server._handshakes) == 4)
+    connections += open_silent_connections(network, relay, ["127.0.0.2"] * 50)
+    await wait_until(lambda: count_closed(connections) == 30)
+    network.start_client([relay])
+    await wait_until(lambda: relay.links)
+    assert count_closed(connections) == 31
+
+
+@with_network
+async def test_oldest_unfinished_handshake_is_aborted_at_the_limit(network):
+    set_limits(network, MAX_HANDSHAKE_COUNT=8)
+    relay = await network.start_server()
+    connections = open_silent_connections(network, relay, [f"127.0.1.{i}" for i in range(1, 21)])
+    await wait_until(lambda: count_closed(connections[:12]) == 12)
+    network.start_client([relay])
+    await wait_until(lambda: relay.links and count_closed(connections[:13]) == 13)
+    assert count_closed(connections[13:]) == 0
+
+
+@with_network
+async def test_sources_take_turns_and_close_drops_the_queue(network):
+    set_limits(network, HANDSHAKE_INTERVAL_SECONDS=600)
+    relay = await network.start_server()
+    hosts = ["127.0.0.2"] * 5 + ["127.0.0.3"] * 2
+    connections = open_silent_connections(network, relay, hosts)
+    await wait_until(lambda: relay.server._queued_count == 6)
+    for _ in range(3):
+        relay.server._start_next_handshake()
+    assert list(relay.server._handshakes.values()) == ["127.0.0.2", "127.0.0.3"] * 2
+    await asyncio.sleep(0.01)
+    relay.server.close()
+    await wait_until(lambda: count_closed(connections) == len(connections))
+
+
+def test_ipv6_addresses_of_one_subnet_are_one_source():
+    hosts = ["2001:db8::1", "2001:db8::ffff:2", "2001:db8:0:1::1", "fe80::1%eth0"]
+    first, same_subnet, *others = map(listener.get_source, hosts)
+    assert first == same_subnet and first not in others
+
+
+def test_surplus_connections_are_the_oldest_of_the_largest_source():
+    hosts = ["127.0.0.1", *["127.0.0.2"] * 4, "127.0.0.3"]
+    transports = [mock.Mock(**{"get_extra_info.return_value": (host, 1)}) for host in hosts]
+    close_surplus_connections(transports, kept_count=4)
+    assert [index for index, each in enumerate(transports) if each.abort.called] == [1, 2]
