@@ -6,6 +6,8 @@ from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import parse_data_expression
 from choiceledger.model.likelihood import LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
+from choiceledger.node.inputs.mapping import DiaryMapping
+from choiceledger.node.tables import read_diaries
 
 NAN = np.nan
 MODEL = parse_model("""
@@ -44,6 +46,29 @@ def test_expression_values(text, expected):
     np.testing.assert_allclose(
         reader.evaluate_expression(parse_data_expression(text, ())), expected
     )
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("student == 'Yes'", [1, 0]),
+        ("student != 'no'", [1, 0]),
+        ("start == '2026-03-02'", [0, 1]),
+        ("start == '2026-03-02T09:15+01:00'", [1, 0]),
+        ("zones == '1_12'", [1, 0]),
+        ("town == 'Gene\u0300ve'", [0, 1]),
+    ],
+)
+def test_label_matches_the_cell_as_the_file_spells_it(tmp_path, text, expected):
+    path = tmp_path / "diary.csv"
+    path.write_text(
+        "resident_id,student,start,zones,town\n"
+        "a,yes,2026-03-02T08:15,1_12,Bern\n"
+        "b,no,2026-03-02,11_2,Gen\u00e8ve\n"
+    )
+    mapping = DiaryMapping(text=["zones"], unknown_modes="keep")
+    reader = ColumnReader(read_diaries([path], mapping)[1])
+    assert reader.evaluate_expression(parse_data_expression(text, ())).tolist() == expected
 
 
 @pytest.mark.parametrize(

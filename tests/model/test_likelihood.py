@@ -1,4 +1,5 @@
 import functools
+import re
 from dataclasses import replace
 
 import numpy as np
@@ -246,3 +247,15 @@ def test_swissmetro_log_likelihood_matches_dense_quadrature():
     scores = score_all(evaluator, [[-0.5749, -3.2210, 3.6514, -1.6597, 0.2818]], 256)
     assert scores.log_likelihoods.sum() == pytest.approx(-4359.4128, abs=0.3)
     assert evaluator.null_log_likelihoods.sum() == pytest.approx(-6964.663, abs=1e-3)
+
+
+@pytest.mark.parametrize("level", [1e5, -1.8e9])
+def test_level_that_all_alternatives_share_does_not_change_the_scores(level):
+    problem, candidates, _ = prepare_regime("typical")
+    model = parse_model(re.sub(r"x\d_\d", rf"(\g<0> + {level})", problem.model_text))
+    evaluator = LikelihoodEvaluator(model, problem.diaries, np.random.default_rng(0))
+    scores, expected = (
+        score_all(item, candidates) for item in (evaluator, create_evaluator(problem))
+    )
+    np.testing.assert_allclose(scores.log_likelihoods, expected.log_likelihoods, atol=1e-3)
+    np.testing.assert_allclose(scores.differences, expected.differences, atol=1e-3)

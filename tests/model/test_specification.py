@@ -92,6 +92,7 @@ def test_unreadable_files_are_named(tmp_path):
         ("cost_drive", "1e999", "too large"),
         ("cost_drive", "log(a, 2)", "takes 1 argument"),
         ("cost_drive", "(1 < a < 2)", "'a < b and b < c'"),
+        ("distance > 0.2", "purpose == 1 or 3", "filter: write 'a == 1 or a == 3'"),
         ("cost_drive", "__import__('os')", "unknown function '__import__'"),
         ("cost_drive", "cost.real", "unsupported syntax: Attribute"),
         ("cost_drive", "(cost", "invalid syntax"),

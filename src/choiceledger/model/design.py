@@ -3,6 +3,7 @@
 Whether a trip is usable, and its values, depend on that trip alone. No diary content raises.
 """
 
+import datetime
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import reduce
@@ -10,12 +11,21 @@ from functools import reduce
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.expressions import Column, Expression, LabelMatch, Number, Operation
+from choiceledger.model.diaries import BOOLEAN_LABELS, Diaries
+from choiceledger.model.expressions import (
+    CONDITION_OPERATORS,
+    Column,
+    Expression,
+    LabelMatch,
+    Number,
+    Operation,
+)
 from choiceledger.model.structure import Model, normalize_label
 
 # Leaves room for products of values in float32.
 MAX_FEATURE_MAGNITUDE = 1e15
+# An attribute that exceeds its range across a trip's alternatives by this factor is centred.
+_MAX_LEVEL_RATIO = 100
 
 
 @dataclass(frozen=True)
@@ -27,7 +37,8 @@ class Terms:
     by alternative, then by coefficient.
 
     Attributes:
-        expressions: one per feature; terms with equal expressions share a feature.
+        expressions: one per feature; terms with equal expressions share a feature, but a
+            coefficient that is in every utility shares none with another coefficient.
         value_indexes: for each location and then each spread, its index in a parameter vector
             extended by constants.
         exponential_signs: per random coefficient, as `Coefficient.exponential_sign`.
@@ -81,6 +92,7 @@ class Design:
         chosen: shape (trip_count,), alternative indexes.
         dropped_counts: cause -> number of trips. Derived from diaries, so it must not leave a node.
         filtered_trip_counts: shape (resident_count,), the dropped trips whose filter is false.
+        is_usable: one flag per stored trip.
     """
 
     offsets: NDArray[np.int64]
@@ -89,6 +101,7 @@ class Design:
     chosen: NDArray[np.int8]
     dropped_counts: dict[str, int]
     filtered_trip_counts: NDArray[np.int64]
+    is_usable: NDArray[np.bool]
 
     def compute_null_log_likelihoods(self) -> NDArray[np.float64]:
         """Return each resident's log-likelihood if available alternatives are equally likely."""
@@ -160,20 +173,22 @@ def build_terms(model: Model) -> Terms:
     ordered = sorted(
         model.coefficients, key=lambda item: (not item.spread, abs(item.exponential_sign))
     )
-    feature_indexes: dict[Expression, int] = {}
-    terms = [
-        (alternative_index, index, feature_indexes.setdefault(expression, len(feature_indexes)))
-        for alternative_index, alternative in enumerate(model.alternatives)
-        for index, name in enumerate([*(coefficient.name for coefficient in ordered), None])
-        if (expression := alternative.utility.get(name)) is not None
-    ]
+    feature_indexes: dict[tuple[Expression, int], int] = {}
+    terms = []
+    for alternative_index, alternative in enumerate(model.alternatives):
+        for index, name in enumerate([*(coefficient.name for coefficient in ordered), None]):
+            if name in alternative.utility:
+                is_generic = all(name in other.utility for other in model.alternatives)
+                key = alternative.utility[name], index if is_generic else -1
+                feature = feature_indexes.setdefault(key, len(feature_indexes))
+                terms.append((alternative_index, index, feature))
     locations = [coefficient.location for coefficient in ordered]
     spreads = [coefficient.spread for coefficient in ordered if coefficient.spread]
     fixed = [parameter for parameter in locations + spreads if parameter.is_fixed]
     extended = [*model.parameters, *fixed, None]
     alternatives, coefficients, features = np.array(terms).T.copy()
     return Terms(
-        tuple(feature_indexes),
+        tuple(expression for expression, _ in feature_indexes),
         alternatives,
         coefficients,
         features,
@@ -201,7 +216,7 @@ def build_design(model: Model, diaries: Diaries, dtype: type[np.floating] = np.f
 
     is_filtered = ~evaluate_condition(model.filter, "the filter")
     drop_trips(is_filtered, "excluded by the filter")
-    filtered_counts = np.diff(_select_offsets(diaries.offsets, is_filtered))
+    filtered_counts = np.diff(diaries.select_offsets(is_filtered))
     chosen = reader.match_labels(
         model.choice_column,
         {
@@ -227,23 +242,49 @@ def build_design(model: Model, diaries: Diaries, dtype: type[np.floating] = np.f
         drop_trips(is_invalid, f"missing or invalid value in the utility of {name}")
         values[is_invalid] = 0
         features[index] = values
-    if not dropped_counts:
-        return Design(diaries.offsets, features, available, chosen, dropped_counts, filtered_counts)
-    offsets = _select_offsets(diaries.offsets, is_usable)
-    features, available = features.compress(is_usable, 1), available.compress(is_usable, 1)
-    return Design(offsets, features, available, chosen[is_usable], dropped_counts, filtered_counts)
+    if dtype != np.float64:
+        _centre_features(terms, reader, features, available & is_usable)
+    if dropped_counts:
+        features, available = features.compress(is_usable, 1), available.compress(is_usable, 1)
+        chosen = chosen[is_usable]
+    offsets = diaries.select_offsets(is_usable) if dropped_counts else diaries.offsets
+    return Design(offsets, features, available, chosen, dropped_counts, filtered_counts, is_usable)
 
 
-def _select_offsets(offsets: NDArray[np.int64], is_selected: NDArray[np.bool]) -> NDArray[np.int64]:
-    """Return the residents' offsets among the trips in is_selected."""
-    return np.cumulative_sum(is_selected.astype(np.int64), include_initial=True)[offsets]
+def _centre_features(
+    terms: Terms,
+    reader: "ColumnReader",
+    features: NDArray[np.floating],
+    available: NDArray[np.bool],
+) -> None:
+    """Subtract a large level that all alternatives of a trip share, as in b * (income - cost).
+
+    The level cancels out of the probabilities, but float32 would round the differences away.
+    """
+    for coefficient in range(terms.coefficient_count):
+        indexes = terms.features[terms.coefficients == coefficient]
+        if len(indexes) < len(available):
+            continue
+        values = np.where(available, features[indexes], np.nan)
+        levels = np.fmin.reduce(values)
+        is_centred = np.abs(levels) > _MAX_LEVEL_RATIO * (np.fmax.reduce(values) - levels)
+        if not is_centred.any():
+            continue
+        for index in np.unique(indexes):
+            is_changed = is_centred & available[indexes == index].any(axis=0)
+            exact_values = reader.evaluate_expression(terms.expressions[index])
+            features[index, is_changed] = exact_values[is_changed] - levels[is_changed]
 
 
 class ColumnReader:
-    """Reads values so that they do not depend on whether other trips made a column text."""
+    """Reads values so that they do not depend on whether other trips made a column text.
 
-    def __init__(self, diaries: Diaries) -> None:
+    condition_reader, if given, evaluates the comparisons and the logic within expressions.
+    """
+
+    def __init__(self, diaries: Diaries, condition_reader: "ColumnReader | None" = None) -> None:
         self._diaries = diaries
+        self._condition_reader = condition_reader
         self._names = {name.casefold(): name for name in diaries.columns}
 
     def evaluate_expression(self, expression: Expression) -> NDArray[np.float64]:
@@ -257,9 +298,9 @@ class ColumnReader:
             matches = self._read_column(name, lambda key: indexes.get(key, -1))
             return np.where(np.isnan(matches), -1, matches).astype(np.int8)
         values, result = self._read_column(name), np.full(self._diaries.trip_count, -1, np.int8)
-        for key, index in indexes.items():
-            if isinstance(key, float):
-                result[values == key] = index
+        # Numbers go last, so that an alternative's code overrides another's name, such as "yes".
+        for key in sorted(indexes, key=lambda key: isinstance(key, float)):
+            result[values == _convert_label_to_number(key)] = indexes[key]
         return result
 
     def _read_column(
@@ -288,12 +329,25 @@ class ColumnReader:
                 is_missing = np.isnan(self._read_column(name, lambda _: 0.0))
                 is_match = self.match_labels(name, {normalize_label(label): 0}) == 0
                 return np.where(is_missing, np.nan, is_match)
+            case Operation(operator) if self._condition_reader and operator in CONDITION_OPERATORS:
+                return self._condition_reader.evaluate_expression(expression)
             case Operation(operator, (operand,)):
                 return _apply_ufunc(getattr(np, operator), self._evaluate_node(operand))
         return reduce(
             lambda left, right: _apply_ufunc(getattr(np, expression.operator), left, right),
             map(self._evaluate_node, expression.operands),
         )
+
+
+def _convert_label_to_number(key: str | float) -> float:
+    """Return the number that the importer stores for a cell that spells key, or NaN."""
+    if isinstance(key, float):
+        return key
+    try:
+        time = datetime.datetime.fromisoformat(key.upper())
+    except ValueError:
+        return BOOLEAN_LABELS.get(key, np.nan)
+    return (time if time.tzinfo else time.replace(tzinfo=datetime.UTC)).timestamp()
 
 
 def _apply_ufunc(ufunc: np.ufunc, *operands: NDArray[np.float64]) -> NDArray[np.float64]:

@@ -6,6 +6,9 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
+# The labels that the importer stores as numbers.
+BOOLEAN_LABELS = {"true": 1.0, "yes": 1.0, "false": 0.0, "no": 0.0}
+
 
 @dataclass(frozen=True)
 class Diaries:
@@ -29,3 +32,7 @@ class Diaries:
     @property
     def trip_count(self) -> int:
         return int(self.offsets[-1])
+
+    def select_offsets(self, is_selected: NDArray[np.bool]) -> NDArray[np.int64]:
+        """Return the residents' offsets among the trips for which is_selected is true."""
+        return np.cumulative_sum(is_selected.astype(np.int64), include_initial=True)[self.offsets]

@@ -57,6 +57,7 @@ _OPERATORS: dict[type[ast.AST], str] = {
     ast.And: "logical_and",
     ast.Or: "logical_or",
 }
+CONDITION_OPERATORS = frozenset({*_OPERATORS.values(), "logical_not"})
 _UNARY_FUNCTIONS = {"abs": "absolute", "exp": "exp", "log": "log", "sqrt": "sqrt"}
 _VARIADIC_FUNCTIONS = {"max": "maximum", "min": "minimum"}
 _QUOTED_TEXT = re.compile(r"""`(?P<name>[^`]+)`|"[^"]*"|'[^']*'|(?P<comment>\#.*)""")
@@ -89,6 +90,11 @@ def iterate_column_names(expression: Expression) -> Iterator[str]:
     elif isinstance(expression, Operation):
         for operand in expression.operands:
             yield from iterate_column_names(operand)
+
+
+def _is_number_literal(node: ast.expr) -> bool:
+    literal = node.operand if isinstance(node, ast.UnaryOp) else node
+    return isinstance(literal, ast.Constant) and type(literal.value) in (int, float)
 
 
 def _require_data(form: LinearForm, context: str) -> Expression:
@@ -155,6 +161,8 @@ class _Translator:
             case ast.BinOp(op=ast.BitXor() | ast.BitAnd() | ast.BitOr()):
                 raise ModelError("write '**', 'and' and 'or' instead of '^', '&' and '|'")
             case ast.BoolOp():
+                if any(map(_is_number_literal, node.values)):
+                    raise ModelError("write 'a == 1 or a == 3' instead of 'a == 1 or 3'")
                 return {None: self._translate_call(_OPERATORS[type(node.op)], node.values, depth)}
             case ast.Compare() if all(type(operator) in _OPERATORS for operator in node.ops):
                 if len(node.ops) > 1:

@@ -22,11 +22,21 @@ _CHUNK_ELEMENT_COUNT = 1 << 20
 
 
 class ChoicePredictor:
-    """column_names must include those of the model and of every scenario."""
+    """column_names must include those of the model and of every scenario.
+
+    With fixed_conditions, availabilities and comparisons keep their recorded values in a scenario.
+    """
 
     def __init__(
-        self, model: Model, parameters: FloatArray, diaries: Diaries, column_names: Sequence[str]
+        self,
+        model: Model,
+        parameters: FloatArray,
+        diaries: Diaries,
+        column_names: Sequence[str],
+        *,
+        fixed_conditions: bool = False,
     ) -> None:
+        self._fixed_conditions = fixed_conditions
         self._model = model
         self._terms = build_terms(model)
         self._locations, self._spreads = self._terms.expand_parameters(parameters)
@@ -64,11 +74,11 @@ class ChoicePredictor:
         for start in range(0, len(trips), chunk_size):
             chunk = slice(start, start + chunk_size)
             diaries = self._select_trips(trips[chunk])
-            is_usable = np.diff(build_design(self._model, diaries).offsets) > 0
+            is_usable = build_design(self._model, diaries).is_usable
             coefficients = self._draw_coefficients(pair_count, diaries.trip_count, generator)
             probabilities = np.stack(
                 [
-                    self._compute_probabilities(_apply_scenario(diaries, scenario), coefficients).T
+                    self._compute_probabilities(diaries, scenario, coefficients).T
                     for scenario in scenarios
                 ],
                 axis=1,
@@ -96,10 +106,13 @@ class ChoicePredictor:
         return coefficients
 
     def _compute_probabilities(
-        self, diaries: Diaries, coefficients: list[FloatArray]
+        self, diaries: Diaries, scenario: Scenario, coefficients: list[FloatArray]
     ) -> FloatArray:
         """Return shape (alternative_count, trip_count), NaN where a trip has no probabilities."""
-        terms, reader = self._terms, ColumnReader(diaries)
+        terms = self._terms
+        condition_reader = ColumnReader(diaries) if self._fixed_conditions else None
+        reader = ColumnReader(_apply_scenario(diaries, scenario), condition_reader)
+        availability_reader = condition_reader or reader
         features = [reader.evaluate_expression(expression) for expression in terms.expressions]
         draw_count = len(coefficients[0]) if terms.random_count else 1
         utilities = np.zeros((len(self._model.alternatives), draw_count, diaries.trip_count))
@@ -108,7 +121,7 @@ class ChoicePredictor:
         ):
             utilities[alternative] += coefficients[coefficient] * features[feature]
         for utility, alternative in zip(utilities, self._model.alternatives, strict=True):
-            availability = reader.evaluate_expression(alternative.available or ONE)
+            availability = availability_reader.evaluate_expression(alternative.available or ONE)
             utility[:, availability == 0] = -np.inf
             utility[:, np.isnan(availability)] = np.nan
         weights = np.exp(utilities - utilities.max(axis=0))

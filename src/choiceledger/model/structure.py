@@ -1,6 +1,7 @@
 """The parsed form of a model file."""
 
 import math
+import unicodedata
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Literal
@@ -125,7 +126,10 @@ class Model:
 def normalize_label(label: str) -> str | float:
     """Return a key under which 'Car' equals ' car', and '2' equals '2.0'."""
     try:
-        number = float(label)
+        # float() ignores underscores, which would make the codes 1_12 and 11_2 equal.
+        number = math.nan if "_" in label else float(label)
     except ValueError:
         number = math.nan
-    return number if math.isfinite(number) else label.strip().casefold()
+    if math.isfinite(number):
+        return number
+    return " ".join(unicodedata.normalize("NFC", label).casefold().split())

@@ -15,6 +15,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from choiceledger.model.diaries import BOOLEAN_LABELS
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.table_files import Cells
 from choiceledger.node.store import ColumnKind, StoredColumn
@@ -22,7 +23,6 @@ from choiceledger.node.store import ColumnKind, StoredColumn
 MAX_LABEL_COUNT = 100_000
 
 _MISSING_TEXTS = frozenset({"", "na", "n/a", "#n/a", "nan", "null"})
-_BOOLEANS = {"true": 1.0, "yes": 1.0, "false": 0.0, "no": 0.0}
 _NUMBER = re.compile(r"[-+]?(?:\d+[.,]?\d*|[.,]\d+)(?:[eE][-+]?\d+)?|[-+]?(?i:inf|infinity)")
 _GROUPED_NUMBER = re.compile(r"[-+]?[1-9]\d{0,2}([.,' ])\d{3}(?:\1\d{3})*(?!\1)(?:([.,])\d*)?")
 # A number with a unit, a currency or brackets: 12 min, $1.50, CHF 3, (0.8).
@@ -74,7 +74,7 @@ class ValueParser:
     def parse_value(self, text: str) -> Value:
         if self.is_missing(text):
             return None
-        number = _BOOLEANS.get(text.casefold(), self.parse_number(text))
+        number = BOOLEAN_LABELS.get(text.casefold(), self.parse_number(text))
         if number is not None:
             return None if number in self._missing_numbers else number
         if _ANY_DATE.match(text):
