@@ -6,10 +6,12 @@ from scipy import special, stats
 
 from benchmarks.accuracy_harness import run_job
 from choiceledger.model.diaries import Diaries
+from choiceledger.model.likelihood import LikelihoodEvaluator
 from choiceledger.model.specification import ModelError, parse_model
 from choiceledger.search.analysis_results import compute_p_value
 from choiceledger.search.records import ComparisonTask, ElasticityTask, FittedModel, PredictionTask
 from choiceledger.search.tasks import describe_task
+from tests.model.oracle import Problem, Taste
 from tests.model.surveys import SURVEY_MODELS
 
 NOISELESS_EPSILON = 1e9
@@ -120,9 +122,9 @@ def test_comparison_matches_the_likelihoods_and_credits_each_shortfall():
     restricted_text = MODEL_TEXT.replace("b_fare = {}", "b_fare = { fixed = -0.375 }")
     restricted = FittedModel(restricted_text, (1.0,), shortfall=(2.0, 1.5))
     statistics = run_analysis(ComparisonTask((FIT, restricted)), diaries).statistics
-    signs = 2 * diaries.columns["choice"] - 1
     full_value, restricted_value = (
-        special.log_expit(signs * (1 - k * diaries.columns["fare"])).sum() for k in (0.5, 0.375)
+        compute_log_likelihoods(diaries, 1 - k * diaries.columns["fare"]).sum()
+        for k in (0.5, 0.375)
     )
     difference = restricted_value - full_value
     assert statistics["log_likelihood_difference"][0] == pytest.approx(difference, abs=0.02)
@@ -130,6 +132,80 @@ def test_comparison_matches_the_likelihoods_and_credits_each_shortfall():
     assert statistics["bic_difference"][0] == pytest.approx(
         -np.log(600) - 2 * difference - 4, abs=0.05
     )
+
+
+def compute_log_likelihoods(diaries, utilities):
+    """Return each trip's log-likelihood, given the utility of the bus."""
+    return special.log_expit((2 * diaries.columns["choice"] - 1) * utilities)
+
+
+def test_elasticity_is_a_derivative_at_values_that_equal_a_threshold():
+    diaries = create_diaries(np.full(600, 5))
+    fares = diaries.columns["fare"]
+    fares[:] = np.ceil(fares)
+    text = MODEL_TEXT.replace('* fare"', '* fare - (fare > 1)"').replace("has_car", "fare >= 1")
+    task = ElasticityTask((FittedModel(text, FIT.values),), ("fare",))
+    shares = special.expit(1 - fares / 2 - (fares > 1))
+    expected = np.average(-fares / 2 * (1 - shares), weights=shares)
+    value, _ = run_analysis(task, diaries).statistics["elasticity.bus.fare"]
+    assert value == pytest.approx(expected, rel=1e-3)
+
+
+def test_comparison_uses_the_trips_that_both_models_can_use():
+    diaries = create_diaries(np.full(600, 5))
+    fares, is_shared = diaries.columns["fare"], np.arange(3000) % 10 != 0
+    diaries.columns["reported_fare"] = np.where(is_shared, fares, np.nan)
+    other = FittedModel(MODEL_TEXT.replace("* fare", "* reported_fare"), (1.0, -1.0))
+    estimate = run_analysis(ComparisonTask((FIT, other)), diaries)
+    first, second = (compute_log_likelihoods(diaries, 1 - k * fares) for k in (0.5, 1))
+    expected = (second - first)[is_shared].sum()
+    assert estimate.statistics["log_likelihood_difference"][0] == pytest.approx(expected, abs=0.1)
+    assert "50.0% of the residents have trips that only one model" in estimate.warnings[0]
+
+
+def test_comparison_corrects_the_simulation_bias_of_few_draws():
+    problem = Problem([Taste(0.5, 2.0)] * 4, [8] * 8000)
+    fixed_text = problem.model_text.replace('distribution = "normal"', "")
+    fits = FittedModel(fixed_text, (0.3,) * 4), FittedModel(problem.model_text, (0.5, 2.0) * 4)
+    rows = np.arange(8000)
+    first, second = (
+        LikelihoodEvaluator(parse_model(fit.model_text), problem.diaries, np.random.default_rng(0))
+        .score_candidates(np.array([fit.values]), rows, 512)
+        .log_likelihoods.sum()
+        for fit in fits
+    )
+    statistics = run_analysis(ComparisonTask(fits), problem.diaries).statistics
+    value, noise = statistics["log_likelihood_difference"]
+    assert abs(value - (second - first)) < 2.5 * noise < 15
+
+
+def test_comparison_noise_covers_a_few_very_long_diaries():
+    diaries = create_diaries(np.repeat([5, 800], [19_980, 20]))
+    fares = diaries.columns["fare"]
+    # Long diaries repeat the trips of short ones, so they differ in length alone.
+    for values in diaries.columns.values():
+        values[-16_000:] = values[:16_000]
+    first, second = (compute_log_likelihoods(diaries, 1 - k * fares) for k in (1, 0.5))
+    task = ComparisonTask((FittedModel(MODEL_TEXT, (1.0, -1.0)), FIT))
+    statistics = run_analysis(task, diaries, 1.0).statistics
+    error = (second - first).sum() - statistics["log_likelihood_difference"][0]
+    assert 4 * statistics["clipped_difference"][1] < error
+    assert error < 2 * statistics["log_likelihood_difference"][1]
+
+
+@pytest.mark.parametrize(("member_count", "other_effect"), [(100, 0), (400, 0), (400, 0.01)])
+def test_noise_covers_a_change_that_affects_a_small_group(member_count, other_effect):
+    generator = np.random.default_rng(2)
+    trip_counts = np.ceil(generator.lognormal(0.5, 0.7, 10_000)).astype(np.int64)
+    diaries = create_diaries(trip_counts)
+    is_member = np.repeat(np.arange(10_000) < member_count, trip_counts)
+    fares = diaries.columns["fare"]
+    discounts = diaries.columns["discount"] = fares * np.where(is_member, 1, other_effect)
+    expected = np.mean(special.expit(1 - (fares - discounts) / 2) - special.expit(1 - fares / 2))
+    task = PredictionTask((FIT,), {"fare": "fare - discount"})
+    runs = [run_analysis(task, diaries, 1.0, seed).statistics for seed in range(20)]
+    values, noises = np.transpose([statistics["change.bus"] for statistics in runs])
+    assert np.sqrt(np.mean(((values - expected) / noises) ** 2)) < 1.7
 
 
 def test_p_value_widens_with_noise():
@@ -145,6 +221,7 @@ def test_p_value_widens_with_noise():
         (PredictionTask((FIT,), {"fare": "asc"}), "parameter 'asc' cannot appear"),
         (PredictionTask((FIT,), {"fare": "Resident_ID == 7"}), "identifier column"),
         (ElasticityTask((FIT,), ("fare", "FARE")), "given twice"),
+        (ElasticityTask((FIT,), ("has_car",)), "'has_car' appears only in conditions"),
         (ElasticityTask((FIT,), ()), "at least one column"),
         (
             ComparisonTask((FIT, FittedModel(f'filter = "fare > 1"{MODEL_TEXT}', FIT.values))),

@@ -21,6 +21,11 @@ TOO_NOISY_WARNING = "too noisy to interpret: the cohort is too small for this ep
 # A sum below this many standard deviations of its noise may be zero.
 _MIN_SIGNAL_RATIO = 4
 _NULL_DRAW_COUNT = 100_000
+# No private query can see a group that is smaller than the noise of a count. A comparison's noise
+# allows for such a group with diaries of this many times the mean length, up to a share of the
+# trips (journal/analysis-jobs.md).
+_HIDDEN_LENGTH_RATIO = 200
+_MAX_HIDDEN_TRIP_SHARE = 0.1
 
 Statistics = dict[str, tuple[float, float]]
 
@@ -30,12 +35,11 @@ def create_estimate(
     analysis: Analysis,
     measurements: Mapping[str, Measurement],
     cohort_size: int,
-    is_too_noisy: bool,
+    outlier_noise: float,
 ) -> Estimate:
-    if is_too_noisy:
-        return Estimate(1.0, warnings=(TOO_NOISY_WARNING,))
+    """outlier_noise is the noise in the share of residents who far exceed the bound."""
     if isinstance(task, ComparisonTask):
-        statistics = _compare_models(task, measurements, cohort_size)
+        statistics = _compare_models(task, measurements, cohort_size, outlier_noise)
         return Estimate(1.0, converged=True, statistics=statistics)
     names = [alternative.name for alternative in analysis.models[0].alternatives]
     return _summarize_prediction(
@@ -109,7 +113,10 @@ def _propagate_noise(
 
 
 def _compare_models(
-    task: ComparisonTask, measurements: Mapping[str, Measurement], cohort_size: int
+    task: ComparisonTask,
+    measurements: Mapping[str, Measurement],
+    cohort_size: int,
+    outlier_noise: float,
 ) -> Statistics:
     """Every difference is the second model's value minus the first's."""
     first, second = task.fits
@@ -121,15 +128,19 @@ def _compare_models(
     gain_noise = math.hypot(noise, first.shortfall[1], second.shortfall[1])
     added_count = len(second.values) - len(first.values)
     total_noise = math.sqrt(max(square_sum - difference**2 / cohort_size, 0) + gain_noise**2)
+    # Hidden diaries scale the difference without changing its sign, so the tests omit this term.
+    clipping_error = difference * min(_HIDDEN_LENGTH_RATIO * outlier_noise, _MAX_HIDDEN_TRIP_SHARE)
+    criterion_noise = 2 * math.hypot(gain_noise, clipping_error)
     statistics = {
-        "log_likelihood_difference": (difference, noise),
-        "aic_difference": (2 * added_count - 2 * gain, 2 * gain_noise),
-        "bic_difference": (added_count * math.log(cohort_size) - 2 * gain, 2 * gain_noise),
+        "log_likelihood_difference": (difference, math.hypot(noise, clipping_error)),
+        "clipped_difference": (difference, noise),
+        "aic_difference": (2 * added_count - 2 * gain, criterion_noise),
+        "bic_difference": (added_count * math.log(cohort_size) - 2 * gain, criterion_noise),
         "vuong_z": (gain / total_noise, gain_noise / total_noise),
     }
     if added_count:
         ratio = 2 * gain if added_count > 0 else -2 * gain
-        statistics["likelihood_ratio"] = (ratio, 2 * gain_noise)
+        statistics["likelihood_ratio"] = (ratio, criterion_noise)
         statistics["degrees_of_freedom"] = (float(abs(added_count)), 0.0)
         statistics["p_value"] = (compute_p_value(ratio, abs(added_count), 2 * gain_noise), 0.0)
     return statistics

@@ -1,10 +1,11 @@
 """Validates analysis tasks, and defines what they ask of each resident.
 
-An analysis applies fitted models in two queries. The first is a cheap histogram of the size of
-each block of values, from which the planner chooses the blocks' bounds. The second sums the blocks.
+An analysis applies fitted models in three stages. A cheap histogram of the size of each block of
+values lets the planner choose the blocks' bounds. Counts of outliers then raise a bound that the
+histogram's noise left too low. The last query sums the blocks.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
 import msgspec
@@ -23,7 +24,7 @@ ELASTICITY_STEP = 0.005
 HISTOGRAM_EXPONENTS = np.arange(-20, 25)
 
 
-class AnalysisStatistic(msgspec.Struct, frozen=True, tag="analysis/1"):
+class AnalysisStatistic(msgspec.Struct, frozen=True, omit_defaults=True, tag="analysis/1"):
     """The contents of `QueryPlan.statistic`.
 
     The blocks of a prediction or of elasticities, summed over the resident's trips:
@@ -34,13 +35,20 @@ class AnalysisStatistic(msgspec.Struct, frozen=True, tag="analysis/1"):
         difference: the second model's log-likelihood minus the first's.
         squares: the square of that difference, and its simulation variance.
 
+    The blocks of a count of outliers, each 0 or 1:
+        outliers: whether the norm of `Analysis.effect_name` exceeds its outlier threshold, and by
+            a larger factor than the norm of any other block in outlier_thresholds.
+        unshared: whether the resident has a trip that only one of two compared models can use.
+
     Attributes:
         is_histogram: each block holds a one-hot histogram of its norm instead of its values.
+        outlier_thresholds: by block name. They make the query a count of outliers.
     """
 
     blocks: tuple[Block, ...]
     is_histogram: bool
     draw_count: int
+    outlier_thresholds: dict[str, float] = {}
 
 
 @dataclass(frozen=True)
@@ -54,6 +62,11 @@ class Analysis:
     models: tuple[Model, ...]
     scenarios: tuple[dict[str, Expression], ...]
     word_counts: dict[str, int]
+
+    @property
+    def effect_name(self) -> str:
+        """The block that a small group of residents can dominate."""
+        return "responses" if self.scenarios else "difference"
 
     @property
     def parameter_names(self) -> tuple[str, ...]:
@@ -118,6 +131,18 @@ def _create_perturbations(model: Model, task: ElasticityTask) -> list[dict[str, 
     if not task.columns:
         raise ModelError("elasticities need at least one column")
     _validate_columns(model, task.columns)
+    differentiable_names = {
+        leaf.name.casefold()
+        for alternative in model.alternatives
+        for expression in alternative.utility.values()
+        for leaf in _iterate_leaves(expression, expressions.CONDITION_OPERATORS)
+    }
+    for name in task.columns:
+        if name.casefold() not in differentiable_names:
+            raise ModelError(
+                f"column {name!r} appears only in conditions, so it has no elasticity; "
+                "predict a scenario that changes it instead"
+            )
     return [
         {name: Operation("multiply", (Column(name), Number(factor)))}
         for name in task.columns
@@ -145,9 +170,11 @@ def _validate_columns(model: Model, names: tuple[str, ...]) -> None:
             raise ModelError(f"column {name!r} is given twice")
 
 
-def _iterate_leaves(expression: Expression | None) -> Iterator[Column | LabelMatch]:
+def _iterate_leaves(
+    expression: Expression | None, excluded_operators: Collection[str] = ()
+) -> Iterator[Column | LabelMatch]:
     if isinstance(expression, Column | LabelMatch):
         yield expression
-    elif isinstance(expression, Operation):
+    elif isinstance(expression, Operation) and expression.operator not in excluded_operators:
         for operand in expression.operands:
-            yield from _iterate_leaves(operand)
+            yield from _iterate_leaves(operand, excluded_operators)

@@ -4,12 +4,14 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.model.design import build_design
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.likelihood import LikelihoodEvaluator
 from choiceledger.model.prediction import ChoicePredictor
 from choiceledger.search.analysis_tasks import (
     ELASTICITY_STEP,
     HISTOGRAM_EXPONENTS,
+    Analysis,
     AnalysisStatistic,
     parse_analysis,
 )
@@ -32,10 +34,12 @@ class AnalysisVectorSource:
     def __init__(
         self, task: AnalysisTask, diaries: Diaries, generator: np.random.Generator
     ) -> None:
+        analysis = parse_analysis(task)
+        self._effect_name = analysis.effect_name
         self._source = (
-            _ComparisonSource(task, diaries, generator)
+            _ComparisonSource(task, analysis, diaries, generator)
             if isinstance(task, ComparisonTask)
-            else _PredictionSource(task, diaries, generator)
+            else _PredictionSource(task, analysis, diaries, generator)
         )
 
     def compute_vectors(self, plan: QueryPlan, rows: Rows) -> FloatArray:
@@ -47,6 +51,13 @@ class AnalysisVectorSource:
             values = self._source.compute_blocks(statistic, rows)
             if statistic.is_histogram:
                 values = {name: _encode_norms(block) for name, block in values.items()}
+            elif statistic.outlier_thresholds:
+                excesses = {
+                    name: np.linalg.norm(values[name], axis=1) / threshold
+                    for name, threshold in statistic.outlier_thresholds.items()
+                }
+                effects = excesses.pop(self._effect_name)
+                values["outliers"] = 1.0 * (effects > np.max([*excesses.values()], 0, initial=1))
             return pack_blocks(statistic.blocks, values)
 
 
@@ -54,15 +65,20 @@ class _PredictionSource:
     def __init__(
         self,
         task: PredictionTask | ElasticityTask,
+        analysis: Analysis,
         diaries: Diaries,
         generator: np.random.Generator,
     ) -> None:
-        analysis = parse_analysis(task)
         self._is_elasticity = isinstance(task, ElasticityTask)
         self._scenarios = analysis.scenarios
         self._generator = generator
         self._predictor = ChoicePredictor(
-            analysis.models[0], np.array(task.fits[0].values), diaries, analysis.column_names
+            analysis.models[0],
+            np.array(task.fits[0].values),
+            diaries,
+            analysis.column_names,
+            # A difference across a threshold, at which rounded values collect, is no derivative.
+            fixed_conditions=self._is_elasticity,
         )
 
     def compute_blocks(self, statistic: AnalysisStatistic, rows: Rows) -> dict[str, FloatArray]:
@@ -77,7 +93,7 @@ class _PredictionSource:
             "probabilities": np.column_stack([sums[:, 0], undefined_counts]),
             "responses": responses.reshape(len(rows), -1),
         }
-        if statistic.is_histogram:
+        if statistic.is_histogram or statistic.outlier_thresholds:
             return values
         # Every result is a ratio of sums. One weight for both blocks makes a clipped diary count
         # as a shorter one, whereas separate clipping would bias the ratio.
@@ -90,13 +106,24 @@ class _PredictionSource:
 
 class _ComparisonSource:
     def __init__(
-        self, task: ComparisonTask, diaries: Diaries, generator: np.random.Generator
+        self,
+        task: ComparisonTask,
+        analysis: Analysis,
+        diaries: Diaries,
+        generator: np.random.Generator,
     ) -> None:
+        # Missing values can leave the models different trips, whose likelihoods do not compare.
+        first, second = (
+            build_design(model, diaries, np.float32).is_usable for model in analysis.models
+        )
+        self._has_unshared_trips = np.diff(diaries.select_offsets(first != second)) > 0
+        if self._has_unshared_trips.any():
+            diaries = _select_trips(diaries, analysis.column_names, first & second)
         # With one seed, models with the same random coefficients share their simulation error.
         seed = generator.integers(2**63, size=4)
         self._evaluators = [
             LikelihoodEvaluator(model, diaries, np.random.default_rng(seed))
-            for model in parse_analysis(task).models
+            for model in analysis.models
         ]
         self._candidates = [np.array([fit.values]) for fit in task.fits]
 
@@ -105,16 +132,13 @@ class _ComparisonSource:
             self._score_twice(evaluator, candidates, rows, statistic.draw_count)
             for evaluator, candidates in zip(self._evaluators, self._candidates, strict=True)
         )
-        # Missing values can leave the models different trips, whose likelihoods do not compare.
-        first_counts, second_counts = (
-            evaluator.trip_counts[rows] for evaluator in self._evaluators
-        )
-        replicates = np.where(first_counts == second_counts, second - first, 0.0)
+        replicates = second - first
         differences = replicates.mean(axis=0)
         simulation_variances = (replicates[0] - replicates[1]) ** 2 / 4
         return {
             "difference": differences[:, None],
             "squares": np.column_stack([differences**2, simulation_variances]),
+            "unshared": 1.0 * self._has_unshared_trips[rows, None],
         }
 
     @staticmethod
@@ -128,9 +152,19 @@ class _ComparisonSource:
                 for _ in (0, 1)
             ]
         )
-        # The logarithm of a simulated likelihood is low by half its variance.
-        corrected: FloatArray = scores + (scores[0] - scores[1]) ** 2 / 4
+        # With a retained draw the reciprocal of the simulated likelihood is unbiased, so its
+        # logarithm is high by half its variance.
+        corrected: FloatArray = scores - (scores[0] - scores[1]) ** 2 / 4
         return corrected
+
+
+def _select_trips(
+    diaries: Diaries, column_names: tuple[str, ...], is_selected: NDArray[np.bool]
+) -> Diaries:
+    keys = {name.casefold() for name in column_names}
+    names = [name for name in diaries.columns if name.casefold() in keys]
+    columns = {name: diaries.columns[name][is_selected] for name in names}
+    return Diaries(diaries.select_offsets(is_selected), columns, diaries.labels)
 
 
 def _encode_norms(block: FloatArray) -> FloatArray:
