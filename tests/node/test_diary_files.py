@@ -147,6 +147,32 @@ def test_error_names_file_row_and_column(host, old, new, message):
     assert host.store.read_import_counter() == 0
 
 
+@pytest.mark.parametrize("name", ["date", "Trip Date", "start.timestamp", "date_of_trip"])
+def test_serial_date_is_an_error_unless_the_column_is_renamed(host, name):
+    text = re.sub(r"2026-03-\d\d", "46083.5", WIDE.replace("date", name))
+    with pytest.raises(InputError, match=r"row 2, column .*: 46083\.5 looks like a spreadsheet's"):
+        host.import_files(text)
+    host.import_files(text, mapping=f'columns.day_number = "{name}"')
+    assert set(host.read_column("day_number")) == {46083.5}
+
+
+def test_serial_date_in_a_long_file_is_an_error(host):
+    with pytest.raises(InputError, match="row 2, column date: 46083 looks like"):
+        host.import_files(re.sub(r"2026-03-\d\d", "46083", LONG), mapping=LONG_MAPPING)
+
+
+@pytest.mark.parametrize(("name", "value"), [("date", 20260302), ("income_to_update", 46083)])
+def test_other_numbers_are_not_serial_dates(host, name, value):
+    host.import_files(re.sub(r"2026-03-\d\d", str(value), WIDE.replace("date", name)))
+    assert set(host.read_column(name)) == {value}
+
+
+def test_store_with_a_numeric_date_column_accepts_serial_dates(host):
+    for value in "7", "46083":
+        host.import_files(re.sub(r"2026-03-\d\d", value, WIDE))
+    assert set(host.read_column("date")) == {46083}
+
+
 def test_unclosed_quote_in_an_ignored_column_is_an_error(host):
     content = 'resident_id,choice,note\nr001,bus,"late\nr002,bus,\nr003,bus,\n'
     with pytest.raises(InputError, match="row 2: a quotation mark is not closed"):

@@ -20,6 +20,7 @@ from choiceledger.node.inputs.modes import (
 from choiceledger.node.inputs.sorter import TripBlock
 from choiceledger.node.inputs.table_files import (
     Batch,
+    Cells,
     TableFile,
     compute_column_key,
     normalize_column_name,
@@ -31,6 +32,9 @@ CHOICE_COLUMN = "choice"
 ERASED_ROW = -1
 
 _SERIAL_NUMBER = re.compile("0|[1-9][0-9]{0,14}")
+# The words of a column name that announce a date, and a spreadsheet's numbers for 1954 to 2091.
+_DATE_NAME = re.compile(r"(?:.*[\W_])?(?:date|datetime|timestamp)|date[\W_](?:of[\W_].*|time)")
+_SERIAL_DATE_RANGE = (20_000, 70_000)
 _WHOLE_NUMBER = re.compile(r"(\d+)\.0+")
 
 
@@ -49,6 +53,18 @@ def _encode_trip_id(trip_id: str) -> float:
     if _SERIAL_NUMBER.fullmatch(trip_id):
         return float(trip_id)
     return ~(int.from_bytes(hashlib.blake2b(trip_id.encode(), digest_size=8).digest()) >> 11)
+
+
+def _refuse_serial_dates(cells: Cells, values: NDArray[np.float64]) -> None:
+    """Raise InputError for a count of days, whose origin may be 1900, 1904, 1960 or 1970."""
+    is_serial = (values >= _SERIAL_DATE_RANGE[0]) & (values < _SERIAL_DATE_RANGE[1])
+    if is_serial.any():
+        index = is_serial.argmax()
+        raise InputError(
+            f"{cells.locate_cell(index)}: {values[index]:.10g} looks like a spreadsheet's serial "
+            "date; format the column as dates such as 2027-12-31, or keep the number under "
+            "another name with [columns] in the mapping file"
+        )
 
 
 def _list_names(names: str | list[str]) -> list[str]:
@@ -106,6 +122,12 @@ class DiaryFile:
         for source_key, name in self.table.column_names.items():
             if source_key in new_names or source_key not in (*excluded_keys, *ignored_keys):
                 self.source_keys[self.add_column(new_names.get(source_key, name))] = source_key
+        # A column that the store already holds as numbers stays that way.
+        self._date_keys = {
+            key
+            for key in filter(_DATE_NAME.fullmatch, self.source_keys)
+            if key not in context.encoders or context.encoders[key].kind != "number"
+        }
 
     def find_keys(self, names: Iterable[str]) -> list[str]:
         """Return the source keys of columns that the mapping file names."""
@@ -147,7 +169,10 @@ class DiaryFile:
     def encode_column(self, batch: Batch, key: str, encoder: ColumnEncoder) -> NDArray[np.float64]:
         source_key = self.source_keys[key]
         cells = batch.get_cells(source_key)
-        return encoder.encode_cells(cells, self.parser, source_key in self._text_keys)
+        values = encoder.encode_cells(cells, self.parser, source_key in self._text_keys)
+        if key in self._date_keys and encoder.kind == "number":
+            _refuse_serial_dates(cells, values)
+        return values
 
     def check_present(self, batch: Batch, key: str, is_missing: NDArray[np.bool_]) -> None:
         source_key = self.source_keys[key]
