@@ -43,3 +43,36 @@ TLS checks a certificate's validity period only during the handshake. The first 
 connections were rejected in both directions, but that an open link stayed open, and a keep-alive HTTPS connection was
 still served. The guide's claim that a revoked node keeps its link only until its certificate expires was thus false.
 A link now closes on a timer, and each authenticated request compares the expiry with the clock.
+
+## Floods of handshakes
+
+**Problem.** The request limits apply after the handshake, which costs the server about 4 ms on the consensus loop and
+costs a client nothing if it replays one recorded ClientHello. The event loop's own server performed every pending
+handshake in one iteration, in arrival order. 256 looping connections raised the median revocation from 0.03 s to 1.4 s.
+
+**Options.** A global rate limit was rejected on paper: it protects the loop, but a resident still waits behind the
+whole backlog, 5 s at 200 a second against a connect timeout of 3 s. Threads for handshakes have the same queue. Before
+the handshake only the source address tells clients apart, so the listener accepts at once, queues by source, and starts
+one handshake per 5 ms in round-robin order. One start per loop iteration also bounds the loop's latency on a slow machine.
+Silent connections would hold the slots for 10 s, hence the limit per source and the eviction of the oldest.
+
+`python -m tests.cluster.handshake_flood`: 4,000 connections to one port of each of 3 operators, and each revocation on
+a new connection. Three 10 s runs of each version, alternating, on 8 cores of a machine with a load average of 8 to 40.
+
+| Flood | Before: failed | Median, s | Slowest, s | After: failed | Median, s | Slowest, s |
+|---|---|---|---|---|---|---|
+| None | 0 of 374 | 0.02 to 0.04 | 0.52 | 0 of 400 | 0.02 to 0.03 | 0.04 |
+| HTTPS port | 7 of 9 | 3.8 to 4.0 | 4.8 | 0 of 230 | 0.05 to 0.12 | 0.53 |
+| Peer port | 3 of 75 | 0.11 to 0.13 | 3.8 | 0 of 176 | 0.05 to 0.21 | 0.49 |
+| HTTPS port, silent | 2 of 30 | 0.2 to 1.8 | 3.8 | 0 of 277 | 0.03 to 0.06 | 0.35 |
+| HTTPS port, 100 addresses | 7 of 9 | 3.8 to 4.8 | 5.5 | 0 of 105 | 0.15 to 0.32 | 0.66 |
+| HTTPS port, 4,000 addresses (one run) | 3 of 3 | 4.4 | 5.5 | 9 of 10 | 1.0 | 1.2 |
+| HTTPS port, the resident's address (one run) | 3 of 3 | 3.8 | 5.8 | 3 of 3 | 3.8 | 3.8 |
+
+No answer came later than 10 s before either: the client's connect timeout turned the delay into a failure. The last two
+rows remain, since nothing before the handshake distinguishes the resident there. The cost is a ceiling of 200 new
+connections a second per port, about what the CPU allowed anyway.
+
+Completed connections that stay open could exhaust the file descriptors, so they are limited too. With a limit of 3,000
+descriptors and 2,500 connections opened from one address, the operator held 1,378 descriptors, and another address's older
+connection still worked.

@@ -1,6 +1,6 @@
 """Floods the ports of a local cluster with TLS handshakes, and times revocations meanwhile.
 
-    python -m tests.cluster.handshake_flood
+    python -m tests.cluster.handshake_flood [FLOOD_NAME]...
 
 The command starts its own cluster on the loopback interface, and connects to nothing else.
 """
@@ -14,6 +14,7 @@ import socket
 import ssl
 import statistics
 import struct
+import sys
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
@@ -150,7 +151,8 @@ def main() -> None:
         cluster = RunningCluster(
             Path(directory) / "cluster", population, workspace.environment, "--operators", 3
         )
-        for name, (port_kinds, *arguments) in floods.items():
+        for name in sys.argv[1:] or floods:
+            port_kinds, *arguments = floods[name]
             with flood_ports(list_operator_ports(cluster, port_kinds), *arguments) as totals:
                 summary = measure_revocations(cluster)
             connection_count = sum(total.value for total in totals)
