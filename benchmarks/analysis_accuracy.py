@@ -31,7 +31,10 @@ def create_tasks(case: str) -> list[tuple[records.Task, list[str]]]:
     return [
         (prediction, ["share.transit", "change.transit"]),
         (records.ElasticityTask((fit,), ("cost_transit",)), ["elasticity.transit.cost_transit"]),
-        (records.ComparisonTask((worse_fit, fit)), ["log_likelihood_difference"]),
+        (
+            records.ComparisonTask((worse_fit, fit)),
+            ["log_likelihood_difference", "clipped_difference"],
+        ),
     ]
 
 

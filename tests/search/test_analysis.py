@@ -86,6 +86,28 @@ def test_lognormal_shares_match_quadrature():
         assert statistics[name][0] == pytest.approx(expected, abs=5e-4)
 
 
+def test_mixed_shares_and_elasticities_match_quadrature():
+    tastes = [Taste(-0.6), Taste(-0.3, 0.7, "negative_lognormal", 1.5), Taste(0.5, 1.2)]
+    problem = Problem(tastes, [2, 12] * 300)
+    fit = FittedModel(problem.model_text, tuple(problem.truth))
+    statistics = run_analysis(ElasticityTask((fit,), ("x1_1",)), problem.diaries).statistics
+    nodes, weights = np.polynomial.hermite_e.hermegauss(20)
+    first, second = (axis.ravel() for axis in np.meshgrid(nodes, nodes))
+    coefficients = np.array([0 * first - 0.6, -np.exp(0.7 * first - 0.3), 0.5 + 1.2 * second])
+    utilities = np.where(problem.available[..., None], problem.attributes @ coefficients, -np.inf)
+    shares = special.softmax(utilities, axis=1)
+    slopes = shares * (np.eye(3)[1, :, None] - shares[:, 1:2]) * coefficients[1]
+    slopes *= problem.attributes[:, 1, 1, None, None]
+    shares, slopes = (
+        np.average(values.mean(axis=0), 1, np.outer(weights, weights).ravel())
+        for values in (shares, slopes)
+    )
+    for index in range(3):
+        assert statistics[f"share.mode{index}"][0] == pytest.approx(shares[index], abs=5e-4)
+        elasticity, _ = statistics[f"elasticity.mode{index}.x1_1"]
+        assert elasticity == pytest.approx(slopes[index] / shares[index], abs=2e-3)
+
+
 def test_scenario_changes_availability_and_reports_undefined_trips():
     diaries = create_diaries(np.full(600, 5))
     removal = run_analysis(PredictionTask((FIT,), {"has_car": "0"}), diaries)

@@ -38,9 +38,10 @@ _COUNT_BUDGET_SHARES = {"outliers": 0.08, "unshared": 0.03}
 # ones start below it, because a count within its noise still leaves many outliers.
 _THRESHOLD_FACTORS = (2.0, 0.7)
 _BOUND_GROWTH = 3.0
-# The count of outliers, in standard deviations of its noise, that raises the bound at each attempt.
-# The first must rarely be false. The later ones follow a tail that is known to exist.
-_MIN_OUTLIER_SCORES = (3.0, 1.0, 1.0, 1.0, 3.0)
+_MAX_COUNT_QUERY_COUNT = 5
+# Counts of outliers, in standard deviations of their noise. A strong count raises the bound and
+# leads to another count. After that, a weak one raises the bound a last time.
+_STRONG_SCORE, _WEAK_SCORE = 3.0, 1.0
 # The bounds of blocks whose histogram is all noise. That of responses is relative to probabilities.
 _DEFAULT_BOUNDS = {"probabilities": 32.0, "responses": 1 / 16, "difference": 0.5, "squares": 0.25}
 
@@ -139,16 +140,17 @@ class AnalysisPlanner:
             )
         outliers = counts["outliers"]
         self._outlier_noise = outliers.noise
-        has_outliers = is_significant(outliers, _MIN_OUTLIER_SCORES[self._count_query_count])
+        is_strong = is_significant(outliers, _STRONG_SCORE)
+        is_weak = self._count_query_count > 0 and is_significant(outliers, _WEAK_SCORE)
         self._count_query_count += 1
-        is_last = self._count_query_count == len(_MIN_OUTLIER_SCORES)
-        self._needs_outlier_count = has_outliers and not is_last
-        if not has_outliers:
+        is_last = self._count_query_count == _MAX_COUNT_QUERY_COUNT
+        self._needs_outlier_count = is_strong and not is_last
+        if not (is_strong or is_weak):
             return
         self._bounds[self._analysis.effect_name] *= _BOUND_GROWTH
         if "squares" in self._bounds:
             self._bounds["squares"] *= _BOUND_GROWTH**2
-        if is_last:
+        if is_last and is_strong:
             self._warnings.append(
                 f"about {outliers.means[0]:.1%} of the residents contribute far more than the "
                 "others and are clipped, so the effect is understated (raise epsilon)"
