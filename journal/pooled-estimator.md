@@ -49,3 +49,64 @@ On that model the estimate of the cost coefficient is 1.6 Hessian standard error
 A Newton step of the quadrature moves the pooled estimate by under 0.02 standard errors. Its clustered
 standard error of the time coefficient's spread is 0.30, against 0.24 in the reference. A first check on
 an 81 x 81 x 81 grid seemed to confirm 0.24, but that grid had not converged.
+
+## An independent check of both references
+
+`benchmarks/survey_optima.py` imports nothing from the package and differentiates the normal density
+instead of the diary. It takes Newton steps from the published table until they are below 0.003 standard
+errors. S3 uses the trapezoid rule: a grid 1.6 times finer on each axis changes the log-likelihood by
+0.0002 and no standard error by over 0.05%. E2 uses importance sampling: 65,536 and 262,144 Sobol draws
+with different seeds differ by 0.001 and 0.9%. The tables give the finer runs as estimate (Hessian
+standard error, clustered standard error).
+
+| S3 | Table | Independent optimum | `pooled` |
+|---|---|---|---|
+| `asc_train.mean` | -0.4377 (0.2399, 0.2863) | -0.4844 (0.2215, 0.2391) | -0.4853 (0.2212, 0.2380) |
+| `asc_train.sd` | 2.6567 (0.2532, 0.2977) | 2.5983 (0.2395, 0.2560) | 2.5997 (0.2377, 0.2524) |
+| `b_time.mean` | -6.0594 (0.3148, 0.3859) | -6.0966 (0.3114, 0.3576) | -6.0954 (0.3109, 0.3565) |
+| `b_time.sd` | 3.5958 (0.2025, 0.2366) | 3.7910 (0.2887, 0.3031) | 3.7880 (0.2840, 0.2937) |
+| `b_cost` | -3.5311 (0.1984, 0.3428) | -3.8413 (0.2179, 0.3233) | -3.8410 (0.2184, 0.3244) |
+| `asc_car.mean` | 0.3421 (0.2104, 0.2331) | 0.4142 (0.2063, 0.2262) | 0.4134 (0.2063, 0.2265) |
+| `asc_car.sd` | 4.1261 (0.2562, 0.3561) | 3.9497 (0.2386, 0.2912) | 3.9501 (0.2394, 0.2934) |
+
+| E2 | Table | Independent optimum | `pooled` |
+|---|---|---|---|
+| `pf.mean` | -1.0112 (0.0391, 0.0566) | -1.0115 (0.0393, 0.0567) | -1.0116 (0.0393, 0.0568) |
+| `pf.sd` | 0.2246 (0.0197, 0.0218) | 0.2231 (0.0200, 0.0218) | 0.2233 (0.0204, 0.0226) |
+| `cl.mean` | -0.2284 (0.0263, 0.0275) | -0.2331 (0.0262, 0.0270) | -0.2332 (0.0261, 0.0269) |
+| `cl.sd` | 0.4129 (0.0256, 0.0282) | 0.4105 (0.0253, 0.0274) | 0.4105 (0.0251, 0.0271) |
+| `loc.mean` | 2.3287 (0.1337, 0.1426) | 2.3554 (0.1355, 0.1447) | 2.3553 (0.1354, 0.1451) |
+| `loc.sd` | 1.8745 (0.1309, 0.1401) | 1.8893 (0.1307, 0.1385) | 1.8885 (0.1314, 0.1402) |
+| `wk.mean` | 1.6819 (0.0986, 0.1079) | 1.6784 (0.0986, 0.1068) | 1.6783 (0.0985, 0.1069) |
+| `wk.sd` | 1.2315 (0.0980, 0.1070) | 1.2505 (0.0971, 0.1050) | 1.2502 (0.0968, 0.1046) |
+| `tod.mean` | -9.7061 (0.3493, 0.5098) | -9.7312 (0.3500, 0.5117) | -9.7325 (0.3502, 0.5127) |
+| `tod.sd` | 2.4893 (0.2123, 0.2437) | 2.5039 (0.2031, 0.2161) | 2.5053 (0.2018, 0.2136) |
+| `seas.mean` | -9.8776 (0.3369, 0.5012) | -9.8912 (0.3382, 0.5043) | -9.8921 (0.3392, 0.5071) |
+| `seas.sd` | 1.5959 (0.1881, 0.1687) | 1.6100 (0.1932, 0.1736) | 1.6107 (0.1959, 0.1785) |
+
+`pooled` is within 0.011 standard errors of both optima, and its clustered standard errors are within
+4%. The S3 table is 1.42 standard errors from the optimum, with clustered standard errors 0.78 to 1.22
+times the exact ones; the E2 table has 0.20, and 0.97 to 1.13. So an exact estimator fails a tolerance of
+1 standard error or 15% on S3. The tests now use the optima (`SURVEY_OPTIMA`).
+
+xlogit 0.2.7 with its default draws reproduces both tables to four decimals, so the model and the
+data are the same. Merely permuting its Halton bases shows its simulation error. Each row maximizes
+xlogit's simulated likelihood, starting from the table, with scores summed per person:
+
+| xlogit on S3: draws, Halton bases | Log-likelihood | `b_cost` | `b_time.sd` | Clustered s.e. of `asc_car.sd` | Of `b_time.sd` |
+|---|---|---|---|---|---|
+| 5,000; 2, 3, 5 (the table) | -3577.98 | -3.531 | 3.596 | 0.356 | 0.237 |
+| 5,000; 2, 5, 3 | -3576.68 | -3.544 | 3.721 | 0.366 | 0.211 |
+| 5,000; 3, 2, 5 | -3579.52 | -3.526 | 3.621 | 0.430 | 0.236 |
+| 5,000; 3, 5, 2 | -3580.45 | -3.559 | 3.709 | 0.435 | 0.227 |
+| 5,000; 5, 2, 3 | -3573.13 | -3.639 | 3.682 | 0.312 | 0.219 |
+| 5,000; 5, 3, 2 | -3578.13 | -3.626 | 3.631 | 0.387 | 0.222 |
+| 50,000; 2, 3, 5 | -3575.35 | -3.651 | 3.733 | 0.340 | 0.298 |
+| 50,000; 5, 2, 3 | -3572.40 | -3.778 | 3.847 | 0.259 | 0.222 |
+| The independent optimum | -3571.72 | -3.841 | 3.791 | 0.291 | 0.303 |
+
+On E2 at 10,000 draws, three orders of the Halton bases give `tod.sd` a clustered standard error of
+0.244 (the table), 0.187 and 0.236, against 0.216 at the independent optimum.
+
+I expected the permutations to scatter around the optimum. In `b_cost` all six fall on one side, so the
+error is mostly bias, and ten times the draws remove only about half of it.

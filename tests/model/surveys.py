@@ -144,3 +144,39 @@ SURVEY_MODELS = {
         },
     ),
 }
+
+# The references of S3 and E2 contain simulation error. These are from benchmarks/survey_optima.py.
+SURVEY_OPTIMA = {
+    **SURVEY_MODELS,
+    "S3": SurveyModel(
+        "swissmetro",
+        -3571.724,
+        {
+            "asc_train.mean": (-0.4844, 0.2215, 0.2391),
+            "asc_train.sd": (2.5983, 0.2395, 0.2560),
+            "b_time.mean": (-6.0966, 0.3114, 0.3576),
+            "b_time.sd": (3.7910, 0.2887, 0.3031),
+            "b_cost": (-3.8413, 0.2179, 0.3233),
+            "asc_car.mean": (0.4142, 0.2063, 0.2262),
+            "asc_car.sd": (3.9497, 0.2386, 0.2912),
+        },
+    ),
+    "E2": SurveyModel(
+        "electricity",
+        -3878.857,
+        {
+            "pf.mean": (-1.0115, 0.0393, 0.0567),
+            "pf.sd": (0.2231, 0.0200, 0.0218),
+            "cl.mean": (-0.2331, 0.0262, 0.0270),
+            "cl.sd": (0.4105, 0.0253, 0.0274),
+            "loc.mean": (2.3554, 0.1355, 0.1447),
+            "loc.sd": (1.8893, 0.1307, 0.1385),
+            "wk.mean": (1.6784, 0.0986, 0.1068),
+            "wk.sd": (1.2505, 0.0971, 0.1050),
+            "tod.mean": (-9.7312, 0.3500, 0.5117),
+            "tod.sd": (2.5039, 0.2031, 0.2161),
+            "seas.mean": (-9.8912, 0.3382, 0.5043),
+            "seas.sd": (1.6100, 0.1932, 0.1736),
+        },
+    ),
+}

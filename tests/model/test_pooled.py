@@ -11,7 +11,7 @@ from choiceledger.cli.pooled import pooled_command
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import ModelError, parse_model
 from tests.model.oracle import Problem, Taste
-from tests.model.surveys import SURVEY_MODELS
+from tests.model.surveys import SURVEY_OPTIMA
 
 fit_model = functools.partial(fit_pooled, thread_count=1)
 MIXED = Problem([Taste(-0.6), Taste(-0.3, 0.7, "negative_lognormal", 0.5)], [1, 6, 40] * 40)
@@ -109,11 +109,12 @@ def test_unknown_column_and_unusable_diaries_are_named():
         ("S1", 0.01, 0.01, 0.002),
         ("E1", 0.01, 0.01, 0.002),
         ("S2", 0.1, 0.05, 0.03),
-        ("E2", 5, 1, 0.15),
+        ("S3", 0.1, 0.05, 0.05),
+        ("E2", 0.1, 0.05, 0.05),
     ],
 )
 def test_survey_reference(name, likelihood_tolerance, estimate_tolerance, error_tolerance):
-    survey = SURVEY_MODELS[name]
+    survey = SURVEY_OPTIMA[name]
     result = fit_model(parse_model(survey.text), survey.read_diaries())
     estimates, hessian_errors, errors = np.transpose(list(survey.parameters.values()))
     assert result.converged
@@ -121,17 +122,6 @@ def test_survey_reference(name, likelihood_tolerance, estimate_tolerance, error_
     assert (np.abs(result.estimates - estimates) < estimate_tolerance * hessian_errors).all()
     np.testing.assert_allclose(result.hessian_standard_errors, hessian_errors, rtol=error_tolerance)
     np.testing.assert_allclose(result.standard_errors, errors, rtol=error_tolerance)
-
-
-def test_swissmetro_with_three_random_coefficients_matches_dense_quadrature():
-    # The reference of S3 is 2.9 below the maximum, because its draws miss a few residents' tails.
-    survey = SURVEY_MODELS["S3"]
-    result = fit_model(parse_model(survey.text), survey.read_diaries())
-    quadrature = [-0.4844, 2.5984, -6.0971, 3.7915, -3.8419, 0.4143, 3.9503]
-    reference, _, errors = np.transpose(list(survey.parameters.values()))
-    assert result.log_likelihood == pytest.approx(-3571.73, abs=0.3)
-    assert (np.abs(result.estimates - quadrature) < 0.05 * errors).all()
-    assert (np.abs(result.estimates - reference) < errors).all()
 
 
 def test_command_reports_estimates_and_dropped_trips(tmp_path):
