@@ -2,7 +2,7 @@ import pytest
 
 from choiceledger.consensus.messages import VoteReply, VoteRequest
 from choiceledger.consensus.replica import NotLeaderError, ReplicaRole
-from choiceledger.consensus.timing import MAX_ELECTION_TIMEOUT_MS
+from choiceledger.consensus.timing import LEADER_CONTACT_TIMEOUT_MS, MAX_ELECTION_TIMEOUT_MS
 from tests.consensus.helpers import record_messages, restart_operator, start_cluster
 from tests.deterministic.cluster import Cluster
 
@@ -26,6 +26,34 @@ def test_minority_crash_keeps_entries_and_elects_within_one_timeout(operator_cou
     cluster.crash([leader, *followers[: operator_count // 2 - 1]])
     successor = cluster.wait_until(cluster.find_leader, "leader", MAX_ELECTION_TIMEOUT_MS + 50)
     assert successor.replica.get_hash(entry.index) == entry.hash
+
+
+@pytest.mark.parametrize("is_first_follower_behind", [False, True])
+@pytest.mark.parametrize("operator_count", [3, 5, 7])
+def test_closed_links_to_the_leader_start_an_election_before_any_timeout(
+    operator_count, is_first_follower_behind
+):
+    cluster, leader, followers = start_cluster(operator_count)
+    term = leader.replica.term
+    if is_first_follower_behind:
+        cluster.partition([leader], followers[:1])
+    entry = cluster.commit_payload(b"saved")
+    leader.crash()
+    cluster.run_for(5)  # A link closes after the frames in flight.
+    cluster.close_links(leader, followers)
+    successor = cluster.wait_until(cluster.find_leader, "leader", LEADER_CONTACT_TIMEOUT_MS / 2)
+    assert successor.replica.term == term + 1
+    assert successor.replica.get_hash(entry.index) == entry.hash
+
+
+def test_closed_links_of_a_minority_do_not_depose_the_leader():
+    cluster, leader, followers = start_cluster(5)
+    term = leader.replica.term
+    cluster.partition([leader], followers[:2])
+    cluster.close_links(leader, followers[:2])
+    cluster.run_for(2000)
+    assert leader.replica.is_leader
+    assert {operator.replica.term for operator in cluster.members} == {term}
 
 
 def test_isolated_follower_does_not_depose_the_leader():

@@ -102,6 +102,9 @@ class ReplicaProcess(Process):
     def propose_membership(self, members: Sequence[Member]) -> None:
         self.replica.propose_membership(members)
 
+    def disconnect_operator(self, name: str) -> None:
+        self.replica.handle_disconnect(name, self.now_ms)
+
     def vouch(self, names: Sequence[str]) -> None:
         self.replica.vouch(names)
 
@@ -162,6 +165,12 @@ class Cluster:
     def crash(self, processes: Iterable[Process]) -> None:
         for process in processes:
             process.crash()
+
+    def close_links(self, operator: Process, peers: Iterable[ReplicaProcess]) -> None:
+        """Tell peers that their links to operator have closed, as after a kill or a reset."""
+        for peer in peers:
+            if peer is not operator:
+                peer.handle_event(peer.disconnect_operator, operator.name)
 
     def partition(self, *sides: Iterable[Process]) -> None:
         self.network.partition(*([process.name for process in side] for side in sides))

@@ -43,6 +43,8 @@ class FaultInjector:
         """Return the faults with their relative frequencies."""
         return {
             self.crash_process: 3,
+            self.kill_operator: 1,
+            self.reset_links: 1,
             self.crash_leader_at_next_write: 2,
             self.crash_all_operators: 0.3,
             self.pause_process: 2,
@@ -79,6 +81,18 @@ class FaultInjector:
 
     def crash_process(self) -> None:
         self._restart_process(self._choose_process())
+
+    def kill_operator(self) -> None:
+        """Unlike a power loss, a kill closes the operator's links."""
+        operator = self._choose_operator()
+        self._restart_process(operator)
+        cluster, peers = self._cluster, list(self._cluster.operators.values())
+        delay_ms = cluster.network.conditions.latency_ms
+        cluster.scheduler.schedule(delay_ms, cluster.close_links, operator, peers)
+
+    def reset_links(self) -> None:
+        peers = [each for each in self._cluster.operators.values() if self._random.random() < 0.7]
+        self._cluster.close_links(self._choose_operator(), peers)
 
     def crash_leader_at_next_write(self) -> None:
         self._crashing_operator = self._cluster.find_leader()

@@ -106,6 +106,9 @@ class OperatorProcess(ReplicaProcess):
         change = MembershipChange(self.replica.membership.epoch, tuple(members))
         self.handle_event(self.core.submit, change, lambda _: None, self.now_ms)
 
+    def disconnect_operator(self, name: str) -> None:
+        self.core.disconnect_operator(name, self.now_ms)
+
     def receive_frame(self, sender: Process, frame: bytes) -> None:
         if isinstance(sender, RelayProcess):
             message = _get_decoder(protocol.RelayToOperator)(frame)

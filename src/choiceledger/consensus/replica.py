@@ -42,6 +42,8 @@ from choiceledger.consensus.recovery import Recovery, answer_fetch_request, crea
 from choiceledger.consensus.state import ReplicaState, Send
 from choiceledger.consensus.storage import LogStorage
 from choiceledger.consensus.timing import (
+    DISCONNECT_ELECTION_DELAY_MS,
+    DISCONNECT_ELECTION_STAGGER_MS,
     LEADER_CONTACT_TIMEOUT_MS,
     MAX_ELECTION_TIMEOUT_MS,
     MIN_ELECTION_TIMEOUT_MS,
@@ -174,6 +176,22 @@ class Replica:
         """Start a linearizable read. A later flush() returns its result."""
         self._state.clock.advance(now_ms)
         self._reads.add_request(request_id, self._state.clock.elapsed_ms)
+
+    def handle_disconnect(self, name: str, now_ms: float) -> None:
+        """Campaign early if name leads: the kernel closes a killed process's links at once.
+
+        A false alarm deposes nobody, because operators that still hear the leader refuse pre-votes.
+        """
+        state, membership = self._state, self.membership
+        if name != self.leader_name or self._leadership or membership is None:
+            return
+        state.clock.advance(now_ms)
+        self.leader_name = None
+        follower_names = [each for each in membership.names if each != name]
+        if self.name in follower_names:
+            stagger_ms = DISCONNECT_ELECTION_STAGGER_MS * follower_names.index(self.name)
+            deadline_ms = state.clock.elapsed_ms + DISCONNECT_ELECTION_DELAY_MS + stagger_ms
+            self._election_deadline_ms = min(self._election_deadline_ms, deadline_ms)
 
     def tick(self, now_ms: float) -> None:
         self._state.clock.advance(now_ms)

@@ -6,6 +6,10 @@ MAX_ELECTION_TIMEOUT_MS = 1200
 # A follower refuses pre-votes for this long after a message from its leader. It is one heartbeat
 # below the minimum election timeout, so the first follower to time out is not refused.
 LEADER_CONTACT_TIMEOUT_MS = MIN_ELECTION_TIMEOUT_MS - HEARTBEAT_INTERVAL_MS
+# After their links to the leader close, followers campaign in membership order. The first waits
+# for the others to notice too, and each further one for its predecessor's pre-vote to complete.
+DISCONNECT_ELECTION_DELAY_MS = 40
+DISCONNECT_ELECTION_STAGGER_MS = 150
 READ_TIMEOUT_MS = 1000
 RECOVERY_TIMEOUT_MS = 1500
 MAX_CLOCK_STEP_MS = 100

@@ -125,6 +125,11 @@ class OperatorCore:
             fleet.ready_resident_count,
         )
 
+    def disconnect_operator(self, name: str, now_ms: float) -> None:
+        """Report that the last link to an operator has closed. This affects only timing."""
+        self.replica.handle_disconnect(name, now_ms)
+        self._peers.discard_reading(name)
+
     def connect_relay(self, relay_name: str) -> None:
         self._relay_names.add(relay_name)
         self._operator_list_due_ms = self.ledger.now_ms

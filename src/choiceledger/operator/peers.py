@@ -24,6 +24,9 @@ class PeerMonitor:
     def record_heartbeat(self, name: str, heartbeat: PeerHeartbeat) -> None:
         self._readings[name] = _Reading(self._ledger.now_ms, heartbeat)
 
+    def discard_reading(self, name: str) -> None:
+        self._readings.pop(name, None)
+
     def list_reachable_peers(self) -> list[str]:
         return list(self._get_fresh_readings())
 

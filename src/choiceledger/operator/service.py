@@ -127,7 +127,8 @@ class OperatorService:
 
     def handle_disconnect(self, link: Link) -> None:
         if link.peer.role is Role.OPERATOR:
-            self._operator_links.remove_link(link)
+            if self._operator_links.remove_link(link):
+                self._core.disconnect_operator(link.peer.name, read_monotonic_ms())
         elif self._relay_links.remove_link(link):
             self._core.disconnect_relay(link.peer.name)
 
