@@ -96,7 +96,7 @@ AVX2 and AVX-512 paths disabled.
 The 3 s target was missed on `city` with 6 cores: 4.2 s in the full run, 6.7 s in the first run, and 3 of
 8 kills in the dedicated one. With 25 ms steps the same measurement gives 1.0 s, so the rest is the
 repeated query. Meeting the target with slow steps would need a new leader to collect the answers to its
-predecessor's open query.
+predecessor's open query. That was built later ([failover.md](failover.md)).
 
 The short form in CI (9 faults, `small`) took 99 s on 2 cores.
 

@@ -9,7 +9,14 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.operator.messages import ShareReply
-from choiceledger.protocol import NodeAnswer, NodeQuery, PartialSum, SyncReply, SyncRequest
+from choiceledger.protocol import (
+    NodeAnswer,
+    NodeQuery,
+    PartialSum,
+    QueryBatch,
+    SyncReply,
+    SyncRequest,
+)
 from tests.deterministic import fixtures
 from tests.deterministic.cluster import create_member
 from tests.deterministic.disk import PowerLossError
@@ -185,15 +192,46 @@ def test_new_leader_requests_shares_again_and_charges_once(system):
     assert job.spent_rho_units == len(job.steps) * query.entry.plan.rho_units
 
 
-def test_new_leader_abandons_an_open_query_and_commits_a_step_within_three_seconds():
+@pytest.mark.parametrize("scoring_time_ms", [100, 2500])
+@pytest.mark.parametrize("delay_ms", [0, 50])
+def test_new_leader_resumes_an_open_query_and_commits_a_step_within_three_seconds(
+    scoring_time_ms, delay_ms
+):
+    """The query has not reached the nodes, has been answered, or is still being scored."""
+    system, scoring_names = start_system(5), []
+    system.draw_scoring_time_ms = lambda node: scoring_names.append(node.name) or scoring_time_ms
+    system.filter_message = lambda _sender, _recipient, message: (
+        bool(delay_ms) or scoring_time_ms > 100 or not isinstance(message, QueryBatch)
+    )
+    job = submit_job(system, step_count=1, timeout_ms=10_000)
+    query = system.wait_until(lambda: job.query, "query")
+    system.run_for(delay_ms)
+    system.find_leader().crash()
+    system.filter_message = lambda *_: True
+    system.wait_until(lambda: job.steps, "step", 3000)
+    assert not system.list_entries(entries.QueryAbandoned)
+    assert job.steps[0].opened_index == query.index
+    assert job.steps[0].spent_rho_units == query.entry.plan.rho_units
+    assert sorted(scoring_names) == [node.name for node in system.nodes]
+
+
+@pytest.mark.parametrize("cause", ["node_restart", "relay_restart", "outage"])
+def test_new_leader_abandons_an_open_query_that_it_cannot_resume(cause):
     system = start_system(5)
     job = submit_job(system)
     query = system.wait_until(lambda: job.query, "query")
-    system.find_leader().crash()
+    system.run_for(50)
+    stopped = {
+        "node_restart": [system.find_leader(), system.nodes[0]],
+        "relay_restart": [system.find_leader(), system.nodes[0].relay],
+        "outage": system.members,
+    }[cause]
+    system.crash(stopped)
+    system.run_for(job.submission.timeout_ms if cause == "outage" else 0)
+    system.start(stopped)
     system.wait_until(lambda: job.steps, "step", 3000)
-    assert [each.query_index for each in system.list_entries(entries.QueryAbandoned)] == [
-        query.index
-    ]
+    abandoned_indices = [each.query_index for each in system.list_entries(entries.QueryAbandoned)]
+    assert abandoned_indices == [query.index]
     assert job.steps[0].spent_rho_units == query.entry.plan.rho_units
 
 

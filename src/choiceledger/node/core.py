@@ -157,7 +157,7 @@ class NodeCore:
         entry = decode_entry(committed.payload)
         assert isinstance(entry, QueryOpened)
         latest = self._queries.get(entry.job_id)
-        if latest and latest.message == message:
+        if latest and _is_same_query(latest.message, message):
             if latest.answer:
                 self._send(latest.answer)
             return
@@ -181,6 +181,15 @@ class NodeCore:
         if heartbeat != self._heartbeat or now_ms >= self._heartbeat_due_ms:
             self._heartbeat, self._heartbeat_due_ms = heartbeat, now_ms + _HEARTBEAT_INTERVAL_MS
             self._send(heartbeat)
+
+
+def _is_same_query(first: NodeQuery, second: NodeQuery) -> bool:
+    """Ignore the view, since a new leader sends its predecessor's open query again."""
+    return (
+        first.query.hash == second.query.hash
+        and first.session_index == second.session_index
+        and first.eligibility == second.eligibility
+    )
 
 
 def _create_decline(message: NodeQuery) -> NodeAnswer:

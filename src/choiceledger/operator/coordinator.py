@@ -1,7 +1,8 @@
 """Drives each active job through its queries. It runs on the leader, for one term.
 
 What happens next follows from the applied state, so a new leader continues where the ledger is: it
-finishes a sealed query, and abandons an open one, whose replies went to its predecessor.
+finishes a sealed query, and sends an open one again. Nodes that have answered it repeat their
+answers, so their computation overlaps with the election instead of starting again after it.
 """
 
 import logging
@@ -25,6 +26,8 @@ logger = logging.getLogger(__name__)
 _MIN_BACKOFF_MS = 500
 _MAX_BACKOFF_MS = 30_000
 _VOID_BACKOFF_MS = 15_000
+# After 20 s without a leader, nodes change relays and then decline the queries that they had.
+_MAX_RESUMED_QUERY_AGE_MS = 15_000
 
 
 @dataclass
@@ -33,7 +36,8 @@ class _JobRun:
 
     Attributes:
         proposed_index: nothing happens until this index is applied.
-        opened_index, opened_ms: the latest query that this leader opened, and when.
+        opened_index, opened_ms: the latest query that this leader opened or resumed, and when.
+        has_queried: whether this leader has opened or resumed any query of the job.
         shortfall_count: consecutive queries that had too few nodes or residents.
         resume_ms: when the next query may open, unless more nodes become ready before.
         invalid_message: why the state machine called one of this leader's entries invalid.
@@ -42,6 +46,7 @@ class _JobRun:
     proposed_index: int = 0
     opened_index: int = 0
     opened_ms: float = 0
+    has_queried: bool = False
     sums: SumCollection | None = None
     shares: ShareCollection | None = None
     shortfall_count: int = 0
@@ -111,8 +116,24 @@ class Coordinator:
             self._unmask_query(job, run, query, query.seal, time_ms)
         elif query.index == run.opened_index:
             self._collect_sums(job, run, query, time_ms)
+        elif run.has_queried:
+            self._abandon_query(run, query, "the ledger rejected its seal")
         else:
-            self._abandon_query(run, query, "the leader changed")
+            self._resume_or_abandon_query(job, run, query, time_ms)
+
+    def _resume_or_abandon_query(self, job: Job, run: _JobRun, query: Query, time_ms: int) -> None:
+        """Take over a predecessor's open query, if enough of its nodes can still answer."""
+        max_age_ms = min(_MAX_RESUMED_QUERY_AGE_MS, job.submission.timeout_ms)
+        if time_ms - query.entry.time_ms > max_age_ms:
+            self._abandon_query(run, query, f"the leader changed after more than {max_age_ms} ms")
+        elif not self._fleet.is_settled:
+            return
+        elif self._fleet.count_nodes_ready_since(query.index) < query.entry.minimum_node_count:
+            self._abandon_query(run, query, "the leader changed and too few of its nodes are ready")
+        else:
+            run.opened_index, run.opened_ms = query.index, self._ledger.now_ms
+            run.has_queried = True
+            self._collect_sums(job, run, query, time_ms)
 
     def _open_query_if_ready(self, job: Job, run: _JobRun, time_ms: int) -> None:
         run.sums = run.shares = None
@@ -145,7 +166,7 @@ class Coordinator:
         )
         run.sums = run.shares = None
         run.opened_index, run.opened_ms = self._propose(run, entry), self._ledger.now_ms
-        run.resume_ms = 0
+        run.resume_ms, run.has_queried = 0, True
 
     def _collect_sums(self, job: Job, run: _JobRun, query: Query, time_ms: int) -> None:
         if run.sums is None:
@@ -167,7 +188,7 @@ class Coordinator:
             reason = f"fewer than {query.entry.minimum_node_count} nodes answered"
         else:
             self._propose(run, sums.create_seal(job, time_ms))
-            # If the seal is rejected as late, the query is abandoned like an inherited one.
+            # If the seal is rejected as late, the query no longer matches and is abandoned.
             run.opened_index, run.shortfall_count, run.sums = 0, 0, None
             return
         self._abandon_query(run, query, reason)

@@ -128,6 +128,14 @@ class Fleet:
             self.summary = FleetSummary(len(self._relays), node_count, resident_count)
         return self._assignments
 
+    def count_nodes_ready_since(self, index: int) -> int:
+        """Count the ready nodes whose session started before the log index."""
+        return sum(
+            session_index < index
+            for assignment in self.get_assignments().values()
+            for _, session_index, _ in assignment.nodes
+        )
+
     def _broadcast_view(self) -> None:
         self._view_sent_ms = self._ledger.now_ms
         for relay_name in sorted(self._connected_names - self._ledger.state.revoked_names):

@@ -1,0 +1,45 @@
+# From a leader kill to the next step
+
+**Problem.** The target is 3 s. On `city` with 6 cores, where a step takes over 2 s, 11 of 24 kills missed it. The time
+had three parts:
+
+1. Followers waited for the election timeout, at least 600 ms, although the kernel had closed the leader's links.
+2. The new leader abandoned the open query. A node cannot interrupt its scoring thread, so it finished the old query and
+   then computed the new one: up to two whole steps.
+3. For 1 s the dead leader still counted as reachable. Mask keys requested from it in that time wait for a retry of 250 ms.
+
+## Changes
+
+**Resume the open query.** The new leader sends the same committed query under its own view. A node that has it resends
+the same bytes, or answers when it finishes; one that never got it computes it. No mask covers a second value, a node
+still answers only through the relay that delivered the query, and only one seal can commit. The leader abandons the
+query if too few ready nodes have a session older than it, or if it is older than 15 s or the job's timeout. A change of
+membership or a vouch ends open queries as before, and no stored format changes.
+
+The cost: a node that changed relays declines the query, which the leader learns only from the answers. If the leader and
+a relay die together, the other nodes' work on that query is wasted, as it was before. Interrupting the old computation
+instead was rejected on paper: it still costs an election plus a whole step, and needs a cancellation point in the kernels.
+
+**Campaign when the links close.** Followers campaign in membership order, after 40 ms and then 150 ms apart, to avoid
+split votes. Pre-vote makes a false alarm harmless while a majority hears the leader. The same event marks the peer
+unreachable. It does nothing for pauses, partitions and power losses, which close no link. The simulation has two new
+faults for it: a kill that closes links, and links that close while the operator runs.
+
+## Measurements
+
+`python -m tests.history run DIRECTORY --preset city --fault kill_leader --seed 2 --rounds 8 --fault-seconds 4`, pinned
+to 6 cores of a shared machine whose load average reached 190. The first and last rows alternated. No run had a violation.
+
+| Version | Runs | Kill to next step: range of each run, s | Mean, s | Above 3 s | Median step, s | Abandoned queries |
+|---|---|---|---|---|---|---|
+| Before | 3 | 2.3 to 3.5; 1.7 to 3.9; 1.6 to 4.1 | 2.9 | 11 of 24 | 1.9 to 2.2 | 24 |
+| Early campaign only | 1 | 1.2 to 4.4 | 2.9 | 4 of 8 | 2.1 | 8 |
+| Resumption only | 1 | 1.0 to 2.6 | 1.7 | 0 of 8 | 2.4 | 0 |
+| Both | 3 | 0.5 to 2.2; 0.9 to 2.4; 1.0 to 2.1 | 1.5 | 0 of 24 | 2.2 to 2.4 | 0 |
+
+The election was the first suspect, but shortening it gains nothing measurable alone: the cores are busy with the old
+query anyway. With resumption it gains about 0.2 s, which one run cannot tell from noise. In simulated time it elects a
+leader within 250 ms, which matters where steps are short; that was not measured on real processes.
+
+The median step was longer with resumption, for no established reason. The whole runs took 2.0, 2.5 and 2.4 s per step before
+and 2.1, 2.5 and 2.1 s after, so these runs show no change in throughput.
