@@ -154,8 +154,12 @@ class NodeAnswer(WireMessage, frozen=True):
 
 
 class PartialSum(WireMessage, frozen=True):
-    """The sum of a batch's answers. has_answered holds one byte per node of the batch."""
+    """The sum of a batch's answers. has_answered holds one byte per node of the batch.
 
+    view_id and query_hash identify the batch: a query that is resumed has one batch per view.
+    """
+
+    view_id: bytes
     query_hash: bytes
     has_answered: bytes
     included: bytes

@@ -5,6 +5,7 @@ import itertools
 import msgspec
 import pytest
 
+from choiceledger.consensus.messages import Message, VoteRequest
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode
@@ -233,6 +234,59 @@ def test_new_leader_abandons_an_open_query_that_it_cannot_resume(cause):
     abandoned_indices = [each.query_index for each in system.list_entries(entries.QueryAbandoned)]
     assert abandoned_indices == [query.index]
     assert job.steps[0].spent_rho_units == query.entry.plan.rho_units
+
+
+def test_reelected_leader_ignores_a_delayed_sum_for_its_earlier_batch(system):
+    """Both batches have the same query and sizes, but list the relay's nodes in another order."""
+    leader, node = system.find_leader(), system.nodes[0]
+    relay, held_sums, batches = node.relay, [], []
+
+    def hold_sums_and_keep_leader(sender_name, recipient_name, message):
+        if isinstance(message, QueryBatch) and recipient_name == relay.name:
+            batches.append(message)
+        if isinstance(message, PartialSum) and sender_name == relay.name:
+            held_sums.append(message)
+            return False
+        is_campaign = isinstance(message, Message) and isinstance(message.body, VoteRequest)
+        return not is_campaign or sender_name == leader.name
+
+    system.filter_message = hold_sums_and_keep_leader
+    job = submit_job(system, step_count=1, timeout_ms=10_000)
+    system.wait_until(lambda: held_sums, "partial sum")
+    system.partition([leader], system.get_followers(leader))
+    system.wait_until(lambda: not leader.replica.is_leader, "end of the term")
+    relay.handle_event(relay.connect_node, node)
+    system.network.heal()
+    system.wait_until(lambda: batches[-1].query.view_id != batches[0].query.view_id, "new batch")
+    assert batches[-1].query.hash == batches[0].query.hash
+    assert batches[-1].nodes == (*batches[0].nodes[1:], batches[0].nodes[0])
+
+    system.filter_message = lambda *_: True
+    system.send_message(relay, leader, held_sums[0])
+    wait_until_finished(system, job)
+    assert job.steps[0].opened_index == batches[0].query.index
+
+
+def test_rollback_of_every_disk_does_not_unmask_a_query_again(system):
+    """The nodes cannot detect this rollback: the open query is the last entry that they saw."""
+    job = submit_job(system, step_count=1, timeout_ms=10_000)
+    query = system.wait_until(lambda: job.query, "query")
+    system.run_for(10)
+    disks = {operator: (operator.disk.image, operator.key) for operator in system.members}
+    wait_for_seal_without_shares(system, job)
+    system.run_for(10)  # The shares leave, and are lost.
+
+    system.crash(system.members)
+    system.filter_message = lambda *_: True
+    system.forget_commits()
+    for operator, (image, key) in disks.items():
+        operator.restore_disk(image)
+        operator.key = key
+    system.start()
+    job = system.wait_until(lambda: system.get_job(job.job_id), "replayed job")
+    wait_until_finished(system, job)
+    sealed_indices = [seal.query_index for seal in system.list_entries(entries.CohortSealed)]
+    assert query.index not in sealed_indices
 
 
 def test_pending_operator_change_blocks_new_queries_and_finishes_the_open_one(system):

@@ -24,8 +24,8 @@ def encode_word(value):
 
 ANSWER_A = protocol.NodeAnswer(b"hash", 3, b"\x30", encode_word(2**64 - 1))
 ANSWER_B = protocol.NodeAnswer(b"hash", 4, b"\x0f\x80", encode_word(8))
-SUM_OF_A = protocol.PartialSum(b"hash", b"\1\0", b"\x30\0\0", ANSWER_A.masked_words)
-SUM_OF_BOTH = protocol.PartialSum(b"hash", b"\1\1", b"\x30\x0f\x80", encode_word(7))
+SUM_OF_A = protocol.PartialSum(b"view", b"hash", b"\1\0", b"\x30\0\0", ANSWER_A.masked_words)
+SUM_OF_BOTH = protocol.PartialSum(b"view", b"hash", b"\1\1", b"\x30\x0f\x80", encode_word(7))
 
 
 class Relay:

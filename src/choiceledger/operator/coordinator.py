@@ -55,6 +55,8 @@ class _JobRun:
 
 
 class Coordinator:
+    """recovered_index is this operator's last log index at the end of its recovery."""
+
     def __init__(
         self,
         ledger: LocalLedger,
@@ -63,6 +65,7 @@ class Coordinator:
         planners: PlannerCache,
         send_to_peer: Callable[[str, PeerMessage], None],
         send_to_relay: Callable[[str, OperatorToRelay], None],
+        recovered_index: int,
     ) -> None:
         self._ledger = ledger
         self._fleet = fleet
@@ -70,6 +73,7 @@ class Coordinator:
         self._planners = planners
         self._send_to_peer = send_to_peer
         self._send_to_relay = send_to_relay
+        self._recovered_index = recovered_index
         self._runs: dict[str, _JobRun] = {}
         self._may_open_queries = True
 
@@ -126,6 +130,10 @@ class Coordinator:
         max_age_ms = min(_MAX_RESUMED_QUERY_AGE_MS, job.submission.timeout_ms)
         if time_ms - query.entry.time_ms > max_age_ms:
             self._abandon_query(run, query, f"the leader changed after more than {max_age_ms} ms")
+        elif query.index <= self._recovered_index:
+            # If every disk was rolled back past the query's seal, nodes cannot detect it, and a
+            # second seal would unmask the query for another cohort.
+            self._abandon_query(run, query, "the leader has restarted since the query opened")
         elif not self._fleet.is_settled:
             return
         elif self._fleet.count_nodes_ready_since(query.index) < query.entry.minimum_node_count:

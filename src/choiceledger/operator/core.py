@@ -95,6 +95,7 @@ class OperatorCore:
         self._duties: _LeaderDuties | None = None
         # The term that this operator has won, and the index that it must apply before it acts.
         self._election = (0, 0)
+        self._recovered_index: int | None = None
         self._has_local_messages = False
         self._heartbeat_due_ms = self._operator_list_due_ms = now_ms
 
@@ -219,6 +220,10 @@ class OperatorCore:
     def _update_duties(self) -> _LeaderDuties | None:
         """Lead the search once every entry of earlier terms has been applied."""
         replica = self.replica
+        if not replica.is_recovered:
+            self._recovered_index = None
+        elif self._recovered_index is None:
+            self._recovered_index = replica.last_index
         if self._duties and not (replica.is_leader and replica.term == self._duties.term):
             logger.info("No longer the leader of term %d", self._duties.term)
             self._duties = None
@@ -235,11 +240,18 @@ class OperatorCore:
         ledger, send_to_relay = self.ledger, self._environment.send_to_relay
         leadership_id = self._environment.random.randbytes(8)
         fleet = Fleet(ledger, send_to_relay, self._relay_names, leadership_id)
+        assert self._recovered_index is not None, "a leader has recovered"
         return _LeaderDuties(
             self.replica.term,
             fleet,
             NodeSyncServer(ledger, fleet, send_to_relay),
             Coordinator(
-                ledger, fleet, self._peers, self._planners, self._send_to_operator, send_to_relay
+                ledger,
+                fleet,
+                self._peers,
+                self._planners,
+                self._send_to_operator,
+                send_to_relay,
+                self._recovered_index,
             ),
         )

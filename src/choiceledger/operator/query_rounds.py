@@ -90,7 +90,8 @@ class SumCollection:
                 self._send(relay_name, batch)
 
     def add_partial_sum(self, relay_name: str, partial: PartialSum) -> None:
-        if partial.query_hash != self._query.hash or relay_name not in self._unanswered:
+        is_current = (partial.view_id, partial.query_hash) == (self.view_id, self._query.hash)
+        if not is_current or relay_name not in self._unanswered:
             return
         batch, assignment = self._unanswered.pop(relay_name), self._assignments[relay_name]
         sizes = len(partial.has_answered), len(partial.included), len(partial.masked_sum)

@@ -60,6 +60,7 @@ class Aggregation:
         vectors = np.frombuffer(b"".join(self._masked_vectors), "<u8")
         masked_sum = vectors.reshape(-1, self.batch.masked_word_count).sum(axis=0)
         return PartialSum(
+            self.batch.query.view_id,
             self.batch.query.hash,
             bytes(self._has_answered),
             bytes(self._included),
