@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 import sys
+import time
 from unittest import mock
 
 import pytest
@@ -34,7 +35,8 @@ def count_closed(connections):
 
 def set_limits(network, **limits):
     patch = network.enter_context(pytest.MonkeyPatch.context())
-    for name, value in {"HANDSHAKE_TIMEOUT_SECONDS": 600, **limits}.items():
+    timeouts = {"HANDSHAKE_TIMEOUT_SECONDS": 600, "QUEUE_TIMEOUT_SECONDS": 600}
+    for name, value in (timeouts | limits).items():
         patch.setattr(listener, name, value)
 
 
@@ -75,6 +77,27 @@ async def test_sources_take_turns_and_close_drops_the_queue(network):
     await asyncio.sleep(0.01)
     relay.server.close()
     await wait_until(lambda: count_closed(connections) == len(connections))
+
+
+@with_network
+async def test_slow_event_loop_starts_several_handshakes_per_iteration(network):
+    """An operator that is catching up spends tens of milliseconds in each iteration."""
+    set_limits(network)
+    relay = await network.start_server()
+    open_silent_connections(network, relay, ["127.0.0.2"] * 30)
+    for _ in range(10):
+        time.sleep(0.06)
+        await asyncio.sleep(0)
+    assert len(relay.server._handshakes) == 30
+
+
+@with_network
+async def test_connection_is_closed_after_the_queue_timeout(network):
+    set_limits(network, QUEUE_TIMEOUT_SECONDS=0.5, MAX_HANDSHAKE_COUNT_PER_SOURCE=1)
+    relay = await network.start_server()
+    connections = open_silent_connections(network, relay, ["127.0.0.2"] * 5)
+    await wait_until(lambda: count_closed(connections[1:]) == 4)
+    assert count_closed(connections[:1]) == 0
 
 
 def test_ipv6_addresses_of_one_subnet_are_one_source():

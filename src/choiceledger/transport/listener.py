@@ -5,7 +5,8 @@ one by replaying a recorded message. An asyncio server performs every pending ha
 loop iteration, in arrival order, so a flood stalls the process and starves other clients.
 
 This listener accepts at once, which costs microseconds, and queues each connection under its
-source. It starts one handshake per interval, taking the sources in round-robin order.
+source. It starts one handshake per interval, taking the sources in round-robin order. A
+connection that has waited for QUEUE_TIMEOUT_SECONDS is closed, so that its client tries elsewhere.
 """
 
 import asyncio
@@ -16,11 +17,17 @@ import ipaddress
 import socket
 import ssl
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 from choiceledger.transport.addresses import AddressError, parse_address
 
-# Also at most one per loop iteration, so a slower machine starts fewer.
 HANDSHAKE_INTERVAL_SECONDS = 0.005
+# When other work delays the timer, one handshake starts for each such interval that has elapsed.
+# It is over twice the cost of a handshake, so that a batch does not make the next one larger.
+BUSY_HANDSHAKE_INTERVAL_SECONDS = 0.01
+MAX_HANDSHAKE_BATCH_SIZE = 16
+# Together with the operator's COMMAND_TIMEOUT_MS, this is below a revocation's deadline of 10 s.
+QUEUE_TIMEOUT_SECONDS = 1.5
 MAX_QUEUED_CONNECTION_COUNT = 1024
 # Unfinished handshakes can all resume in one loop iteration, so this bounds the longest stall.
 MAX_HANDSHAKE_COUNT = 128
@@ -40,6 +47,11 @@ def get_source(host: str) -> str:
     return ipaddress.IPv6Address(host).packed[:8].hex() if ":" in host else host
 
 
+class _QueuedConnection(NamedTuple):
+    connection: socket.socket
+    deadline: float
+
+
 class TlsListener:
     """Closing the listener leaves established connections open."""
 
@@ -54,7 +66,7 @@ class TlsListener:
         self._create_protocol = create_protocol
         self._loop = asyncio.get_running_loop()
         # No queue is empty. The first source is the next in the round robin.
-        self._queues: dict[str, collections.deque[socket.socket]] = {}
+        self._queues: dict[str, collections.deque[_QueuedConnection]] = {}
         self._queued_count = 0
         # The source of each unfinished handshake, oldest first.
         self._handshakes: dict[asyncio.Task[None], str] = {}
@@ -91,7 +103,7 @@ class TlsListener:
                 break
             self._queue_connection(get_source(host), connection)
         if self._timer is None:
-            self._start_next_handshake()
+            self._serve_queues(self._loop.time())
 
     def _queue_connection(self, source: str, connection: socket.socket) -> None:
         if self._queued_count >= MAX_QUEUED_CONNECTION_COUNT:
@@ -100,23 +112,32 @@ class TlsListener:
                 return
             longest_source = max(self._queues, key=lambda each: len(self._queues[each]))
             self._take_connection(longest_source).close()
-        self._queues.setdefault(source, collections.deque()).append(connection)
+        queued = _QueuedConnection(connection, self._loop.time() + QUEUE_TIMEOUT_SECONDS)
+        self._queues.setdefault(source, collections.deque()).append(queued)
         self._queued_count += 1
 
     def _take_connection(self, source: str) -> socket.socket:
         """Dequeue the oldest connection of source, which moves to the end of the round robin."""
         queue = self._queues.pop(source)
-        connection = queue.popleft()
+        connection, _ = queue.popleft()
         self._queued_count -= 1
         if queue:
             self._queues[source] = queue
         return connection
 
-    def _start_next_handshake(self) -> None:
-        self._timer = None
+    def _serve_queues(self, previous_time: float) -> None:
+        self._timer, now = None, self._loop.time()
+        for source, queue in list(self._queues.items()):
+            while queue and queue[0].deadline <= now:
+                self._take_connection(source).close()
         if not self._queues:
             return
-        self._timer = self._loop.call_later(HANDSHAKE_INTERVAL_SECONDS, self._start_next_handshake)
+        self._timer = self._loop.call_later(HANDSHAKE_INTERVAL_SECONDS, self._serve_queues, now)
+        due_count = int((now - previous_time) / BUSY_HANDSHAKE_INTERVAL_SECONDS)
+        for _ in range(min(max(1, due_count), MAX_HANDSHAKE_BATCH_SIZE)):
+            self._start_next_handshake()
+
+    def _start_next_handshake(self) -> None:
         counts = collections.Counter(self._handshakes.values())
         sources = (each for each in self._queues if counts[each] < MAX_HANDSHAKE_COUNT_PER_SOURCE)
         if (source := next(sources, None)) is None:
