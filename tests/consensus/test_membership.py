@@ -56,6 +56,31 @@ def test_addition_needs_a_majority_of_the_earlier_membership():
     cluster.wait_until(lambda: cluster.is_committed(entry), "commit")
 
 
+def test_one_flush_commits_an_addition_and_then_counts_only_the_new_membership():
+    cluster, leader, (other,) = start_cluster(2)
+    joiner, held_messages = cluster.create_operator(), []
+    joiner.start()
+    cluster.wait_for_convergence([joiner])
+    cluster.filter_message = lambda sender_name, _recipient_name, message: (
+        sender_name != other.name or held_messages.append(message)
+    )
+    addition = leader.replica.propose_membership(
+        [*leader.replica.membership.members, create_member(joiner.name)]
+    )
+    cluster.run_for(200)
+    other.pause()
+    entry = leader.replica.propose(b"without the other founder")
+    cluster.run_for(200)
+    assert not cluster.is_committed(addition)
+
+    for message in held_messages:
+        leader.replica.receive(other.name, message, leader.now_ms)
+    leader.replica.propose(b"unwritten, so the flush advances the commit index twice")
+    leader.flush()
+    assert cluster.is_committed(entry)
+    assert entry not in other.disk.image.entries
+
+
 @pytest.mark.parametrize(
     ("names", "expected_message"),
     [("", "at least one"), ("ABCC", "distinct"), ("ABC", "exactly one"), ("ABD", "exactly one")],

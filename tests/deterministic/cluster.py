@@ -54,16 +54,25 @@ class ReplicaProcess(Process):
         self.attach_replica(replica)
 
     def attach_replica(self, replica: Replica) -> None:
-        """Wrap replica.flush, the only call in which a leader advances its commit index."""
+        """Wrap replica.flush, the only call in which a leader advances its commit index.
+
+        One flush can decide twice, before and after the leader's own write, and by different
+        memberships. The leader announces each decision, so each is checked before it is sent.
+        """
         flush = replica.flush
 
         def flush_and_check(now_ms: float, send: Send) -> list[ReadResult]:
-            is_leader = replica.is_leader
-            try:
+            if not replica.is_leader:
                 return flush(now_ms, send)
+
+            def check_and_send(recipient_name: str, message: Message) -> None:
+                self.cluster.log.check_commit_decision(replica)
+                send(recipient_name, message)
+
+            try:
+                return flush(now_ms, check_and_send)
             finally:
-                if is_leader:
-                    self.cluster.log.check_commit_decision(replica)
+                self.cluster.log.check_commit_decision(replica)
 
         replica.flush = flush_and_check
         self.replica = replica

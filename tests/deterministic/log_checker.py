@@ -27,7 +27,7 @@ class LogChecker:
         return len(self.entries)
 
     def check_commit_decision(self, leader: Replica) -> None:
-        """Check the quorum of a commit, at the end of the flush in which leader decided it.
+        """Check the quorum of a commit, before leader announces it or else when its flush ends.
 
         That flush may have ended in a power loss, or with the leader stepping down.
         """
