@@ -3,7 +3,8 @@
     python -m benchmarks.accuracy town small --seeds 40 --first-seed 1000 --pooled pooled-cache
 
 Distance is the root mean square over parameters of (estimate - pooled estimate) / pooled clustered
-standard error. Coverage is the share of 95% intervals that contain the generating value.
+standard error. Coverage is the share of 95% intervals that contain the generating value. A
+misspecified model has none, so its intervals must contain the mean of the seeds' pooled estimates.
 """
 
 import os
@@ -19,8 +20,8 @@ from typing import Any
 import click
 import numpy as np
 
-from benchmarks.accuracy_harness import InProcessNodes, run_job
-from benchmarks.population_cases import CASES
+from benchmarks.accuracy_harness import HarnessResult, InProcessNodes, run_job
+from benchmarks.population_cases import CASES, MISSPECIFIED_MODELS
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
 from choiceledger.search.records import FitTask
@@ -46,10 +47,14 @@ class Trial:
     thread_count: int
     pooled_directory: Path | None
 
+    @property
+    def model_text(self) -> str:
+        return MISSPECIFIED_MODELS.get(self.case) or CASES[self.case].model_text
+
 
 def run_trial(trial: Trial) -> dict[str, Any]:
     spec = CASES[trial.case]
-    task = FitTask(spec.model_text, trial.iteration_count, trial.proposer)
+    task = FitTask(trial.model_text, trial.iteration_count, trial.proposer)
     # Merging nodes saves Python overhead, and does not change the sums.
     groups = np.array_split(range(spec.node_count), max(spec.resident_count // 2000, 1))
     diaries = (
@@ -61,23 +66,31 @@ def run_trial(trial: Trial) -> dict[str, Any]:
     epsilon = trial.epsilon or spec.epsilon
     result = run_job(task, nodes, epsilon, trial.seed, rows=rows, thread_count=trial.thread_count)
     del nodes
-    truth = np.array([spec.truth[name] for name in result.parameter_names])
-    record = {
-        "case": trial.case,
-        "seed": trial.seed,
+    truth = None
+    if trial.case not in MISSPECIFIED_MODELS:
+        truth = np.array([spec.truth[name] for name in result.parameter_names])
+    pooled = None if trial.pooled_directory is None else load_pooled_fit(trial, rows, truth)
+    return create_record(trial.case, trial.seed, result, truth, pooled)
+
+
+def create_record(
+    case: str, seed: int, result: HarnessResult, truth: np.ndarray | None, pooled: np.ndarray | None
+) -> dict[str, Any]:
+    """pooled has two rows: the estimates and the standard errors."""
+    return {
+        "case": case,
+        "seed": seed,
         "names": result.parameter_names,
-        "z": ((result.parameters - truth) / result.standard_errors).tolist(),
+        "estimates": result.parameters.tolist(),
+        "standard_errors": result.standard_errors.tolist(),
+        "truth": None if truth is None else truth.tolist(),
+        "pooled": None if pooled is None else pooled.tolist(),
         "converged": result.estimate.converged,
         "warnings": result.estimate.warnings,
         "step_count": len(result.steps),
         "spent_share": result.spent_share,
         "planner_ms": 1000 * result.planner_seconds / len(result.steps),
     }
-    if trial.pooled_directory is not None:
-        estimates, errors = load_pooled_fit(trial, rows, truth)
-        record["distances"] = ((result.parameters - estimates) / errors).tolist()
-        record["error_ratios"] = (result.standard_errors / errors).tolist()
-    return record
 
 
 def select_eligible_rows(spec: PopulationSpec, seed: int) -> np.ndarray:
@@ -91,13 +104,13 @@ def select_eligible_rows(spec: PopulationSpec, seed: int) -> np.ndarray:
     )
 
 
-def load_pooled_fit(trial: Trial, rows: np.ndarray, truth: np.ndarray) -> np.ndarray:
+def load_pooled_fit(trial: Trial, rows: np.ndarray, truth: np.ndarray | None) -> np.ndarray:
     """Return the pooled estimates and standard errors, computing them on first use."""
     path = trial.pooled_directory / f"{trial.case}-{trial.seed}.npy"
     if not path.exists():
         spec = CASES[trial.case]
         diaries = generate_population(spec, trial.seed)[1]
-        model = parse_model(spec.model_text)
+        model = parse_model(trial.model_text)
         pooled = fit_pooled(model, diaries, rows, start=truth, thread_count=trial.thread_count)
         path.parent.mkdir(parents=True, exist_ok=True)
         np.save(path, [pooled.estimates, pooled.standard_errors])
@@ -105,24 +118,29 @@ def load_pooled_fit(trial: Trial, rows: np.ndarray, truth: np.ndarray) -> np.nda
 
 
 def summarize_case(records: list[dict[str, Any]]) -> str:
-    z = np.array([record["z"] for record in records])
+    estimates, errors, pooled = (
+        np.array([record[key] for record in records], float)
+        for key in ("estimates", "standard_errors", "pooled")
+    )
+    z = (estimates - (records[0]["truth"] or pooled[:, 0].mean(axis=0))) / errors
     is_covered = np.abs(z) <= INTERVAL_Z
     worst_index = is_covered.mean(axis=0).argmin()
     step_counts = [record["step_count"] for record in records]
     parts = [
         f"{records[0]['case']}: {len(records)} seeds",
         f"{sum(record['converged'] for record in records)} converged",
+        f"{sum(bool(record['warnings']) for record in records)} warned",
         f"coverage {is_covered.mean():.1%}",
         f"lowest {is_covered[:, worst_index].mean():.0%} ({records[0]['names'][worst_index]})",
-        f"rms z {np.sqrt(np.mean(z**2)):.2f}",
+        f"rms z {np.sqrt(np.nanmean(z**2)):.2f}",
         f"steps {np.median(step_counts):.0f} (max {max(step_counts)})",
         f"spent {np.mean([record['spent_share'] for record in records]):.0%}",
         f"planner {np.mean([record['planner_ms'] for record in records]):.1f} ms a step",
     ]
-    if "distances" in records[0]:
-        distances = np.sqrt(np.nanmean(np.square([item["distances"] for item in records]), axis=1))
+    if records[0]["pooled"]:
+        distances = np.sqrt(np.nanmean(((estimates - pooled[:, 0]) / pooled[:, 1]) ** 2, axis=1))
         parts.append(f"distance {distances.mean():.2f} (max {distances.max():.2f})")
-        ratios = np.ma.masked_invalid([item["error_ratios"] for item in records])
+        ratios = np.ma.masked_invalid(errors / pooled[:, 1])
         if ratios.count():
             parts.append(f"s.e. ratio {np.ma.median(ratios):.2f}")
     return ", ".join(parts)
@@ -141,6 +159,8 @@ def summarize_case(records: list[dict[str, Any]]) -> str:
 )
 @click.option("--output", "output_file", type=click.File("a"), help="One JSON line per fit.")
 def main(cases, seed_count, first_seed, process_count, output_file, **settings) -> None:
+    if settings["pooled_directory"] is None and MISSPECIFIED_MODELS.keys() & cases:
+        raise click.UsageError("a misspecified case requires --pooled")
     warm_up()
     thread_count = max(process_count // seed_count, 1)
     template = Trial(cases[0], first_seed, thread_count=thread_count, **settings)

@@ -14,6 +14,7 @@ from choiceledger.simulation.generating_model import (
 )
 from choiceledger.simulation.populations import PRESETS, PopulationSpec
 from choiceledger.simulation.travel_models import (
+    CITY_MODEL,
     TOWN_MODEL,
     create_mode,
     draw_town_columns,
@@ -23,6 +24,7 @@ from choiceledger.simulation.travel_models import (
 _TOWN = PRESETS["town"]
 _TOWN_MEDIAN_TRIP_COUNT = 22
 _ROUTE_COUNT = 12
+_COVARIATE_COUNT = 36
 
 
 def _replace_town_coefficients(**coefficients: Coefficient) -> GeneratingModel:
@@ -51,6 +53,58 @@ def _draw_route_columns(generator: np.random.Generator, trip_counts: NDArray[np.
         columns[f"available_{index}"] = generator.random(trip_count) < (1.0 if index < 2 else 0.8)
     return round_columns(columns)
 
+
+def _draw_permit_columns(generator: np.random.Generator, trip_counts: NDArray[np.int64]) -> Columns:
+    has_permit = np.repeat(generator.random(len(trip_counts)) < 0.02, trip_counts)
+    return draw_town_columns(generator, trip_counts) | round_columns({"permit": has_permit})
+
+
+def _draw_misreported_columns(
+    generator: np.random.Generator, trip_counts: NDArray[np.int64]
+) -> Columns:
+    """One cost in a thousand is reported without its decimal point."""
+    columns = draw_town_columns(generator, trip_counts)
+    factors = np.where(generator.random(int(trip_counts.sum())) < 0.001, 10, 1)
+    return columns | {"reported_cost_drive": factors * columns["cost_drive"]}
+
+
+def _draw_wide_columns(generator: np.random.Generator, trip_counts: NDArray[np.int64]) -> Columns:
+    values = generator.standard_normal((_COVARIATE_COUNT, int(trip_counts.sum())))
+    values[1::2] = values[1::2] > 0.5
+    covariates = {f"x{index}": row for index, row in enumerate(values)}
+    return draw_town_columns(generator, trip_counts) | round_columns(covariates)
+
+
+def _extend_town_model(effects: dict[tuple[str, str], float], **fields) -> GeneratingModel:
+    """effects maps (column, mode) to the coefficient of a further term."""
+    names = {key: f"b_{key[0]}_{key[1]}" for key in effects}
+    model = _replace_town_coefficients(**{names[key]: Coefficient(effects[key]) for key in effects})
+    alternatives = tuple(
+        replace(
+            mode,
+            terms=(
+                *mode.terms,
+                *(Term(name, key[0]) for key, name in names.items() if key[1] == mode.name),
+            ),
+        )
+        for mode in model.alternatives
+    )
+    return replace(model, alternatives=alternatives, **fields)
+
+
+def _format_multinomial_logit(model: GeneratingModel) -> str:
+    coefficients = dict.fromkeys(model.coefficients, Coefficient(0))
+    return replace(model, coefficients=coefficients).format_model_text()
+
+
+_WIDE_MODEL = _extend_town_model(
+    {
+        (f"x{index}", mode): ((7 * index + 3 * position) % 11 - 5) / 20
+        for index in range(_COVARIATE_COUNT)
+        for position, mode in enumerate(["transit", "bike", "walk"])
+    },
+    draw_columns=_draw_wide_columns,
+)
 
 _SMALL_MODEL = GeneratingModel(
     coefficients={
@@ -127,4 +181,21 @@ CASES: dict[str, PopulationSpec] = {
     "zero_sd": replace(
         _TOWN, model=_replace_town_coefficients(asc_transit=Coefficient(0.4, 0.0, "normal"))
     ),
+    "rare_attribute": replace(
+        _TOWN,
+        model=_extend_town_model({("permit", "transit"): 0.8}, draw_columns=_draw_permit_columns),
+    ),
+    "wide": replace(_TOWN, model=_WIDE_MODEL, epsilon=20.0),
+    "town_logit": _TOWN,
+    "city_logit": replace(_TOWN, model=CITY_MODEL, trip_count=3_000_000, epsilon=4.0),
+    "misreported_costs": replace(
+        _TOWN, model=replace(TOWN_MODEL, draw_columns=_draw_misreported_columns)
+    ),
+}
+
+# The cases that are fitted with another model than the one that generated them.
+MISSPECIFIED_MODELS = {
+    "town_logit": _format_multinomial_logit(TOWN_MODEL),
+    "city_logit": _format_multinomial_logit(CITY_MODEL),
+    "misreported_costs": _TOWN.model_text.replace("cost_drive", "reported_cost_drive"),
 }

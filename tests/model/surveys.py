@@ -67,10 +67,10 @@ class SurveyModel:
         chosen = long_table[long_table["choice"] == 1].set_index("chid")
         return table.assign(choice=chosen["alt"], resident_id=chosen["id"])
 
-    def read_diaries(self) -> Diaries:
-        if not DATA_DIRECTORY.is_dir():
-            pytest.skip(f"the surveys are not in {DATA_DIRECTORY}")
-        table = self.read_table(DATA_DIRECTORY)
+    def read_diaries(self, directory: Path = DATA_DIRECTORY) -> Diaries:
+        if not directory.is_dir():
+            pytest.skip(f"the surveys are not in {directory}")
+        table = self.read_table(directory)
         owners = table.pop("resident_id")
         assert owners.is_monotonic_increasing
         trip_counts = np.unique(owners, return_counts=True)[1]

@@ -104,6 +104,46 @@ def test_misspecified_model_gets_clustered_standard_errors():
     assert result.standard_errors == pytest.approx(pooled.standard_errors, rel=0.12)
 
 
+def test_outliers_move_the_estimate_toward_the_pooled_one_and_are_named():
+    diaries = generate_binary_diaries()
+    costs = diaries.columns["cost"].copy()
+    costs[:: 50 * TRIP_COUNT] = np.abs(costs[:: 50 * TRIP_COUNT]) + 25
+    diaries = replace(diaries, columns={**diaries.columns, "cost": costs})
+    pooled = fit_pooled_logit(diaries)
+    outlier_effect = pooled.estimates[2] - LOGIT_TRUTH["b_cost"]
+    assert outlier_effect > 7 * pooled.standard_errors[2]
+    results = [run_job(LOGIT_TASK, diaries, 2.0, seed) for seed in range(10)]
+    assert all("b_cost" in result.estimate.warnings[0] for result in results)
+    errors = np.array([result.parameters[2] - pooled.estimates[2] for result in results])
+    assert abs(errors.mean()) < outlier_effect / 2
+    assert np.sqrt(np.mean((errors / [item.standard_errors[2] for item in results]) ** 2)) < 2
+
+
+def test_attribute_of_few_residents_is_estimated():
+    diaries = generate_binary_diaries()
+    is_holder = np.arange(diaries.trip_count) < 0.03 * diaries.trip_count
+    diaries = replace(diaries, columns={**diaries.columns, "permit": is_holder.astype(float)})
+    task = FitTask(create_logit_text("b_permit = {}", " + b_permit * permit"))
+    pooled = fit_pooled(parse_model(task.model_text), diaries, thread_count=1)
+    for seed in range(5):
+        result = run_job(task, diaries, 3.0, seed)
+        assert result.estimate.warnings == ()
+        assert abs(result.parameters[-1] - pooled.estimates[-1]) < 2.5 * result.standard_errors[-1]
+        assert 0.9 < result.standard_errors[-1] / pooled.standard_errors[-1] < 4
+
+
+@pytest.mark.parametrize(("model_filter", "expected_share"), [("1", 1 / 3), ("choice < 2", 0)])
+def test_unusable_trips_are_reported_unless_the_filter_excludes_them(model_filter, expected_share):
+    diaries = generate_binary_diaries()
+    choices = np.where(np.arange(diaries.trip_count) % 3, diaries.columns["choice"], 2)
+    diaries = replace(diaries, columns={**diaries.columns, "choice": choices})
+    task = FitTask(f'filter = "{model_filter}"\n{LOGIT_TASK.model_text}')
+    estimate = run_job(task, diaries, 3.0, 0).estimate
+    share, noise = estimate.statistics["unusable_trip_share"]
+    assert abs(share - expected_share) < 4 * noise < 0.04
+    assert ["trips were left out" in text for text in estimate.warnings] == [True][: share > 0.1]
+
+
 def test_ample_budget_reproduces_the_pooled_fit_and_its_statistics():
     diaries = generate_binary_diaries()
     pooled = fit_pooled_logit(diaries)
@@ -202,13 +242,19 @@ def test_too_few_iterations_are_not_converged(iteration_count):
 
 
 def test_many_iterations_are_as_precise_as_the_default():
-    diaries = generate_binary_diaries()
-    default = run_job(LOGIT_TASK, diaries, 1.0, 0)
-    result = run_job(FitTask(LOGIT_TASK.model_text, 600), diaries, 1.0, 0)
-    assert len(result.steps) == 600
-    assert result.estimate.converged
-    assert result.standard_errors == pytest.approx(default.standard_errors, rel=0.1)
-    assert measure_distance(result, fit_pooled_logit(diaries)) < 1.5
+    """A single fit's standard errors vary with the noise in its tails, so medians are compared."""
+    diaries, task = generate_binary_diaries(), FitTask(LOGIT_TASK.model_text, 300)
+    defaults, results = (
+        [run_job(item, diaries, 3.0, seed) for seed in range(5)] for item in (LOGIT_TASK, task)
+    )
+    default_errors, errors = (
+        np.median([item.standard_errors for item in items], axis=0) for items in (defaults, results)
+    )
+    assert errors == pytest.approx(default_errors, rel=0.1)
+    for result in results:
+        assert len(result.steps) == 300
+        assert result.estimate.converged
+        assert measure_distance(result, fit_pooled_logit(diaries)) < 0.7
 
 
 def test_generous_budget_is_left_partly_unspent():

@@ -11,15 +11,13 @@ import msgspec
 import numpy as np
 
 from choiceledger.search.arrays import FloatArray, limit_row_norms
+from choiceledger.search.coordinates import SpreadMap
 from choiceledger.search.records import StepResult
 
 # The centres of the histogram bins of the scale query, as natural logarithms.
 SCALE_BIN_CENTRES = np.arange(-10.5, 14.0, 1.5)
 TRIP_BIN_CENTRES = np.arange(len(SCALE_BIN_CENTRES)) / 2
-# The tail block counts residents whose root mean square slope exceeds each of these.
-TAIL_THRESHOLDS = np.array([1.4, 2.0, 2.8, 4.0, 5.6])
-# The lower edges of the bins of the extremes block.
-AXIS_THRESHOLDS = np.array([4.0, 7.0, 14.0])
+TAIL_MAGNITUDE = 1.8
 
 # In a probe query, candidate 1 is both the move and the centre of the probes. The slope probes
 # follow it, and then the curvature probes. Radii are in standard errors of a single resident.
@@ -43,43 +41,48 @@ class Block(msgspec.Struct, frozen=True, array_like=True):
     amplitude: float
 
 
-class ScaleStatistic(msgspec.Struct, frozen=True, tag="scale/1"):
-    """Block `histograms`: the resident's spread of each attribute, and then the trip count."""
+class ScaleStatistic(msgspec.Struct, frozen=True, tag="scale/2"):
+    """What the search needs before it can place a probe.
+
+    Blocks:
+        histograms: the resident's spread of each attribute, and then the trip count.
+        unusable: the share of the resident's trips that the model cannot use, minus a half.
+    """
 
     blocks: tuple[Block, ...]
 
 
-class ProbeStatistic(msgspec.Struct, frozen=True, tag="probe/1"):
+class ProbeStatistic(msgspec.Struct, frozen=True, tag="probe/2"):
     """Derivatives of the resident's log-likelihood at the centre, by finite differences.
 
     Blocks, in any selection:
         gain: the centre's gain over the incumbent.
-        slopes: one per slope probe, times slope_weights, and a word that fills the block's bound.
+        slopes: one per slope probe.
+        coded_slopes: the same in the radial code.
+        tail: +-1, for whether the root mean square of the slopes exceeds TAIL_MAGNITUDE.
         products: the lower triangle of the slopes' outer product, with its Frobenius norm.
         curvature_level: the resident's curvatures as a multiple of expected_curvatures, minus 1.
         curvature_shape: what that multiple leaves unexplained, one word per curvature probe.
-        tail: +-1 for each of TAIL_THRESHOLDS.
-        extremes: a 1 at (probe, sign, bin) for the largest slope, in slope_units.
         likelihoods: the null log-likelihood plus NULL_OFFSET times the block's bound, and the
             centre's log-likelihood minus the null one.
 
     Attributes:
-        variance_offsets: defines the `Coordinates` of the derivatives.
+        spread_maps: define the `Coordinates` of the derivatives.
+        slope_axes: for each slope probe, the index of its whitened axis.
         is_exact: whether to avoid the kernel's approximation of curvatures, at 5 times the cost.
     """
 
     blocks: tuple[Block, ...]
     phase: str
-    variance_offsets: tuple[float, ...]
+    spread_maps: tuple[SpreadMap, ...]
     draw_count: int
     is_exact: bool
-    slope_weights: tuple[float, ...]
-    slope_units: tuple[float, ...]
+    slope_axes: tuple[int, ...]
     expected_curvatures: tuple[float, ...]
 
     @property
     def slope_count(self) -> int:
-        return len(self.slope_weights)
+        return len(self.slope_axes)
 
 
 class GainStatistic(msgspec.Struct, frozen=True, tag="gain/1"):

@@ -6,16 +6,15 @@ from numpy.typing import NDArray
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.likelihood import LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
-from choiceledger.search.arrays import FloatArray, limit_row_norms
+from choiceledger.search.arrays import FloatArray
 from choiceledger.search.coordinates import Coordinates
 from choiceledger.search.fit_statistics import (
-    AXIS_THRESHOLDS,
     CENTRE_INDEX,
     CURVATURE_RADIUS,
     NULL_OFFSET,
     SCALE_BIN_CENTRES,
     SLOPE_RADIUS,
-    TAIL_THRESHOLDS,
+    TAIL_MAGNITUDE,
     TRIP_BIN_CENTRES,
     GainStatistic,
     ProbeStatistic,
@@ -24,6 +23,7 @@ from choiceledger.search.fit_statistics import (
     pack_blocks,
 )
 from choiceledger.search.probes import compute_probe_coefficients
+from choiceledger.search.radial_code import encode_slopes
 from choiceledger.search.records import FitTask, QueryPlan
 
 Rows = NDArray[np.int64]
@@ -44,7 +44,10 @@ class FitVectorSource:
         with np.errstate(all="ignore"):
             match statistic:
                 case ScaleStatistic():
-                    values = {"histograms": self._compute_histograms(rows)}
+                    values = {
+                        "histograms": self._compute_histograms(rows),
+                        "unusable": self._compute_unusable_shares(rows) - 0.5,
+                    }
                 case GainStatistic():
                     scores = self._evaluator.score_candidates(candidates, rows)
                     values = {"gains": scores.differences[:, 1:].astype(np.float64)}
@@ -59,6 +62,13 @@ class FitVectorSource:
             [_assign_bins(spreads, SCALE_BIN_CENTRES), _assign_bins(trip_counts, TRIP_BIN_CENTRES)]
         )
 
+    def _compute_unusable_shares(self, rows: Rows) -> FloatArray:
+        """Trips that the model's filter excludes are neither usable nor unusable."""
+        evaluator = self._evaluator
+        counts = (evaluator.skipped_trip_counts - evaluator.filtered_trip_counts)[rows]
+        shares: FloatArray = counts / np.maximum(counts + evaluator.trip_counts[rows], 1)
+        return shares
+
     def _compute_probe_blocks(
         self, statistic: ProbeStatistic, candidates: FloatArray, rows: Rows
     ) -> dict[str, FloatArray]:
@@ -70,10 +80,16 @@ class FitVectorSource:
         differences = scores.differences.astype(np.float64)
         probe_differences = differences[:, 1:-1]
         bounds = {block.name: block.bound for block in statistic.blocks}
-        values = {"gain": -differences[:, -1]}
-        if "slopes" in bounds:
-            slopes = probe_differences[:, : statistic.slope_count] / SLOPE_RADIUS
-            values |= _compute_slope_blocks(statistic, bounds, slopes)
+        slopes = probe_differences[:, : statistic.slope_count] / SLOPE_RADIUS
+        values = {"gain": -differences[:, -1], "slopes": slopes}
+        if "coded_slopes" in bounds:
+            values["coded_slopes"] = encode_slopes(slopes, bounds["coded_slopes"])
+        if "tail" in bounds:
+            values["tail"] = np.sign(np.mean(slopes**2, axis=1) - TAIL_MAGNITUDE**2)
+        if "products" in bounds:
+            left, right = np.tril_indices(statistic.slope_count)
+            weights = np.where(left == right, 1.0, np.sqrt(2))
+            values["products"] = slopes[:, left] * slopes[:, right] * weights
         if "curvature_shape" in bounds:
             values |= _compute_curvature_blocks(statistic, candidates, probe_differences)
         if "likelihoods" in bounds:
@@ -93,38 +109,10 @@ def _assign_bins(values: NDArray[np.number], log_centres: FloatArray) -> FloatAr
     return np.where(values[..., None] > 0, np.maximum(1 - distances, 0), 0.0)
 
 
-def _compute_slope_blocks(
-    statistic: ProbeStatistic, bounds: dict[str, float], slopes: FloatArray
-) -> dict[str, FloatArray]:
-    weighted = slopes * statistic.slope_weights
-    clipped = limit_row_norms(weighted, bounds["slopes"])
-    # A resident below the bound has unused norm, which carries the squared norm at no cost.
-    slack = bounds["slopes"] - np.sum(clipped**2, axis=1) / bounds["slopes"]
-    values = {"slopes": np.column_stack([clipped, slack])}
-    if "products" in bounds:
-        left, right = np.tril_indices(statistic.slope_count)
-        weights = np.where(left == right, 1.0, np.sqrt(2))
-        values["products"] = slopes[:, left] * slopes[:, right] * weights
-    if "tail" in bounds:
-        magnitudes = np.sqrt(np.mean(weighted**2, axis=1, keepdims=True))
-        values["tail"] = np.where(magnitudes > TAIL_THRESHOLDS, 1.0, -1.0)
-        values["extremes"] = _mark_extremes(slopes / statistic.slope_units)
-    return values
-
-
-def _mark_extremes(slopes: FloatArray) -> FloatArray:
-    rows, probes = np.arange(len(slopes)), np.abs(slopes).argmax(axis=1)
-    extremes = slopes[rows, probes]
-    bins = np.searchsorted(AXIS_THRESHOLDS, np.abs(extremes)) - 1
-    marks = np.zeros((*slopes.shape, 2, len(AXIS_THRESHOLDS)))
-    marks[rows, probes, (extremes > 0).astype(int), bins] = bins >= 0
-    return marks
-
-
 def _compute_curvature_blocks(
     statistic: ProbeStatistic, candidates: FloatArray, differences: FloatArray
 ) -> dict[str, FloatArray]:
-    points = Coordinates(np.array(statistic.variance_offsets)).convert_to_points(candidates)
+    points = Coordinates(statistic.spread_maps, candidates.shape[1]).convert_to_points(candidates)
     offsets = points[CENTRE_INDEX + 1 :] - points[CENTRE_INDEX]
     slope_count = statistic.slope_count
     coefficients = compute_probe_coefficients(offsets[:slope_count], offsets[slope_count:])

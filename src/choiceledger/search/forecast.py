@@ -4,8 +4,6 @@ import math
 
 import msgspec
 
-from choiceledger.search.arrays import RunningMean
-from choiceledger.search.fit_statistics import TAIL_THRESHOLDS
 from choiceledger.search.records import JobContext
 from choiceledger.search.schedule import Schedule
 
@@ -39,7 +37,7 @@ def forecast_fit(
     """Follow the schedule's own allocations through a typical number of queries."""
     schedule = Schedule(context, parameter_count)
     approach_count = _TYPICAL_APPROACH_COUNT * schedule.sweep_length
-    calibration_count = round(schedule.count_calibrations(is_curvature_known=True))
+    calibration_count = schedule.sweep_length * round(schedule.count_calibrations(True))
     remaining_units = int(0.99 * context.rho_units)
     for _ in range(approach_count):
         remaining_units -= schedule.allocate_approach(1.0, remaining_units).rho_units
@@ -47,12 +45,10 @@ def forecast_fit(
         remaining_units -= schedule.allocate_calibration(
             1.0, calibration_count - index, remaining_units
         ).rho_units
-    unknown_tail = RunningMean(len(TAIL_THRESHOLDS))
-    refinement = schedule.plan_refinement(unknown_tail, _TYPICAL_QUERY_VARIANCE, remaining_units)
-    # The longer reach of standard deviations and the error of the curvature add about a third.
-    variance = 1.35 * refinement.clip.noise_variance + refinement.clip.bias_variance
-    variance += _TYPICAL_QUERY_VARIANCE / refinement.query_count
-    required_count = 2 + approach_count + calibration_count + refinement.query_count
+    sweep_count = schedule.count_refinements(_TYPICAL_QUERY_VARIANCE)
+    # The tails of standard deviations and the error of the curvature add about a third.
+    variance = 1.35 * schedule.noise_variance + _TYPICAL_QUERY_VARIANCE / sweep_count
+    required_count = 2 + approach_count + calibration_count + sweep_count * schedule.sweep_length
     warnings = []
     if variance / context.resident_count > _MAX_RELIABLE_NOISE**2:
         warnings.append(
@@ -60,7 +56,7 @@ def forecast_fit(
         )
     if iteration_count is not None and iteration_count < required_count:
         warnings.append(f"{iteration_count} iterations may be too few; expect {required_count}")
-    reserved_units = int(refinement.reserved_units)
+    reserved_units = int((1 - schedule.refinement_share) * remaining_units)
     unspent_units = reserved_units - schedule.allocate_final(1.0, 1.0, reserved_units).rho_units
     return Forecast(
         iteration_count=iteration_count or required_count,

@@ -20,9 +20,9 @@ class ProductFilter:
         slope_bound: about the largest whitened slope that the last release left unclipped.
     """
 
-    def __init__(self, matrix: FloatArray) -> None:
+    def __init__(self, matrix: FloatArray, is_sparse: NDArray[np.bool_]) -> None:
         self.matrix = matrix
-        self.variances = np.zeros_like(matrix)
+        self.variances = np.diag(1.0 * is_sparse)
         self.widen_variances(0.3**2)
         self.error = self.slope_bound = math.inf
         self._clipping_error = 0.0
@@ -38,7 +38,7 @@ class ProductFilter:
         return float(self.variances.mean()) + self._clipping_error**2
 
     def absorb_products(
-        self, directions: FloatArray, axes: NDArray[np.intp], products: Measurement
+        self, directions: FloatArray, axes: list[int], products: Measurement
     ) -> None:
         """directions has one row per slope, along the whitened axis with that index in axes."""
         count = len(directions)
@@ -67,7 +67,9 @@ class ProductFilter:
         change = (eigenvectors * eigenvalues) @ eigenvectors.T
         dual_directions = np.linalg.solve(predicted, directions @ self.matrix)
         self.matrix = self.matrix + dual_directions.T @ change @ dual_directions
-        self.variances[block] *= 1 - gains
+        # The next whitening magnifies the error of an axis that has just shrunk.
+        shrinkages = np.clip(1 + np.diag(change) / np.diag(predicted), 0.25, 1)
+        self.variances[block] *= (1 - gains) / np.outer(shrinkages, shrinkages)
         self.slope_bound = 0.9 * math.sqrt(products.bound)
         # Clipping lowers the heavy-tailed axes more than the others, by about this much.
         self._clipping_error = 0.15 * math.sqrt(min(12 / count, 1)) * count / products.bound

@@ -19,7 +19,7 @@ class Phase(StrEnum):
     FINAL = "final"
 
 
-# Phase -> the unsettled queries that it tolerates, and the part of a fixed iteration count by
+# Phase -> the unsettled sweeps that it tolerates, and the part of a fixed iteration count by
 # which it must end.
 _MAX_UNSETTLED_COUNTS = {Phase.APPROACH: 60, Phase.CALIBRATE: 40, Phase.REFINE: 20}
 _DEADLINES = {Phase.APPROACH: 0.55, Phase.CALIBRATE: 0.8}
@@ -33,19 +33,18 @@ _PROGRESS_SPANS = {
 
 
 class PhaseTracker:
-    """Counts queries. One is settled if it agreed with the surrogate and left little to do.
+    """Counts sweeps. One is settled if it agreed with the surrogate and left little to do.
 
     Attributes:
         step_count: the recorded steps of the job, the scale query included.
-        query_count, settled_count: within the current phase, or the refine phase after it ends.
+        sweep_count, settled_count: within the current phase, or the refine phase after it ends.
     """
 
-    def __init__(self, iteration_count: int | None, sweep_length: int) -> None:
+    def __init__(self, iteration_count: int | None) -> None:
         self.phase = Phase.APPROACH
         self.step_count = 1
-        self.query_count = self.settled_count = 0
+        self.sweep_count = self.settled_count = 0
         self._iteration_count = iteration_count
-        self._sweep_length = sweep_length
 
     def precedes(self, phase: Phase) -> bool:
         return list(Phase).index(self.phase) < list(Phase).index(phase)
@@ -54,25 +53,21 @@ class PhaseTracker:
         is_last = self.step_count + 1 == self._iteration_count or remaining_units <= 1
         return Phase.FINAL if is_last else self.phase
 
-    def count_remaining_refinements(self, required_count: int) -> int:
-        """Return the number of queries over which to spread the rest of the refinement budget."""
-        if self._iteration_count is not None:
-            return self._iteration_count - 1 - self.step_count
-        # Until a query has settled, the surrogate may turn out to need many more.
+    def count_remaining_sweeps(self, required_count: float) -> float:
+        # Until a sweep has settled, the surrogate may turn out to need many more.
         return max(required_count - self.settled_count, 1) + (self.settled_count == 0)
 
-    def record_query(self, is_settled: bool, required_count: float) -> bool:
-        """Count a query, and return whether it ended a phase that needs required_count settled."""
-        self.step_count += 1
-        self.query_count += 1
+    def record_sweep(self, is_settled: bool, required_count: float) -> bool:
+        """Count a sweep, and return whether it ended a phase that needs required_count settled."""
+        self.sweep_count += 1
         self.settled_count += is_settled
         if self.phase is Phase.REFINE and self._iteration_count is not None:
             return False
-        unsettled_limit = _MAX_UNSETTLED_COUNTS[self.phase] * self._sweep_length
+        unsettled_limit = _MAX_UNSETTLED_COUNTS[self.phase]
         deadline = _DEADLINES.get(self.phase, 1.0) * (self._iteration_count or math.inf)
         if (
             self.settled_count < required_count
-            and self.query_count - self.settled_count < unsettled_limit
+            and self.sweep_count - self.settled_count < unsettled_limit
             and self.step_count < deadline
         ):
             return False
@@ -82,11 +77,11 @@ class PhaseTracker:
     def advance_phase(self) -> None:
         self.phase = list(Phase)[list(Phase).index(self.phase) + 1]
         if self.phase is not Phase.FINAL:
-            self.query_count = self.settled_count = 0
+            self.sweep_count = self.settled_count = 0
 
     def estimate_progress(self) -> float:
         """Return a fraction below 1 that never falls."""
         if self._iteration_count is not None:
             return self.step_count / self._iteration_count
         start, stop = _PROGRESS_SPANS[self.phase]
-        return stop - (stop - start) / (1 + self.query_count / 4)
+        return stop - (stop - start) / (1 + self.sweep_count / 4)

@@ -9,6 +9,8 @@ import math
 
 import numpy as np
 
+from choiceledger.model.design import build_terms
+from choiceledger.model.structure import Model
 from choiceledger.search.arrays import FloatArray, compute_quadratic_forms, compute_whitening
 from choiceledger.search.fit_statistics import CURVATURE_RADIUS, SLOPE_RADIUS
 from choiceledger.search.records import CANDIDATE_COUNT
@@ -29,15 +31,25 @@ def count_sweep_queries(parameter_count: int) -> int:
     return math.ceil(parameter_count / _MAX_SLOPE_COUNT)
 
 
-def create_slope_offsets(scales: Scales, axes: FloatArray, seed: int, index: int) -> FloatArray:
-    """Return the offsets, one per row, of the index-th query's slope probes along axes."""
-    sweep_index, position = divmod(index, count_sweep_queries(len(axes)))
-    # Each sweep groups the axes anew, so that every pair meets in some query's products.
-    order = np.random.default_rng([seed, 0, sweep_index]).permutation(len(axes))
-    count = count_slope_probes(len(axes))
-    selected = np.sort(np.roll(order, -position * count)[:count])
+def create_slope_offsets(scales: Scales, axes: FloatArray, sweep_index: int) -> FloatArray:
+    """Return the offset of the slope probe along each row of axes."""
     # Alternating signs cancel what remains of the error of a one-sided difference.
-    return _limit_offsets(scales, (-1) ** sweep_index * SLOPE_RADIUS * axes[selected])
+    return _limit_offsets(scales, (-1) ** sweep_index * SLOPE_RADIUS * axes)
+
+
+def select_axes(model: Model, seed: int, sweep_index: int, position: int) -> list[int]:
+    """Return the indices of the axes that the query at position in its sweep probes."""
+    axis_count = len(model.parameters)
+    # Each sweep groups the axes anew, so that every pair meets in some query's products.
+    order = np.random.default_rng([seed, 0, sweep_index]).permutation(axis_count)
+    if sweep_index % 3 < 2:
+        # The strongest collinearity is between an alternative's constant and its other terms.
+        terms = build_terms(model)
+        alternatives = np.zeros(terms.coefficient_count)
+        alternatives[terms.coefficients] = terms.alternatives
+        order = order[np.argsort(alternatives[terms.parameter_coefficients[order]], kind="stable")]
+    count = count_slope_probes(axis_count)
+    return sorted(np.roll(order, -position * count)[:count].tolist())
 
 
 def create_curvature_offsets(

@@ -1,7 +1,7 @@
 """A fit's first query finds the units of the attributes, and from them the starting point."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,13 +9,14 @@ from numpy.typing import NDArray
 from choiceledger.model.structure import Model
 from choiceledger.search.arrays import FloatArray, invert_information, unpack_triangle
 from choiceledger.search.budget import BlockRequest, allocate_blocks, create_plan, round_candidates
-from choiceledger.search.coordinates import Coordinates
+from choiceledger.search.coordinates import Coordinates, SpreadMap
 from choiceledger.search.fit_statistics import (
     SCALE_BIN_CENTRES,
     TRIP_BIN_CENTRES,
     Measurement,
     ScaleStatistic,
 )
+from choiceledger.search.frame import Frame
 from choiceledger.search.records import FitTask, JobContext, QueryPlan
 
 # A starting coefficient or standard deviation moves the utility of a typical trip by this much.
@@ -36,7 +37,7 @@ class Scales:
         units: a change that alters a typical utility by about 1, or a lognormal coefficient or a
             variance by a factor of e.
         is_logarithmic: whether the coordinate is a logarithm.
-        is_sigma: whether the parameter is the spread of a lognormal coefficient.
+        holder_shares: roughly, the residents for whom the attribute varies across alternatives.
         is_scale_known: whether enough residents have the attribute to show through the noise.
         information: a rough guess of one resident's information about each coordinate alone.
     """
@@ -48,10 +49,29 @@ class Scales:
     units: FloatArray
     is_logarithmic: NDArray[np.bool_]
     information: FloatArray
-    is_sigma: NDArray[np.bool_]
+    holder_shares: FloatArray
     is_scale_known: NDArray[np.bool_]
     trip_count: float
     long_trip_count: float
+
+    @property
+    def holder_variances(self) -> FloatArray:
+        """The variance of the slopes along each axis that gives its holders usual slopes."""
+        return np.minimum(0.65 * (len(self.start) + 2) * self.holder_shares, 1)
+
+    def create_frame(self, information: FloatArray) -> Frame:
+        variances = self.holder_variances
+        # If the holders are fewer than assumed, clipping makes the information fall with every
+        # query. So their axis is at most twice as long as the guess for one holder implies.
+        limits = 2.6 * (len(variances) + 2) * np.diag(information) / self.information
+        return Frame(information, np.where(variances < 1, np.minimum(variances, limits), 1))
+
+    def change_coordinates(self, coordinates: Coordinates) -> "Scales":
+        """coordinates must have the same derivatives as the present ones near the estimate."""
+        lower, upper, start = coordinates.convert_to_points(
+            self.coordinates.convert_to_parameters(np.array([self.lower, self.upper, self.start]))
+        )
+        return replace(self, coordinates=coordinates, lower=lower, upper=upper, start=start)
 
 
 def propose_scale_query(
@@ -59,8 +79,11 @@ def propose_scale_query(
 ) -> QueryPlan:
     histogram_count = len(model.parameters) + 1
     word_count = histogram_count * len(SCALE_BIN_CENTRES)
-    request = BlockRequest("histograms", word_count, math.sqrt(histogram_count), 0.02, 1e-3)
-    allocation = allocate_blocks(context, [request], 0.025 * remaining_units)
+    requests = [
+        BlockRequest("histograms", word_count, math.sqrt(histogram_count), 0.02, 1e-3),
+        BlockRequest("unusable", 1, 0.5, 0.004, 1e-4, max_share=0.003),
+    ]
+    allocation = allocate_blocks(context, requests, 0.025 * remaining_units)
     candidates = round_candidates(model, incumbent[None])
     return create_plan(candidates, ScaleStatistic(allocation.blocks), allocation.rho_units)
 
@@ -70,10 +93,11 @@ def estimate_scales(model: Model, task: FitTask, histograms: Measurement) -> Sca
     trip_count, long_trip_count = _summarize_trip_counts(trip_masses, histograms.noise)
 
     count = len(model.parameters)
-    start, units, offsets, information = np.zeros((4, count))
+    start, units, information = np.zeros((3, count))
+    spread_maps = []
     random_names = {item.location.name for item in model.random_coefficients}
     peaks = [_locate_peak(masses, histograms.noise) for masses in spread_masses]
-    for index, (parameter, peak) in enumerate(zip(model.parameters, peaks, strict=True)):
+    for index, (parameter, (peak, _)) in enumerate(zip(model.parameters, peaks, strict=True)):
         # An attribute that too few residents have is most often an indicator.
         spread = peak or 0.4 / (parameter.scale or 1.0)
         is_lognormal = parameter.kind in ("mu", "sigma")
@@ -83,7 +107,7 @@ def estimate_scales(model: Model, task: FitTask, histograms: Measurement) -> Sca
         units[index] = 1.0 if is_lognormal or parameter.is_spread else unit
         if parameter.is_spread:
             # Near a variance of zero, the longest diaries hold most of the information.
-            offsets[index] = own_variance / 6
+            spread_maps.append(SpreadMap(index, own_variance / 6))
             start[index], information[index] = start_sd, 0.3
         else:
             start[index] = math.log(_START_UTILITY / spread) if is_lognormal else 0.0
@@ -92,7 +116,7 @@ def estimate_scales(model: Model, task: FitTask, histograms: Measurement) -> Sca
             start[index] = parameter.value
         start[index] = task.start_values.get(parameter.name, start[index])
 
-    coordinates = Coordinates(offsets)
+    coordinates = Coordinates(tuple(spread_maps), count)
     return Scales(
         coordinates=coordinates,
         lower=coordinates.convert_to_points(model.lower_bounds),
@@ -101,8 +125,8 @@ def estimate_scales(model: Model, task: FitTask, histograms: Measurement) -> Sca
         units=units,
         is_logarithmic=np.array([item.kind in ("sd", "mu", "sigma") for item in model.parameters]),
         information=information,
-        is_sigma=np.array([item.kind == "sigma" for item in model.parameters]),
-        is_scale_known=np.array([peak is not None for peak in peaks]),
+        holder_shares=np.array([share for _, share in peaks]),
+        is_scale_known=np.array([peak is not None for peak, _ in peaks]),
         trip_count=trip_count,
         long_trip_count=long_trip_count,
     )
@@ -118,22 +142,26 @@ def _summarize_trip_counts(masses: FloatArray, noise: float) -> tuple[float, flo
     return math.exp(mean), math.exp(mean + max(3.3 * math.sqrt(variance), 0.3))
 
 
-def _locate_peak(masses: FloatArray, noise: float) -> float | None:
-    """Return the geometric mean around the fullest pair of bins, or None if noise hides it."""
+def _locate_peak(masses: FloatArray, noise: float) -> tuple[float | None, float]:
+    """Return the geometric mean around the fullest pair of bins, and the mass there.
+
+    If noise hides the peak, return None and a mass that it would hide.
+    """
     pair_masses = masses[:-1] + masses[1:]
     peak_index = int(pair_masses.argmax())
     if pair_masses[peak_index] <= max(_SIGNIFICANCE * math.sqrt(2) * noise, 1e-6):
-        return None
+        return None, min(max(1.5 * noise, 1e-6), 1.0)
     window = slice(max(peak_index - 1, 0), peak_index + 3)
     weights = np.maximum(masses[window] - noise, 0)
-    return math.exp(weights @ SCALE_BIN_CENTRES[window] / weights.sum())
+    share = min(float(weights.sum()) + 2 * noise, 1.0)
+    return math.exp(weights @ SCALE_BIN_CENTRES[window] / weights.sum()), share
 
 
 def create_start_information(
     model: Model, task: FitTask, scales: Scales, resident_count: int
 ) -> FloatArray:
     """Return the guess of one resident's information matrix, from an earlier fit if given."""
-    information = np.diag(scales.information)
+    information = np.diag(scales.information * np.clip(2 * scales.holder_shares, 0.03, 1))
     covariance = unpack_triangle(np.frombuffer(task.start_covariance, "<f8"))
     if len(covariance) == 0 or not np.isfinite(covariance).all():
         return information

@@ -6,62 +6,76 @@ is 1. The values were tuned on the populations of benchmarks/population_cases.py
 """
 
 import math
-from dataclasses import dataclass
 
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.search.arrays import RunningMean
 from choiceledger.search.budget import Allocation, BlockRequest, allocate_blocks, compute_sum_noise
-from choiceledger.search.clip_choice import ClipChoice, choose_clip
 from choiceledger.search.curvature import MAX_OBSERVATION_COUNT
-from choiceledger.search.fit_statistics import (
-    AXIS_THRESHOLDS,
-    NULL_OFFSET,
-    TAIL_THRESHOLDS,
-)
+from choiceledger.search.fit_statistics import NULL_OFFSET, Measurement
 from choiceledger.search.phases import Phase
 from choiceledger.search.probes import PROBE_COUNT, count_slope_probes, count_sweep_queries
+from choiceledger.search.radial_code import WORDS_PER_AXIS
 from choiceledger.search.records import JobContext
 
 _CALIBRATION_COUNT = 4
 _FINAL_SHARE = 0.03
 # The typical part of the budget that goes to slopes in the calibration and the refinement.
-_SLOPE_SHARE = 0.65
+_SLOPE_SHARE = 0.7
 # These parts of the job's budget are out of reach of the approach and of the calibration.
 _APPROACH_RESERVE = 0.62
 _CALIBRATION_RESERVE = 0.25
 # Noise of this many sampling standard errors widens an interval by half a percent, so a budget
 # that allows less is left partly unspent.
 _SUFFICIENT_NOISE = 0.1
+_NEGLIGIBLE_NOISE = 0.003
 # A budget this large (epsilon 75) protects nobody, so it is a request for precision.
 _AMPLE_RHO_UNITS = 30 / RHO_UNIT
+_TYPICAL_TAIL_SHARE = 0.05
 _MIN_REFINEMENT_COUNT = 4
 _MAX_REFINEMENT_COUNT = 48
-
-
-@dataclass(frozen=True)
-class Refinement:
-    """The plan for the refine phase.
-
-    Attributes:
-        sum_noise: in the total of all its queries, for a clip norm of 1.
-        reserved_units: the part of the budget that the phase leaves.
-    """
-
-    clip: ClipChoice
-    query_count: int
-    sum_noise: float
-    reserved_units: float
 
 
 class Schedule:
     """Sizes each phase's queries from the cohort size, the parameter count and the budget."""
 
-    def __init__(self, context: JobContext, parameter_count: int) -> None:
+    def __init__(
+        self, context: JobContext, parameter_count: int, lowest_variance: float = 1.0
+    ) -> None:
+        """lowest_variance is that of the slopes along the shortest axis of the frame."""
+        self._lowest_variance = lowest_variance
         self._context = context
         self._parameter_count = parameter_count
         self._slope_count = count_slope_probes(parameter_count)
         self.sweep_length = count_sweep_queries(parameter_count)
         self._is_ample = context.rho_units >= _AMPLE_RHO_UNITS
+        # The noise in a mean slope over the whole job, in sampling standard errors per unit bound.
+        unit_noise = compute_sum_noise(
+            context, _SLOPE_SHARE * context.rho_units / self.sweep_length
+        ) / math.sqrt(context.resident_count)
+        magnitude = max(1.9 * (2 * unit_noise * math.sqrt(self._slope_count)) ** -0.13, 1.4)
+        bound = max(magnitude * math.sqrt(self._slope_count + 1.4), _NEGLIGIBLE_NOISE / unit_noise)
+        # No resident holds more than all the information.
+        self._slope_bound = min(bound, math.sqrt(context.resident_count))
+        self._tail_shares = RunningMean(1)
+        self.tail_ratio = 1.0
+        self.noise_variance = (unit_noise * self._slope_bound) ** 2
+        # The part of the budget left after the calibration that the refinement spends.
+        self.refinement_share = 1 - _FINAL_SHARE
+        if self._is_ample:
+            # The rest is for the log-likelihood, which has no standard error to hide its noise in.
+            self.refinement_share = 0.6
+        elif self.noise_variance < _SUFFICIENT_NOISE**2:
+            fraction = max(self.noise_variance / _SUFFICIENT_NOISE**2, 0.1)
+            self.refinement_share *= fraction
+            self.noise_variance /= fraction
+
+    def absorb_tail(self, tail: Measurement) -> None:
+        """Adapt the bound of the coded slopes to the share of residents with large slopes."""
+        shares = self._tail_shares
+        shares.add((tail.means + 1) / 2, tail.noise / 2)
+        trust = 0.03**2 / (0.03**2 + shares.noise**2)
+        ratio = 1 + trust * (shares.means[0] / _TYPICAL_TAIL_SHARE - 1)
+        self.tail_ratio = min(max(ratio, 0.0), 3.0)
 
     def choose_draw_count(self, phase: Phase, trip_count: float) -> int:
         """Return the minimum, unless the budget is ample and the data set is small."""
@@ -75,22 +89,30 @@ class Schedule:
         return self._is_ample and phase is Phase.CALIBRATE
 
     def count_calibrations(self, is_curvature_known: bool) -> float:
-        """Return the number of settled calibration queries that the standard errors need."""
-        minimum = _CALIBRATION_COUNT * self.sweep_length**2
+        """Return the number of settled calibration sweeps that the standard errors need."""
+        minimum = _CALIBRATION_COUNT * self.sweep_length
         if is_curvature_known:
             return minimum
         unknown_count = math.comb(self._parameter_count + 1, 2)
         observation_count = min(1.3 * unknown_count, MAX_OBSERVATION_COUNT)
-        return max(minimum, observation_count / (PROBE_COUNT - self._slope_count))
+        probe_count = self.sweep_length * (PROBE_COUNT - self._slope_count)
+        return max(minimum, observation_count / probe_count)
 
-    def compute_slope_bound(self, magnitude: float) -> float:
-        return magnitude * math.sqrt(self._slope_count)
+    def count_refinements(self, query_variance: float) -> int:
+        """Return the number of settled sweeps of the refine phase.
+
+        Args:
+            query_variance: what simulation and absent residents add to one query's slopes,
+                relative to the sampling variance. Only more queries average it out.
+        """
+        sweep_count = math.ceil(query_variance / max(self.noise_variance / 10, 0.03**2))
+        return min(max(sweep_count, _MIN_REFINEMENT_COUNT), _MAX_REFINEMENT_COUNT)
 
     def allocate_approach(self, step_length: float, remaining_units: int) -> Allocation:
         size = self._slope_count
         requests = [
             BlockRequest("gain", 1, 3 * step_length, 0.15 * step_length, 1e-5, 4, 0.001),
-            BlockRequest("slopes", size + 1, 1.5 * size**0.5, 0.15 / size**0.5, 2e-4, 4, 0.007),
+            BlockRequest("slopes", size, 1.5 * size**0.5, 0.15 / size**0.5, 2e-4, 4, 0.007),
             self._request_products(1.7, 0.5 / size**0.5, 1e-3, 0.009),
             BlockRequest("curvature_level", 1, 3, 0.1, 2e-5, 8, 0.002),
             self._request_shape(2.4, 1e-4, 0.007),
@@ -103,62 +125,27 @@ class Schedule:
     ) -> Allocation:
         """query_count is the number of calibration queries that are still expected."""
         size = self._slope_count
-        product_shares = (0.04, 0.04) if self._is_ample else (0.008, 0.014)
-        level_share, shape_share = (0.005, 0.016) if self._is_ample else (2e-4, 0.002)
+        product_shares = (
+            (0.04, 0.04) if self._is_ample else (0.008, 0.014 / max(self._lowest_variance, 0.5))
+        )
+        slope_share, level_share, shape_share = (
+            (0.02, 0.005, 0.016) if self._is_ample else (5e-4, 2e-4, 0.002)
+        )
         requests = [
             BlockRequest("gain", 1, 3 * step_length, min_share=1e-4),
-            BlockRequest("slopes", size + 1, 1.9 * size**0.5, 0.04 / size**0.5, 5e-4, 10, 0.07),
-            self._request_products(2.2, 0.1, *product_shares),
+            self._request_coded_slopes(0.02 / size**0.5, slope_share, 0.07),
+            self._request_products(2.2, 0.1 * self._lowest_variance, *product_shares),
             BlockRequest("curvature_level", 1, 3, 0.05, level_share, 30, 0.005),
             self._request_shape(3.0, shape_share, 0.016),
-            BlockRequest("tail", len(TAIL_THRESHOLDS), len(TAIL_THRESHOLDS) ** 0.5, min_share=2e-3),
-            BlockRequest("extremes", size * 2 * len(AXIS_THRESHOLDS), 1.0, 0.001, 4e-3, 1, 0.009),
+            BlockRequest("tail", 1, 1, 0.015, 1e-5, max_share=0.001),
         ]
         spendable_units = self._compute_spendable_units(remaining_units, _CALIBRATION_RESERVE)
         return allocate_blocks(self._context, requests, spendable_units / max(query_count + 1, 4))
 
-    def estimate_slope_noise(self, job_units: float) -> float:
-        """Return the noise in the total of all of a job's sums along one axis, at a bound of 1."""
-        return compute_sum_noise(self._context, _SLOPE_SHARE * job_units / self.sweep_length)
-
-    def plan_refinement(
-        self, magnitude_shares: RunningMean, query_variance: float, remaining_units: float
-    ) -> Refinement:
-        """Plan the refine phase.
-
-        Args:
-            query_variance: what simulation and absent residents add to one query's slopes,
-                relative to the sampling variance. Only more queries average it out.
-        """
-        context = self._context
-
-        def choose_clip_for(fraction: float) -> ClipChoice:
-            noise = self.estimate_slope_noise(fraction * context.rho_units)
-            return choose_clip(magnitude_shares, context.resident_count, self._slope_count, noise)
-
-        fraction = 1.0
-        if self._is_ample:
-            # The rest is for the log-likelihood, which has no standard error to hide its noise in.
-            fraction = 0.7
-        elif (variance := choose_clip_for(1.0).noise_variance) < _SUFFICIENT_NOISE**2:
-            fraction = max(variance / _SUFFICIENT_NOISE**2, 0.1)
-        clip = choose_clip_for(fraction)
-        tolerable_variance = max(clip.noise_variance / 10, 0.03**2)
-        sweep_count = min(query_variance / tolerable_variance, _MAX_REFINEMENT_COUNT)
-        return Refinement(
-            clip=clip,
-            query_count=max(math.ceil(sweep_count), _MIN_REFINEMENT_COUNT) * self.sweep_length,
-            sum_noise=self.estimate_slope_noise(fraction * context.rho_units),
-            reserved_units=(1 - fraction * (1 - _FINAL_SHARE)) * remaining_units,
-        )
-
-    def allocate_refinement(self, step_length: float, clip: ClipChoice, units: float) -> Allocation:
-        size = self._slope_count
+    def allocate_refinement(self, step_length: float, units: float) -> Allocation:
         requests = [
-            BlockRequest("gain", 1, 3 * step_length, min_share=0.005),
-            BlockRequest(
-                "slopes", size + 1, self.compute_slope_bound(clip.magnitude), min_share=1.0
-            ),
+            BlockRequest("gain", 1, 3 * step_length, min_share=0.002),
+            self._request_coded_slopes(math.inf, 1.0, 1.0),
         ]
         return allocate_blocks(self._context, requests, units)
 
@@ -174,6 +161,13 @@ class Schedule:
         ]
         max_units = min(remaining_units, 1.5 * share * self._context.rho_units)
         return allocate_blocks(self._context, requests, max_units)
+
+    def _request_coded_slopes(
+        self, noise: float, min_share: float, max_share: float
+    ) -> BlockRequest:
+        word_count = self._slope_count * WORDS_PER_AXIS
+        bound = self._slope_bound * max(self.tail_ratio, 0.7) ** 0.17
+        return BlockRequest("coded_slopes", word_count, bound, noise, min_share, 1, max_share)
 
     def _request_products(
         self, mean_square: float, noise: float, min_share: float, max_share: float

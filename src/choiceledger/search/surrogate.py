@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from dataclasses import replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,10 +21,11 @@ from choiceledger.search.curvature import (
     fit_curvature,
 )
 from choiceledger.search.fit_statistics import CURVATURE_RADIUS, SLOPE_RADIUS, Measurement
-from choiceledger.search.frame import Frame
+from choiceledger.search.gradient import Extrapolation, Gradient, GradientFilter
 from choiceledger.search.information import ProductFilter
 from choiceledger.search.probes import compute_probe_coefficients
 from choiceledger.search.scales import Scales
+from choiceledger.search.sweeps import Sweep
 
 # The matrices are kept above this multiple of their diagonals, so that they stay invertible when
 # a parameter is unidentified.
@@ -34,7 +36,7 @@ MAX_VARIANCE_INFLATION = 1000
 _SUSPECT_VARIANCE_INFLATION = 15
 # One query lowers a matrix by at most this factor in any direction.
 _MAX_SHRINKAGE = 4.0
-# The longest step in the logarithm of a coefficient, and in that of a variance.
+# The longest step in the logarithm of a coefficient, and in that of a variance during the approach.
 _MAX_LOGARITHMIC_STEP = 0.6
 _MAX_SPREAD_STEP = 1.0
 # The change of a logarithmic coordinate over which the quadratic model holds.
@@ -43,6 +45,9 @@ _LOGARITHMIC_RANGE = 0.4
 # the information of a rare attribute without limit. Neither would recover, so both have a floor.
 _MAX_APPROACH_DESCENT = 0.7
 _APPROACH_INFORMATION_FLOOR = 0.015
+_MAX_AXIS_ERROR = 0.5
+# What a typical diary says about the logarithm of a variance.
+_SPREAD_INFORMATION = 0.08
 
 
 class Surrogate:
@@ -54,20 +59,27 @@ class Surrogate:
         is_misspecified: whether the curvature has proved far from proportional to the information.
     """
 
-    def __init__(self, scales: Scales, information: FloatArray) -> None:
+    def __init__(self, scales: Scales, information: FloatArray, resident_count: int) -> None:
         self.scales = scales
+        self._resident_count = resident_count
+        self._filter = GradientFilter(resident_count, scales.coordinates.is_spread)
         self.point = scales.start
-        self.gradient = np.zeros(len(self.point))
-        self.gradient_covariance = information.copy()
-        self.frame = Frame(information)
+        zeros = np.zeros(len(self.point))
+        self.gradient = Gradient(zeros, information, 1.0, zeros)
+        self.frame = scales.create_frame(information)
         self.curvature = information
         self.is_misspecified = False
         floors = np.maximum(scales.start - _MAX_APPROACH_DESCENT, scales.lower)
         self._lower = np.where(scales.coordinates.is_spread, floors, scales.lower)
-        self._diagonal_floors = _APPROACH_INFORMATION_FLOOR * scales.information
+        self._diagonal_floors = (
+            _APPROACH_INFORMATION_FLOOR
+            * scales.information
+            * np.clip(10 * scales.holder_shares, 0.03, 1)
+        )
         self.curvature_fit: CurvatureFit | None = None
-        self._products = ProductFilter(information)
+        self._products = ProductFilter(information, scales.holder_variances < 1)
         self._batches: list[CurvatureBatch] = []
+        self._variance_history = deque([np.diag(invert_information(information))], maxlen=3)
         self._inflation_history = deque([np.ones(len(information))], maxlen=5)
 
     @property
@@ -75,14 +87,19 @@ class Surrogate:
         return self.frame.information
 
     @property
-    def product_slope_bound(self) -> float:
-        """About the largest whitened slope that the products leave unclipped."""
-        return self._products.slope_bound
-
-    @property
     def curvature_error(self) -> float:
         """The relative error of the curvature along a typical direction."""
         return self.curvature_fit.relative_error if self.curvature_fit else 1.0
+
+    @property
+    def axis_errors(self) -> FloatArray:
+        """The relative error of the information along each axis."""
+        return np.sqrt(np.diag(self._products.variances))
+
+    @property
+    def information_error(self) -> float:
+        """The largest relative error that noise leaves in the information, in any direction."""
+        return math.sqrt(2 * len(self.point) * np.median(self._products.variances))
 
     @property
     def is_curvature_precise(self) -> bool:
@@ -99,6 +116,21 @@ class Surrogate:
         """Whether the last query found the shape of the slopes' distribution as expected."""
         return self._products.error < 0.6
 
+    @property
+    def is_frame_stable(self) -> bool:
+        """Whether no identified parameter's variance has doubled over the last two sweeps."""
+        is_stable = self._variance_history[-1] < 2 * self._variance_history[0]
+        is_collinear = self._inflation_history[-1] > MAX_VARIANCE_INFLATION
+        return bool(np.all(is_stable | is_collinear | self.find_uninformed()))
+
+    def find_uninformed(self) -> NDArray[np.bool_]:
+        """Mark the attributes of few residents whose information cannot be told from zero."""
+        scales = self.scales
+        limits = np.maximum(0.03 * scales.holder_shares, 2e-5) * scales.information
+        is_uninformed: NDArray[np.bool_] = np.diag(self.curvature) < limits
+        is_uninformed |= self.axis_errors > _MAX_AXIS_ERROR
+        return is_uninformed & (scales.holder_variances < 1)
+
     def find_unresolved(self) -> NDArray[np.bool_]:
         """Mark the parameters whose variance inflation is high and still growing.
 
@@ -111,19 +143,23 @@ class Surrogate:
         return is_unresolved
 
     def end_approach(self) -> None:
+        """Forget what heavy clipping has biased, and lift the floors that it needed."""
+        coordinates = self.scales.coordinates
+        # Where residents say little about a variance, its likelihood is quadratic in the variance
+        # itself rather than in its logarithm.
+        variances = np.diag(invert_information(self.information))
+        factors = np.clip(np.sqrt(_SPREAD_INFORMATION * variances), 1, 10)
+        self.scales = self.scales.change_coordinates(coordinates.raise_offsets(self.point, factors))
         self._lower = self.scales.lower
         self._diagonal_floors = np.zeros(len(self.point))
+        self._filter = GradientFilter(self._resident_count, coordinates.is_spread)
+        self._products.widen_variances(0.1**2)
 
-    def discount_matrices(self, sensitivities: FloatArray) -> None:
-        """Make the matrices those of the clipped slopes, given each axis's share that remains."""
-        self.curvature = self.frame.scale_matrix(self.curvature, sensitivities)
-        self.frame = Frame(self.frame.scale_matrix(self.information, sensitivities))
-
-    def correct_curvature(self, step: FloatArray, change: FloatArray, error: float) -> None:
-        """Apply a secant update if the gradient's change along step contradicts the curvature."""
+    def correct_curvature(self, step: FloatArray, surprise: FloatArray, error: float) -> None:
+        """Apply a secant update if, after step, the gradient missed its prediction by surprise."""
         predicted = self.curvature @ step
         length_square = float(step @ predicted)
-        excess = -float(step @ change) - length_square
+        excess = -float(step @ surprise)
         if abs(excess) > 3 * error:
             excess -= math.copysign(error, excess)
             ratio = min(max(excess / length_square, -0.5), 2.0)
@@ -137,7 +173,7 @@ class Surrogate:
     def list_critical_directions(self) -> FloatArray:
         """Return rows along which an error in the curvature matters most to the next step."""
         axes = self.frame.axes
-        directions = [axes @ self.gradient @ axes]
+        directions = [axes @ self.gradient.mean @ axes]
         if self.is_misspecified:
             directions += list(np.linalg.eigh(axes @ self.curvature @ axes.T)[1].T[:3] @ axes)
         if self.find_unresolved().any():
@@ -158,8 +194,9 @@ class Surrogate:
     def is_near_optimum(self, tolerance: float) -> bool:
         """Whether the Newton step is shorter than tolerance, or than its own noise."""
         step = self.compute_step()
+        # Long tails in the slopes are as often a sign of being far from the optimum.
         inverse = invert_information(self.curvature)
-        covariance = inverse @ self.gradient_covariance @ inverse
+        covariance = self.gradient.bulk_variance * inverse @ self.information @ inverse
         noise_length = math.sqrt(np.sum(covariance * self.curvature))
         logarithmic_limits = np.maximum(tolerance, 1.5 * np.sqrt(np.diag(covariance)))
         return compute_norm(step, self.curvature) < max(tolerance, 2 * noise_length) and bool(
@@ -167,59 +204,49 @@ class Surrogate:
         )
 
     def move_to(self, point: FloatArray) -> None:
-        """Extrapolate the gradient to point, and widen every uncertainty accordingly."""
-        step = point - self.point
-        change = self.curvature @ step
-        distance = self.measure_distance(step)
-        relative_variance = min(self.curvature_error**2 * len(step) / 2, 1.0)
-        relative_variance += 0.1**2 + (0.5 * distance) ** 2
-        change_variance = float(np.mean((self.frame.axes @ change) ** 2))
-        self.point = point
-        self.gradient = self.gradient - change
-        self.widen_gradient(relative_variance * change_variance)
-        # The curvature along the step itself is the least certain.
-        self.gradient_covariance += min(0.4 + 0.5 * distance, 1.0) ** 2 * np.outer(change, change)
-        self.widen_information((CURVATURE_DRIFT * distance / 2) ** 2)
+        distance = self.measure_distance(point - self.point)
+        self._products.widen_variances((CURVATURE_DRIFT * distance / 2) ** 2)
+        mean = self.gradient.mean - self.curvature @ (point - self.point)
+        self.point, self.gradient = point, replace(self.gradient, mean=mean)
 
-    def widen_gradient(self, whitened_variance: float) -> None:
-        self.gradient_covariance = self.gradient_covariance + whitened_variance * self.information
-
-    def widen_information(self, whitened_variance: float) -> None:
-        self._products.widen_variances(whitened_variance)
-
-    def absorb_slopes(
-        self, directions: FloatArray, slopes: FloatArray, variances: FloatArray
-    ) -> bool:
-        """Apply a Kalman update, and return whether the slopes agreed with the prediction."""
-        variances = variances + (SLOPE_RADIUS / 2 * min(self.curvature_error, 0.3)) ** 2
-        one_sided_errors = SLOPE_RADIUS / 2 * compute_quadratic_forms(self.curvature, directions)
-        innovation = slopes + one_sided_errors - directions @ self.gradient
-        expected_squares = compute_quadratic_forms(self.gradient_covariance, directions) + variances
-        surprise = float(np.mean(innovation**2 / expected_squares))
-        # A false alarm discards what the filter knows. That is costly, and among thousands of
-        # queries also likely, once the filter knows much more than one query does.
-        is_filter_precise = np.sum(expected_squares) < 1.15 * np.sum(variances)
-        is_expected = surprise <= _compute_surprise_limit(
-            len(slopes), 6 if is_filter_precise else 3.1
+    def absorb_sweep(self, sweep: Sweep, tail_ratio: float) -> tuple[bool, bool]:
+        """Update the gradient. Return whether sweep was predicted precisely, and correctly."""
+        target = Extrapolation(
+            self.point, self.frame, self.curvature, self.curvature_error, self.measure_distance
         )
-        if not is_expected:
-            self.widen_gradient((surprise - 1) * float(expected_squares.mean()))
-        cross = directions @ self.gradient_covariance
-        gain = np.linalg.solve(cross @ directions.T + np.diag(variances), cross).T
-        self.gradient = self.gradient + gain @ innovation
-        # The Joseph form stays positive definite when the variances are tiny.
-        residual = np.eye(len(self.point)) - gain @ directions
-        self.gradient_covariance = (
-            residual @ self.gradient_covariance @ residual.T + (gain * variances) @ gain.T
-        )
-        return is_expected
+        outcome = self._filter.add_sweep(sweep, target)
+        self.gradient = self._filter.estimate_gradient(target, tail_ratio)
+        return outcome
 
-    def absorb_products(self, offsets: FloatArray, products: Measurement) -> None:
+    def compute_slope_covariance(self) -> FloatArray:
+        """Return the covariance of residents' slopes, with the tails that the products clip."""
+        if (tails := self.gradient.tails) is None:
+            return self.information
+        radii, bound = tails.radii, self._products.slope_bound
+        # The variance of a layer that noise hides is already part of the gradient's error.
+        masses = tails.masses**3 / (tails.masses**2 + self.gradient.bulk_variance / radii[0] ** 2)
+        lost_variances = masses @ np.maximum(radii**2 - bound**2, 0)
+        return self.information + self.frame.compose_covariance(
+            lost_variances - self._estimate_sparse_information()
+        )
+
+    def compute_probe_metric(self) -> FloatArray:
+        """Return the metric in which curvature probes have equal lengths, short on short axes."""
+        return self.curvature + self.frame.compose_covariance(1 - self.frame.variances)
+
+    def _estimate_sparse_information(self) -> FloatArray:
+        """Return, per axis, how much more the clipped slopes respond than their products say.
+
+        Without it, the frame would shrink without limit along an axis that few residents inform.
+        """
+        if (tails := self.gradient.tails) is None:
+            return np.zeros(len(self.point))
+        radii, bound = tails.radii, self._products.slope_bound
+        return tails.two_sided_masses @ (bound * np.maximum(radii - bound, 0))
+
+    def absorb_products(self, axes: list[int], offsets: FloatArray, products: Measurement) -> None:
         previous = self._products.matrix
-        directions = offsets / SLOPE_RADIUS
-        self._products.absorb_products(
-            directions, self.frame.locate_probes(directions)[0], products
-        )
+        self._products.absorb_products(offsets / SLOPE_RADIUS, axes, products)
         self._products.matrix = self._regularize(self._products.matrix, previous)
 
     def absorb_curvatures(
@@ -242,19 +269,17 @@ class Surrogate:
             )
         )
 
-    def refit_matrices(self, observation_limit: int, lost_information: FloatArray | None) -> None:
-        """Combine the products and the latest curvatures into the two matrices.
-
-        lost_information is what clipping removed from the products. The approach does not know it.
-        """
+    def refit_matrices(self, observation_limit: int) -> None:
+        """Combine the products and the latest curvatures into the two matrices."""
         batch_count = max(2, observation_limit // len(self._batches[-1].values))
         self._batches = self._batches[-batch_count:]
         distances = [self.measure_distance(item.centre - self.point) for item in self._batches]
         products, variance = self._products.matrix, self._products.measure_variance()
-        if lost_information is not None:
-            products = products + lost_information
+        products = products + self.frame.compose_covariance(self._estimate_sparse_information())
         # Away from the optimum, the gradient's own outer product is part of the products.
-        centred = floor_matrix(products - np.outer(self.gradient, self.gradient), products / 10)
+        centred = floor_matrix(
+            products - np.outer(self.gradient.mean, self.gradient.mean), products / 10
+        )
         if self.is_misspecified:
             # Around the last estimate, errors are relative to each direction's own curvature.
             fit = fit_curvature(
@@ -271,29 +296,38 @@ class Surrogate:
             share = min(variance / fit.deviation_variance, 1.0)
             corrected = products + share * (fit.matrix / fit.level - centred)
             is_deviant = fit.deviation_variance > 0.25**2 + 3 * variance
-            self.is_misspecified = is_deviant and lost_information is not None
+            self.is_misspecified = is_deviant and self.gradient.tails is not None
         self.curvature_fit = fit
         self.curvature = self._regularize(fit.matrix, self.curvature)
-        self.frame = Frame(self._regularize(corrected, products))
+        self.frame = self.scales.create_frame(self._regularize(corrected, products))
+        self._variance_history.append(np.diag(invert_information(self.information)))
         variances = np.diag(invert_information(self.curvature))
         self._inflation_history.append(variances * np.diag(self.curvature))
+
+    def compute_optimum_covariance(self) -> FloatArray:
+        """Return what the uncertainty of the gradient means for the end of the Newton step."""
+        inverse = invert_information(self.curvature)
+        return inverse @ self.gradient.covariance @ inverse
 
     def compute_step(self, radius: float = math.inf) -> FloatArray:
         """Return the Newton step within the bounds, shortened to a length of at most radius."""
         scales = self.scales
         # Noise alone must not carry a logarithmic coordinate out of the quadratic's range.
-        inverse = invert_information(self.curvature)
-        noise_variances = compute_quadratic_forms(self.gradient_covariance, inverse)
-        damping = noise_variances / _LOGARITHMIC_RANGE**2 / np.diag(inverse)
+        noise_variances = np.diag(self.compute_optimum_covariance())
+        damping = noise_variances / np.diag(invert_information(self.curvature))
+        damping /= _LOGARITHMIC_RANGE**2
         curvature = self.curvature + np.diag(damping * scales.is_logarithmic)
         limits = np.where(scales.is_logarithmic, _MAX_LOGARITHMIC_STEP, np.inf)
-        limits[scales.coordinates.is_spread] = _MAX_SPREAD_STEP
+        if self.gradient.tails is None:
+            limits[scales.coordinates.is_spread] = _MAX_SPREAD_STEP
         lower = np.maximum(self._lower - self.point, -limits)
         upper = np.minimum(scales.upper - self.point, limits)
         step = np.zeros(len(self.point))
         is_free = np.ones(len(step), bool)
         while is_free.any():
-            residual = self.gradient[is_free] - curvature[is_free][:, ~is_free] @ step[~is_free]
+            residual = (
+                self.gradient.mean[is_free] - curvature[is_free][:, ~is_free] @ step[~is_free]
+            )
             step[is_free] = invert_information(curvature[is_free][:, is_free]) @ residual
             limited = np.clip(step, lower, upper)
             if np.array_equal(limited, step):
@@ -302,10 +336,6 @@ class Surrogate:
             index = violations.argmax()
             step[index], is_free[index] = limited[index], False
         return step / max(1.0, compute_norm(step, self.curvature) / radius)
-
-    def measure_gradient_variance(self) -> float:
-        """Return the mean variance of the gradient's whitened components."""
-        return float(compute_quadratic_forms(self.gradient_covariance, self.frame.axes).mean())
 
     def _predict_leakage(self, slope_offsets: FloatArray, offsets: FloatArray) -> FloatArray:
         """Return the curvature that the one-sided slope probes put into the tangent plane."""
@@ -320,9 +350,3 @@ class Surrogate:
         matrix = matrix + np.diag(np.maximum(self._diagonal_floors - np.diag(matrix), 0))
         diagonal = np.maximum(np.diag(matrix), 0.1 * self.scales.information)
         return floor_matrix(matrix, np.diag(_COLLINEARITY_FLOOR * diagonal))
-
-
-def _compute_surprise_limit(count: int, score: float) -> float:
-    """Return the quantile at a normal score of a mean of count squares (Wilson and Hilferty)."""
-    variance = 2 / (9 * count)
-    return float((1 - variance + score * math.sqrt(variance)) ** 3)

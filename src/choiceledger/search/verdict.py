@@ -4,12 +4,13 @@ import math
 from dataclasses import dataclass
 from itertools import compress
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.model.structure import Model
 from choiceledger.search.arrays import FloatArray, compute_quadratic_forms, invert_information
-from choiceledger.search.axis_tails import measure_weakness
+from choiceledger.search.drift import DriftMonitor
 from choiceledger.search.fit_statistics import NULL_OFFSET, Measurement
 from choiceledger.search.records import Estimate
 from choiceledger.search.scales import Scales
@@ -20,13 +21,24 @@ INTERVAL_Z = 1.96
 _MAX_RELATIVE_ERROR = 0.5
 # Privacy noise in the gradient, in standard errors of one resident. Above the first figure the
 # matrices are unreliable, and above the second they are noise, and so are the standard errors.
-_MAX_WHITENED_NOISE = 0.06
+_MAX_WHITENED_NOISE = 0.04
 _MEANINGLESS_WHITENED_NOISE = 0.15
 _MAX_CURVATURE_ERROR = 0.3
+# Relative errors in the worst direction, beyond which noise can hide collinearity.
+MAX_INFORMATION_ERROR = 1.25
+_MAX_SPECTRAL_CURVATURE_ERROR = 0.8
+_MAX_UNUSABLE_SHARE = 0.01
+# In standard errors of the other residents' estimate.
+_MAX_TAIL_SHIFT = 4
 
 _UNIDENTIFIED = "not identified by these data at this epsilon: {} (remove or fix one of them)"
 _NOISY = "too noisy to interpret: {} (raise epsilon or use fewer parameters)"
 _UNCONVERGED = "not converged: {} (allow more iterations or raise epsilon)"
+_SENSITIVE = "sensitive to a few extreme residents: {} (look for outliers in the attributes)"
+_UNUSABLE = (
+    "about {:.0%} of the trips were left out: their choice matches no available alternative, or "
+    "a value is missing (check the labels and column names in the model)"
+)
 _AT_BOUND = "at a bound: {} (the interval is one-sided)"
 
 Mask = NDArray[np.bool_]
@@ -38,16 +50,11 @@ class Evidence:
 
     Attributes:
         is_settled: whether several queries agreed with the surrogate at its optimum.
-        information_scale: the mean square of the slopes as the refine phase clips them, over what
-            the information predicts. The information is clipped harder, so this corrects it.
-        bias_covariance: the expected outer product of the clipping bias in the gradient.
     """
 
     resident_count: float
     is_settled: bool
-    information_scale: float
-    information_scale_noise: float
-    bias_covariance: FloatArray
+    drift: DriftMonitor
 
 
 def create_estimate(
@@ -61,14 +68,14 @@ def create_estimate(
     scales = surrogate.scales
     point = scales.coordinates.convert_to_points(incumbent)
     inverse = invert_information(surrogate.curvature)
-    point_covariance = inverse @ _compute_slope_covariance(surrogate, evidence) @ inverse
+    sampling = surrogate.compute_slope_covariance() / evidence.resident_count
+    point_covariance = inverse @ (sampling + surrogate.gradient.covariance) @ inverse
     errors = np.sqrt(np.diag(point_covariance))
-    point_covariance += np.diag(_compute_ridge_variances(model, surrogate, evidence, inverse))
     shortfall = surrogate.point + surrogate.compute_step() - point
     covariance = _convert_covariance(
         scales, point, point_covariance + np.outer(shortfall, shortfall)
     )
-    whitened_noise = math.sqrt(surrogate.measure_gradient_variance())
+    whitened_noise = math.sqrt(surrogate.gradient.bulk_variance)
     is_unknown = _find_unidentified(surrogate, inverse) | (
         whitened_noise > _MEANINGLESS_WHITENED_NOISE
     )
@@ -79,10 +86,18 @@ def create_estimate(
     if progress < 1:
         return Estimate(progress, standard_errors=standard_errors)
 
-    is_swamped = whitened_noise > _MAX_WHITENED_NOISE
+    # Curvature probes make up for noisy products only if the parameters are few.
+    is_swamped = whitened_noise > _MAX_WHITENED_NOISE or (
+        surrogate.information_error > MAX_INFORMATION_ERROR
+        and surrogate.curvature_error * math.sqrt(len(point)) > _MAX_SPECTRAL_CURVATURE_ERROR
+    )
     is_unidentified = is_unknown & (not is_swamped)
     is_noisy = (errors > _MAX_RELATIVE_ERROR * scales.units) | is_swamped
     is_unsettled = (np.abs(shortfall) > errors) | (not evidence.is_settled)
+    is_unsettled |= evidence.drift.find_drifting(
+        point + shortfall, errors, surrogate.gradient.bulk_variance
+    )
+    is_sensitive = ~scales.coordinates.is_spread & _find_sensitive(surrogate, inverse, evidence)
     is_at_bound = np.minimum(point - scales.lower, scales.upper - point) < 1e-3 * errors
     failures = [
         *_format_warnings(model, is_unidentified, _UNIDENTIFIED),
@@ -90,11 +105,13 @@ def create_estimate(
         *_format_warnings(model, is_unsettled & ~is_unidentified, _UNCONVERGED),
     ]
     cautions = _format_warnings(model, is_at_bound & ~is_unidentified, _AT_BOUND)
+    if not failures:
+        cautions += _format_warnings(model, is_sensitive, _SENSITIVE)
     if surrogate.curvature_error > _MAX_CURVATURE_ERROR and not failures:
         cautions.append(f"standard errors are uncertain by {surrogate.curvature_error:.0%}")
     if statistics and not failures:
         # Noise in the slopes leaves the log-likelihood below its maximum by a quadratic form.
-        losses = evidence.resident_count * inverse @ surrogate.gradient_covariance
+        losses = evidence.resident_count * inverse @ surrogate.gradient.covariance
         moments = float(np.trace(losses)) / 2, math.sqrt(np.trace(losses @ losses) / 2)
         statistics = {**statistics, "log_likelihood_shortfall": moments}
     return Estimate(
@@ -116,6 +133,15 @@ def create_unconverged_estimate(
     return Estimate(
         1.0, standard_errors=(None,) * count, warnings=tuple(warnings), statistics=statistics
     )
+
+
+def report_unusable_trips(estimate: Estimate, unusable: Measurement) -> Estimate:
+    """Add to a fit's last estimate the residents' mean share of trips that it could not use."""
+    share, warnings = float(unusable.means[0]) + 0.5, estimate.warnings
+    if share > max(4 * unusable.noise, _MAX_UNUSABLE_SHARE):
+        warnings = (*warnings, _UNUSABLE.format(min(share, 1.0)))
+    statistics = {**estimate.statistics, "unusable_trip_share": (share, unusable.noise)}
+    return msgspec.structs.replace(estimate, warnings=warnings, statistics=statistics)
 
 
 def compute_fit_statistics(
@@ -140,51 +166,6 @@ def compute_fit_statistics(
     return statistics
 
 
-def _compute_slope_covariance(surrogate: Surrogate, evidence: Evidence) -> FloatArray:
-    """Return the sandwich's filling: sampling, then noise and search error, then clipping bias."""
-    trust = 0.1**2 / (0.1**2 + evidence.information_scale_noise**2)
-    information_scale = 1 + trust * (min(max(evidence.information_scale, 0.7), 2.0) - 1)
-    sampling = information_scale / evidence.resident_count * surrogate.information
-    return sampling + surrogate.gradient_covariance + evidence.bias_covariance
-
-
-def _compute_ridge_variances(
-    model: Model, surrogate: Surrogate, evidence: Evidence, inverse_curvature: FloatArray
-) -> FloatArray:
-    """Return the variances that clipping hides around a weakly informed standard deviation.
-
-    The data then fix the mean of exp(coefficient), which is location + variance / 2 on the log
-    scale, much better than either term. The curvature along that ridge comes from the residents
-    who are clipped hardest, so the matrices understate how far noise moves both parameters.
-    """
-    indices = {name: index for index, name in enumerate(model.parameter_names)}
-    noise_variances = compute_quadratic_forms(
-        surrogate.gradient_covariance + evidence.bias_covariance, inverse_curvature
-    )
-    variances = np.zeros(len(indices))
-    for coefficient in model.random_coefficients:
-        assert coefficient.spread is not None
-        spread, location = (
-            indices.get(coefficient.spread.name),
-            indices.get(coefficient.location.name),
-        )
-        if spread is None:
-            continue
-        weakness = measure_weakness(1 / inverse_curvature[spread, spread])
-        # Fitted to the synthetic populations. A sigma needs more, since its standard error also
-        # falls when noise raises it.
-        inflation = (12 if coefficient.exponential_sign else 2.5) * max(weakness - 0.2, 0.0)
-        variances[spread] = inflation * noise_variances[spread]
-        if location is not None:
-            # An indicator's spread across the alternatives is about 0.4.
-            attribute = (
-                1.0 if coefficient.exponential_sign else 2.5 / surrogate.scales.units[location]
-            )
-            slope = attribute * math.exp(surrogate.point[spread]) / 2
-            variances[location] = slope**2 * variances[spread]
-    return variances
-
-
 def _convert_covariance(scales: Scales, point: FloatArray, covariance: FloatArray) -> FloatArray:
     """Convert to reported units, so that estimate +- 1.96 errors contains the mapped interval.
 
@@ -204,16 +185,24 @@ def _convert_covariance(scales: Scales, point: FloatArray, covariance: FloatArra
     return converted
 
 
+def _find_sensitive(
+    surrogate: Surrogate, inverse_curvature: FloatArray, evidence: Evidence
+) -> Mask:
+    """Mark the estimates that the residents beyond the bound have moved far."""
+    variance = 1 / evidence.resident_count + surrogate.gradient.bulk_variance
+    variances = variance * compute_quadratic_forms(surrogate.information, inverse_curvature)
+    is_sensitive: Mask = (
+        inverse_curvature @ surrogate.gradient.tail_part
+    ) ** 2 > _MAX_TAIL_SHIFT**2 * variances
+    return is_sensitive
+
+
 def _find_unidentified(surrogate: Surrogate, inverse_curvature: FloatArray) -> Mask:
     variances = np.diag(inverse_curvature)
     own_information = np.maximum(np.diag(surrogate.curvature), 0.1 * surrogate.scales.information)
     is_unidentified: Mask = variances * own_information > MAX_VARIANCE_INFLATION
     is_unidentified |= surrogate.find_unresolved()
-    # An attribute that the scale query did not see, and that informs nothing, is zero throughout.
-    scales = surrogate.scales
-    is_unidentified |= ~scales.is_scale_known & (
-        np.diag(surrogate.curvature) < 0.005 * scales.information
-    )
+    is_unidentified |= surrogate.find_uninformed()
     if surrogate.curvature_fit is not None:
         directions = surrogate.curvature_fit.flat_directions
         curvatures = compute_quadratic_forms(surrogate.curvature, directions)
