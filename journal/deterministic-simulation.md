@@ -57,3 +57,26 @@ The trace shows that it had waited for none:
 The product was right and the check was wrong. Waiting for a count of 6 would have had the same race. The check now
 waits, under the same 60 s timeout, until every unrevoked node is ready, the ledger holds its import counter and all its
 residents, and the leader counts it. That implies the earlier condition, and no longer excuses one arbitrary node.
+
+The run with that failure was at d422d26, and committed 19.2, 20.5, 8.0 and 8.2 million entries in the four configurations.
+
+## Two decisions in one flush
+
+The next run of 100,000 seeds, at 0d9fc7a, was the first with the check of each commit's quorum
+([consensus-recovery.md](consensus-recovery.md#checking-a-commit-where-it-is-decided)). Three `consensus` runs failed it:
+seeds 49023 and 99118 with 3 operators, and 61530 with 5. All had the same form. In seed 99118:
+
+| Index | Entry | Acknowledged by |
+|---|---|---|
+| 70 | D joins A and B | A (up to 71), D (up to 75), and the leader B (up to 78) |
+| 75 | A proposal | B and D |
+
+A flush advances the commit index before the leader's own write and again after it. The first advance committed 71, and so
+the addition, with both majorities. The second committed 75 with the new majority alone, which is correct once the addition
+has committed. The checker looked only at the end of the flush, and demanded both majorities for 75.
+
+It now also checks before each message that the leader sends, so every decision is judged by the same rule, and earlier
+than before. Two planted bugs fail exactly the same seeds of 400 under both versions: 11 for the addition without the
+earlier majority, and 47 for acknowledging before the write. A directed test makes both decisions in one flush.
+
+The repeat at 69748b6 passed all 400,000 runs, with the same totals in the `system` scope.

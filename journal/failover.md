@@ -43,3 +43,29 @@ leader within 250 ms, which matters where steps are short; that was not measured
 
 The median step was longer with resumption, for no established reason. The whole runs took 2.0, 2.5 and 2.4 s per step before
 and 2.1, 2.5 and 2.1 s after, so these runs show no change in throughput.
+
+## Two faults of resumption
+
+A second model reviewed the change by looking for a sequence that unmasks a query twice or charges the wrong residents. Both
+of the following were reproduced by directed tests before they were fixed.
+
+**A query no longer has one batch.** A partial sum named only its query, and its bits are positions in the batch. If the
+same operator is elected again, it sends a second batch, in which a relay's nodes may be in another order. A delayed sum for the first
+batch was then read against the second. In the test the seal named an ineligible resident and was rejected as invalid, which
+fails the job; with every resident eligible it would have charged the wrong ones. One TCP connection keeps these messages in
+order, but the fault model does not, and a relay can have two links. A partial sum now names its view.
+
+**Abandoning had been a second guard.** Suppose that every operator's disk is rolled back to a moment when a query was open,
+after its shares were released. Nodes cannot detect that, since the query is the last entry that they saw. The new leader
+resumed and sealed it again, and with one node fewer the two sums would differ by that node's vector. This is outside the fault
+model, and needs a restart within 15 s, but disks that ignore `fsync` could produce it. A leader now resumes only a query
+that was appended after its own recovery. The cost is one repeated query after a restart of all operators.
+
+No fault was found in these sequences:
+
+| Sequence | Why it is safe |
+|---|---|
+| The old leader's seal is uncommitted, and the new one seals another cohort | Shares leave only for an applied seal, and a relay has seen each masked vector already |
+| A vouch for disks that lack the seal | The vouched epoch is the leader's first entry, and ends the query before the coordinator starts |
+| A node changes relays, imports diaries or restarts between the two leaders | Its session's record of accepted queries, or its new session, makes it decline |
+| A resident revokes between the two leaders | The query started at its index, before the revocation, as with one leader; the 15 s limit is within the job's timeout |

@@ -76,3 +76,22 @@ connections a second per port, about what the CPU allowed anyway.
 Completed connections that stay open could exhaust the file descriptors, so they are limited too. With a limit of 3,000
 descriptors and 2,500 connections opened from one address, the operator held 1,378 descriptors, and another address's older
 connection still worked.
+
+## A busy operator's handshake queue
+
+"One start per loop iteration" was a mistake. In a history on 19 machines, an operator was restarted and then paused for
+8 s. It woke with about 450 of the recorder's connections queued and a log to catch up on, and completed only 20 to 45
+handshakes a second. Revocations sent *after* it woke waited up to 11.3 s in that queue, while requests on open connections
+took under 1 s. The floods had not shown this, because there the loop does nothing but handshakes.
+
+Two changes, measured only together:
+
+- A delayed timer starts one handshake per elapsed 10 ms, up to 16. Using the nominal 5 ms was rejected on paper: where a
+  handshake costs more than that, each batch would make the next one larger.
+- A connection is closed after 1.5 s in the queue, so that the queue and the command's 8 s timeout stay below 10 s. Serving
+  the newest connection first was rejected on paper: it bounds no wait.
+
+On the same machines the sequence was repeated twice. No attempt that started after the wake took over about 4 s.
+The flood benchmark (three runs on 6 cores, not alternated with the earlier version) gave similar medians (up to 0.13 s from one
+address) and no failure in the first five rows above. With 4,000 addresses 23 of 25 revocations still fail. From the resident's own
+address 0 of 22 failed, after 1.3 to 1.4 s; that depends on winning a slot in the queue, and is not a guarantee.

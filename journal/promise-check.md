@@ -165,7 +165,9 @@ The `trajectory_sha256` computed remotely (b0330e7d) covers the longest export, 
 The fork check over all five exports ran only remotely, and passed. The replay here used later code than
 the cluster's, but the processor may be of the same model, so this is not a test across architectures.
 
-**A second history** (`town`, 12 machines, 42 s, commit b14ae61) repeated only the wipe and the power loss of
+That history had 44,244 answered reads and 6,230 revocations, and the next step came 1.0 to 1.6 s after a leader's kill or pause.
+
+**A second history** (`town`, 12 machines, 42 s, commit b14ae61, 6,866 answered reads, 621 revocations) repeated only the wipe and the power loss of
 everything. It had no violation, under the old checker there and the corrected one here. All five exports were
 copied back, so the hashes are comparable: the remote checker, the local checker and `audit queries` all give
 d339c6c4 for its 186 steps, the last two also with vector instructions disabled.
@@ -184,6 +186,11 @@ d339c6c4 for its 186 steps, the last two also with vector instructions disabled.
 | Former | Refined | 0.035 | 0.066 (0.038) |
 | New | Former | 0.047 | 0.059 |
 | New | Refined | 0.034 | 0.024 (0.017) |
+
+- **2155bf7** (the simulation waits for every unrevoked node) implies the former condition under the same timeout, because at
+  most one node can be revoked.
+- **ddc3273** (each commit is checked in its flush) is stricter in its quorum, its timing and its rule for later leaders. It was
+  [too strict in one case](deterministic-simulation.md#two-decisions-in-one-flush).
 
 ## The repeat after the last fixes
 
@@ -205,3 +212,50 @@ The same `city` check, with all 16 faults, ran once more at 68c08c4, the last ch
 was unchanged, but the author of that change started the run. No violation: 494 steps of 0.44 s, 47,046 answered
 reads, 3,927 answered revocations (slowest 3.4 s) and 45 sent while no operator ran. The next step came 1.4 s after
 the leader was killed, isolated or paused.
+
+## Resumed queries and the new search
+
+A model that wrote none of the earlier code reviewed the changes since, and repeated the checks. The review found
+[two faults](failover.md#two-faults-of-resumption). The list of promises above needed no new check: a second seal or a wrong
+cohort would show as `P4.charge` or `P2.cohort`.
+
+**19 machines, commit 7f85768: failed.** This 306 s `city` history was meant as a rehearsal, with the faults of the first 240 s below, one
+partition and two power losses. It had 14 `P3.deadline` violations: attempts at one responsive operator took 10.0 to 11.3 s. Other operators
+answered those revocations (slowest 5.8 s), and no other check failed. The cause was the
+[handshake queue](links.md#a-busy-operators-handshake-queue), fixed in 0d9fc7a. The sequence had arisen by chance, so it was added to
+the next history. No limit, rate or machine size of the operators changed.
+
+**109 machines, commit 78b0ce5: no violation**, in one run. Operators had 2 cores each. Times are seconds into the fault plan.
+
+| Time | Fault | Longest time without a new step |
+|---|---|---|
+| 7 to 77 | Six leader kills | Under 1.5 s |
+| 88 to 145 | Two nodes return on old disks; the one behind its import counter stays out until it is repaired | |
+| 92, 112 | The leader is paused for 12 s | 0.9 s after the pause |
+| 132, 150 | Two followers are killed, then paused | Under 1.5 s |
+| 164, 177 | A relay is killed; another is paused | Under 1.5 s; 4.7 s |
+| 194 | The leader and a relay are killed together | Under 1.5 s |
+| 210 | The leader is killed; 1.5 s later so is its successor, which returns on an old copy while the first is down | Under 1.5 s |
+| 236 | The leader is killed and wiped | Under 1.5 s |
+| 250 to 272 | A follower is killed, restarted and paused at once | |
+| 286, 305, 324 | Majority and minority; in the second, the minority keeps a relay | Under 1.5 s; 12.8 s; 1.8 s |
+| 343 to 357 | Three-way partition | 14.8 s |
+| 367, 384 | One-way partitions | |
+| 402 to 431 | Two operators are cut off; the other three are killed, and one returns on an old copy 17 s before the rest | 27.8 s |
+| 454 to 468 | A tenth of the nodes is cut off | 3.1 s |
+| 476, 493 | Power loss of one operator, and of a relay | Under 1.5 s |
+| 510, restarts from 514 | Power loss of all operators | 12.5 s |
+| 538 | A follower is wiped | Under 1.5 s |
+| 564, restarts from 569 | Power loss of every process | 16.5 s |
+
+Five more gaps, of 2.7 to 5.7 s, were the recorder's: a fit had ended, and it sent the next submission to a paused or isolated
+operator. While the restored operator and the two that lacked the last commits were the only ones running, all 2,122 reads and
+revocations that reached them were refused.
+
+The 12.8 s are a weakness. The job paused because the relay on the minority's side kept 160 of the 250 nodes, and nodes
+leave a relay without a leader only after 20 s. The promises allow that, and it is not fixed.
+
+The leader was killed 10 times while a majority remained, and paused twice; 13 sealed queries had been opened in an earlier term. Two queries were
+abandoned because the leader had restarted since they opened. The remote checker, the local checker and the product's state machine all give the
+trajectory hash 6257be8d, the last two also with `NPY_DISABLE_CPU_FEATURES="X86_V3 X86_V4 AVX512_ICL AVX512_SPR"`. The output of
+`audit verify` is identical in all three settings. Both machines have the same processor model.
