@@ -50,6 +50,12 @@ def test_estimate_depends_on_neither_units_nor_start():
     assert (np.abs(converted - expected.estimates) < 0.02 * expected.standard_errors).all()
 
 
+def test_spread_leaves_the_saddle_point_at_zero():
+    expected = fit_mixed_problem()
+    result = fit_model(MIXED.model, MIXED.diaries, start=[*expected.estimates[:2], 1e-4])
+    assert (np.abs(result.estimates - expected.estimates) < 0.02 * expected.standard_errors).all()
+
+
 def test_rows_select_residents():
     result = fit_model(MULTINOMIAL.model, MULTINOMIAL.diaries, np.arange(0, 100, 2))
     expected = MULTINOMIAL.compute_log_likelihoods(result.estimates[None])[::2].sum()

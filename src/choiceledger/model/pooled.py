@@ -212,6 +212,12 @@ class _Problem:
         radius = 1.0
         for step_count in range(1, _MAX_ITERATION_COUNT + 1):
             step, decrement = self._compute_newton_step(estimates, current)
+            # Zero is a stationary point of a spread. Where it is a minimum, Newton steps are too
+            # short to tell it from the optimum.
+            curvatures = np.diag(current.hessian) * self._scales**2
+            is_trapped = self._is_spread & (curvatures > 1) & (estimates < 0.2 * self._scales)
+            if radius > 0.01 and is_trapped.any():
+                step, decrement = 0.5 * self._scales * is_trapped, np.inf
             length = np.abs(step / self._scales).max()
             # The score products expose a long step that an inaccurate Hessian takes for short.
             squared_distance = max(decrement, float(step @ current.score_products @ step) / 4)
