@@ -81,8 +81,9 @@ def run_job(
     rows: Rows | None = None,
     offline_fraction: float = 0.03,
     thread_count: int = 1,
+    earlier_steps: Iterable[StepResult] = (),
 ) -> HarnessResult:
-    """Run task to its end over the residents in rows (default: all)."""
+    """Run task from earlier_steps to its end, over the residents in rows (default: all)."""
     generator = np.random.default_rng([seed, 1])
     nodes = InProcessNodes(task, [diaries], seed) if isinstance(diaries, Diaries) else diaries
     if rows is None:
@@ -90,7 +91,10 @@ def run_job(
     remaining_units = min(convert_epsilon_to_rho_units(epsilon, DEFAULT_DELTA), MAX_JOB_RHO_UNITS)
     context = JobContext(seed, remaining_units, len(rows), NOISE_INFLATION)
     planner = create_planner(task, context)
-    steps: list[StepResult] = []
+    steps = list(earlier_steps)
+    for step in steps:
+        planner.record_result(step)
+        remaining_units = step.remaining_rho_units
     estimate, planner_seconds = Estimate(0.0), 0.0
     while estimate.progress < 1:
         planner_seconds -= time.perf_counter()

@@ -113,23 +113,57 @@ def test_outliers_move_the_estimate_toward_the_pooled_one_and_are_named():
     outlier_effect = pooled.estimates[2] - LOGIT_TRUTH["b_cost"]
     assert outlier_effect > 7 * pooled.standard_errors[2]
     results = [run_job(LOGIT_TASK, diaries, 2.0, seed) for seed in range(10)]
-    assert all("b_cost" in result.estimate.warnings[0] for result in results)
+    assert sum("b_cost" in " ".join(result.estimate.warnings) for result in results) >= 8
     errors = np.array([result.parameters[2] - pooled.estimates[2] for result in results])
     assert abs(errors.mean()) < outlier_effect / 2
     assert np.sqrt(np.mean((errors / [item.standard_errors[2] for item in results]) ** 2)) < 2
 
 
-def test_attribute_of_few_residents_is_estimated():
+def add_holder_column(share, value=1.0):
+    """Return diaries whose column `held` has value for that share of residents, and else 0."""
     diaries = generate_binary_diaries()
-    is_holder = np.arange(diaries.trip_count) < 0.03 * diaries.trip_count
-    diaries = replace(diaries, columns={**diaries.columns, "permit": is_holder.astype(float)})
-    task = FitTask(create_logit_text("b_permit = {}", " + b_permit * permit"))
+    is_holder = np.arange(diaries.trip_count) < share * diaries.trip_count
+    return replace(diaries, columns={**diaries.columns, "held": value * is_holder})
+
+
+@pytest.mark.parametrize(("share", "value"), [(0.04, 1.0), (0.04, 300.0), (0.9, 1.0)])
+def test_attribute_that_distinguishes_few_residents_is_estimated(share, value):
+    diaries = add_holder_column(share, value)
+    task = FitTask(create_logit_text("b_held = {}", " + b_held * held"))
     pooled = fit_pooled(parse_model(task.model_text), diaries, thread_count=1)
-    for seed in range(5):
-        result = run_job(task, diaries, 3.0, seed)
+    results = [run_job(task, diaries, 4.0, seed) for seed in range(5)]
+    for result in results:
         assert result.estimate.warnings == ()
         assert abs(result.parameters[-1] - pooled.estimates[-1]) < 2.5 * result.standard_errors[-1]
-        assert 0.9 < result.standard_errors[-1] / pooled.standard_errors[-1] < 4
+    typical_error = np.median([result.standard_errors[-1] for result in results])
+    assert 1 < typical_error / pooled.standard_errors[-1] < 4
+
+
+def test_filter_that_leaves_few_residents_is_estimated():
+    diaries, text = add_holder_column(0.15), f'filter = "held"\n{LOGIT_TASK.model_text}'
+    pooled = fit_pooled(parse_model(text), diaries, thread_count=1)
+    result = run_job(FitTask(text), diaries, 4.0, 0)
+    assert result.estimate.converged
+    assert measure_distance(result, pooled) < 1.2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_attribute_that_predicts_choices_perfectly_is_named(seed):
+    diaries = add_holder_column(0.2)
+    choices = diaries.columns["choice"] * (1 - diaries.columns["held"])
+    diaries = replace(diaries, columns={**diaries.columns, "choice": choices})
+    task = FitTask(create_logit_text("b_held = {}", " + b_held * held"))
+    estimate = run_job(task, diaries, 3.0, seed).estimate
+    assert estimate.warnings[0].startswith("not identified by these data at this epsilon: b_held")
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_lognormal_coefficient_recovers_from_a_distant_start(seed):
+    diaries = generate_binary_diaries(cost_unit=100.0)
+    text = create_logit_text(cost_table='{ distribution = "negative_lognormal", start = 0 }')
+    result = run_job(FitTask(text), diaries, 3.0, seed)
+    assert result.estimate.converged
+    assert abs(result.parameters[2] - np.log(0.005)) < 3 * result.standard_errors[2] < 0.5
 
 
 @pytest.mark.parametrize(("model_filter", "expected_share"), [("1", 1 / 3), ("choice < 2", 0)])

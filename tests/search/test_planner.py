@@ -59,6 +59,22 @@ def test_replay_follows_a_leader_that_ended_a_phase_at_another_step(job, phase, 
     assert estimate.standard_errors == pytest.approx(job.estimate.standard_errors, rel=0.3)
 
 
+@pytest.mark.parametrize("iteration_count", [None, 30])
+def test_search_starts_anew_after_steps_of_another_release(job, diaries, iteration_count):
+    task = FitTask(TASK.model_text, iteration_count)
+    statistic = msgspec.msgpack.encode({"type": "probe/1"})
+    old_steps = [
+        replace(step, plan=msgspec.structs.replace(step.plan, statistic=statistic))
+        for step in job.steps[:4]
+    ]
+    result = run_job(task, diaries, 20.0, 0, earlier_steps=old_steps)
+    incumbent = old_steps[-1].plan.get_candidates()[old_steps[-1].accepted_index]
+    assert result.steps[4].plan.get_candidates()[0].tobytes() == incumbent.tobytes()
+    assert result.estimate.converged
+    assert len(result.steps) == (iteration_count or len(result.steps))
+    assert np.abs((result.parameters - job.parameters) / job.standard_errors).max() < 2
+
+
 def test_queries_meet_the_ledgers_rules(job):
     incumbent = job.steps[0].plan.get_candidates()[0]
     is_spread = [name.endswith((".sd", ".sigma")) for name in job.parameter_names]

@@ -45,11 +45,14 @@ class ScaleStatistic(msgspec.Struct, frozen=True, tag="scale/2"):
     """What the search needs before it can place a probe.
 
     Blocks:
-        histograms: the resident's spread of each attribute, and then the trip count.
-        unusable: the share of the resident's trips that the model cannot use, minus a half.
+        histograms: those with histogram_indices, among the resident's spread of each parameter's
+            attribute and then the trip count.
+        unusable: the share of the resident's trips that the model cannot use, and whether the
+            filter leaves any trips, each minus a half.
     """
 
     blocks: tuple[Block, ...]
+    histogram_indices: tuple[int, ...]
 
 
 class ProbeStatistic(msgspec.Struct, frozen=True, tag="probe/2"):

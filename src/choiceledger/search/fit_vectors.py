@@ -45,7 +45,9 @@ class FitVectorSource:
             match statistic:
                 case ScaleStatistic():
                     values = {
-                        "histograms": self._compute_histograms(rows),
+                        "histograms": self._compute_histograms(rows)[
+                            :, statistic.histogram_indices
+                        ],
                         "unusable": self._compute_unusable_shares(rows) - 0.5,
                     }
                 case GainStatistic():
@@ -66,8 +68,8 @@ class FitVectorSource:
         """Trips that the model's filter excludes are neither usable nor unusable."""
         evaluator = self._evaluator
         counts = (evaluator.skipped_trip_counts - evaluator.filtered_trip_counts)[rows]
-        shares: FloatArray = counts / np.maximum(counts + evaluator.trip_counts[rows], 1)
-        return shares
+        totals = counts + evaluator.trip_counts[rows]
+        return np.column_stack([counts / np.maximum(totals, 1), totals > 0])
 
     def _compute_probe_blocks(
         self, statistic: ProbeStatistic, candidates: FloatArray, rows: Rows

@@ -9,7 +9,8 @@ from choiceledger.search.schedule import Schedule
 
 _TYPICAL_APPROACH_COUNT = 8
 _TYPICAL_QUERY_VARIANCE = 0.05
-# Above this privacy noise, in standard errors of one resident, fits begin to fail.
+# Above this privacy noise, in standard errors of one resident, fits begin to fail. Noisy matrices
+# lower the limit.
 _MAX_RELIABLE_NOISE = 0.033
 
 
@@ -50,7 +51,8 @@ def forecast_fit(
     variance = 1.35 * schedule.noise_variance + _TYPICAL_QUERY_VARIANCE / sweep_count
     required_count = 2 + approach_count + calibration_count + sweep_count * schedule.sweep_length
     warnings = []
-    if variance / context.resident_count > _MAX_RELIABLE_NOISE**2:
+    noise = math.sqrt(variance / context.resident_count)
+    if noise * max(schedule.matrix_noise, 1) > _MAX_RELIABLE_NOISE:
         warnings.append(
             "the fit will probably be too noisy to interpret; raise epsilon or use fewer parameters"
         )

@@ -55,8 +55,9 @@ class ProductFilter:
         noise_edge = math.sqrt(2 * count * noise_variance) * (1 + count ** (-2 / 3))
         outliers = _shrink(eigenvalues, noise_edge)
         self.error = float(np.abs(outliers).max())
-        outliers += _shrink(np.mean(eigenvalues - outliers), math.sqrt(noise_variance / count))
+        shift = _shrink(np.mean(eigenvalues - outliers), math.sqrt(noise_variance / count))
         significant = (eigenvectors * outliers) @ eigenvectors.T
+        significant += shift * count / np.trace(predicted) * predicted
 
         block = np.ix_(axes, axes)
         gains = self.variances[block] / (self.variances[block] + noise_variance / entry_scales)

@@ -1,10 +1,10 @@
 """Decides when each phase of a fit is over.
 
-After the scale query a fit passes through:
+After the scale queries a fit passes through:
 
     approach   damped Newton steps on heavily clipped slopes, until a step is within the noise;
-    calibrate  precise matrices for the standard errors, and the tails of the residents' slopes;
-    refine     most of the budget, on lightly clipped slopes alone;
+    calibrate  precise matrices for the standard errors, and slopes in the radial code;
+    refine     the rest of the budget, on slopes alone;
     final      the last move, and the log-likelihood.
 """
 
@@ -73,6 +73,10 @@ class PhaseTracker:
             return False
         self.advance_phase()
         return True
+
+    def doubt_settled_sweeps(self) -> None:
+        """Require more sweeps to settle, after one that contradicted the earlier ones."""
+        self.settled_count = min(self.settled_count, 1)
 
     def advance_phase(self) -> None:
         self.phase = list(Phase)[list(Phase).index(self.phase) + 1]

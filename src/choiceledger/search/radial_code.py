@@ -15,7 +15,7 @@ import numpy as np
 from choiceledger.search.arrays import FloatArray
 
 # In units of the block's bound. Slopes beyond the last knot are clipped.
-KNOTS = np.array([0.5, 1, 2, 4, 8, 20, 50])
+KNOTS = np.array([0.5, 1, 2, 4, 8, 22])
 FIRST_TAIL_KNOT = 2
 # The inner product of neighbouring code words in the tail. Between the first two knots it is
 # their ratio, at which slopes up to the bound get no more noise than under plain clipping.

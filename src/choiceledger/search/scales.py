@@ -1,4 +1,4 @@
-"""A fit's first query finds the units of the attributes, and from them the starting point."""
+"""A fit first finds the units of the attributes, and from them the starting point."""
 
 import math
 from dataclasses import dataclass, replace
@@ -7,20 +7,21 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.model.structure import Model
-from choiceledger.search.arrays import FloatArray, invert_information, unpack_triangle
+from choiceledger.search.arrays import FloatArray, RunningMean, invert_information, unpack_triangle
 from choiceledger.search.budget import BlockRequest, allocate_blocks, create_plan, round_candidates
 from choiceledger.search.coordinates import Coordinates, SpreadMap
 from choiceledger.search.fit_statistics import (
     SCALE_BIN_CENTRES,
     TRIP_BIN_CENTRES,
-    Measurement,
     ScaleStatistic,
+    unpack_blocks,
 )
 from choiceledger.search.frame import Frame
-from choiceledger.search.records import FitTask, JobContext, QueryPlan
+from choiceledger.search.records import FitTask, JobContext, QueryPlan, StepResult
 
 # A starting coefficient or standard deviation moves the utility of a typical trip by this much.
 _START_UTILITY = 0.5
+_MAX_START_UTILITY = 4.0
 _START_SIGMA = 0.5
 # A histogram's peak counts when it is this many standard deviations above the noise.
 _SIGNIFICANCE = 3.5
@@ -33,12 +34,13 @@ class Scales:
 
     Attributes:
         trip_count: the geometric mean of the trips per resident.
+        active_share: roughly, the residents who have usable trips.
         long_trip_count: a length that few diaries exceed.
         units: a change that alters a typical utility by about 1, or a lognormal coefficient or a
             variance by a factor of e.
         is_logarithmic: whether the coordinate is a logarithm.
-        holder_shares: roughly, the residents for whom the attribute varies across alternatives.
-        is_scale_known: whether enough residents have the attribute to show through the noise.
+        holder_shares: of those residents, the ones whose attribute varies across alternatives.
+        is_scale_known: whether the attribute showed through the noise, or the model has a scale.
         information: a rough guess of one resident's information about each coordinate alone.
     """
 
@@ -52,19 +54,21 @@ class Scales:
     holder_shares: FloatArray
     is_scale_known: NDArray[np.bool_]
     trip_count: float
+    active_share: float
     long_trip_count: float
 
     @property
     def holder_variances(self) -> FloatArray:
         """The variance of the slopes along each axis that gives its holders usual slopes."""
-        return np.minimum(0.65 * (len(self.start) + 2) * self.holder_shares, 1)
+        return np.minimum(0.65 * max(len(self.start) + 2, 9) * self.holder_shares, 1)
 
     def create_frame(self, information: FloatArray) -> Frame:
         variances = self.holder_variances
         # If the holders are fewer than assumed, clipping makes the information fall with every
         # query. So their axis is at most twice as long as the guess for one holder implies.
-        limits = 2.6 * (len(variances) + 2) * np.diag(information) / self.information
-        return Frame(information, np.where(variances < 1, np.minimum(variances, limits), 1))
+        limits = 4 * variances / self.holder_shares * np.diag(information) / self.information
+        variances = np.where(variances < 1, np.minimum(variances, limits), 1)
+        return Frame(information, self.active_share * variances)
 
     def change_coordinates(self, coordinates: Coordinates) -> "Scales":
         """coordinates must have the same derivatives as the present ones near the estimate."""
@@ -74,29 +78,69 @@ class Scales:
         return replace(self, coordinates=coordinates, lower=lower, upper=upper, start=start)
 
 
-def propose_scale_query(
-    model: Model, incumbent: FloatArray, context: JobContext, remaining_units: int
-) -> QueryPlan:
-    histogram_count = len(model.parameters) + 1
-    word_count = histogram_count * len(SCALE_BIN_CENTRES)
-    requests = [
-        BlockRequest("histograms", word_count, math.sqrt(histogram_count), 0.02, 1e-3),
-        BlockRequest("unusable", 1, 0.5, 0.004, 1e-4, max_share=0.003),
-    ]
-    allocation = allocate_blocks(context, requests, 0.025 * remaining_units)
-    candidates = round_candidates(model, incumbent[None])
-    return create_plan(candidates, ScaleStatistic(allocation.blocks), allocation.rho_units)
+class ScaleSurvey:
+    """The histograms of the first query, and of a second one if noise hid any attribute.
+
+    The second query has few histograms, so it can see an attribute that few residents have.
+    """
+
+    def __init__(self, model: Model) -> None:
+        self._model = model
+        self._query_count = 0
+        self.histograms = [
+            RunningMean(len(SCALE_BIN_CENTRES)) for _ in range(len(model.parameters) + 1)
+        ]
+        self.unusable_shares = RunningMean(2)
+
+    @property
+    def is_complete(self) -> bool:
+        return self._query_count == 2 or (self._query_count == 1 and not self._list_hidden())
+
+    def propose_query(
+        self, incumbent: FloatArray, context: JobContext, remaining_units: int
+    ) -> QueryPlan:
+        indices, noise, share = list(range(len(self.histograms))), 0.02, 0.025
+        requests = [BlockRequest("unusable", 2, 0.5**0.5, 0.004, 1e-4, max_share=0.005)]
+        if self._query_count and (hidden := self._list_hidden()):
+            indices, noise, share, requests = hidden, 0.001, 0.04, []
+        word_count = len(indices) * len(SCALE_BIN_CENTRES)
+        requests.append(BlockRequest("histograms", word_count, len(indices) ** 0.5, noise, 1e-3))
+        allocation = allocate_blocks(context, requests, share * remaining_units)
+        statistic = ScaleStatistic(allocation.blocks, tuple(indices))
+        return create_plan(
+            round_candidates(self._model, incumbent[None]), statistic, allocation.rho_units
+        )
+
+    def record_result(self, result: StepResult, statistic: ScaleStatistic) -> None:
+        measurements = unpack_blocks(statistic.blocks, result)
+        histograms = measurements["histograms"]
+        rows = histograms.means.reshape(-1, len(SCALE_BIN_CENTRES))
+        for index, masses in zip(statistic.histogram_indices, rows, strict=True):
+            self.histograms[index].add(masses, histograms.noise)
+        if unusable := measurements.get("unusable"):
+            self.unusable_shares.add(unusable.means + 0.5, unusable.noise)
+        self._query_count += 1
+
+    def _list_hidden(self) -> list[int]:
+        return [
+            index
+            for index, item in enumerate(self.histograms)
+            if _locate_peak(item.means, item.noise)[0] is None
+        ]
 
 
-def estimate_scales(model: Model, task: FitTask, histograms: Measurement) -> Scales:
-    *spread_masses, trip_masses = histograms.means.reshape(-1, len(SCALE_BIN_CENTRES))
-    trip_count, long_trip_count = _summarize_trip_counts(trip_masses, histograms.noise)
+def estimate_scales(model: Model, task: FitTask, histograms: list[RunningMean]) -> Scales:
+    *spreads, trips = histograms
+    trip_count, long_trip_count = _summarize_trip_counts(trips.means, trips.noise)
+    active_share = float(np.sum(trips.means, where=trips.means > 2 * trips.noise)) + trips.noise
+    if active_share > 0.7 or _locate_peak(trips.means, trips.noise)[0] is None:
+        active_share = 1.0
 
     count = len(model.parameters)
     start, units, information = np.zeros((3, count))
     spread_maps = []
     random_names = {item.location.name for item in model.random_coefficients}
-    peaks = [_locate_peak(masses, histograms.noise) for masses in spread_masses]
+    peaks = [_locate_peak(item.means, item.noise) for item in spreads]
     for index, (parameter, (peak, _)) in enumerate(zip(model.parameters, peaks, strict=True)):
         # An attribute that too few residents have is most often an indicator.
         spread = peak or 0.4 / (parameter.scale or 1.0)
@@ -114,7 +158,10 @@ def estimate_scales(model: Model, task: FitTask, histograms: Measurement) -> Sca
             information[index] = 1 / (own_variance + (parameter.name in random_names) * start_sd**2)
         if parameter.has_start:
             start[index] = parameter.value
-        start[index] = task.start_values.get(parameter.name, start[index])
+        if parameter.name in task.start_values:
+            # The attribute may have had another unit in the earlier model.
+            limit = math.log(_MAX_START_UTILITY / spread) if parameter.kind == "mu" else math.inf
+            start[index] = min(task.start_values[parameter.name], limit)
 
     coordinates = Coordinates(tuple(spread_maps), count)
     return Scales(
@@ -124,10 +171,16 @@ def estimate_scales(model: Model, task: FitTask, histograms: Measurement) -> Sca
         start=coordinates.convert_to_points(round_candidates(model, start)),
         units=units,
         is_logarithmic=np.array([item.kind in ("sd", "mu", "sigma") for item in model.parameters]),
-        information=information,
-        holder_shares=np.array([share for _, share in peaks]),
-        is_scale_known=np.array([peak is not None for peak, _ in peaks]),
+        information=active_share * information,
+        holder_shares=np.minimum([share / active_share for _, share in peaks], 1),
+        is_scale_known=np.array(
+            [
+                bool(peak or item.scale)
+                for (peak, _), item in zip(peaks, model.parameters, strict=True)
+            ]
+        ),
         trip_count=trip_count,
+        active_share=active_share,
         long_trip_count=long_trip_count,
     )
 

@@ -6,6 +6,7 @@ is 1. The values were tuned on the populations of benchmarks/population_cases.py
 """
 
 import math
+from dataclasses import replace
 
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.search.arrays import RunningMean
@@ -39,11 +40,17 @@ class Schedule:
     """Sizes each phase's queries from the cohort size, the parameter count and the budget."""
 
     def __init__(
-        self, context: JobContext, parameter_count: int, lowest_variance: float = 1.0
+        self,
+        context: JobContext,
+        parameter_count: int,
+        active_share: float = 1.0,
+        lowest_variance: float = 1.0,
     ) -> None:
-        """lowest_variance is that of the slopes along the shortest axis of the frame."""
+        """active_share and lowest_variance are `Scales.active_share` and `holder_variances`."""
+        # Residents without usable trips add nothing but their share of the noise.
+        context = replace(context, resident_count=math.ceil(active_share * context.resident_count))
+        self._context, self._active_share = context, active_share
         self._lowest_variance = lowest_variance
-        self._context = context
         self._parameter_count = parameter_count
         self._slope_count = count_slope_probes(parameter_count)
         self.sweep_length = count_sweep_queries(parameter_count)
@@ -59,6 +66,13 @@ class Schedule:
         self._tail_shares = RunningMean(1)
         self.tail_ratio = 1.0
         self.noise_variance = (unit_noise * self._slope_bound) ** 2
+        # Noise in the matrices grows faster with the parameter count than noise in the slopes. This
+        # predicts the verdict's measure of it, if the products get their usual share.
+        entry_noise = 2.2 * parameter_count * compute_sum_noise(context, 0.09 * context.rho_units)
+        self.matrix_noise: float = (
+            parameter_count * entry_noise / context.resident_count
+        ) ** 2 / 25
+        self.product_factor = min(max(self.matrix_noise / 0.35, 1), 4)
         # The part of the budget left after the calibration that the refinement spends.
         self.refinement_share = 1 - _FINAL_SHARE
         if self._is_ample:
@@ -72,7 +86,7 @@ class Schedule:
     def absorb_tail(self, tail: Measurement) -> None:
         """Adapt the bound of the coded slopes to the share of residents with large slopes."""
         shares = self._tail_shares
-        shares.add((tail.means + 1) / 2, tail.noise / 2)
+        shares.add((tail.means + 1) / 2 / self._active_share, tail.noise / 2 / self._active_share)
         trust = 0.03**2 / (0.03**2 + shares.noise**2)
         ratio = 1 + trust * (shares.means[0] / _TYPICAL_TAIL_SHARE - 1)
         self.tail_ratio = min(max(ratio, 0.0), 3.0)
@@ -90,7 +104,7 @@ class Schedule:
 
     def count_calibrations(self, is_curvature_known: bool) -> float:
         """Return the number of settled calibration sweeps that the standard errors need."""
-        minimum = _CALIBRATION_COUNT * self.sweep_length
+        minimum: int = round(_CALIBRATION_COUNT * self.product_factor**0.3) * self.sweep_length
         if is_curvature_known:
             return minimum
         unknown_count = math.comb(self._parameter_count + 1, 2)
@@ -113,8 +127,8 @@ class Schedule:
         requests = [
             BlockRequest("gain", 1, 3 * step_length, 0.15 * step_length, 1e-5, 4, 0.001),
             BlockRequest("slopes", size, 1.5 * size**0.5, 0.15 / size**0.5, 2e-4, 4, 0.007),
-            self._request_products(1.7, 0.5 / size**0.5, 1e-3, 0.009),
-            BlockRequest("curvature_level", 1, 3, 0.1, 2e-5, 8, 0.002),
+            self._request_products(1.7, 0.5 / size**0.5, 1e-3, 0.009 * self.product_factor**0.5),
+            self._request_level(0.1, 2e-5, 8, 0.002),
             self._request_shape(2.4, 1e-4, 0.007),
         ]
         spendable_units = self._compute_spendable_units(remaining_units, _APPROACH_RESERVE)
@@ -125,9 +139,8 @@ class Schedule:
     ) -> Allocation:
         """query_count is the number of calibration queries that are still expected."""
         size = self._slope_count
-        product_shares = (
-            (0.04, 0.04) if self._is_ample else (0.008, 0.014 / max(self._lowest_variance, 0.5))
-        )
+        factor = max(self.product_factor, min(1 / self._lowest_variance, 2))
+        product_shares = (0.04, 0.04) if self._is_ample else (0.008, 0.014 * factor)
         slope_share, level_share, shape_share = (
             (0.02, 0.005, 0.016) if self._is_ample else (5e-4, 2e-4, 0.002)
         )
@@ -135,7 +148,7 @@ class Schedule:
             BlockRequest("gain", 1, 3 * step_length, min_share=1e-4),
             self._request_coded_slopes(0.02 / size**0.5, slope_share, 0.07),
             self._request_products(2.2, 0.1 * self._lowest_variance, *product_shares),
-            BlockRequest("curvature_level", 1, 3, 0.05, level_share, 30, 0.005),
+            self._request_level(0.05, level_share, 30, 0.005),
             self._request_shape(3.0, shape_share, 0.016),
             BlockRequest("tail", 1, 1, 0.015, 1e-5, max_share=0.001),
         ]
@@ -174,9 +187,13 @@ class Schedule:
     ) -> BlockRequest:
         size = self._slope_count
         word_count = size * (size + 1) // 2
-        return BlockRequest(
-            "products", word_count, mean_square * size, noise, min_share, 100, max_share
-        )
+        # The extra room is for the few residents who inform a rare direction.
+        bound = mean_square * (size + 2)
+        return BlockRequest("products", word_count, bound, noise, min_share, 100, max_share)
+
+    def _request_level(self, noise: float, *limits: float) -> BlockRequest:
+        """The level is relative to the mean over all residents, with or without trips."""
+        return BlockRequest("curvature_level", 1, 3 / self._active_share, noise, *limits)
 
     def _request_shape(self, magnitude: float, min_share: float, max_share: float) -> BlockRequest:
         word_count = PROBE_COUNT - self._slope_count

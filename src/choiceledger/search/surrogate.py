@@ -79,6 +79,7 @@ class Surrogate:
         self.curvature_fit: CurvatureFit | None = None
         self._products = ProductFilter(information, scales.holder_variances < 1)
         self._batches: list[CurvatureBatch] = []
+        self._secants: deque[tuple[FloatArray, float]] = deque(maxlen=2)
         self._variance_history = deque([np.diag(invert_information(information))], maxlen=3)
         self._inflation_history = deque([np.ones(len(information))], maxlen=5)
 
@@ -94,7 +95,8 @@ class Surrogate:
     @property
     def axis_errors(self) -> FloatArray:
         """The relative error of the information along each axis."""
-        return np.sqrt(np.diag(self._products.variances))
+        errors: FloatArray = np.sqrt(np.diag(self._products.variances))
+        return errors
 
     @property
     def information_error(self) -> float:
@@ -120,16 +122,23 @@ class Surrogate:
     def is_frame_stable(self) -> bool:
         """Whether no identified parameter's variance has doubled over the last two sweeps."""
         is_stable = self._variance_history[-1] < 2 * self._variance_history[0]
+        # Waiting would only let clipping shrink the information of a standard deviation further.
+        is_stable |= self.scales.coordinates.is_spread
         is_collinear = self._inflation_history[-1] > MAX_VARIANCE_INFLATION
         return bool(np.all(is_stable | is_collinear | self.find_uninformed()))
 
     def find_uninformed(self) -> NDArray[np.bool_]:
-        """Mark the attributes of few residents whose information cannot be told from zero."""
+        """Mark the parameters whose information cannot be told from zero."""
         scales = self.scales
-        limits = np.maximum(0.03 * scales.holder_shares, 2e-5) * scales.information
-        is_uninformed: NDArray[np.bool_] = np.diag(self.curvature) < limits
-        is_uninformed |= self.axis_errors > _MAX_AXIS_ERROR
-        return is_uninformed & (scales.holder_variances < 1)
+        shares = np.diag(self.curvature) / scales.information / scales.holder_shares
+        is_sparse = (scales.holder_variances < 1) & (self.axis_errors > _MAX_AXIS_ERROR)
+        # A term that predicts choices perfectly grows without limit, and its information vanishes.
+        # So does the constant of a very rare mode, but everybody has that attribute.
+        is_rare = scales.holder_shares < 0.5
+        is_separating = np.abs(self.point) > np.where(is_rare, 2.5, 3.5) * scales.units
+        is_separating &= ~scales.is_logarithmic & (shares < np.where(is_rare, 0.12, 0.03))
+        is_uninformed: NDArray[np.bool_] = is_sparse | is_separating
+        return is_uninformed | ~scales.is_scale_known
 
     def find_unresolved(self) -> NDArray[np.bool_]:
         """Mark the parameters whose variance inflation is high and still growing.
@@ -157,13 +166,14 @@ class Surrogate:
 
     def correct_curvature(self, step: FloatArray, surprise: FloatArray, error: float) -> None:
         """Apply a secant update if, after step, the gradient missed its prediction by surprise."""
-        predicted = self.curvature @ step
-        length_square = float(step @ predicted)
+        length_square = float(step @ self.curvature @ step)
         excess = -float(step @ surprise)
         if abs(excess) > 3 * error:
             excess -= math.copysign(error, excess)
-            ratio = min(max(excess / length_square, -0.5), 2.0)
-            self.curvature = self.curvature + ratio * np.outer(predicted, predicted) / length_square
+            ratio = min(max(excess / length_square, -0.5), 10.0)
+            self.curvature = _rescale_direction(self.curvature, step, 1 + ratio)
+            if ratio > 0:
+                self._secants.append((step, (1 + ratio) * length_square))
 
     def predict_curvatures(self, slope_offsets: FloatArray, offsets: FloatArray) -> FloatArray:
         """Return what curvature probes at offsets are expected to measure."""
@@ -181,13 +191,17 @@ class Surrogate:
             directions += 6 * [invert_information(self.curvature)[index]]
         return np.array(directions)
 
+    def measure_length(self, step: FloatArray) -> float:
+        """Return the length in standard errors of one resident who holds the attributes."""
+        return compute_norm(step, self.compute_metric())
+
     def measure_distance(self, step: FloatArray) -> float:
         """Return a length over which the matrices change by about CURVATURE_DRIFT per unit.
 
         A weakly informed logarithmic coordinate is far from quadratic within one standard error.
         """
         return max(
-            compute_norm(step, self.curvature),
+            self.measure_length(step),
             1.5 * float(np.abs(step[self.scales.is_logarithmic]).max(initial=0.0)),
         )
 
@@ -197,15 +211,19 @@ class Surrogate:
         # Long tails in the slopes are as often a sign of being far from the optimum.
         inverse = invert_information(self.curvature)
         covariance = self.gradient.bulk_variance * inverse @ self.information @ inverse
-        noise_length = math.sqrt(np.sum(covariance * self.curvature))
-        logarithmic_limits = np.maximum(tolerance, 1.5 * np.sqrt(np.diag(covariance)))
-        return compute_norm(step, self.curvature) < max(tolerance, 2 * noise_length) and bool(
+        noise_length = math.sqrt(np.sum(covariance * self.compute_metric()))
+        logarithmic_limits = np.clip(
+            1.5 * np.sqrt(np.diag(covariance)), tolerance, 0.9 * _MAX_LOGARITHMIC_STEP
+        )
+        return self.measure_length(step) < max(tolerance, 2 * noise_length) and bool(
             np.all((np.abs(step) < logarithmic_limits)[self.scales.is_logarithmic])
         )
 
     def move_to(self, point: FloatArray) -> None:
         distance = self.measure_distance(point - self.point)
         self._products.widen_variances((CURVATURE_DRIFT * distance / 2) ** 2)
+        # Far from the optimum, even a correct model looks misspecified.
+        self.is_misspecified &= distance < 0.5
         mean = self.gradient.mean - self.curvature @ (point - self.point)
         self.point, self.gradient = point, replace(self.gradient, mean=mean)
 
@@ -220,29 +238,22 @@ class Surrogate:
 
     def compute_slope_covariance(self) -> FloatArray:
         """Return the covariance of residents' slopes, with the tails that the products clip."""
+        is_missing = ~self.scales.coordinates.is_spread
+        return self.information + self._estimate_lost_products(is_missing)
+
+    def _estimate_lost_products(self, is_selected: NDArray[np.bool_]) -> FloatArray:
+        """Return what clipping removes from the products along the selected axes."""
         if (tails := self.gradient.tails) is None:
-            return self.information
-        radii, bound = tails.radii, self._products.slope_bound
+            return 0 * self.information
         # The variance of a layer that noise hides is already part of the gradient's error.
-        masses = tails.masses**3 / (tails.masses**2 + self.gradient.bulk_variance / radii[0] ** 2)
-        lost_variances = masses @ np.maximum(radii**2 - bound**2, 0)
-        return self.information + self.frame.compose_covariance(
-            lost_variances - self._estimate_sparse_information()
-        )
+        noise_variance = self.gradient.bulk_variance / tails.radii[0] ** 2
+        masses = tails.masses**3 / (tails.masses**2 + noise_variance)
+        losses = masses @ np.maximum(tails.radii**2 - self._products.slope_bound**2, 0)
+        return self.frame.compose_covariance(is_selected * losses)
 
-    def compute_probe_metric(self) -> FloatArray:
-        """Return the metric in which curvature probes have equal lengths, short on short axes."""
+    def compute_metric(self) -> FloatArray:
+        """Return the curvature as an attribute's holders feel it, which sizes probes and steps."""
         return self.curvature + self.frame.compose_covariance(1 - self.frame.variances)
-
-    def _estimate_sparse_information(self) -> FloatArray:
-        """Return, per axis, how much more the clipped slopes respond than their products say.
-
-        Without it, the frame would shrink without limit along an axis that few residents inform.
-        """
-        if (tails := self.gradient.tails) is None:
-            return np.zeros(len(self.point))
-        radii, bound = tails.radii, self._products.slope_bound
-        return tails.two_sided_masses @ (bound * np.maximum(radii - bound, 0))
 
     def absorb_products(self, axes: list[int], offsets: FloatArray, products: Measurement) -> None:
         previous = self._products.matrix
@@ -275,7 +286,8 @@ class Surrogate:
         self._batches = self._batches[-batch_count:]
         distances = [self.measure_distance(item.centre - self.point) for item in self._batches]
         products, variance = self._products.matrix, self._products.measure_variance()
-        products = products + self.frame.compose_covariance(self._estimate_sparse_information())
+        # The tail of a standard deviation holds information, whereas another may hold outliers.
+        products = products + self._estimate_lost_products(self.scales.coordinates.is_spread)
         # Away from the optimum, the gradient's own outer product is part of the products.
         centred = floor_matrix(
             products - np.outer(self.gradient.mean, self.gradient.mean), products / 10
@@ -299,6 +311,10 @@ class Surrogate:
             self.is_misspecified = is_deviant and self.gradient.tails is not None
         self.curvature_fit = fit
         self.curvature = self._regularize(fit.matrix, self.curvature)
+        # Probes miss a curvature that a few clipped residents hold, but steps overshoot it.
+        for step, value in self._secants:
+            factor = max(value / float(step @ self.curvature @ step), 1.0)
+            self.curvature = _rescale_direction(self.curvature, step, factor)
         self.frame = self.scales.create_frame(self._regularize(corrected, products))
         self._variance_history.append(np.diag(invert_information(self.information)))
         variances = np.diag(invert_information(self.curvature))
@@ -323,7 +339,8 @@ class Surrogate:
         lower = np.maximum(self._lower - self.point, -limits)
         upper = np.minimum(scales.upper - self.point, limits)
         step = np.zeros(len(self.point))
-        is_free = np.ones(len(step), bool)
+        # Steps in an unknown unit could be large enough to spoil the other parameters.
+        is_free = scales.is_scale_known.copy()
         while is_free.any():
             residual = (
                 self.gradient.mean[is_free] - curvature[is_free][:, ~is_free] @ step[~is_free]
@@ -335,7 +352,7 @@ class Surrogate:
             violations = np.abs(limited - step) * np.sqrt(np.diag(curvature))
             index = violations.argmax()
             step[index], is_free[index] = limited[index], False
-        return step / max(1.0, compute_norm(step, self.curvature) / radius)
+        return step / max(1.0, self.measure_length(step) / radius)
 
     def _predict_leakage(self, slope_offsets: FloatArray, offsets: FloatArray) -> FloatArray:
         """Return the curvature that the one-sided slope probes put into the tangent plane."""
@@ -350,3 +367,10 @@ class Surrogate:
         matrix = matrix + np.diag(np.maximum(self._diagonal_floors - np.diag(matrix), 0))
         diagonal = np.maximum(np.diag(matrix), 0.1 * self.scales.information)
         return floor_matrix(matrix, np.diag(_COLLINEARITY_FLOOR * diagonal))
+
+
+def _rescale_direction(matrix: FloatArray, direction: FloatArray, factor: float) -> FloatArray:
+    """Return matrix with its quadratic form multiplied by factor along direction."""
+    image = matrix @ direction
+    rescaled: FloatArray = matrix + (factor - 1) * np.outer(image, image) / (direction @ image)
+    return rescaled

@@ -65,7 +65,9 @@ class SurrogateSearch:
 
     def __init__(self, model: Model, task: FitTask, context: JobContext, scales: Scales) -> None:
         self._model, self._context = model, context
-        self._schedule = Schedule(context, len(model.parameters), scales.holder_variances.min())
+        self._schedule = Schedule(
+            context, len(model.parameters), scales.active_share, scales.holder_variances.min()
+        )
         self._tracker = PhaseTracker(task.iteration_count)
         self._iteration_count = task.iteration_count
         information = create_start_information(model, task, scales, context.resident_count)
@@ -174,7 +176,7 @@ class SurrogateSearch:
         if phase is not Phase.REFINE:
             curvature_offsets = probes.create_curvature_offsets(
                 scales,
-                surrogate.compute_probe_metric(),
+                surrogate.compute_metric(),
                 offsets,
                 np.vstack(
                     [
@@ -227,7 +229,7 @@ class SurrogateSearch:
         geometry = self._recover_geometry(candidates, statistic.slope_count)
         if self._sweep.query_count == 0:
             step = geometry.centre - surrogate.point
-            step_length = compute_norm(step, surrogate.curvature)
+            step_length = surrogate.measure_length(step)
             if result.accepted_index == 0 and step_length > _MIN_REJECTED_LENGTHS[phase]:
                 self._radius = step_length / 3
                 return False
@@ -271,8 +273,8 @@ class SurrogateSearch:
         previous_error = compute_norm(step, surrogate.gradient.covariance)
         is_precise, is_expected = surrogate.absorb_sweep(sweep, self._schedule.tail_ratio)
 
-        step_length = compute_norm(step, surrogate.curvature)
-        is_overshoot = surrogate.gradient.mean @ step < -0.7 * step_length**2
+        step_length = surrogate.measure_length(step)
+        is_overshoot = surrogate.gradient.mean @ step < -0.7 * step @ surrogate.curvature @ step
         if (
             is_overshoot
             and step_length > _MIN_RADIUS
@@ -286,14 +288,18 @@ class SurrogateSearch:
             surrogate.refit_matrices(_APPROACH_OBSERVATION_COUNT)
             is_stable = surrogate.is_whitened or self._tracker.settled_count > 0
             return is_stable and surrogate.is_near_optimum(_APPROACH_TOLERANCE)
+        if not is_expected or (
+            phase is Phase.REFINE and surrogate.measure_distance(step) > _MIN_RADIUS
+        ):
+            error = math.hypot(previous_error, compute_norm(step, surrogate.gradient.covariance))
+            surrogate.correct_curvature(step, surrogate.gradient.mean - predicted_gradient, error)
         if phase is Phase.CALIBRATE:
             # No affordable number of probes determines a wide model, so its regression is quick.
             surrogate.refit_matrices(MAX_OBSERVATION_COUNT // self._schedule.sweep_length)
             is_stable = surrogate.is_whitened and surrogate.is_frame_stable
             return is_stable and surrogate.is_near_optimum(_CALIBRATION_TOLERANCE)
-        if not is_expected or surrogate.measure_distance(step) > _MIN_RADIUS:
-            error = math.hypot(previous_error, compute_norm(step, surrogate.gradient.covariance))
-            surrogate.correct_curvature(step, surrogate.gradient.mean - predicted_gradient, error)
+        if not is_expected:
+            self._tracker.doubt_settled_sweeps()
         return is_expected and is_precise
 
     def _count_required_sweeps(self) -> float:

@@ -95,15 +95,12 @@ class TailEstimate:
         variances: of their errors, scaled so that a 95% interval holds 95% of the posterior.
         radii: the knots of the masses.
         masses: shape (axis_count, len(radii)).
-        two_sided_masses: the part of masses that belongs to residents with much information, such
-            as the holders of a rare attribute, rather than to outliers.
     """
 
     slopes: FloatArray
     variances: FloatArray
     radii: FloatArray
     masses: FloatArray
-    two_sided_masses: FloatArray
 
 
 class _GaussianModels:
@@ -181,7 +178,6 @@ def estimate_tails(
         * np.maximum(total_deviations**2 - sampling_variance, (KNOTS[0] * noises) ** 2),
         radii=bound * KNOTS[1:],
         masses=weights.T @ _ENVELOPES,
-        two_sided_masses=(weights.T * (1 - _IS_ONE_SIDED)) @ _ENVELOPES,
     )
 
 
@@ -214,6 +210,9 @@ def _compute_posterior(log_likelihoods: FloatArray, indicators: TailIndicators) 
 
 def _fit_interval(weights: FloatArray, offsets: FloatArray, deviations: FloatArray) -> FloatArray:
     """Return, per column, the deviation of the normal with the 95% interval of the mixture."""
+    is_relevant = weights.max(axis=1) > 1e-4
+    weights, offsets, deviations = (item[is_relevant] for item in (weights, offsets, deviations))
+    weights = weights / weights.sum(axis=0)
     lower, upper = deviations.min(axis=0), 4 * (deviations + np.abs(offsets)).max(axis=0)
     for _ in range(12):
         middle = np.sqrt(lower * upper)

@@ -9,7 +9,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.model.structure import Model
-from choiceledger.search.arrays import FloatArray, compute_quadratic_forms, invert_information
+from choiceledger.search.arrays import (
+    FloatArray,
+    RunningMean,
+    compute_quadratic_forms,
+    invert_information,
+)
 from choiceledger.search.drift import DriftMonitor
 from choiceledger.search.fit_statistics import NULL_OFFSET, Measurement
 from choiceledger.search.records import Estimate
@@ -24,9 +29,7 @@ _MAX_RELATIVE_ERROR = 0.5
 _MAX_WHITENED_NOISE = 0.04
 _MEANINGLESS_WHITENED_NOISE = 0.15
 _MAX_CURVATURE_ERROR = 0.3
-# Relative errors in the worst direction, beyond which noise can hide collinearity.
-MAX_INFORMATION_ERROR = 1.25
-_MAX_SPECTRAL_CURVATURE_ERROR = 0.8
+_MAX_MATRIX_NOISE = 1.1
 _MAX_UNUSABLE_SHARE = 0.01
 # In standard errors of the other residents' estimate.
 _MAX_TAIL_SHIFT = 4
@@ -38,6 +41,10 @@ _SENSITIVE = "sensitive to a few extreme residents: {} (look for outliers in the
 _UNUSABLE = (
     "about {:.0%} of the trips were left out: their choice matches no available alternative, or "
     "a value is missing (check the labels and column names in the model)"
+)
+_UNSCALED = (
+    "too few residents have the attribute to find its unit: {} (check that it is not always zero, "
+    "then give the parameter a scale or raise epsilon)"
 )
 _AT_BOUND = "at a bound: {} (the interval is one-sided)"
 
@@ -69,13 +76,14 @@ def create_estimate(
     point = scales.coordinates.convert_to_points(incumbent)
     inverse = invert_information(surrogate.curvature)
     sampling = surrogate.compute_slope_covariance() / evidence.resident_count
-    point_covariance = inverse @ (sampling + surrogate.gradient.covariance) @ inverse
+    ridges = _compute_ridge_covariance(model, surrogate)
+    point_covariance = inverse @ (sampling + surrogate.gradient.covariance + ridges) @ inverse
     errors = np.sqrt(np.diag(point_covariance))
     shortfall = surrogate.point + surrogate.compute_step() - point
     covariance = _convert_covariance(
         scales, point, point_covariance + np.outer(shortfall, shortfall)
     )
-    whitened_noise = math.sqrt(surrogate.gradient.bulk_variance)
+    whitened_noise = math.sqrt(surrogate.gradient.bulk_variance) / scales.active_share
     is_unknown = _find_unidentified(surrogate, inverse) | (
         whitened_noise > _MEANINGLESS_WHITENED_NOISE
     )
@@ -86,11 +94,9 @@ def create_estimate(
     if progress < 1:
         return Estimate(progress, standard_errors=standard_errors)
 
-    # Curvature probes make up for noisy products only if the parameters are few.
-    is_swamped = whitened_noise > _MAX_WHITENED_NOISE or (
-        surrogate.information_error > MAX_INFORMATION_ERROR
-        and surrogate.curvature_error * math.sqrt(len(point)) > _MAX_SPECTRAL_CURVATURE_ERROR
-    )
+    # Noise can hide collinearity only if both the products and the curvature probes have much.
+    matrix_noise = surrogate.information_error * surrogate.curvature_error * math.sqrt(len(point))
+    is_swamped = whitened_noise > _MAX_WHITENED_NOISE or matrix_noise > _MAX_MATRIX_NOISE
     is_unidentified = is_unknown & (not is_swamped)
     is_noisy = (errors > _MAX_RELATIVE_ERROR * scales.units) | is_swamped
     is_unsettled = (np.abs(shortfall) > errors) | (not evidence.is_settled)
@@ -104,7 +110,9 @@ def create_estimate(
         *_format_warnings(model, is_noisy & ~is_unidentified, _NOISY),
         *_format_warnings(model, is_unsettled & ~is_unidentified, _UNCONVERGED),
     ]
-    cautions = _format_warnings(model, is_at_bound & ~is_unidentified, _AT_BOUND)
+    is_unscaled = ~scales.is_scale_known & (not is_swamped)
+    cautions = _format_warnings(model, is_unscaled, _UNSCALED)
+    cautions += _format_warnings(model, is_at_bound & ~is_unidentified, _AT_BOUND)
     if not failures:
         cautions += _format_warnings(model, is_sensitive, _SENSITIVE)
     if surrogate.curvature_error > _MAX_CURVATURE_ERROR and not failures:
@@ -135,12 +143,14 @@ def create_unconverged_estimate(
     )
 
 
-def report_unusable_trips(estimate: Estimate, unusable: Measurement) -> Estimate:
+def report_unusable_trips(estimate: Estimate, unusable: RunningMean) -> Estimate:
     """Add to a fit's last estimate the residents' mean share of trips that it could not use."""
-    share, warnings = float(unusable.means[0]) + 0.5, estimate.warnings
-    if share > max(4 * unusable.noise, _MAX_UNUSABLE_SHARE):
+    total, holders = unusable.means.tolist()
+    holders = min(max(holders, total, 2 * unusable.noise), 1.0)
+    share, noise, warnings = total / holders, unusable.noise / holders, estimate.warnings
+    if share > max(4 * noise, _MAX_UNUSABLE_SHARE):
         warnings = (*warnings, _UNUSABLE.format(min(share, 1.0)))
-    statistics = {**estimate.statistics, "unusable_trip_share": (share, unusable.noise)}
+    statistics = {**estimate.statistics, "unusable_trip_share": (share, noise)}
     return msgspec.structs.replace(estimate, warnings=warnings, statistics=statistics)
 
 
@@ -164,6 +174,22 @@ def compute_fit_statistics(
         ratio_noise = word_noise * math.hypot(1, ratio) / -null_log_likelihood
         statistics["rho_squared"] = (ratio, ratio_noise)
     return statistics
+
+
+def _compute_ridge_covariance(model: Model, surrogate: Surrogate) -> FloatArray:
+    """Return the error that a standard deviation's long tail adds to the slope of its mean.
+
+    The same residents make both slopes large, so clipping hides how the two are correlated.
+    """
+    gradient, names = surrogate.gradient, model.parameter_names
+    variances = np.zeros(len(names))
+    for item in model.random_coefficients:
+        assert item.spread is not None
+        if gradient.tails and {item.spread.name, item.location.name} <= set(names):
+            excess = gradient.tails.variances[names.index(item.spread.name)]
+            excess -= 4 * gradient.bulk_variance
+            variances[names.index(item.location.name)] = 0.4 * max(excess, 0.0)
+    return surrogate.frame.compose_covariance(variances)
 
 
 def _convert_covariance(scales: Scales, point: FloatArray, covariance: FloatArray) -> FloatArray:
