@@ -2,8 +2,9 @@
 
 python -m benchmarks.survey_fits DATA_DIRECTORY
 
-DATA_DIRECTORY holds swissmetro.dat and electricity_long.csv. The exit status is 1 if a fit misses
-a tolerance.
+DATA_DIRECTORY holds swissmetro.dat and electricity_long.csv. Each fit is compared with the published
+table and with the exact optimum, which differ where the table has simulation error. The exit status
+is 1 if a fit misses a tolerance around the optimum.
 """
 
 import math
@@ -21,13 +22,16 @@ from choiceledger.client.tables import format_table
 from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE
 from choiceledger.simulation.processes import format_command
 from choiceledger.simulation.workspace import open_workspace
-from tests.model.surveys import SURVEY_MODELS
+from tests.model.surveys import SURVEY_MODELS, SURVEY_OPTIMA, SurveyModel
 
 PURPOSE = "research"
 NODE_COUNT = 8
 # Model -> tolerances in reference standard errors and in log-likelihood.
 TOLERANCES = {"S1": (0.01, 0.01), "S2": (0.25, 1), "S3": (1, 5), "E1": (0.01, 0.01), "E2": (1, 5)}
 STANDARD_ERROR_TOLERANCE = 0.15
+# Even the largest budget leaves a noise of about 0.1 in a log-likelihood. A multinomial logit's
+# tolerance is lower, so its respondents are copied, which divides the noise per copy.
+MULTINOMIAL_RESIDENT_COUNT = 40_000
 
 
 @dataclass(frozen=True)
@@ -52,9 +56,9 @@ class Deviations:
         )
 
 
-def write_survey_population(table: pd.DataFrame, directory: Path) -> int:
-    """Copy each respondent until the minimum cohort is reached, and return the copy count."""
-    copy_count = math.ceil(MINIMUM_COHORT_SIZE / table.resident_id.nunique())
+def write_survey_population(table: pd.DataFrame, directory: Path, resident_count: int) -> int:
+    """Copy each respondent until there are resident_count, and return the copy count."""
+    copy_count = math.ceil(resident_count / table.resident_id.nunique())
     trips = pd.concat(
         table.assign(resident_id=table.resident_id * copy_count + i) for i in range(copy_count)
     )
@@ -68,8 +72,7 @@ def write_survey_population(table: pd.DataFrame, directory: Path) -> int:
     return copy_count
 
 
-def measure_deviations(job: JobStatus, model_name: str, copy_count: int) -> Deviations:
-    reference = SURVEY_MODELS[model_name]
+def measure_deviations(job: JobStatus, reference: SurveyModel, copy_count: int) -> Deviations:
     estimate_errors, standard_error_errors = [], []
     for name, (estimate, hessian_error, clustered_error) in reference.parameters.items():
         parameter = job.parameters[name]
@@ -88,7 +91,10 @@ def fit_survey(data_directory: Path, model_name: str, epsilon: float) -> tuple[J
     model = SURVEY_MODELS[model_name]
     with open_workspace() as workspace:
         population, cluster = workspace.directory / "population", workspace.directory / "cluster"
-        copy_count = write_survey_population(model.read_table(data_directory), population)
+        is_mixed = any(name.endswith(".sd") for name in model.parameters)
+        resident_count = MINIMUM_COHORT_SIZE if is_mixed else MULTINOMIAL_RESIDENT_COUNT
+        table = model.read_table(data_directory)
+        copy_count = write_survey_population(table, population, resident_count)
         command = format_command("choiceledger", "local", "up", cluster, "--population", population)
         subprocess.run(command, env=workspace.environment, stdout=subprocess.DEVNULL, check=True)
         with Client(cluster / "client.toml") as client:
@@ -101,23 +107,24 @@ def fit_survey(data_directory: Path, model_name: str, epsilon: float) -> tuple[J
 @click.option("--epsilon", default=1e7, show_default=True)
 @click.option("--model", "model_names", type=click.Choice(list(TOLERANCES)), multiple=True)
 def compare_fits(data_directory: Path, epsilon: float, model_names: tuple[str, ...]) -> None:
-    rows = [("Model", "Result", "Steps", "Seconds", "Estimate", "Std. error", "Log-likelihood")]
+    rows = [("Model", "Against", "Result", "Steps", "Estimate", "Std. error", "Log-likelihood")]
     for name in model_names or TOLERANCES:
         job, copy_count = fit_survey(data_directory, name, epsilon)
-        deviations = measure_deviations(job, name, copy_count)
-        rows.append(
-            (
-                name,
-                "met" if job.converged and deviations.meet_tolerances(name) else "missed",
-                str(job.step),
-                f"{job.wall_seconds:.1f}",
-                f"{deviations.estimate:.4f} s.e.",
-                f"{deviations.standard_error:.1%}",
-                f"{deviations.log_likelihood:.3f}",
+        for kind, references in (("table", SURVEY_MODELS), ("optimum", SURVEY_OPTIMA)):
+            deviations = measure_deviations(job, references[name], copy_count)
+            rows.append(
+                (
+                    name,
+                    kind,
+                    "met" if job.converged and deviations.meet_tolerances(name) else "missed",
+                    str(job.step),
+                    f"{deviations.estimate:.4f} s.e.",
+                    f"{deviations.standard_error:.1%}",
+                    f"{deviations.log_likelihood:.3f}",
+                )
             )
-        )
-    click.echo(format_table(rows, text_column_count=2))
-    sys.exit(any(row[1] == "missed" for row in rows))
+    click.echo(format_table(rows, text_column_count=3))
+    sys.exit(any(row[1:3] == ("optimum", "missed") for row in rows))
 
 
 if __name__ == "__main__":

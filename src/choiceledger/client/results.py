@@ -20,7 +20,7 @@ class JobResult:
     Attributes:
         job: everything that `Client.get_job` returns.
         converged: if False, the numbers must not be used; warnings says why.
-        statistics: by name, a value and the standard deviation of its privacy noise.
+        statistics: by name, a value and the standard deviation of its noise.
     """
 
     def __init__(self, job: JobStatus) -> None:

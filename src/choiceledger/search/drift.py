@@ -40,6 +40,6 @@ class DriftMonitor:
         """Mark what has moved significantly and materially since the noise was twice as large."""
         for earlier in reversed(self._snapshots):
             if earlier.slope_variance >= 2 * slope_variance:
-                limits = np.maximum(_MAX_SCORE * earlier.errors, 2 * total_errors)
+                limits = _MAX_SCORE * np.maximum(earlier.errors, total_errors)
                 return np.abs(optimum - earlier.optimum) > limits
         return np.zeros(len(optimum), bool)

@@ -36,7 +36,7 @@ _WARNING = "convergence is unknown for every parameter: the plain proposer measu
 
 
 class PlainSearch:
-    """The steps of a fit that follow the scale query."""
+    """The steps of a fit that follow the scale queries."""
 
     def __init__(self, model: Model, task: FitTask, context: JobContext, scales: Scales) -> None:
         self._model, self._context, self._scales = model, context, scales

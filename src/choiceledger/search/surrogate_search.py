@@ -61,7 +61,7 @@ class _Geometry:
 
 
 class SurrogateSearch:
-    """The steps of a fit that follow the scale query."""
+    """The steps of a fit that follow the scale queries."""
 
     def __init__(self, model: Model, task: FitTask, context: JobContext, scales: Scales) -> None:
         self._model, self._context = model, context
