@@ -4,7 +4,7 @@ Distance is the root mean square over parameters of (estimate - pooled estimate)
 standard error. Unless a line says otherwise, figures come from `benchmarks/accuracy.py` on tuning
 seeds 1 to 56, at epsilon 1. With 14 seeds a mean distance is good to about 10% and a coverage to
 about 2 points. `docs/estimation.md` has the figures on other seeds. Clipping has
-[its own entry](search-clipping.md).
+[its own entry](search-clipping.md). The sections before "Rare attributes" predate the radial code described there.
 
 ## The problem
 
@@ -103,3 +103,39 @@ cause, though it was not isolated.
 Random sums made 37 of 120 planners overflow or meet a singular matrix. Bounding every matrix was
 rejected, because the legitimate range spans many orders. A numerical error now ends the job as
 not converged: 0 of 200.
+
+## Rare attributes
+
+A frame that whitens clipped products has no fixed point along an attribute that fewer than 1 / (2.2 p) of the
+residents have: each query finds its holders clipped and lengthens the axis again. With 2% holders on `town`,
+10 of 24 fits said "not identified" and the others had a root mean square z of 2.0.
+
+| Change | Result |
+|---|---|
+| Wait until the frame stops shrinking; add the tail's information back | The holders' tail is at the noise level. The curvature collapsed, and with unclipped slopes the steps diverged (distance 50) |
+| Shorten only the curvature probes | 22 of 24 on `town`, but 0 of 8 with 4 parameters, where the collapse is faster |
+| Shorten the whole axis to the holders' scale, from the scale query's histogram (chosen) | 24 of 24, and 8 of 8 |
+| Measure steps and tolerances in that metric too | A mode available to 3%: from 5 wrong fits in 40 (z up to 9.6) to none in 26. A tolerance of 0.2 of a resident's standard error had been 28 of the cohort's |
+| A second scale query for the hidden histograms alone | A toll in cents for 3%: from 0 of 30 converged to 30 of 30. If it stays hidden, the parameter is not moved and is named |
+| Scale every axis by the share of residents with usable trips | A filter that keeps 10%: from 4 of 30 to 26 of 26 |
+| Keep the curvature along an overshooting step as a floor | A dummy that is 1 for 90%: from 12 of 26 to 25 of 26. At 97% a fit had "converged" with z = 23; now 16 of 26 converge, and the others say so |
+| Raise an entry's variance when it misses its prediction | `two_alternatives` 1.17 to 1.28. Removed |
+
+A lognormal coefficient that started 100 times too large converged with z up to 63, because a step at its cap
+counted as near the optimum and the "misspecified" mode never ended. Both are fixed, and a warm start is capped.
+
+## Wide models again
+
+With 120 parameters, 19,000 residents and epsilon 4, four fits had distances of up to 45, and two said "converged". The
+ridge between a constant and its alternative's dummies spans more axes than a random group of 40 holds, so the
+curvature there stayed too high and the estimate crept.
+
+| Change (one seed) | Distance at epsilon 4 | At epsilon 20 |
+|---|---|---|
+| Update once per sweep, from an average of sweeps instead of a Kalman filter | 4.3 | 1.2 |
+| Group the axes by alternative in two sweeps of three | 2.0 | 0.4 |
+
+At epsilon 4 the products' noise still exceeds the signal in the worst direction, so the verdict now calls such a
+fit too noisy, and `plan` forecasts that. Giving the products up to four times their share where that is predicted
+took 40 parameters on 19,000 residents at epsilon 1 from 0 of 12 converged to 12 of 12. An estimate that moves
+more than its noise explains during the second half of the budget is reported as not converged.
