@@ -2,9 +2,9 @@
 
 python -m benchmarks.survey_fits DATA_DIRECTORY
 
-DATA_DIRECTORY holds swissmetro.dat and electricity_long.csv. Each fit is compared with the published
-table and with the exact optimum, which differ where the table has simulation error. The exit status
-is 1 if a fit misses a tolerance around the optimum.
+DATA_DIRECTORY holds swissmetro.dat and electricity_long.csv. Each fit is compared with the
+published table and with the exact optimum, which differ where the table has simulation error. The
+exit status is 1 if a fit misses a tolerance around the optimum.
 """
 
 import math

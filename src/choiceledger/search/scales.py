@@ -21,7 +21,7 @@ from choiceledger.search.records import FitTask, JobContext, QueryPlan, StepResu
 
 # A starting coefficient or standard deviation moves the utility of a typical trip by this much.
 _START_UTILITY = 0.5
-_MAX_START_UTILITY = 4.0
+_START_UTILITY_RANGE = np.array([0.05, 4.0])
 _START_SIGMA = 0.5
 # A histogram's peak counts when it is this many standard deviations above the noise.
 _SIGNIFICANCE = 3.5
@@ -158,10 +158,10 @@ def estimate_scales(model: Model, task: FitTask, histograms: list[RunningMean]) 
             information[index] = 1 / (own_variance + (parameter.name in random_names) * start_sd**2)
         if parameter.has_start:
             start[index] = parameter.value
-        if parameter.name in task.start_values:
-            # The attribute may have had another unit in the earlier model.
-            limit = math.log(_MAX_START_UTILITY / spread) if parameter.kind == "mu" else math.inf
-            start[index] = min(task.start_values[parameter.name], limit)
+        start[index] = task.start_values.get(parameter.name, start[index])
+        if parameter.kind == "mu" and peak:
+            # A start for another unit of the attribute would leave the search with stale matrices.
+            start[index] = np.clip(start[index], *np.log(_START_UTILITY_RANGE / spread))
 
     coordinates = Coordinates(tuple(spread_maps), count)
     return Scales(
