@@ -259,3 +259,11 @@ The leader was killed 10 times while a majority remained, and paused twice; 13 s
 abandoned because the leader had restarted since they opened. The remote checker, the local checker and the product's state machine all give the
 trajectory hash 6257be8d, the last two also with `NPY_DISABLE_CPU_FEATURES="X86_V3 X86_V4 AVX512_ICL AVX512_SPR"`. The output of
 `audit verify` is identical in all three settings. Both machines have the same processor model.
+
+**One machine.** Three runs, each from a `git archive`, once each, had no violation:
+
+| Run | Commit | Cores | Steps (median) | Successful reads | Revocations (slowest) | Next step after the leader is lost |
+|---|---|---|---|---|---|---|
+| `city`, 8 leader kills | 78b0ce5 | 6 | 48 (2.1 s) | 19,660 | 1,535 (1.6 s) | 0.7 to 2.1 s |
+| `small`, 3 operators, all 16 faults | 78b0ce5 | 6 | 4,600 (0.04 s) | 24,167 | 1,150 (3.4 s) | Killed 0.1 s, paused 0.9 s, isolated 1.1 s |
+| `city`, all 16 faults, after the search's last fixes | 6435b61 | 32 | 497 (0.39 s) | 44,872 | 3,785 (3.4 s) | Killed 0.3 s, paused 1.1 s, isolated 1.0 s |
