@@ -8,6 +8,7 @@ import pytest
 from click.testing import CliRunner
 
 from choiceledger.cli.pooled import pooled_command
+from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import ModelError, parse_model
 from tests.model.oracle import Problem, Taste
@@ -54,6 +55,20 @@ def test_spread_leaves_the_saddle_point_at_zero():
     expected = fit_mixed_problem()
     result = fit_model(MIXED.model, MIXED.diaries, start=[*expected.estimates[:2], 1e-4])
     assert (np.abs(result.estimates - expected.estimates) < 0.02 * expected.standard_errors).all()
+
+
+@pytest.mark.parametrize("seed", [5, 16])
+def test_saturating_lognormal_coefficient_has_consistent_standard_errors(seed):
+    generator = np.random.default_rng(seed)
+    attribute, noise = generator.normal(size=32_000), generator.logistic(size=32_000)
+    tastes = np.repeat(generator.lognormal(-0.5, 0.8, 4000), 8)
+    columns = {"x": attribute, "choice": (tastes * attribute + noise > 0).astype(float)}
+    model = parse_model(
+        'choice = "choice"\nparameters.b = { distribution = "lognormal" }\n'
+        'alternatives = { 0.utility = "0", 1.utility = "b * x" }'
+    )
+    result = fit_model(model, Diaries(8 * np.arange(4001), columns))
+    np.testing.assert_allclose(result.standard_errors, result.hessian_standard_errors, rtol=0.1)
 
 
 def test_rows_select_residents():

@@ -21,6 +21,7 @@ from choiceledger.model.design import Design, Terms
 Array = NDArray[np.float64]
 
 _LOGISTIC_SCALE = 0.7
+_MAX_CONTROL_RATIO = 1.5
 _MAX_EXPONENT = 100.0
 _MAX_NEWTON_STEP = 3.0
 _CACHED_ELEMENT_COUNT = 1 << 17
@@ -143,7 +144,10 @@ class ResidentBatch:
                 points[picks][:, None], pick_weights[:, None], pick_information, flow
             )
             weights[picks] -= pick_weights
-        hessian -= self._sum_information(points, weights, information, flow)
+        # A large lognormal coefficient saturates the choices, so its information is far below the
+        # mode's. Without a limit, one such draw would dominate the control variate.
+        limits = _MAX_CONTROL_RATIO * np.abs(slopes)[:, None]
+        hessian -= self._sum_information(points, weights, information, flow, limits)
         return Derivatives(float(log_likelihood), scores.sum(axis=0), scores.T @ scores, hessian)
 
     def _bend_deviations(self, deviations: Array, covariances: Array) -> Array:
@@ -218,11 +222,19 @@ class ResidentBatch:
         return information
 
     def _sum_information(
-        self, points: Array, weights: Array, information: Array, flow: Array
+        self,
+        points: Array,
+        weights: Array,
+        information: Array,
+        flow: Array,
+        limits: Array | float = np.inf,
     ) -> Array:
-        """Sum the information about the values over draws, given that about the coefficients."""
+        """Sum the information about the values over draws, given that about the coefficients.
+
+        limits bound the derivatives of the random coefficients by their locations.
+        """
         random_count, coefficient_count = self._random_count, len(self._locations)
-        slopes = self._transform_points(points)[1]
+        slopes = np.clip(self._transform_points(points)[1], -limits, limits)
         ones = np.ones((*weights.shape, coefficient_count - random_count))
         multipliers = np.concatenate([slopes, ones, slopes * points], axis=2)
         moments = multipliers.mT @ (weights[..., None] * multipliers)
