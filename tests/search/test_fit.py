@@ -206,6 +206,22 @@ def test_survey_matches_its_reference(name, tolerance):
     assert result.standard_errors == pytest.approx(clustered, rel=0.15)
 
 
+def test_large_cohort_with_an_ample_budget_is_stable():
+    """Noise is then below the error of a one-sided difference, which must not be taken for news."""
+    survey, copy_count = SURVEY_MODELS["E1"], 100
+    diaries = survey.read_diaries()
+    copies = Diaries(
+        np.cumulative_sum(np.tile(np.diff(diaries.offsets), copy_count), include_initial=True),
+        {name: np.tile(values, copy_count) for name, values in diaries.columns.items()},
+    )
+    result = run_job(FitTask(survey.text), copies, AMPLE_EPSILON, 0, offline_fraction=0)
+    estimates, errors, _ = np.transpose(
+        [survey.parameters[name] for name in result.parameter_names]
+    )
+    assert result.estimate.converged
+    assert np.abs((result.parameters - estimates) / errors).max() < 0.01
+
+
 def test_interval_of_a_zero_standard_deviation_reaches_zero():
     task = FitTask(create_logit_text(cost_table='{ distribution = "normal" }'))
     result = run_job(task, generate_binary_diaries(), 3.0, 0)

@@ -166,6 +166,9 @@ class Surrogate:
 
     def correct_curvature(self, step: FloatArray, surprise: FloatArray, error: float) -> None:
         """Apply a secant update if, after step, the gradient missed its prediction by surprise."""
+        # Over a shorter step, the surprise comes from the probes' own one-sided errors.
+        if max(self.measure_length(step), compute_norm(step, self.information)) < 3 * SLOPE_RADIUS:
+            return
         length_square = float(step @ self.curvature @ step)
         excess = -float(step @ surprise)
         if abs(excess) > 3 * error:

@@ -265,7 +265,7 @@ class SurrogateSearch:
         """Return whether the sweep agreed with the surrogate and left little to do."""
         surrogate, phase, step = self._surrogate, self._tracker.phase, self._last_step
         # The correction of the one-sided differences is only as good as the curvature.
-        query_variance += (SLOPE_RADIUS / 2 * min(surrogate.curvature_error, 0.3)) ** 2
+        query_variance += (SLOPE_RADIUS / 2 * min(max(surrogate.curvature_error, 0.04), 0.3)) ** 2
         sweep = self._sweep.create_sweep(surrogate.point, surrogate.curvature, query_variance)
         self._sweep = SweepBuilder(len(step))
         self._sweep_index += 1
