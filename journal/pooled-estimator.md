@@ -110,3 +110,13 @@ On E2 at 10,000 draws, three orders of the Halton bases give `tod.sd` a clustere
 
 I expected the permutations to scatter around the optimum. In `b_cost` all six fall on one side, so the
 error is mostly bias, and ten times the draws remove only about half of it.
+
+## Two failures with a positive lognormal coefficient
+
+Both appeared on 8,000 residents with 8 binary choices each.
+
+- One Newton step landed on sigma = 0, a stationary point, and the fit ended 84 log-likelihood points below the optimum.
+  A spread that is small and has positive curvature now takes a fixed step outward.
+- Sigma's standard error was 0.16, 0.09 or missing in three fits, against 0.03. The Hessian's control variate used the information
+  at the mode with each draw's own coefficient, and one extreme draw dominated it: the entry went from -2,300 to -45. With the
+  coefficient in the control variate limited to 1.5 times the mode's, 18 of 18 fits gave 0.028 to 0.033.

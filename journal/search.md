@@ -139,3 +139,13 @@ At epsilon 4 the products' noise still exceeds the signal in the worst direction
 fit too noisy, and `plan` forecasts that. Giving the products up to four times their share where that is predicted
 took 40 parameters on 19,000 residents at epsilon 1 from 0 of 12 converged to 12 of 12. An estimate that moves
 more than its noise explains during the second half of the budget is reported as not converged.
+
+That limit was first two of the final standard errors, and 6 of the 40 `rare_mode` fits on seeds 4000 to 4039 tripped it
+while their estimates were fine. After that look it became 3.2. It changes verdicts only; seeds 5000 to 5039 then gave 39 of 40 converged.
+
+## Feedback at a huge epsilon
+
+Electricity, copied to 40,000 residents, diverged at epsilon 10^7 in 6 of 6 runs. Noise was below the error of the
+one-sided differences, whose sign alternates. Each such surprise looked like an overshoot and raised the curvature,
+which made the next correction of that error worse. Secant updates now need a step of three probe lengths, and the sweeps'
+variance has a floor: 6 of 6 are within 0.004 standard errors.
