@@ -119,6 +119,9 @@ Changes in whole fits, on tuning seeds (24 or 48, so a distance is good to about
 ## What it costs, and what is still open
 
 - A refinement query has 10 words per parameter instead of 1, and the planner takes about 10 ms longer.
+  On one 32-core machine, alternating with the first design, `metro` took 72, 64 and 68 s against 68, 66 and 64 s: 22 steps
+  instead of 24, refinement steps of 1.7 s instead of 1.0, and 41.6 GiB instead of 37.1. The distance rose from 0.26 (one seed) to
+  0.33 (two others) on `metro`, and from 0.45 to 0.54 on `city`.
 - Intervals vary from fit to fit. A chance fluctuation in a far word makes about 1 in 100 twice as
   wide as usual or more, and the widest seen on `small` was 18 times the pooled one. The first design's widths were steadier, and wrong.
 - A few dozen outliers are at the noise level at epsilon 1, whatever the code. With 2% of `town` always walking, the
