@@ -267,3 +267,6 @@ trajectory hash 6257be8d, the last two also with `NPY_DISABLE_CPU_FEATURES="X86_
 | `city`, 8 leader kills | 78b0ce5 | 6 | 48 (2.1 s) | 19,660 | 1,535 (1.6 s) | 0.7 to 2.1 s |
 | `small`, 3 operators, all 16 faults | 78b0ce5 | 6 | 4,600 (0.04 s) | 24,167 | 1,150 (3.4 s) | Killed 0.1 s, paused 0.9 s, isolated 1.1 s |
 | `city`, all 16 faults, after the search's last fixes | 6435b61 | 32 | 497 (0.39 s) | 44,872 | 3,785 (3.4 s) | Killed 0.3 s, paused 1.1 s, isolated 1.0 s |
+
+After the last changes to the search, the one-machine `city` history with all 16 faults was repeated once at 24baa25: no
+violation in 552 steps, 44,200 reads and 3,762 answered revocations (slowest 3.3 s). The next step came 0.31 s after the leader's kill.
