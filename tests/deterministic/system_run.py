@@ -13,7 +13,7 @@ from tests.deterministic.system_processes import NodeProcess, OperatorProcess
 
 FAULT_DURATION_MS = 10_000
 _PROGRESS_TIMEOUT_MS = 60_000
-_REVOCABLE_NODE_INDEX = 4
+_REVOCABLE_NODE_NAME = fixtures.get_node_name(4)
 _LATE_RESIDENT_COUNT = 3
 
 
@@ -142,7 +142,7 @@ class Workload:
         self._submit(self._system.create_grant(self._random.choice(fixtures.SIGNER_IDS), epsilon))
 
     def revoke_node_credential(self) -> None:
-        name = fixtures.get_node_name(_REVOCABLE_NODE_INDEX)
+        name = _REVOCABLE_NODE_NAME
         self._submit(entries.CredentialRevoked(name, "administrator"))
 
     def save_snapshot(self) -> None:

@@ -38,7 +38,8 @@ def forecast_fit(
     """Follow the schedule's own allocations through a typical number of queries."""
     schedule = Schedule(context, parameter_count)
     approach_count = _TYPICAL_APPROACH_COUNT * schedule.sweep_length
-    calibration_count = schedule.sweep_length * round(schedule.count_calibrations(True))
+    calibration_sweep_count = round(schedule.count_calibrations(is_curvature_known=True))
+    calibration_count = calibration_sweep_count * schedule.sweep_length
     remaining_units = int(0.99 * context.rho_units)
     for _ in range(approach_count):
         remaining_units -= schedule.allocate_approach(1.0, remaining_units).rho_units

@@ -40,6 +40,8 @@ def create_slope_offsets(scales: Scales, axes: FloatArray, sweep_index: int) -> 
 def select_axes(model: Model, seed: int, sweep_index: int, position: int) -> list[int]:
     """Return the indices of the axes that the query at position in its sweep probes."""
     axis_count = len(model.parameters)
+    if count_sweep_queries(axis_count) == 1:
+        return list(range(axis_count))
     # Each sweep groups the axes anew, so that every pair meets in some query's products.
     order = np.random.default_rng([seed, 0, sweep_index]).permutation(axis_count)
     if sweep_index % 3 < 2:

@@ -28,6 +28,7 @@ _CALIBRATION_RESERVE = 0.25
 # Noise of this many sampling standard errors widens an interval by half a percent, so a budget
 # that allows less is left partly unspent.
 _SUFFICIENT_NOISE = 0.1
+# The bound on the slopes is raised at least until it causes this much noise.
 _NEGLIGIBLE_NOISE = 0.003
 # A budget this large (epsilon 75) protects nobody, so it is a request for precision.
 _AMPLE_RHO_UNITS = 30 / RHO_UNIT
