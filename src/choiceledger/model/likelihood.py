@@ -1,12 +1,14 @@
 """Evaluates candidate parameter sets against each resident's diary."""
 
 import functools
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from choiceledger.fixed_costs import count_as_fixed_cost
+from choiceledger.model.boundary import LogLikelihoods
 from choiceledger.model.design import Terms, build_design, build_terms
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.kernel.batches import Batch, Effort, evaluate_batch
@@ -44,19 +46,6 @@ _MAX_LOW_DIMENSION = 6
 _WARM_UP_PASS_COUNT = 2
 # From a kept mode, Newton's method takes this fraction of its steps, rounded up.
 _KEPT_MODE_STEP_FRACTION = 1 / 5
-
-
-@dataclass(frozen=True)
-class LogLikelihoods:
-    """Per-resident results. They must not leave a node except through the private path.
-
-    Attributes:
-        differences: shape (row_count, candidate_count), log-likelihoods minus candidate 0's.
-        log_likelihoods: shape (row_count,), at candidate 0.
-    """
-
-    differences: NDArray[np.float32]
-    log_likelihoods: NDArray[np.float64]
 
 
 @dataclass(frozen=True)
@@ -145,7 +134,11 @@ class LikelihoodEvaluator:
         return variances[:, self._terms.parameter_coefficients]
 
     def score_candidates(
-        self, candidates: NDArray[np.floating], rows: ArrayLike, draw_count: int = 16
+        self,
+        candidates: NDArray[np.floating],
+        rows: ArrayLike,
+        draw_count: int = 16,
+        anchors: Sequence[int] = (),
     ) -> LogLikelihoods:
         """Evaluate candidates, shape (at most 64, parameter_count) in reported units, for rows.
 
@@ -154,7 +147,8 @@ class LikelihoodEvaluator:
         """
         self._validate_arguments(candidates, draw_count)
         values, _ = self._evaluate_rows(candidates, candidates[:0], rows, draw_count)
-        return LogLikelihoods(values - values[:, :1], values[:, 0].astype(np.float64))
+        totals = values.astype(np.float64)
+        return LogLikelihoods(totals - totals[:, :1], totals[:, 0])
 
     def expand_log_likelihoods(
         self,
