@@ -22,7 +22,7 @@ from choiceledger.privacy.word_packing import UNPACKED_FORMAT, WordFormat
 
 # A node answers queries only if it, its relay and the leader have the same version. It advances
 # whenever an earlier release's node would reject or misread a job or a query.
-QUERY_VERSION = 2
+QUERY_VERSION = 3
 HEARTBEAT_INTERVAL_MS = 500
 # The limit on a node's signed statement.
 MAX_STATEMENT_BYTES = 1024 * 1024

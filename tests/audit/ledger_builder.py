@@ -114,18 +114,19 @@ class LedgerBuilder:
             entries.ResidentSigned(bytes(key.verify_key), message, key.sign(message).signature)
         )
 
-    def seal_query(self):
-        """Open a query whose one move adds 1 to the incumbent, and seal every eligible resident."""
+    def seal_query(self, offline_count=0):
+        """Open a query whose one move adds 1 to the incumbent, and seal those who are online."""
         incumbent = self.job.steps[-1].get_parameters()[0] if self.job.steps else 0.0
         candidates = np.array([incumbent, incumbent + 1], "<f4").tobytes()
         plan = QueryPlan(candidates, 1, (Move(1, 0, 1.0),), 0.0, b"", 1, 1.0, QUERY_RHO_UNITS)
         index = self.append_entry(
             entries.QueryOpened(JOB_ID, len(self.job.steps) + 1, plan, 1, 0, time_ms=0)
         )
+        cohort = self.job.query.eligible & (np.arange(len(self.job.cohort)) >= offline_count)
         self.append_entry(
             entries.CohortSealed(
                 index,
-                encode_indices(np.flatnonzero(self.job.query.eligible ^ self.job.cohort)),
+                encode_indices(np.flatnonzero(cohort ^ self.job.cohort)),
                 encode_indices(np.array([0])),
                 compute_session_digest([self.session_index]),
                 bytes(24),

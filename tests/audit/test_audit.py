@@ -148,6 +148,13 @@ def test_queries_report_steps_and_membership(builder):
     ]
 
 
+def test_queries_report_offline_residents_and_the_plan(builder):
+    builder.seal_query(offline_count=4)
+    record = list_queries(Replay(export_ledger(builder)), JOB_ID)[-1]
+    assert (record.cohort_size, record.offline_count) == (505, 4)
+    assert (record.candidate_count, record.move_count, record.temperature) == (2, 1, 0.0)
+
+
 @pytest.mark.parametrize(
     ("job_id", "resident_id", "message"),
     [("job-2", None, "unknown job 'job-2'"), (JOB_ID, "r999", "unknown resident 'r999'")],

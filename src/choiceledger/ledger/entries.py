@@ -1,7 +1,7 @@
 """The payloads of log entries, encoded as MessagePack.
 
 Replay depends on these types, so a released one never changes its meaning: a new meaning gets a
-new type, or a last field whose default is the old meaning. Operators of format version 1 can decode
+new type, or a last field whose default is the old meaning. Operators of an earlier format decode
 neither, so such entries are appended only after FormatUpgraded. Times are milliseconds since the
 Unix epoch.
 
@@ -17,7 +17,7 @@ from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS
 from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT, Estimate, QueryPlan, Task
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 MINIMUM_COHORT_SIZE = 500
 PUBLIC_KEY_SIZE = 32
 MAX_STARTED_JOB_COUNT = 16

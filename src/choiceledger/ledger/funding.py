@@ -146,7 +146,7 @@ class Funding:
             for column in (job.used, job.charged, job.late_query_counts, job.cohort)
         )
         funded = consenting.copy()
-        if job.format_version >= 2:
+        if job.rules.funds_whole_job:
             funded[np.asarray(job.refused.to_array(), np.intp)] = False  # A refusal is final.
         allowance, spent = self._consent["allowance"], self._consent["spent"]
         total_cost = sum(map(_compute_max_reservation, [job, *other_jobs]))
@@ -160,7 +160,7 @@ class Funding:
         unreserved = Balances(self._consent, other_jobs).compute_unreserved(rows)
         needed_charge = _compute_charge(job, job.unsealed_rho_units + query_rho_units, rows)
         funded[rows] = unreserved >= needed_charge
-        if job.format_version >= 2:
+        if job.rules.funds_whole_job:
             # The first charge needs the whole job to be funded.
             funded[rows] &= (job.charged[rows] > 0) | (unreserved >= reserved[rows])
             unreserved *= funded[rows]
@@ -181,7 +181,7 @@ class Funding:
             job.charged[block] += charge
             job.used[block] += cohort * rho_units if job.has_prepayments else charge
             reserved -= charge
-            if job.format_version >= 2:
+            if job.rules.funds_whole_job:
                 # What this query reserved from absent residents could make another job refuse them.
                 remaining_charge = _compute_charge(job, job.remaining_rho_units, block)
                 np.minimum(reserved, remaining_charge, out=reserved)
@@ -210,7 +210,7 @@ def _compute_remaining_cost(job: Job) -> int:
 
 def _compute_max_reservation(job: Job) -> int:
     """In format 1, a seal does not lower the reservations of absent residents."""
-    return _compute_remaining_cost(job) if job.format_version >= 2 else job.submission.rho_units
+    return _compute_remaining_cost(job) if job.rules.funds_whole_job else job.submission.rho_units
 
 
 def _cover_unsealed_queries(

@@ -3,8 +3,7 @@
     submitted --> queued <--> running <--> paused
                      \\___________|___________/--> finished, failed or cancelled
 
-A queued job holds no reservation and opens no query; reads report it as paused. Jobs of format
-version 1 never queue, and have no quota, minimum charge or rate limit.
+A queued job holds no reservation and opens no query; reads report it as paused.
 """
 
 import itertools
@@ -24,6 +23,7 @@ from choiceledger.ledger.entries import (
     MINIMUM_COHORT_SIZE,
     JobLimits,
 )
+from choiceledger.ledger.formats import FormatRules, get_format_rules
 from choiceledger.ledger.funding import Balances, CohortForecast, Funding
 from choiceledger.ledger.jobs import Job, JobState, JobSummary, Participation, Query
 from choiceledger.ledger.nodes import NodeRegistry
@@ -101,7 +101,7 @@ class JobTable:
 
     def compute_query_limit(self, job: Job) -> int:
         """Return how many queries job may have in flight: one, unless its last was sealed."""
-        if job.format_version < 2 or not job.is_last_query_sealed:
+        if not (job.rules.overlaps_queries and job.is_last_query_sealed):
             return 1
         later_count = sum(len(each.queries[1:]) for each in self.list_competitors(job))
         return min(self.limits.queries_in_flight, 1 + _MAX_LATER_QUERY_COUNT - later_count)
@@ -197,10 +197,11 @@ class JobTable:
             ErrorCode.INVALID,
             "the job's rho_units, timeout_ms or participation_percent is out of range",
         )
-        self._require_limits(entry, format_version)
+        rules = get_format_rules(format_version)
+        self._require_limits(entry, rules)
         use = DataUse.from_submission(entry)
         forecast = self.forecast_cohort(use, entry.rho_units, entry.time_ms)
-        can_wait = format_version >= 2 and entry.waits_for_reservations
+        can_wait = rules.has_job_limits and entry.waits_for_reservations
         resident_count = forecast.funded_count if can_wait else forecast.available_count
         require(
             resident_count >= MINIMUM_COHORT_SIZE,
@@ -208,7 +209,7 @@ class JobTable:
             _describe_too_few_residents(entry, forecast),
         )
         job = Job(entry, index, _create_context(entry, forecast), format_version, entry.time_ms)
-        if format_version >= 2:
+        if rules.has_job_limits:
             job.minimum_charge_rho_units = self.limits.minimum_charge_rho_units
             self._queue_check_ms = entry.time_ms
         else:
@@ -259,7 +260,7 @@ class JobTable:
         """End the job's queries. If any is unsealed, that counts toward the rate limit."""
         unsealed_queries = job.unsealed_queries
         job.clear_queries()
-        if unsealed_queries and job.format_version >= 2:
+        if unsealed_queries and job.rules.has_job_limits:
             time_ms = unsealed_queries[-1].entry.time_ms
             delay_ms = self._compute_refill_delay_ms(job, time_ms) + ABANDONED_QUERY_INTERVAL_MS
             refill_time_ms = time_ms + min(delay_ms, _ABANDONED_QUERY_WINDOW_MS)
@@ -286,14 +287,14 @@ class JobTable:
         # A much longer delay than one window was recorded under a clock that was wrong.
         return delay_ms if 0 < delay_ms <= 2 * _ABANDONED_QUERY_WINDOW_MS else 0
 
-    def _require_limits(self, entry: entries.JobSubmitted, format_version: int) -> None:
-        job_limit = MAX_ACTIVE_JOB_COUNT if format_version >= 2 else MAX_STARTED_JOB_COUNT
+    def _require_limits(self, entry: entries.JobSubmitted, rules: FormatRules) -> None:
+        job_limit = MAX_ACTIVE_JOB_COUNT if rules.has_job_limits else MAX_STARTED_JOB_COUNT
         require(
             len(self.active) < job_limit,
             ErrorCode.TOO_MANY_JOBS,
             f"{job_limit} jobs are active already; wait for one or cancel it",
         )
-        if format_version >= 2:
+        if rules.has_job_limits:
             own_count = _count_own_jobs(entry, list(self.active.values()))
             require(
                 own_count < self.limits.active_jobs_per_researcher,

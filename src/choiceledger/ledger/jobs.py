@@ -11,6 +11,7 @@ from pyroaring import BitMap
 
 from choiceledger.ledger.consent import DataUse
 from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE, JobSubmitted, QueryOpened, Sample
+from choiceledger.ledger.formats import FormatRules, get_format_rules
 from choiceledger.ledger.nodes import Session
 from choiceledger.queries.records import Estimate, JobContext
 
@@ -186,6 +187,10 @@ class Job:
         return self.submission.job_id
 
     @property
+    def rules(self) -> FormatRules:
+        return get_format_rules(self.format_version)
+
+    @property
     def use(self) -> DataUse:
         return DataUse.from_submission(self.submission)
 
@@ -218,7 +223,7 @@ class Job:
     def is_idle(self) -> bool:
         """Whether the job is paused, and would lose nothing by returning to the queue."""
         return (
-            self.format_version >= 2 and self.state is JobState.PAUSED and not self.spent_rho_units
+            self.rules.has_job_limits and self.state is JobState.PAUSED and not self.spent_rho_units
         )
 
     def record_pause(self, reason: str, time_ms: int) -> None:

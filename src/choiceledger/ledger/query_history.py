@@ -1,6 +1,7 @@
 """One job's sealed queries, read from the replay of an export."""
 
 import msgspec
+import numpy as np
 
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
@@ -13,8 +14,10 @@ class QueryRecord(msgspec.Struct):
     """A sealed query. The fields from step to parameters are None if it gave no step.
 
     Attributes:
+        offline_count: the eligible residents who are absent from a node that answered.
         late_count: the eligible residents on nodes that the seal did not wait for.
         rho_units: the charge to each member of the cohort.
+        move_count: the candidates that the step rule may accept. The others are probes.
         accepted: whether a candidate replaced the incumbent.
         parameters: the incumbent after the step.
         included: whether the cohort includes the resident, if one was named.
@@ -25,8 +28,12 @@ class QueryRecord(msgspec.Struct):
     cohort_size: int
     eligible_count: int
     node_count: int
+    offline_count: int
     late_count: int
     rho_units: int
+    candidate_count: int
+    move_count: int
+    temperature: float
     step: int | None = None
     committed_index: int | None = None
     accepted: bool | None = None
@@ -85,7 +92,7 @@ def list_queries(
             continue
         match entry:
             case entries.CohortSealed() if job.query and job.query.index == entry.query_index:
-                record = records[entry.query_index] = _describe_seal(job, state.applied_index)
+                record = records[entry.query_index] = _describe_seal(job, state)
                 if finder:
                     rows = finder.find_rows().values()
                     record.included = any(row < len(job.cohort) and job.cohort[row] for row in rows)
@@ -101,15 +108,21 @@ def list_queries(
     return list(records.values())
 
 
-def _describe_seal(job: Job, sealed_index: int) -> QueryRecord:
+def _describe_seal(job: Job, state: LedgerState) -> QueryRecord:
     query = job.query
     assert query is not None and query.seal is not None
+    plan = query.entry.plan
+    absent_nodes = state.consent["node_index"][np.flatnonzero(query.eligible & ~job.cohort)]
     return QueryRecord(
         opened_index=query.index,
-        sealed_index=sealed_index,
+        sealed_index=state.applied_index,
         cohort_size=query.seal.cohort_size,
         eligible_count=query.eligible_count,
         node_count=len(query.seal.node_indices),
+        offline_count=int(np.isin(absent_nodes, query.seal.node_indices).sum()),
         late_count=query.seal.late_count,
-        rho_units=query.entry.plan.rho_units,
+        rho_units=plan.rho_units,
+        candidate_count=len(plan.get_candidates()),
+        move_count=len(plan.moves),
+        temperature=plan.temperature,
     )

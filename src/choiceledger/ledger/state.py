@@ -14,6 +14,7 @@ from choiceledger.dictionary.records import Dictionary
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
 from choiceledger.ledger.consent import ConsentTable
+from choiceledger.ledger.formats import get_format_rules
 from choiceledger.ledger.job_table import JobTable
 from choiceledger.ledger.jobs import JobState
 from choiceledger.ledger.nodes import Node, NodeRegistry
@@ -192,7 +193,7 @@ class LedgerState:
                 f"but this release reads up to {entries.FORMAT_VERSION}"
             )
         self.format_version = format_version
-        self.registry.counts_revoked_nodes = format_version < 2
+        self.registry.counts_revoked_nodes = get_format_rules(format_version).counts_revoked_nodes
 
     def _publish_dictionary(self, entry: entries.DictionaryPublished) -> None:
         self.require_valid_credential(entry.administrator)

@@ -1,0 +1,41 @@
+"""The rules that differ between the ledger's format versions. Replay depends on every row.
+
+A job keeps the rules of the format in which it was submitted. A rule that an entry's own field
+selects is not listed, because the field's default is the earlier rule.
+"""
+
+from dataclasses import dataclass, replace
+
+
+@dataclass(frozen=True)
+class FormatRules:
+    """The defaults are the rules of the current format.
+
+    Attributes:
+        has_job_limits: jobs queue, and have quotas, a minimum charge and a rate limit.
+        overlaps_queries: a job may have several queries in flight.
+        funds_whole_job: a resident who cannot fund the whole job is refused, a refusal is final,
+            and a seal lowers the reservations of absent residents.
+        counts_revoked_nodes: revoked nodes raise the collusion bound.
+    """
+
+    has_job_limits: bool = True
+    overlaps_queries: bool = True
+    funds_whole_job: bool = True
+    counts_revoked_nodes: bool = False
+
+
+_FORMAT_3 = FormatRules()
+_FORMAT_2 = replace(_FORMAT_3)
+_FORMAT_1 = replace(
+    _FORMAT_2,
+    has_job_limits=False,
+    overlaps_queries=False,
+    funds_whole_job=False,
+    counts_revoked_nodes=True,
+)
+
+
+def get_format_rules(format_version: int) -> FormatRules:
+    """format_version is 0 before the genesis entry."""
+    return {3: _FORMAT_3, 2: _FORMAT_2}.get(format_version, _FORMAT_1)
