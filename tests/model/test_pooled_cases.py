@@ -163,7 +163,7 @@ def test_integration_finds_a_second_mode_beyond_five_standard_deviations(trip_co
         'alternatives = { 0.utility = "0", 1.utility = "b" }'
     )
     terms, mu, sigma = build_terms(model), -9.0, 2.0
-    derivatives = integrate_design(
+    [derivatives] = integrate_design(
         terms,
         build_design(model, Diaries(np.array([0, trip_count]), {"choice": np.ones(trip_count)})),
         np.concatenate(terms.expand_parameters(np.array([mu, sigma]))),
@@ -173,10 +173,12 @@ def test_integration_finds_a_second_mode_beyond_five_standard_deviations(trip_co
     )
     grid, spacing = np.linspace(-9, 9, 1801, retstep=True)
     log_densities = norm.logpdf(grid) + trip_count * log_expit(np.exp(mu + sigma * grid))
-    assert derivatives.log_likelihood == pytest.approx(
+    assert derivatives.log_likelihoods[0] == pytest.approx(
         logsumexp(log_densities, b=spacing), abs=0.02
     )
-    assert derivatives.score[0] == pytest.approx(softmax(log_densities) @ grid / sigma, abs=0.05)
+    assert derivatives.scores[0, 0] == pytest.approx(
+        softmax(log_densities) @ grid / sigma, abs=0.05
+    )
 
 
 @pytest.mark.parametrize(

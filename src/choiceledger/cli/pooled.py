@@ -36,6 +36,11 @@ _PROGRESS_INTERVAL_SECONDS = 10
 @click.option(
     "--threads", "thread_count", type=click.IntRange(1), help="Threads; by default one per core."
 )
+@click.option(
+    "--epsilon",
+    type=click.FloatRange(0, min_open=True),
+    help="Cap the most extreme residents' influence, as a private fit at this epsilon does.",
+)
 @json_option
 def pooled_command(
     model_path: Path,
@@ -43,13 +48,17 @@ def pooled_command(
     mapping_path: Path | None,
     dictionary_path: Path | None,
     thread_count: int | None,
+    epsilon: float | None,
     as_json: bool,
 ) -> None:
     """Fit a model to diary files that you hold, without privacy noise."""
+    from choiceledger.fit.estimand import count_capped_residents
     from choiceledger.model.pooled import fit_pooled
     from choiceledger.model.specification import read_model_text
     from choiceledger.node.pooled_inputs import read_pooled_inputs
+    from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 
+    rho_units = None if epsilon is None else convert_epsilon_to_rho_units(epsilon, DEFAULT_DELTA)
     model_text = read_model_text(model_path)
     with _display_progress() as report_progress:
         inputs = read_pooled_inputs(
@@ -60,13 +69,21 @@ def pooled_command(
             thread_count,
             partial(report_progress, "Reading and checking the files"),
         )
+        resident_count = inputs.diaries.resident_count
+        capped_count = 0 if rho_units is None else count_capped_residents(rho_units, resident_count)
         result = fit_pooled(
-            inputs.model, inputs.diaries, thread_count=thread_count, report_progress=report_progress
+            inputs.model,
+            inputs.diaries,
+            capped_fraction=capped_count / max(resident_count, 1),
+            thread_count=thread_count,
+            report_progress=report_progress,
         )
     dropped_counts = Counter(inputs.dropped_counts) + Counter(result.dropped_counts)
     result = replace(result, dropped_counts=dropped_counts)
     print_result(
-        _describe_result(result), _format_result(result, inputs.model.weight_column), as_json
+        _describe_result(result) | {"capped_resident_count": capped_count},
+        _format_result(result, inputs.model.weight_column, capped_count),
+        as_json,
     )
 
 
@@ -120,7 +137,7 @@ def _describe_result(result: "PooledResult") -> dict[str, Any]:
     }
 
 
-def _format_result(result: "PooledResult", weight_column: str | None) -> str:
+def _format_result(result: "PooledResult", weight_column: str | None, capped_count: int) -> str:
     from choiceledger.client.formatting import format_number, format_table
 
     rows = [["Parameter", "Estimate", "Std. error", "t-ratio", "Hessian s.e."]]
@@ -145,10 +162,13 @@ def _format_result(result: "PooledResult", weight_column: str | None) -> str:
         ["Log-likelihood", f"{result.log_likelihood:,.2f}"],
         ["Null log-likelihood", f"{result.null_log_likelihood:,.2f}"],
     ]
+    if capped_count:
+        facts.insert(1, ["Residents with capped influence", f"{capped_count:,}"])
     if weight_column is not None:
-        # Only the clustered standard errors are valid under weights.
-        rows = [row[:-1] for row in rows]
         facts.insert(0, ["Weight", weight_column])
+    if capped_count or weight_column is not None:
+        # Only the clustered standard errors are valid under weights or a cap.
+        rows = [row[:-1] for row in rows]
     if result.unidentified_names:
         conclusion = f"These diaries do not identify {', '.join(result.unidentified_names)}."
     elif result.converged:

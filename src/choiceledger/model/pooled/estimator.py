@@ -1,6 +1,7 @@
 """The stages of a pooled fit: a multinomial logit, then the mixed logit with ever more draws."""
 
 import os
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import partial
@@ -14,6 +15,8 @@ from choiceledger.model.design import Terms, build_terms
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
 from choiceledger.model.formulas import Array, transform_normals
+from choiceledger.model.pooled.capping import solve_capped_scores
+from choiceledger.model.pooled.derivatives import Derivatives
 from choiceledger.model.pooled.inference import Inference, compute_inference
 from choiceledger.model.pooled.objective import Objective, ProgressCallback, Workers
 from choiceledger.model.pooled.optimizer import Optimum, SearchSpace, maximize_likelihood
@@ -33,6 +36,9 @@ _LOGIT_TOLERANCE = 1e-6
 _START_UTILITY = 0.3
 _START_SIGMA = 0.5
 _SIGN_TEST_LEVEL = 0.001
+_MAX_CAPPED_FRACTION = 0.5
+
+_Solver = Callable[[Callable[..., Derivatives], SearchSpace, Array, float], Optimum]
 
 
 @dataclass(frozen=True)
@@ -89,6 +95,7 @@ def fit_pooled(
     rows: ArrayLike | None = None,
     *,
     start: ArrayLike | None = None,
+    capped_fraction: float = 0.0,
     thread_count: int | None = None,
     report_progress: ProgressCallback = lambda *_: None,
 ) -> PooledResult:
@@ -96,7 +103,12 @@ def fit_pooled(
 
     A mixed logit begins at the better of `start` (default: the model's starting values) and the
     estimate of the same model without distributions.
+
+    capped_fraction is the fraction of rows whose influence is capped, as `capping` defines it. As
+    in a private fit's cohort, rows without a usable trip count. 0 gives maximum likelihood.
     """
+    if not 0 <= capped_fraction <= _MAX_CAPPED_FRACTION:
+        raise ValueError(f"{capped_fraction=} is outside [0, {_MAX_CAPPED_FRACTION}]")
     thread_count = thread_count or os.cpu_count() or 1
     selected = np.arange(diaries.resident_count) if rows is None else np.asarray(rows, np.int64)
     terms = build_terms(model)
@@ -109,6 +121,12 @@ def fit_pooled(
         space = _create_space(model, terms, units)
         stage = _fit_logit(objective, terms, space, units)
         logit = stage.inference
+        solve: _Solver = maximize_likelihood
+        if capped_fraction:
+            fraction = capped_fraction * len(selected) / len(objective.usable_rows)
+            solve = partial(
+                solve_capped_scores, capped_fraction=min(fraction, _MAX_CAPPED_FRACTION)
+            )
         if terms.random_count:
             stride = -(-len(objective.usable_rows) // _INITIAL_RESIDENT_COUNT)
             sample = Objective(model, diaries, objective.usable_rows[::stride], workers)
@@ -118,7 +136,14 @@ def fit_pooled(
             if not np.array_equal(values, derived):
                 values = max(values, derived, key=lambda item: evaluate(item).log_likelihood)
             values = maximize_likelihood(evaluate, space, values, _STAGE_TOLERANCE).values
-            stage = _refine_integration(objective, terms, space, values)
+            if capped_fraction and stride > 1:
+                evaluate = partial(objective.evaluate, terms, _DRAW_COUNTS[0])
+                values = maximize_likelihood(evaluate, space, values, _STAGE_TOLERANCE).values
+            stage = _refine_integration(objective, terms, space, values, solve)
+        elif capped_fraction:
+            evaluate = partial(objective.evaluate, terms, 1)
+            optimum = solve(evaluate, space, stage.optimum.values, _LOGIT_TOLERANCE)
+            stage = replace(stage, optimum=optimum, inference=compute_inference(space, optimum))
     optimum, inference, free = stage.optimum, stage.inference, terms.parameter_positions
     unstable_names = list(compress(model.parameter_names, stage.has_unstable_error[free]))
     warnings = _check_signs(model, terms, logit) + _check_weights(model, objective)
@@ -198,13 +223,13 @@ def _override_start(model: Model, terms: Terms, values: Array, start: ArrayLike 
 
 
 def _refine_integration(
-    objective: Objective, terms: Terms, space: SearchSpace, values: Array
+    objective: Objective, terms: Terms, space: SearchSpace, values: Array, solve: _Solver
 ) -> _Stage:
     """Return the first stage that changes neither the estimates nor their standard errors."""
     previous_variances = np.full(len(values), np.nan)
     for draw_count in _DRAW_COUNTS:
         evaluate = partial(objective.evaluate, terms, draw_count)
-        optimum = maximize_likelihood(evaluate, space, values, _STAGE_TOLERANCE)
+        optimum = solve(evaluate, space, values, _STAGE_TOLERANCE)
         is_stable = bool(optimum.start_distance < _TOLERANCE) and draw_count > _DRAW_COUNTS[0]
         optimum = replace(optimum, converged=optimum.converged and is_stable)
         inference = compute_inference(space, optimum)

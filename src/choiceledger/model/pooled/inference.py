@@ -54,8 +54,10 @@ def compute_inference(space: SearchSpace, optimum: Optimum) -> Inference:
     is_maximum = bool((decompose_normalized(information[block])[0] > -RANK_TOLERANCE).all())
     covariances = np.full((2, *information.shape), np.nan)
     if is_maximum:
-        whitening = _compute_whitening(information[block])[0]
-        covariances[1][block] = inverse = whitening @ whitening.T
+        whitening = compute_whitening(information[block])[0]
+        covariances[1][block] = whitening @ whitening.T
+        jacobian = whitening.T @ derivatives.negative_jacobian[block] @ whitening
+        inverse = whitening @ np.linalg.pinv(jacobian) @ whitening.T
         score_covariance = derivatives.score_covariance[block]
         covariances[0][block] = compute_sandwich_covariance(inverse, score_covariance)
     covariances[:, is_unidentified] = covariances[:, :, is_unidentified] = np.nan
@@ -70,14 +72,14 @@ def _find_flat_directions(information: Array, score_outer_products: Array) -> ND
     Where a combination of terms predicts choices perfectly, or a lognormal coefficient tends to
     zero, the score's variance vanishes faster than the information.
     """
-    whitening, norms = _compute_whitening(information)
+    whitening, norms = compute_whitening(information)
     ratios, eigenvectors = np.linalg.eigh(whitening.T @ score_outer_products @ whitening)
     shares = np.square(norms[:, None] * whitening @ eigenvectors[:, ratios < _MIN_VARIANCE_RATIO])
     flags: NDArray[np.bool] = (shares / shares.sum(axis=0)).sum(axis=1) > _MIN_DIRECTION_SHARE
     return flags
 
 
-def _compute_whitening(information: Array) -> tuple[Array, Array]:
+def compute_whitening(information: Array) -> tuple[Array, Array]:
     """Return W such that W @ W.T is a generalized inverse of information, and its norms."""
     eigenvalues, eigenvectors, norms = decompose_normalized(information)
     is_kept = np.abs(eigenvalues) > RANK_TOLERANCE

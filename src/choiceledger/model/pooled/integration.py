@@ -8,38 +8,18 @@ unchanged, and keeps the derivatives precise for long diaries and for standard d
 In shapes, n counts residents, C coefficients, K random coefficients, V values and R draws.
 """
 
-from dataclasses import dataclass, fields
+from collections.abc import Iterator
 
 import numpy as np
 
 from choiceledger.model.design import Design, Terms
 from choiceledger.model.formulas import Array, compute_softmax
+from choiceledger.model.pooled.derivatives import RowDerivatives
 from choiceledger.model.pooled.kernel import Indexes
 from choiceledger.model.pooled.posterior import LaplaceApproximation, Posteriors
 from choiceledger.model.pooled.proposal import draw_points
 
 _MAX_ELEMENT_COUNT = 3 << 20
-
-
-@dataclass(frozen=True)
-class Derivatives:
-    """Weighted sums over residents.
-
-    Attributes:
-        score_outer_products: with each resident's weight; under the model, the negative Hessian.
-        score_covariance: the same with the squared weights: the sampling covariance of score.
-    """
-
-    log_likelihood: float
-    score: Array
-    negative_hessian: Array
-    score_outer_products: Array
-    score_covariance: Array
-
-
-def sum_derivatives(parts: list[Derivatives]) -> Derivatives:
-    names = [field.name for field in fields(Derivatives)]
-    return Derivatives(*(np.sum([getattr(part, name) for part in parts], 0) for name in names))
 
 
 def integrate_design(
@@ -50,21 +30,17 @@ def integrate_design(
     quantiles: Array,
     shifts: Array,
     hessian_draw_count: int,
-    first_rows: Indexes | None = None,
-) -> Derivatives:
-    """Sum over design's residents.
+) -> Iterator[RowDerivatives]:
+    """Yield the rows of design that have a weight, in chunks.
 
     shifts, shape (resident_count, 1 + K), are uniform on [0, 1): one for the resample of
     hessian_draw_count draws, and the others for quantiles. They make residents' errors independent.
-    If design splits diaries into several rows, first_rows holds each resident's first.
     """
     posteriors, all_rows = Posteriors(terms, design, values), np.flatnonzero(design.weights)
     approximations = posteriors.approximate_posteriors(all_rows) if terms.random_count else ()
     element_count = len(values) * max(2 * quantiles.shape[1], len(values) * hessian_draw_count)
     chunk_size = max(1, _MAX_ELEMENT_COUNT // element_count)
     sigmas = posteriors.standard_deviations[terms.exponential_signs != 0]
-    log_likelihood, negative_hessian = 0.0, np.zeros((len(values), len(values)))
-    scores = np.zeros((len(design.weights), len(values)))
     for indexes in np.array_split(np.arange(len(all_rows)), -(-len(all_rows) // chunk_size)):
         rows = all_rows[indexes]
         if approximations:
@@ -72,24 +48,11 @@ def integrate_design(
             points, log_weights = draw_points(
                 first, second, sigmas, quantiles + shifts[rows, 1:, None]
             )
-            log_likelihoods, scores[rows], negative_hessians = _MovingDraws(
-                posteriors, rows, first
-            ).integrate(points, log_weights, hessian_draw_count, shifts[rows, 0])
+            draws = _MovingDraws(posteriors, rows, first)
+            results = draws.integrate(points, log_weights, hessian_draw_count, shifts[rows, 0])
         else:
-            log_likelihoods, scores[rows], negative_hessians = posteriors.expand_log_likelihoods(
-                rows, np.empty((len(rows), 0))
-            )
-        log_likelihood += float(design.weights[rows] @ log_likelihoods)
-        negative_hessian += np.tensordot(design.weights[rows], negative_hessians, 1)
-    weighted_scores = design.weights[:, None] * scores
-    totals = weighted_scores if first_rows is None else np.add.reduceat(weighted_scores, first_rows)
-    return Derivatives(
-        log_likelihood,
-        design.weights @ scores,
-        (negative_hessian + negative_hessian.T) / 2,
-        weighted_scores.T @ scores,
-        totals.T @ totals,
-    )
+            results = posteriors.expand_log_likelihoods(rows, np.empty((len(rows), 0)))
+        yield RowDerivatives(rows, *results)
 
 
 class _MovingDraws:

@@ -8,12 +8,18 @@ from dataclasses import dataclass, replace
 from typing import TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from choiceledger.model.design import Terms, build_design, build_terms, read_trip_weights
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
 from choiceledger.model.formulas import Array
-from choiceledger.model.pooled.integration import Derivatives, integrate_design, sum_derivatives
+from choiceledger.model.pooled.derivatives import (
+    Derivatives,
+    merge_derivatives,
+    sum_row_derivatives,
+)
+from choiceledger.model.pooled.integration import integrate_design
 from choiceledger.model.pooled.kernel import Indexes
 from choiceledger.model.pooled.proposal import create_quantiles
 from choiceledger.model.structure import Model
@@ -86,30 +92,51 @@ class Objective:
         variances = np.sum([batch.attribute_variances for batch in batches], axis=0)
         self.attribute_variances: Array = variances / self.trip_count
 
-    def evaluate(self, terms: Terms, draw_count: int, values: Array) -> Derivatives:
-        """terms are the model's, or the same without random coefficients."""
+    def evaluate(
+        self,
+        terms: Terms,
+        draw_count: int,
+        values: Array,
+        is_selected: NDArray[np.bool] | None = None,
+    ) -> Derivatives:
+        """terms are the model's, or the same without random coefficients.
+
+        is_selected flags those of usable_rows whose own Hessians are returned (default: none).
+        """
         self._pass_count += 1
         stage = f"{draw_count:,} draws" if terms.random_count else "multinomial logit"
         fraction = min(1, _HESSIAN_TRIP_COUNT / self.trip_count) / _DRAWS_PER_HESSIAN_DRAW
         quantiles = create_quantiles(terms.random_count, draw_count)
-        parts = self._workers.map_batches(
-            f"Pass {self._pass_count} over {len(self.usable_rows):,} residents: {stage}",
-            lambda batch: integrate_design(
+        if is_selected is None:
+            is_selected = np.zeros(len(self.usable_rows), np.bool)
+        ends = np.cumsum([batch.has_usable_trip.sum() for batch in self._batches])
+        selections = np.split(is_selected, ends[:-1])
+
+        def evaluate_batch(index: int) -> Derivatives:
+            batch = self._batches[index]
+            chunks = integrate_design(
                 terms,
                 batch.design,
                 values,
                 quantiles=quantiles,
                 shifts=batch.shifts,
-                first_rows=batch.first_rows,
                 hessian_draw_count=math.ceil(fraction * draw_count),
-            ),
-            self._batches,
-        )
-        return sum_derivatives(parts)
+            )
+            return sum_row_derivatives(
+                chunks, len(values), batch.design.weights, batch.residents, selections[index]
+            )
+
+        description = f"Pass {self._pass_count} over {len(self.usable_rows):,} residents: {stage}"
+        indexes = range(len(self._batches))
+        return merge_derivatives(self._workers.map_batches(description, evaluate_batch, indexes))
 
 
 class _Batch:
-    """The design of some residents, and their share of the totals of `Objective`."""
+    """The design of some residents, and their share of the totals of `Objective`.
+
+    Attributes:
+        residents: for each row of design, its resident's index among those with a usable trip.
+    """
 
     def __init__(self, model: Model, diaries: Diaries, shifts: Array) -> None:
         self.design = design = build_design(model, diaries)
@@ -121,7 +148,7 @@ class _Batch:
         weights = np.where(is_valid & design.is_usable, np.minimum(values, model.max_weight), means)
         is_varying = design.sum_by_resident(~np.isclose(weights, means, atol=0)) > 0
         self.varying_weight_count = int(is_varying.sum())
-        self.first_rows: Indexes | None = None
+        self.residents = np.maximum(np.cumsum(self.has_usable_trip) - 1, 0)
         if self.varying_weight_count and not model.random_coefficients:
             self._split_diaries(weights)
         self.null_log_likelihood = self.design.weights @ self.design.compute_null_log_likelihoods()
@@ -133,7 +160,7 @@ class _Batch:
         counts = np.add.reduceat(design.is_usable, offsets[:-1], dtype=np.int64)
         weights = weights[offsets[:-1]] * (counts > 0)
         self.design = replace(design, offsets=offsets, usable_trip_counts=counts, weights=weights)
-        self.first_rows = np.flatnonzero(np.isin(offsets[:-1], design.offsets))
+        self.residents = self.residents[np.searchsorted(design.offsets, offsets[:-1], "right") - 1]
 
 
 def _split_residents(trip_counts: Indexes, max_trip_count: int, thread_count: int) -> list[Indexes]:

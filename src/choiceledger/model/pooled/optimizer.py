@@ -9,7 +9,7 @@ from scipy.optimize import lsq_linear
 
 from choiceledger.model.formulas import Array
 from choiceledger.model.identification import RANK_TOLERANCE, decompose_normalized
-from choiceledger.model.pooled.integration import Derivatives
+from choiceledger.model.pooled.derivatives import Derivatives
 
 _MAX_ITERATION_COUNT = 100
 # In units of `SearchSpace.compute_scales`.
@@ -66,7 +66,7 @@ class Optimum:
 
 
 @dataclass(frozen=True)
-class _Step:
+class Step:
     target: Array
     gain: float  # In the log-likelihood, as the quadratic model predicts it.
     distance: float  # Root mean square, in standard errors.
@@ -78,15 +78,15 @@ def maximize_likelihood(
 ) -> Optimum:
     """Step from values until the Newton step is below tolerance, in standard errors."""
     current, radius = evaluate(values), 1.0
-    first_step = full_step = _compute_step(space, values, current, _MAX_RADIUS)
+    first_step = full_step = compute_step(space, values, current, _MAX_RADIUS)
     for _ in range(_MAX_ITERATION_COUNT):
         is_diverging = full_step.length > 1 and full_step.distance > _DIVERGENCE_TOLERANCE
         if full_step.distance < tolerance and not is_diverging:
             log_likelihood = current.log_likelihood + full_step.gain
             return Optimum(full_step.target, current, log_likelihood, True, first_step.distance)
-        step = _compute_step(space, values, current, radius)
+        step = compute_step(space, values, current, radius)
         trial = evaluate(step.target)
-        next_step = _compute_step(space, step.target, trial, _MAX_RADIUS)
+        next_step = compute_step(space, step.target, trial, _MAX_RADIUS)
         gain = trial.log_likelihood - current.log_likelihood
         # Close to the optimum, integration error can hide a gain that the score still shows.
         is_within_noise = gain > _RELATIVE_NOISE * current.log_likelihood
@@ -98,11 +98,11 @@ def maximize_likelihood(
     return Optimum(values, current, current.log_likelihood, False, first_step.distance)
 
 
-def _compute_step(space: SearchSpace, values: Array, current: Derivatives, radius: float) -> _Step:
+def compute_step(space: SearchSpace, values: Array, current: Derivatives, radius: float) -> Step:
     """Maximize a concave quadratic model, whose Hessian has the eigenvalues' absolute values."""
     is_free, scales = space.lower_bounds < space.upper_bounds, space.compute_scales(values)
     if not is_free.any():
-        return _Step(values, 0, 0, 0)
+        return Step(values, 0, 0, 0)
     # The likelihood is even in a standard deviation, so a step may cross zero and be reflected.
     is_reflected = space.is_standard_deviation & (space.lower_bounds == 0)
     lower = np.where(is_reflected, -space.upper_bounds, space.lower_bounds)
@@ -137,4 +137,4 @@ def _compute_step(space: SearchSpace, values: Array, current: Derivatives, radiu
         target[index] = max(target[index], min(escape, upper[index]))
         squared_distance = max(squared_distance, change * current.score[index])
     distance, length = np.sqrt(squared_distance / is_free.sum()), np.abs(target - values) / scales
-    return _Step(space.apply_bounds(target), gain, distance, length.max())
+    return Step(space.apply_bounds(target), gain, distance, length.max())
