@@ -154,10 +154,8 @@ class PredictionSummer:
     ) -> tuple[FloatArray, Flags]:
         columns = {name: values[trips] for name, values in self._diaries.columns.items()}
         chunk = Diaries(np.array([0, len(trips)]), columns, self._diaries.labels)
-        probabilities, is_defined = self._predictor.predict_trips(
-            chunk, parameters, draw_count, self._generator
-        )
-        return np.tensordot(self._contrasts, probabilities, 1), is_defined
+        predictions = self._predictor.predict_trips(chunk, parameters, draw_count, self._generator)
+        return np.tensordot(self._contrasts, predictions.probabilities, 1), predictions.is_defined
 
     def _accumulate_chunks(
         self,

@@ -49,6 +49,7 @@ class Terms:
     constants: NDArray[np.float64]
     exponential_signs: NDArray[np.float64]
     alternative_count: int
+    coefficient_names: tuple[str, ...] = ()
 
     @property
     def random_count(self) -> int:
@@ -213,6 +214,7 @@ def build_terms(model: Model) -> Terms:
         np.array([*(parameter.value for parameter in fixed), 1.0]),
         np.array([item.exponential_sign for item in ordered if item.distribution], np.float64),
         len(model.alternatives),
+        tuple(coefficient.name for coefficient in ordered),
     )
 
 

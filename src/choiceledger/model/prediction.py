@@ -41,6 +41,27 @@ class _AlternativeArrays:
     is_defined: Flags
 
 
+@dataclass(frozen=True)
+class TripPredictions:
+    """What every model family predicts, for each scenario and each set of parameters.
+
+    Attributes:
+        probabilities: shape (scenario_count, alternative_count, set_count, trip_count).
+        is_defined: shape (scenario_count, trip_count): whether the scenario leaves the trip valid
+            values and an available alternative.
+        logsums: by scenario, the expected maximum utility at each draw of the coefficients, shape
+            (set_count, draw_count or 1, trip_count).
+        coefficients: by name, the values at those draws. They broadcast to that shape.
+        evaluators: by scenario, a function that evaluates an expression of its columns.
+    """
+
+    probabilities: Array
+    is_defined: Flags
+    logsums: Sequence[Array]
+    coefficients: Mapping[str, Array]
+    evaluators: Sequence[_Evaluator]
+
+
 class ChoicePredictor:
     """With fixed_conditions, availabilities and comparisons keep their recorded values."""
 
@@ -63,14 +84,8 @@ class ChoicePredictor:
 
     def predict_trips(
         self, trips: Diaries, parameters: Array, draw_count: int, generator: np.random.Generator
-    ) -> tuple[Array, Flags]:
-        """Predict under each scenario and each row of parameters, with the same draws in all.
-
-        Returns:
-            Probabilities, shape (scenario_count, alternative_count, len(parameters), trip_count),
-            and shape (scenario_count, trip_count): whether the scenario leaves the trip valid
-            values and an available alternative.
-        """
+    ) -> TripPredictions:
+        """Predict under each scenario and each row of parameters, with the same draws in all."""
         terms = self._terms
         locations, deviations = terms.expand_parameters(parameters)
         normals = generator.standard_normal(
@@ -88,7 +103,7 @@ class ChoicePredictor:
             self._evaluate_alternative(index, evaluator.select_scenario({}), coefficients)
             for index in range(len(self._model.alternatives))
         ]
-        probabilities, is_defined = [], []
+        probabilities, is_defined, logsums, evaluators = [], [], [], []
         for scenario, changed_indexes in zip(self._scenarios, self._changed_indexes, strict=True):
             alternatives, evaluate = list(recorded), evaluator.select_scenario(scenario)
             for index in changed_indexes:
@@ -97,13 +112,18 @@ class ChoicePredictor:
                     index, evaluate, coefficients, conditions
                 )
             utilities = np.array(np.broadcast_arrays(*(item.utilities for item in alternatives)))
-            means = compute_softmax(utilities)[0].mean(axis=2)
-            probabilities.append(flush_to_zero(means, _PROBABILITY_RESOLUTION))
+            shares, logsum = compute_softmax(utilities)
+            probabilities.append(flush_to_zero(shares.mean(axis=2), _PROBABILITY_RESOLUTION))
+            logsums.append(logsum)
+            evaluators.append(evaluate)
             is_defined.append(
                 reduce(np.logical_or, (item.conditions != 0 for item in alternatives))
                 & reduce(np.logical_and, (item.is_defined for item in alternatives))
             )
-        return np.array(probabilities), np.array(is_defined)
+        named_coefficients = dict(zip(terms.coefficient_names, coefficients[:-1], strict=True))
+        return TripPredictions(
+            np.array(probabilities), np.array(is_defined), logsums, named_coefficients, evaluators
+        )
 
     def _evaluate_alternative(
         self,
