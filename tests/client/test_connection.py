@@ -1,19 +1,25 @@
 """The client's failover, against scripted HTTPS servers."""
 
 import json
+import os
 import socket
+import ssl
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import psutil
 import pytest
 
 from choiceledger.api import protocol
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
+from choiceledger.client.connection_pool import ConnectionPool
 from choiceledger.client.errors import ApiError, ConfigError, UnavailableError
 from choiceledger.consensus.entries import Member
 from choiceledger.transport.credentials import ConsortiumProfile
 from choiceledger.transport.identity import Role
+from tests.cluster.harness import wait_until
 from tests.transport.support import CredentialFactory
 
 
@@ -114,6 +120,35 @@ def test_connection_that_is_dropped_before_its_handshake_is_repeated(operators):
     with operators.connect(server) as connection:
         assert post_request(connection, timeout_seconds=60) == "o0"
     assert len(server.requests) == 1
+
+
+def test_pending_attempt_keeps_its_descriptor_until_it_ends(operators):
+    server = operators.start_server("hang")
+
+    def count_sockets():
+        connections = psutil.Process().net_connections()
+        return sum(each.raddr[1:] == (server.server_port,) for each in connections)
+
+    connection = operators.connect(server)
+    with ThreadPoolExecutor(1) as executor:
+        request = executor.submit(post_request, connection, timeout_seconds=60)
+        wait_until(lambda: server.requests)
+        connection.close()
+        pending_count = count_sockets()
+        server.is_released.set()
+        assert isinstance(request.exception(), UnavailableError)
+    assert (pending_count, count_sockets()) == (1, 0)
+
+
+def test_connection_is_reused_by_neither_a_concurrent_request_nor_a_forked_child(monkeypatch):
+    pool = ConnectionPool(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+    with pool.borrow_client("address") as first, pool.borrow_client("address") as second:
+        assert first is not second
+    with pool.borrow_client("address") as client:
+        assert client is first
+    monkeypatch.setattr(os, "getpid", os.getppid)
+    with pool.borrow_client("address") as client:
+        assert client not in (first, second)
 
 
 def test_conclusive_error_is_not_retried(operators):

@@ -21,6 +21,7 @@ import msgspec
 
 from choiceledger.api.protocol import ErrorDocument, HttpErrorCode
 from choiceledger.client.config import ClientConfig
+from choiceledger.client.connection_pool import ConnectionPool
 from choiceledger.client.errors import ApiError, ConfigError, DivergedError, UnavailableError
 from choiceledger.client.ledger_view import LedgerView
 from choiceledger.ledger.outcomes import ErrorCode
@@ -78,11 +79,7 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
         self.view = LedgerView(profile, view_path)
         self._pinned_name = operator_name
         self._preferred_name: str | None = None
-        self._http = httpx.Client(
-            verify=ssl_context,
-            trust_env=False,
-            limits=httpx.Limits(max_connections=None, keepalive_expiry=60),
-        )
+        self._pool = ConnectionPool(ssl_context)
 
     @classmethod
     def from_config(
@@ -100,8 +97,8 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
         return cls(profile, ssl_context, operator_name=operator_name, view_path=view_path)
 
     def close(self) -> None:
+        self._pool.close()
         self.view.save_view()
-        self._http.close()
 
     def __exit__(self, *exception: object) -> None:
         self.close()
@@ -206,15 +203,17 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
         return None
 
     def _send_request(self, request: _Request, name: str, address: str) -> bytes | _Failure:
+        timeout = httpx.Timeout(request.timeout_seconds, connect=_CONNECT_TIMEOUT_SECONDS)
         try:
-            response = self._http.request(
-                request.method,
-                f"https://{address}{request.path}",
-                content=request.content,
-                params=request.query,
-                headers={**self.view.create_headers(), "Content-Type": "application/json"},
-                timeout=httpx.Timeout(request.timeout_seconds, connect=_CONNECT_TIMEOUT_SECONDS),
-            )
+            with self._pool.borrow_client(address) as client:
+                response = client.request(
+                    request.method,
+                    f"https://{address}{request.path}",
+                    content=request.content,
+                    params=request.query,
+                    headers={**self.view.create_headers(), "Content-Type": "application/json"},
+                    timeout=timeout,
+                )
         except httpx.TransportError as error:
             was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
             is_dropped = not was_sent and _is_closed_by_peer(error)
@@ -222,7 +221,8 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
                 time.sleep(_RETRY_DELAY_SECONDS)
             return _Failure(False, was_sent, f"{name} at {address}: {error}", is_dropped)
         if response.is_success:
-            self.view.record_headers(response.headers)
+            if not self._pool.is_closed:  # A late hedged attempt must write no file.
+                self.view.record_headers(response.headers)
             return response.content
         try:
             detail = msgspec.json.decode(response.content, type=ErrorDocument).error
