@@ -1,14 +1,12 @@
 """The kernel's entry point: divides residents into packs, and evaluates each pack."""
 
-import contextlib
-import zlib
-from pathlib import Path
-from typing import Any, NamedTuple
+import functools
+from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from choiceledger.model.compilation import compile_cached
 from choiceledger.model.kernel.arrays import (
     Arena,
     Array,
@@ -184,28 +182,13 @@ def _evaluate_pack(
     store_resident_values(pack, expansion, batch.expansions, indexes)
 
 
-def _create_entry_point() -> Any:
-    # Numba's cache key covers this file and closure variables, but not the functions that other
-    # files define. The digest keeps an upgrade or an edit from running stale machine code.
-    sources = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
-    source_digest = zlib.crc32(sources)
-
-    def evaluate_packs(table: TripTable, batch: Batch, arena: Arena) -> int:
-        # Some processors take a hundred times as long for subnormal operands.
-        float_mode = exchange_float_mode(FLUSH_SUBNORMALS)
-        cursor, start = arena.cursor[0], np.int64(0)
-        while start < len(batch.order):
-            stop = _find_pack_stop(batch.effort, batch.order, start)
-            _evaluate_pack(table, batch, arena, batch.order[start:stop], batch.rows[start:stop])
-            arena.cursor[0], start = cursor, stop
-        exchange_float_mode(float_mode)
-        return source_digest
-
-    function = njit(nogil=True, error_model="numpy", no_cfunc_wrapper=True)(evaluate_packs)
-    # Numba raises RuntimeError if no cache directory is writable.
-    with contextlib.suppress(RuntimeError):
-        function.enable_caching()
-    return function
-
-
-evaluate_packs = _create_entry_point()
+@functools.partial(compile_cached, nogil=True, error_model="numpy", no_cfunc_wrapper=True)
+def evaluate_packs(table: TripTable, batch: Batch, arena: Arena) -> None:
+    # Some processors take a hundred times as long for subnormal operands.
+    float_mode = exchange_float_mode(FLUSH_SUBNORMALS)
+    cursor, start = arena.cursor[0], np.int64(0)
+    while start < len(batch.order):
+        stop = _find_pack_stop(batch.effort, batch.order, start)
+        _evaluate_pack(table, batch, arena, batch.order[start:stop], batch.rows[start:stop])
+        arena.cursor[0], start = cursor, stop
+    exchange_float_mode(float_mode)

@@ -4,6 +4,7 @@ They are the reference for the nodes' kernel, so they share no code with it. In 
 alternatives that were not chosen, C coefficients, K random coefficients and R draws.
 """
 
+import functools
 import math
 from typing import NamedTuple
 
@@ -11,6 +12,7 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
+from choiceledger.model.compilation import compile_cached
 from choiceledger.model.design import Design, Terms
 from choiceledger.model.formulas import Array
 
@@ -26,7 +28,7 @@ _MIN_TILE_SIZE = 16
 # The Taylor series of exp(x) on |x| <= log(2) / 2, with relative error 1e-14.
 _EXP_COEFFICIENTS = tuple(1 / math.factorial(power) for power in reversed(range(12)))
 
-_compile = njit(cache=True, nogil=True, error_model="numpy", fastmath={"contract"})
+_compile = functools.partial(compile_cached, nogil=True, error_model="numpy", fastmath={"contract"})
 
 
 class PackedTrips(NamedTuple):
