@@ -2,9 +2,13 @@
 
 import asyncio
 import contextlib
+import ctypes
+import gc
 import json
 import logging
+import os
 import signal
+import sys
 import time
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, NoReturn
@@ -19,6 +23,8 @@ from choiceledger.transport.identity import Role
 from choiceledger.transport.links import Link, LinkHandler, maintain_link
 
 logger = logging.getLogger(__name__)
+
+_PR_SET_PDEATHSIG = 1
 
 
 class _JsonFormatter(logging.Formatter):
@@ -70,6 +76,27 @@ async def _supervise(main: Coroutine[Any, Any, None]) -> None:
         await task
     if failures:
         raise failures[0]
+
+
+def exit_with_parent() -> None:
+    """Have Linux kill this process, even if it is stopped, when the thread that started it ends."""
+    if sys.platform == "linux":
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+
+
+def isolate_forked_child(kept_descriptor: int = 2) -> None:
+    """Close the parent's sockets, files and locks, but not kept_descriptor or the standard streams.
+
+    The child's own files reuse their numbers, so no inherited finalizer may close one, and no
+    signal may write to the event loop's. The child leaves SIGINT and SIGTERM to its parent.
+    """
+    exit_with_parent()
+    gc.freeze()
+    signal.set_wakeup_fd(-1)
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.SIG_IGN)
+    os.closerange(3, kept_descriptor)
+    os.closerange(kept_descriptor + 1, os.sysconf("SC_OPEN_MAX"))
 
 
 async def run_periodically(interval_ms: float, function: Callable[[], None]) -> NoReturn:

@@ -2,9 +2,13 @@
 
 import os
 import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor, wait
 from types import SimpleNamespace
 
 import numpy as np
+import psutil
 import pytest
 
 from choiceledger.ledger import entries
@@ -13,6 +17,8 @@ from choiceledger.node.scoring import JobSummers, ScoringTask
 from choiceledger.node.shards import ShardExitedError, ShardPool
 from choiceledger.node.store_file import StoreChangedError
 from choiceledger.queries.records import FitTask, QueryPlan
+from choiceledger.simulation.processes import get_state
+from tests.cluster.harness import wait_until
 
 DIARIES = Diaries(np.arange(11) ** 2, {"x": np.arange(100.0) ** 2})
 JOB = entries.JobSubmitted("job", "r", "i", "", "p", FitTask(""), ("b",), ("x",), 1, 1e-7, 1, 0, 0)
@@ -73,6 +79,42 @@ def test_lost_shard_gives_no_sum(pool):
     os.kill(pool.process_ids[1], signal.SIGKILL)
     with pytest.raises(ShardExitedError):
         list(pool.sum_slices(create_task(range(10))))
+
+
+def test_stopped_shard_is_resumed_and_its_sum_counts(pool):
+    os.kill(pool.process_ids[1], signal.SIGSTOP)
+    with ThreadPoolExecutor(1) as executor:
+        total = executor.submit(sum, pool.sum_slices(create_task(range(10))))
+        try:
+            while wait([total], timeout=0.5).not_done:
+                pool.check_heartbeats()
+        finally:
+            pool.kill_processes()
+    assert total.result() == compute_expected_sum(range(10))
+
+
+def test_shard_that_cannot_be_resumed_stops_its_node(pool, monkeypatch):
+    os.kill(pool.process_ids[1], signal.SIGSTOP)
+    with monkeypatch.context() as patch, pytest.raises(ShardExitedError, match="not respond"):
+        patch.setattr(os, "kill", lambda *_: None)
+        wait_until(pool.check_heartbeats)
+    pool.kill_processes()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux has shards")
+def test_stopped_shard_does_not_outlive_a_killed_node():
+    script = """if True:
+        from choiceledger.node.shards import ShardPool
+        pool = ShardPool(None, None, 1, lambda: print(flush=True))
+        input()
+    """
+    options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "start_new_session": True}
+    with psutil.Popen([sys.executable, "-c", script], **options) as node:
+        node.stdout.readline()
+        [shard] = node.children()
+        shard.suspend()
+        node.kill()
+    wait_until(lambda: get_state(shard) == "stopped")
 
 
 def test_only_the_first_query_of_a_shape_is_completed_after_it_was_superseded():

@@ -70,8 +70,7 @@ class _NodeDriver:
         self._dictionary_monitor = DictionaryMonitor(directory)
         self._trip_capacity = trip_capacity
         self._capacity_dither = _derive_capacity_dither(credentials)
-        shards = self._start_shards()
-        self.has_shards = shards is not None
+        self.shards = shards = self._start_shards()
         self._core = NodeCore(
             credentials.identity.name,
             credentials,
@@ -94,6 +93,8 @@ class _NodeDriver:
             self._link.close()
         if now_ms >= self._poll_due_ms:
             self._poll_due_ms = now_ms + _STORE_POLL_INTERVAL_MS
+            if self.shards:
+                self.shards.check_heartbeats()
             with contextlib.suppress(StoreChangedError):  # The next poll reads the change.
                 if self._store.read_import_counter() != self._core.import_counter:
                     self._core.set_store(self._load_snapshot(), now_ms)
@@ -209,7 +210,7 @@ async def run_node(
         preload_node()
         retain_freed_memory()
         driver = _NodeDriver(directory, credentials, presence, trip_capacity)
-        if not driver.has_shards:
+        if not driver.shards:
             await driver.worker.call_in_thread(warm_up_thread)
         logger.info("Node %s is running", credentials.identity.name)
         try:
@@ -221,4 +222,6 @@ async def run_node(
                 driver.worker.run(),
             )
         finally:
+            if driver.shards:
+                driver.shards.kill_processes()
             driver.save_checkpoint()

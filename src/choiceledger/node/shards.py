@@ -7,11 +7,13 @@ the node adds its noise once. Threads overran the padding; see journal/node-shar
 """
 
 import contextlib
-import gc
 import logging
 import math
+import mmap
 import os
 import signal
+import threading
+import time
 import traceback
 from collections.abc import Callable, Collection, Iterator, Mapping
 from multiprocessing import Pipe
@@ -28,6 +30,7 @@ from choiceledger.node.host import count_cores
 from choiceledger.node.scoring import JobSummers, ScoringTask, SliceSummer, SliceSummerFactory
 from choiceledger.node.store import StoreSnapshot, select_trips
 from choiceledger.node.store_file import StoreChangedError, StoreError
+from choiceledger.runtime import isolate_forked_child
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +38,9 @@ logger = logging.getLogger(__name__)
 _SHARD_TRIP_CAPACITY = 3 * 2**15
 # With fewer residents, shards differ too much in size.
 _MIN_SHARD_RESIDENT_COUNT = 128
+_HEARTBEAT_INTERVAL_SECONDS = 0.5
+# Checks are counted instead of seconds, so that freezing the whole node kills no shard.
+_MAX_SILENT_CHECK_COUNT = 24
 
 
 class ShardExitedError(ChoiceLedgerError):
@@ -82,14 +88,35 @@ class ShardPool:
         self.process_ids: list[int] = []
         self._connections: list[Connection] = []
         self._last_discard: _Discard | None = None
+        # Shared memory: for each shard, the number of checks since its last heartbeat.
+        self._silent_counts = mmap.mmap(-1, shard_count)
         for index in range(shard_count):
             connection, child_connection = Pipe()
             if (process_id := os.fork()) == 0:
                 shard = _Shard(create_summer, load_snapshot, index, shard_count)
-                _run_shard(shard, child_connection, warm_up)
+                heartbeat = threading.Thread(target=self._send_heartbeats, args=(index,))
+                _run_shard(shard, child_connection, heartbeat, warm_up)
             child_connection.close()
             self.process_ids.append(process_id)
             self._connections.append(connection)
+
+    def kill_processes(self) -> None:
+        """This also unblocks a thread that waits for a stopped shard, so that the node can exit."""
+        for process_id in self.process_ids:
+            os.kill(process_id, signal.SIGKILL)
+
+    def check_heartbeats(self) -> None:
+        """Resume a stopped shard, and raise ShardExitedError if one stays silent.
+
+        Call this about once a second, from any thread.
+        """
+        for index, process_id in enumerate(self.process_ids):
+            silent_count = self._silent_counts[index]
+            if silent_count >= _MAX_SILENT_CHECK_COUNT:
+                raise ShardExitedError("a shard's process does not respond; start the node again")
+            self._silent_counts[index] += 1
+            if silent_count:
+                os.kill(process_id, signal.SIGCONT)
 
     def sum_slices(self, task: ScoringTask) -> Iterator[NDArray[np.int64]]:
         rows, shard_indices = np.divmod(task.rows, len(self._connections))
@@ -117,6 +144,12 @@ class ShardPool:
         if request != self._last_discard:
             self._last_discard = request
             _exchange_messages(dict.fromkeys(self._connections, request))
+
+    def _send_heartbeats(self, index: int) -> NoReturn:
+        """Runs in its own thread of a shard, so that no slice's duration counts as silence."""
+        while True:
+            self._silent_counts[index] = 0
+            time.sleep(_HEARTBEAT_INTERVAL_SECONDS)
 
 
 def _exchange_messages(requests: Mapping[Connection, object]) -> dict[Connection, object]:
@@ -175,16 +208,13 @@ class _Shard:
         return self._store
 
 
-def _run_shard(shard: _Shard, connection: Connection, warm_up: Callable[[], None]) -> NoReturn:
+def _run_shard(
+    shard: _Shard, connection: Connection, heartbeat: threading.Thread, warm_up: Callable[[], None]
+) -> NoReturn:
     """Serve requests until the node's end of the pipe closes."""
     try:
-        gc.freeze()  # No inherited object may be finalized: its descriptor's number gets reused.
-        signal.set_wakeup_fd(-1)
-        for signal_number in (signal.SIGINT, signal.SIGTERM):
-            signal.signal(signal_number, signal.SIG_IGN)
-        # These include the directory's lock, the store's file and the other shards' pipes.
-        os.closerange(3, connection.fileno())
-        os.closerange(connection.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
+        isolate_forked_child(connection.fileno())
+        heartbeat.start()
         warm_up()
         while True:
             request = connection.recv()

@@ -3,24 +3,18 @@
 Each kind imports only what it runs, which keeps its start short.
 """
 
-import ctypes
-import signal
 import socket
 import sys
 from collections.abc import Callable
 from typing import Any
 
 from choiceledger.operator.channel import Channel
-
-_PR_SET_PDEATHSIG = 1
+from choiceledger.runtime import exit_with_parent, run_process
 
 
 def main() -> None:
     # A child also exits when its channel closes, but a stopped or busy one would not notice that.
-    if sys.platform == "linux":
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
-    from choiceledger.runtime import run_process
-
+    exit_with_parent()
     connection = socket.fromfd(sys.stdin.fileno(), socket.AF_UNIX, socket.SOCK_STREAM)
     run_process(_run_child(sys.argv[1], connection))
 
