@@ -46,6 +46,21 @@ def test_job_continues_after_every_operator_loses_a_child(shared_cluster, kind):
         assert "Voiding query" not in log
 
 
+@pytest.mark.parametrize("stopped_count", [1, 2])
+def test_status_names_a_leader_whose_http_processes_are_stopped(shared_cluster, stopped_count):
+    cluster = shared_cluster
+    leader = cluster.run_json("status", "--wait")["leader"]
+    names = sorted(OPERATOR_NAMES, key=lambda name: name != leader)[:stopped_count]
+    with contextlib.ExitStack() as stack:
+        for name in names:
+            for child in wait_for_children(cluster, name, "http"):
+                child.suspend()
+                stack.callback(child.resume)
+        status = cluster.run_json("status")
+    assert (status["leader"], status["health"]["state"]) == (leader, "degraded")
+    assert {p["name"] for p in status["operators"] if p["state"] == "not_serving"} == set(names)
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
 @pytest.mark.parametrize("is_frozen", [False, True], ids=["running", "frozen"])
 def test_no_child_outlives_its_operator(shared_cluster, signal_number, is_frozen):

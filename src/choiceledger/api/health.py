@@ -25,6 +25,7 @@ class OperatorState(StrEnum):
     RECOVERING = "recovering"
     NOT_MEMBER = "not_member"
     UNREACHABLE = "unreachable"
+    NOT_SERVING = "not_serving"  # It takes part in consensus, but its HTTP address does not answer.
     OLD_RELEASE = "old_release"  # Its heartbeats carry no state.
 
     @classmethod

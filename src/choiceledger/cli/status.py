@@ -165,7 +165,7 @@ def _require_readiness(status: "ConsortiumStatus") -> None:
 def _require_stoppable(status: "ConsortiumStatus", name: str) -> None:
     reports = [probe.report for probe in status.operators if probe.report]
     _require_operator(name, sorted({member for report in reports for member in report.members}))
-    is_stopped = any(probe.name == name and not probe.report for probe in status.operators)
+    is_stopped = any(p.name == name and p.state == "unreachable" for p in status.operators)
     if name not in status.health.stoppable_operators and (
         status.health.state == "down" or not is_stopped
     ):

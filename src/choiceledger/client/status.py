@@ -75,12 +75,17 @@ def fetch_status(
             }
             kept = [p for p in probes if p.name in report.members and p.name not in added]
             probes = kept + _probe_operators(client, added) if kept else probes
+        if not all(probe.report for probe in probes):
+            # During the timeout, the others' heartbeats from a frozen operator have expired too.
+            answering = {probe.name: probe.address for probe in probes if probe.report}
+            repeated = {probe.name: probe for probe in _probe_operators(client, answering)}
+            probes = [repeated.get(probe.name, probe) for probe in probes]
         address, report = _select_source(probes)
         jobs = nodes = None
         with contextlib.suppress(ApiError):
             jobs = _fetch_document(client, address, "/v1/status/jobs", list[JobReport])
             nodes = _fetch_document(client, address, "/v1/status/nodes", list[NodeReport])
-    probes = [msgspec.structs.replace(p, state=_get_state(p.report, report)) for p in probes]
+    probes = [msgspec.structs.replace(p, state=_get_state(p, report)) for p in probes]
     if report.health is None:  # A leader of release 0.1 does not know that it is outdated.
         outdated_names = max((p.report.outdated_names for p in probes if p.report), key=len)
         report = msgspec.structs.replace(report, outdated_names=outdated_names)
@@ -91,9 +96,9 @@ def fetch_status(
         states | report.operator_states | {probe.name: probe.state for probe in probes},
         {probe.name: probe.report.certificate_expires_at_ms for probe in probes if probe.report},
     )
-    has_leader = report.role is ReplicaRole.LEADER or (
-        not follows_membership and report.leader_name is not None
-    )
+    # A follower may name a leader that has died or restarted since.
+    silent_names = set(report.reachable_operators) - {p.name for p in probes if p.report}
+    has_leader = report.role is ReplicaRole.LEADER or report.leader_name in silent_names
     return ConsortiumStatus(
         health=assess_health(observation),
         leader=report.leader_name if has_leader else None,
@@ -108,9 +113,11 @@ def fetch_status(
     )
 
 
-def _get_state(report: OperatorReport | None, source: OperatorReport) -> OperatorState:
-    if report is None:
-        return OperatorState.UNREACHABLE
+def _get_state(probe: OperatorProbe, source: OperatorReport) -> OperatorState:
+    if (report := probe.report) is None:
+        state = source.operator_states.get(probe.name, OperatorState.UNREACHABLE)
+        is_voting = state in (OperatorState.READY, OperatorState.CATCHING_UP)
+        return OperatorState.NOT_SERVING if is_voting else state
     if report.operator_states:
         return report.operator_states[report.name]
     # Release 0.1 reports no state, and a rolling upgrade must know when its operators may stop.

@@ -43,7 +43,8 @@ def list_processes(cluster: Cluster) -> list[ProcessStatus]:
     processes = {name: cluster.get_pid_file(name).find_process() for name in cluster.processes}
     states = {name: get_state(process) for name, process in processes.items()}
     operators = [o for o in cluster.select_processes(Role.OPERATOR) if states[o.name] == "running"]
-    leader_name = _find_leader(_fetch_consortium_status(cluster, operators))
+    status = _fetch_consortium_status(cluster, operators)
+    leader_name = status.leader if status else None
     return [
         ProcessStatus(
             name=name,
@@ -54,7 +55,7 @@ def list_processes(cluster: Cluster) -> list[ProcessStatus]:
             peer_address=spec.peer_address,
             directory=str(cluster.get_data_directory(name)),
             log=str(cluster.get_log_path(name)),
-            is_leader=name == leader_name,
+            is_leader=name == leader_name and states[name] == "running",
         )
         for name, spec in cluster.processes.items()
     ]
@@ -119,8 +120,7 @@ def _describe_obstacle(cluster: Cluster, status: ConsortiumStatus | None) -> str
             return f"{probe.name} does not answer"
         if probe.report.role is ReplicaRole.RECOVERING:
             return f"{probe.name} is recovering ({probe.report.recovery_detail})"
-    leader_name = _find_leader(status)
-    reports = [probe.report for probe in status.operators if probe.name == leader_name]
+    reports = [probe.report for probe in status.operators if probe.name == status.leader]
     if not reports or not (report := reports[0]):
         return "there is no leader"
     counts = {
@@ -132,16 +132,6 @@ def _describe_obstacle(cluster: Cluster, status: ConsortiumStatus | None) -> str
         return None
     parts = (f"{count:,} of {expected:,} {noun}" for noun, (count, expected) in counts.items())
     return f"{', '.join(parts)} are ready"
-
-
-def _find_leader(status: ConsortiumStatus | None) -> str | None:
-    """Return the operator that claims the latest term. A follower may name a dead leader."""
-    claims = [
-        (probe.report.term, probe.name)
-        for probe in (status.operators if status else [])
-        if probe.report and probe.report.role is ReplicaRole.LEADER
-    ]
-    return max(claims)[1] if claims else None
 
 
 def _fetch_consortium_status(
