@@ -5,6 +5,7 @@ import pytest
 from benchmarks.ledger_history import LedgerHistory
 from choiceledger.consensus.storage import StorageError
 from choiceledger.ledger.snapshot import encode_snapshot
+from choiceledger.operator.backup import back_up_ledger, restore_ledger
 from choiceledger.operator.caches import ARCHIVE_FILE_NAME, CacheFiles
 from choiceledger.operator.prepared_caches import (
     STAGING_DIRECTORY_NAME,
@@ -43,6 +44,16 @@ def test_prepared_state_is_that_of_the_log_and_a_second_run_continues(tmp_path):
     assert encode_snapshot(state) == encode_snapshot(history.state)
     assert [list(state.jobs.list_participations(row)) for row in range(20)] == expected
     assert not (directory / STAGING_DIRECTORY_NAME).exists()
+
+
+def test_caches_are_prepared_from_a_restored_backup(tmp_path):
+    history, directory = create_history(tmp_path / "cluster")
+    history.close()
+    back_up_ledger(directory, tmp_path / "backup")
+    for path in directory.glob("ledger.sqlite*"):
+        path.unlink()
+    restore_ledger(directory, tmp_path / "backup")
+    assert prepare_caches(directory, ignore_progress) == history.state.applied_index
 
 
 def test_staged_caches_of_another_log_are_built_again(tmp_path):

@@ -56,7 +56,7 @@ class SqliteLogStorage:
                 self._path.parent.mkdir(parents=True, exist_ok=True)
             self._connection = connect_database(self._path, is_read_only)
         try:
-            self._prepare_database()
+            self._prepare_database(is_read_only)
             self._commit_index = self.read_state().commit_index
         except StorageError:
             self.close()
@@ -122,9 +122,10 @@ class SqliteLogStorage:
         self._connection.execute("DELETE FROM entries WHERE entry_index >= ?", (start_index,))
         self._connection.executemany("INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?)", rows)
 
-    def _prepare_database(self) -> None:
+    def _prepare_database(self, is_read_only: bool) -> None:
         with self._translate_errors("open"):
-            self._connection.execute("PRAGMA journal_mode = WAL")
+            if not is_read_only:  # A restored backup has another mode until its first writer.
+                self._connection.execute("PRAGMA journal_mode = WAL")
             self._connection.execute("PRAGMA synchronous = FULL")
             # On macOS a plain fsync leaves the data in the drive's cache.
             self._connection.execute("PRAGMA fullfsync = ON")
