@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import sqlite3
 
+import psutil
 import pytest
 
 from benchmarks.ledger_history import LedgerHistory
@@ -79,12 +80,13 @@ def test_ended_jobs_read_the_same_after_a_transfer_a_restart_damage_and_a_replay
         connection.close()
         with pytest.raises(ApiError):
             read_histories(cluster, name)
-        wait_until(
-            lambda: "Error: cannot read the job archive" in cluster.get_log_path(name).read_text()
-        )
-        operators.kill_operator(name)
-        operators.measure_start("damaged", name)
         assert wait_for_histories(cluster, name) == expected
+
+        (cluster.get_data_directory(name) / ARCHIVE_FILE_NAME).unlink()
+        for child in psutil.Process(operators._processes[name].pid).children():
+            child.kill()
+        assert wait_for_histories(cluster, name) == expected
+        assert cluster.get_log_path(name).read_text().count("Restarting to rebuild a cache") == 2
 
         for each in cluster.processes:
             for path in operators.kill_operator(each).glob("*.cache*"):

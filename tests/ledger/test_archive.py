@@ -1,5 +1,6 @@
 """Ended jobs, snapshots and the files that hold them."""
 
+import contextlib
 import dataclasses
 import os
 import shutil
@@ -11,7 +12,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from choiceledger.ledger.archive import ArchiveError
+from choiceledger.ledger.archive import ArchiveError, DamagedArchiveError, JobArchive
 from choiceledger.ledger.jobs import JobState, Refusal
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.ledger.snapshot import encode_snapshot
@@ -165,6 +166,45 @@ def test_damaged_archive_row_is_an_error_and_is_then_deleted(ledger, tmp_path):
         jobs.archive.read_rows(ledger.get_job().submitted_index)
     files.remove_damaged_archive()
     assert CacheFiles(tmp_path).load_state() is None
+
+
+def test_no_flipped_bit_changes_what_the_archive_returns(tmp_path):
+    ledger, path = Ledger(), tmp_path / ARCHIVE_FILE_NAME
+    table = ledger.state.jobs
+    table.archive = JobArchive(path)
+    ledger.enrol_residents(0, range(600, 2100))
+    for rho_units, job_id in enumerate("abc", 1):
+        ledger.submit_job(job_id, rho_units=rho_units)
+        ledger.run_step(job_id, rho_units=rho_units, progress=1.0)
+
+    def read_archive():
+        histories = [list(table.list_participations(index)) for index in (7, 2099, 5000)]
+        return histories, [table.get_job(job_id).steps for job_id in "abc"]
+
+    expected, detected_count = read_archive(), 0
+    table.archive.close()
+    content = np.fromfile(path, np.uint8)
+    for offset in np.flatnonzero(content):
+        damaged = content.copy()
+        damaged[offset] ^= 1
+        damaged.tofile(path)
+        try:
+            with contextlib.closing(JobArchive(path, is_read_only=True)) as table.archive:
+                assert read_archive() == expected, f"{offset=}"
+        except DamagedArchiveError:
+            detected_count += 1
+    assert detected_count
+
+
+def test_archive_that_cannot_be_written_because_of_its_schema_is_deleted(ledger, tmp_path):
+    files = CacheFiles(tmp_path)
+    rows = files.archive.read_rows(ledger.get_job().submitted_index)
+    with sqlite3.connect(tmp_path / ARCHIVE_FILE_NAME) as connection:
+        connection.execute("ALTER TABLE blocks RENAME submitted_index TO submitted_indey")
+    with pytest.raises(DamagedArchiveError):
+        files.archive.write_rows([rows])
+    files.remove_damaged_archive()
+    assert not (tmp_path / ARCHIVE_FILE_NAME).exists()
 
 
 def test_start_removes_partial_files_and_the_cache_of_format_1(tmp_path):

@@ -1,5 +1,8 @@
 """The operator command group."""
 
+import logging
+import os
+import sys
 from pathlib import Path
 
 import click
@@ -53,14 +56,20 @@ def run_operator_command(
 
     --listen, --http and --public-address default to the addresses in the credentials.
     """
+    from choiceledger.ledger.archive import DamagedArchiveError
     from choiceledger.operator.process import run_operator
     from choiceledger.runtime import run_process
 
-    run_process(
-        run_operator(
-            directory, listen, http, public_certificates, public_addresses, http_process_count
+    try:
+        run_process(
+            run_operator(
+                directory, listen, http, public_certificates, public_addresses, http_process_count
+            )
         )
-    )
+    except DamagedArchiveError as error:
+        # The operator has deleted the archive. The new program keeps this process identifier.
+        logging.getLogger(__name__).error("Restarting to rebuild a cache: %s", error)
+        os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
 @operator_command.command("prepare")

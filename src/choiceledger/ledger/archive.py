@@ -2,6 +2,9 @@
 
 A job's rows are keyed by the hash of the entry that ended it, which covers the whole log before it.
 So rows that were written ahead of the state, or for another history, are never read by mistake.
+
+SQLite has no checksums, so every read is verified: content by zlib's checksum, a row's identity by
+its key in both the index and the table, and the absence of a block by the job's checksum.
 """
 
 import functools
@@ -28,6 +31,8 @@ _CACHED_JOB_COUNT = 8
 # The first pages of all residents' records read the same few jobs, so their blocks stay decoded.
 _DECODED_JOB_COUNT = 16
 _COLUMN_COUNT = 4
+# These failures of a writer, such as a full disk, leave the archive intact.
+_RESOURCE_ERROR_NAMES = ("SQLITE_FULL", "SQLITE_IOERR", "SQLITE_BUSY", "SQLITE_CANTOPEN")
 
 _SCHEMA = f"""
 BEGIN;
@@ -52,6 +57,10 @@ COMMIT;
 
 class ArchiveError(OSError):
     """The archive cannot be read or written."""
+
+
+class DamagedArchiveError(ArchiveError):
+    """The archive is corrupt or missing, and must be rebuilt."""
 
 
 class ArchivedJob(NamedTuple):
@@ -87,6 +96,7 @@ class JobArchive:
         self.error: ArchiveError | None = None
         self.read_job = functools.lru_cache(_CACHED_JOB_COUNT)(self._read_job)
         self._decoded_blocks: dict[int, dict[int, _Block | None]] = {}
+        self._block_counts: dict[int, int] = {}
         self._path, self._is_read_only = path, is_read_only
         with self._translate_errors("open"):
             self._connection = connect_database(path, is_read_only)
@@ -165,6 +175,7 @@ class JobArchive:
             for job in jobs:
                 index, end_hash, record, blocks = job
                 self._decoded_blocks.pop(index, None)
+                self._block_counts.pop(index, None)
                 row = index, end_hash, job.compute_checksum(), record
                 connection.execute("REPLACE INTO jobs VALUES (?, ?, ?, ?)", row)
                 connection.execute("DELETE FROM blocks WHERE submitted_index = ?", (index,))
@@ -183,18 +194,33 @@ class JobArchive:
         return blocks[block_index]
 
     def _read_block(self, submitted_index: int, block_index: int) -> _Block | None:
-        query = "SELECT content FROM blocks WHERE submitted_index = ? AND block_index = ?"
+        key = submitted_index, block_index
+        # Without the subquery, SQLite would return the index's copy of the key.
+        query = """SELECT submitted_index, block_index, content FROM blocks WHERE rowid =
+            (SELECT rowid FROM blocks WHERE submitted_index = ? AND block_index = ?)"""
         with self._translate_errors("read"):
-            row = self._connection.execute(query, (submitted_index, block_index)).fetchone()
-            return _decode_block(row[0]) if row else None
+            row = self._connection.execute(query, key).fetchone()
+            if row and row[:2] == key:
+                return _decode_block(row[2])
+            if block_index < self._count_blocks(submitted_index):
+                raise ValueError(f"the job of entry {submitted_index} lacks block {block_index}")
+        return None
+
+    def _count_blocks(self, submitted_index: int) -> int:
+        if submitted_index not in self._block_counts:
+            if (job := self.read_rows(submitted_index)) is None:
+                raise ValueError(f"the job of entry {submitted_index} is missing")
+            self._block_counts[submitted_index] = len(job.blocks)
+        return self._block_counts[submitted_index]
 
     def _read_job(self, submitted_index: int, end_hash: bytes) -> Job:
         query = "SELECT record FROM jobs WHERE submitted_index = ? AND end_hash = ?"
         with self._translate_errors("read"):
             row = self._connection.execute(query, (submitted_index, end_hash)).fetchone()
-            if row is None:
+            job = decode_record(zlib.decompress(row[0]), Job) if row else None
+            if job is None or job.submitted_index != submitted_index:
                 raise ValueError(f"the job of entry {submitted_index} is missing")
-            return decode_record(zlib.decompress(row[0]), Job)
+            return job
 
     @contextmanager
     def _translate_errors(self, operation: str) -> Iterator[None]:
@@ -203,10 +229,13 @@ class JobArchive:
             yield
         except (sqlite3.Error, zlib.error, msgspec.DecodeError, ValueError, TypeError) as cause:
             location = self._path or "in the temporary directory"
-            error = ArchiveError(f"cannot {operation} the job archive {location}: {cause}")
-            # A write to a full disk raises OperationalError, and leaves the archive intact.
-            if operation == "read" or not isinstance(cause, sqlite3.OperationalError):
-                self.error = self.error or error
+            message = f"cannot {operation} the job archive {location}: {cause}"
+            is_writing = operation != "read" and not self._is_read_only
+            error_name = getattr(cause, "sqlite_errorname", "")
+            if is_writing and error_name.startswith(_RESOURCE_ERROR_NAMES):
+                raise ArchiveError(message) from cause
+            error = DamagedArchiveError(message)
+            self.error = self.error or error
             raise error from cause
 
 

@@ -1,11 +1,12 @@
 """The files that an operator derives from its log: the job archive and the state snapshot.
 
-Both may be deleted while the operator is stopped. It then copies them from a peer or rebuilds them.
+If either is deleted or damaged, the operator copies it from a peer or rebuilds it.
 """
 
 import errno
 import logging
 import os
+import signal
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NoReturn
@@ -13,6 +14,7 @@ from typing import NoReturn
 from choiceledger.ledger.archive import ArchiveError, JobArchive
 from choiceledger.ledger.snapshot import SnapshotError, decode_snapshot, encode_snapshot
 from choiceledger.ledger.state import LedgerState
+from choiceledger.runtime import isolate_forked_child
 from choiceledger.transport.files import open_file_atomically
 
 logger = logging.getLogger(__name__)
@@ -105,8 +107,7 @@ class CacheFiles:
     def _write_snapshot(self, state: LedgerState) -> NoReturn:
         """Exit with 0, or with the errno of the failure."""
         try:
-            # The child must not hold the parent's sockets or directory lock after a crash.
-            os.closerange(3, os.sysconf("SC_OPEN_MAX"))
+            isolate_forked_child()
             _write_incrementally(self._path, encode_snapshot(state))
             os._exit(0)
         except OSError as error:
@@ -121,6 +122,7 @@ class CacheFiles:
             return
         pid, status = os.waitpid(self._writer_pid, os.WNOHANG)
         if not pid:
+            os.kill(self._writer_pid, signal.SIGCONT)  # A stopped writer would block all others.
             return
         self._writer_pid = None
         if exit_code := os.waitstatus_to_exitcode(status):

@@ -42,6 +42,7 @@ def prepare_caches(directory: Path, report_progress: Callable[[int, int], None])
         create_directory(staging_directory)
         stack.enter_context(lock_directory(staging_directory))
         caches = CacheFiles(staging_directory)
+        stack.callback(caches.remove_damaged_archive)
         stack.callback(caches.archive.close)
         state, commit_index = _load_state(caches, storage), storage.read_state().commit_index
         while state.applied_index < commit_index:

@@ -4,9 +4,11 @@ import contextlib
 import gc
 import socket
 
+from choiceledger.consensus.storage import StorageError
+from choiceledger.ledger.archive import ArchiveError
 from choiceledger.ledger.outcomes import RejectedError
 from choiceledger.operator.channel import Channel
-from choiceledger.operator.http.messages import HttpSettings
+from choiceledger.operator.http.messages import HttpSettings, RemoteCall
 from choiceledger.operator.http.server import serve_http
 from choiceledger.operator.http.service import HttpService
 from choiceledger.operator.tasks import run_until_first_exit
@@ -22,7 +24,12 @@ async def run_http_process(connection: socket.socket) -> None:
     settings = await anext(messages, None)
     if not isinstance(settings, HttpSettings):
         return
-    service = HttpService(settings, channel.send_message)
+    try:
+        service = HttpService(settings, channel.send_message)
+    except (ArchiveError, StorageError) as error:
+        channel.send_message(RemoteCall(0, "report_damage", (error,)))
+        await anext(messages, None)
+        return
 
     async def receive_replies() -> None:
         async for reply in messages:
