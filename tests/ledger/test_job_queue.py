@@ -38,6 +38,33 @@ def test_one_researcher_cannot_take_every_slot(ledger):
     assert ledger.get_job("4").state is JobState.RUNNING
 
 
+def submit_backlog(ledger):
+    for researcher in "abcd":
+        for number in range(16):
+            ledger.submit_job(f"{researcher}{number}", rho_units=1, researcher=researcher)
+
+
+def test_first_job_of_a_researcher_starts_at_once_behind_a_backlog(ledger):
+    submit_backlog(ledger)
+    ledger.submit_job("small", rho_units=1, researcher="other")
+    assert ledger.get_job("small").state is JobState.RUNNING
+
+
+def test_free_slot_goes_to_the_researcher_with_the_fewest_started_jobs(ledger):
+    submit_backlog(ledger)
+    for job_id in ("a0", "b0", "c0"):
+        ledger.run_step(job_id, rho_units=1, progress=1.0)
+    assert "".join(job_id[0] for job_id in list_started(ledger)) == "aaabbbcccddd"
+
+
+def test_format_2_fills_every_slot_and_starts_the_oldest_job():
+    ledger = Ledger(format_version=2)
+    submit_backlog(ledger)
+    ledger.submit_job("small", rho_units=1, researcher="other")
+    ledger.run_step("d0", rho_units=1, progress=1.0)
+    assert list_started(ledger)[11:] == ["c3", "d1", "d2", "d3", "d4"]
+
+
 def test_seventeenth_job_queues_until_a_slot_is_free_or_idle(ledger):
     for number in range(17):
         ledger.submit_job(str(number), rho_units=1, researcher=f"lab-{number}")

@@ -13,6 +13,8 @@ class FormatRules:
 
     Attributes:
         has_job_limits: jobs queue, and have quotas, a minimum charge and a rate limit.
+        shares_job_slots: researchers take turns in the queue, and the last slots are kept for those
+            who have no started job.
         overlaps_queries: a job may have several queries in flight.
         funds_whole_job: a resident who cannot fund the whole job is refused, a refusal is final,
             and a seal lowers the reservations of absent residents.
@@ -20,13 +22,14 @@ class FormatRules:
     """
 
     has_job_limits: bool = True
+    shares_job_slots: bool = True
     overlaps_queries: bool = True
     funds_whole_job: bool = True
     counts_revoked_nodes: bool = False
 
 
 _FORMAT_3 = FormatRules()
-_FORMAT_2 = replace(_FORMAT_3)
+_FORMAT_2 = replace(_FORMAT_3, shares_job_slots=False)
 _FORMAT_1 = replace(
     _FORMAT_2,
     has_job_limits=False,

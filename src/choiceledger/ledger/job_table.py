@@ -46,6 +46,8 @@ TOO_FEW_RESIDENTS_REASON = (
 _ABANDONED_QUERY_WINDOW_MS = ABANDONED_QUERY_BURST_COUNT * ABANDONED_QUERY_INTERVAL_MS
 # Over all jobs, the queries in flight behind a job's oldest. Each holds a byte per resident.
 _MAX_LATER_QUERY_COUNT = 32
+# The other slots are kept for researchers who have no started job. See journal/job-rules.md.
+_SHARED_SLOT_COUNT = 12
 
 # Queued jobs share the balances of their competitors for as long as no reservation changes.
 _BalanceCache = dict[tuple[Job, ...], Balances]
@@ -304,12 +306,23 @@ class JobTable:
             )
             self.require_minimum_charge(entry.rho_units, entry.delta)
 
+    def _list_queued_jobs(self) -> list[Job]:
+        """Order jobs by their researcher's started and earlier queued jobs, and then by age."""
+        jobs = self.active.values()
+        counts = Counter(job.submission.researcher for job in jobs if not job.is_queued)
+        ranks = {}
+        for job in jobs:
+            if job.is_queued:
+                ranks[job] = counts[job.submission.researcher] if job.rules.shares_job_slots else 0
+                counts[job.submission.researcher] += 1
+        return sorted(ranks, key=ranks.__getitem__)
+
     def _start_queued_jobs(self, time_ms: int) -> None:
-        """Start each queued job that has room, oldest first.
+        """Start each queued job that has room.
 
         A new job displaces the paused jobs that have spent nothing, if that makes room for it.
         """
-        queue = [job for job in self.active.values() if job.is_queued]
+        queue = self._list_queued_jobs()
         cache: _BalanceCache = {}
         for job in queue:
             competitors = self.list_competitors(job)
@@ -325,10 +338,12 @@ class JobTable:
     def _try_start(self, job: Job, kept_jobs: list[Job], time_ms: int, cache: _BalanceCache) -> str:
         """Start job beside kept_jobs and queue all others, or return why it must wait."""
         submission, quota = job.submission, self.limits.started_jobs_per_researcher
-        if _count_own_jobs(submission, kept_jobs) >= quota:
+        if (own_count := _count_own_jobs(submission, kept_jobs)) >= quota:
             return f"a researcher's quota is {quota} started jobs at a time"
         if len(kept_jobs) >= MAX_STARTED_JOB_COUNT:
             return f"the consortium runs {MAX_STARTED_JOB_COUNT} jobs at a time"
+        if job.rules.shares_job_slots and own_count and len(kept_jobs) >= _SHARED_SLOT_COUNT:
+            return "the remaining slots are kept for researchers who have no started job"
         balances = cache.setdefault(tuple(kept_jobs), Balances(self._consent, kept_jobs))
         forecast = self.funding.forecast_cohort(job.use, submission.rho_units, time_ms, balances)
         can_displace = not job.has_started and any(each.is_idle for each in kept_jobs)
