@@ -17,12 +17,15 @@ def main() -> None:
     parser.add_argument("cases", nargs="*", default=CASES, help=", ".join(CASES))
     parser.add_argument("--draws", type=int, default=16)
     parser.add_argument("--hessian-draws", type=int, help="default: all the draws")
+    parser.add_argument("--differences", action="store_true", help="use function values only")
     parser.add_argument("--repeats", type=int, default=400)
     arguments = parser.parse_args()
     draw_counts = arguments.draws, arguments.hessian_draws or arguments.draws
     print("| Case | Bias | Variance | Hessian | Hessian noise | Standard errors |")
     for name in arguments.cases:
-        errors = measure_errors(CASES[name](), arguments.repeats, *draw_counts)
+        errors = measure_errors(
+            CASES[name](), arguments.repeats, *draw_counts, arguments.differences
+        )
         worst = np.abs(errors.biases).argmax()
         print(
             f"| `{name}` | {abs(errors.biases[worst]):.2f} ± {errors.bias_errors[worst]:.2f}"

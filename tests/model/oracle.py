@@ -88,12 +88,12 @@ class Problem:
         results = []
         for start, stop in zip(self.offsets[:-1], self.offsets[1:], strict=True):
             points, log_weights = self._create_rule(stop - start)
-            integrand = log_weights + self._evaluate_points(candidates[0], points, start, stop)
+            integrand = log_weights + self.evaluate_points(candidates[0], points, start, stop)
             is_kept = integrand > integrand.max() - 25
             points, log_weights = points[is_kept], log_weights[is_kept]
             results.append(
                 [
-                    logsumexp(log_weights + self._evaluate_points(candidate, points, start, stop))
+                    logsumexp(log_weights + self.evaluate_points(candidate, points, start, stop))
                     for candidate in candidates
                 ]
             )
@@ -126,7 +126,7 @@ class Problem:
             columns.append(column)
         return np.column_stack(columns)
 
-    def _evaluate_points(
+    def evaluate_points(
         self, parameters: np.ndarray, points: np.ndarray, start: int, stop: int
     ) -> np.ndarray:
         utilities = self.attributes[start:stop] @ self._compute_coefficients(parameters, points).T

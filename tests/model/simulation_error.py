@@ -1,8 +1,12 @@
 """Hard integrals with reference values, and the kernel's errors on them."""
 
+import itertools
+import json
 from dataclasses import dataclass, replace
 
 import numpy as np
+import pandas as pd
+import pytest
 
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.formulas import compute_sandwich_covariance
@@ -11,11 +15,13 @@ from choiceledger.model.specification import Model, parse_model
 from choiceledger.simulation.populations import PRESETS, generate_population
 from tests.model.oracle import Problem, Taste
 from tests.model.quadrature import expand_by_quadrature
-from tests.model.surveys import SURVEY_OPTIMA
+from tests.model.surveys import DATA_DIRECTORY, SURVEY_OPTIMA
 
 RESIDENT_COUNT = 400_000
 # Calls alternate with a centre this many standard errors away, at RESIDENT_COUNT residents.
 MOVE_LENGTH = 30
+# Whitened lengths of the probes for first and for second differences.
+SCORE_STEP, HESSIAN_STEP = 0.002, 0.02
 
 
 @dataclass(frozen=True)
@@ -107,6 +113,20 @@ def load_swissmetro_lognormal_case() -> Case:
     return Case(parse_model(text), survey.read_diaries(), centre, (61, 151))
 
 
+def load_london_case(resident_count=1500) -> Case:
+    directory = DATA_DIRECTORY / "london"
+    if not directory.exists():
+        pytest.skip(f"{directory} does not exist")
+    model = parse_model((directory / "lognormal.toml").read_text())
+    optimum = json.loads((directory / "optima.json").read_text())["lognormal"]
+    table = pd.read_csv(directory / "trips.csv.gz").sort_values("household_id", kind="stable")
+    offsets = np.append(0, table.groupby("household_id").size().cumsum())[: resident_count + 1]
+    columns = {name: table[name].to_numpy(float)[: offsets[-1]] for name in table}
+    centre = np.array([optimum[name][0] for name in model.parameter_names])
+    return Case(model, Diaries(offsets, columns), centre, None)
+
+
+_WIDE_CONSTANTS = dict.fromkeys(("asc_transit", "asc_walk"), "normal"), [-0.06, -0.3, -1, 8, 1, 4]
 _NORMAL_TIME = {"b_time": "normal"}, [-0.06, 0.03, -0.3, -0.4, 0.5]
 _WIDE = (
     {"b_cost": "negative_lognormal", "asc_transit": "normal", "asc_walk": "normal"},
@@ -117,6 +137,8 @@ CASES = {
     "swissmetro_lognormal": load_swissmetro_lognormal_case,
     "swissmetro_three_normal": lambda: load_survey_case("S3", None),
     "electricity_six_normal": lambda: load_survey_case("E2", None),
+    "london_lognormal": load_london_case,
+    "wide_constants": lambda: create_travel_case(*_WIDE_CONSTANTS, (1000, 3), (161, 81)),
     "one_trip": lambda: create_travel_case(*_NORMAL_TIME, (3000, 1), (101,)),
     "no_path": lambda: create_travel_case({}, [-0.06, -0.3, -0.4, 0.5], (200, 8), (), 0.2),
     "no_path_normal": lambda: create_travel_case(*_NORMAL_TIME, (100, 8), (20_001,), 0.2),
@@ -146,8 +168,36 @@ def compute_reference(case: Case) -> Expansion:
     return evaluator.expand_log_likelihoods(candidates, rows, MAX_DRAW_COUNT)
 
 
+def expand_by_differences(evaluator, centre, axes, rows, draw_count=16) -> Expansion:
+    """Expand along the parameter axes, from central differences along the whitened axes' rows."""
+
+    def compute_differences(steps):
+        candidates = centre + np.vstack([0 * centre, steps, -steps])
+        result = evaluator.score_candidates(candidates, rows, draw_count, [0] * len(candidates))
+        return result.log_likelihoods, *np.split(result.differences[:, 1:], 2, axis=1)
+
+    size = len(centre)
+    scores, hessians = np.zeros((len(rows), size)), np.zeros((len(rows), size, size))
+    for part in np.array_split(np.arange(size), -(-size // 31)):
+        log_likelihoods, forward, backward = compute_differences(SCORE_STEP * axes[part])
+        scores[:, part] = (forward - backward) / (2 * SCORE_STEP)
+    parts = np.array_split(np.arange(size), -(-size // 4))
+    for left, right in itertools.combinations_with_replacement(parts, 2):
+        steps = np.vstack([axes[left], axes[right], *(axes[left, None] + axes[right])])
+        values = sum(compute_differences(HESSIAN_STEP * steps)[1:]) / (2 * HESSIAN_STEP**2)
+        first, second, both = np.split(values, [len(left), len(left) + len(right)], axis=1)
+        block = first[:, :, None] + second[:, None] - both.reshape(-1, len(left), len(right))
+        hessians[:, left[:, None], right] = hessians[:, right, left[:, None]] = block
+    inverse = np.linalg.inv(axes)
+    return Expansion(log_likelihoods, scores @ inverse.T, inverse @ hessians @ inverse.T)
+
+
 def measure_errors(
-    case: Case, repeat_count: int, draw_count: int = 16, hessian_draw_count: int = MAX_DRAW_COUNT
+    case: Case,
+    repeat_count: int,
+    draw_count: int = 16,
+    hessian_draw_count: int = MAX_DRAW_COUNT,
+    uses_differences: bool = False,
 ) -> Errors:
     """Measure the first call at the case's centre after each of repeat_count moves."""
     expected, rows = compute_reference(case), np.arange(case.diaries.resident_count)
@@ -159,7 +209,12 @@ def measure_errors(
     scores, mean_hessian, squared_noise = [], 0, 0
     for _ in range(repeat_count):
         evaluator.score_candidates(candidates[:1] + move, rows, draw_count)
-        result = evaluator.expand_log_likelihoods(candidates, rows, draw_count, hessian_draw_count)
+        if uses_differences:
+            result = expand_by_differences(evaluator, case.centre, whitening, rows, draw_count)
+        else:
+            result = evaluator.expand_log_likelihoods(
+                candidates, rows, draw_count, hessian_draw_count
+            )
         scores.append(result.scores)
         mean_hessian += result.negative_hessians.mean(axis=0, dtype=float) / repeat_count
         noise = whitening @ (result.negative_hessians - expected.negative_hessians) @ whitening.T

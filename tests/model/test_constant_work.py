@@ -22,6 +22,8 @@ def evaluate_diaries(model, diaries):
     )
     evaluator.expand_log_likelihoods(CANDIDATES, np.arange(3))
     evaluator.score_candidates(CANDIDATES, np.arange(2))
+    for candidates in (CANDIDATES, CANDIDATES * [1, 1, 0, 1, 0]):
+        evaluator.score_candidates(candidates, np.arange(3), anchors=[0, 1, 1, 1, 1, 1])
     evaluator.expand_log_likelihoods(CANDIDATES[::-1], np.arange(3), 16, 4)
 
 

@@ -44,6 +44,10 @@ def score_all(evaluator, candidates, *arguments):
     return evaluator.score_candidates(np.asarray(candidates), rows, *arguments)
 
 
+def score_probes(evaluator, candidates):
+    return score_all(evaluator, candidates, 16, [0] + [1] * (len(candidates) - 1))
+
+
 @functools.cache
 def prepare_regime(name: str) -> tuple[Problem, np.ndarray, np.ndarray]:
     """Return a problem, mirrored probes along each axis, and the oracle's log-likelihoods."""
@@ -114,8 +118,9 @@ def test_scratch_memory_suffices_for_extreme_shapes(alternative_count, random_co
         for stop in (2, 64):
             result = evaluator.expand_log_likelihoods(candidates[:stop], [row], *draw_counts)
             assert np.isfinite(result.negative_hessians).all()
-        result = evaluator.score_candidates(candidates, [row], draw_counts[0])
-        assert np.isfinite(result.differences).all()
+        for anchors in ((), [0] * 64):
+            result = evaluator.score_candidates(candidates, [row], draw_counts[0], anchors)
+            assert np.isfinite(result.differences).all()
 
 
 def test_shifts_do_not_depend_on_the_division_into_batches(monkeypatch):
@@ -162,6 +167,7 @@ def test_results_do_not_depend_on_the_contents_of_scratch_memory(name, monkeypat
         evaluator = create_evaluator(problem)
         expansion = expand_all(evaluator, candidates, 16, 4)
         results.append(vars(expansion) | vars(score_all(evaluator, candidates[:3], 1)))
+        results[-1]["probes"] = score_probes(evaluator, candidates).differences
     np.testing.assert_equal(results[1:], [results[0]] * 2)
 
 
@@ -259,7 +265,7 @@ def test_one_diary_changes_no_other_residents_results(column, value):
     diaries.columns[column][diaries.offsets[1] : diaries.offsets[2] : 2] = value
     evaluator = LikelihoodEvaluator(problem.model, diaries, np.random.default_rng(0))
     reference = create_evaluator(problem)
-    for evaluate in (score_all, expand_all, score_all):
+    for evaluate in (score_all, expand_all, score_probes, score_all):
         results = (vars(evaluate(item, candidates)).values() for item in (evaluator, reference))
         for actual, expected in zip(*results, strict=True):
             assert np.isfinite(actual).all()
@@ -277,7 +283,7 @@ def test_one_diarys_length_changes_no_other_residents_results(trip_count, scale)
         problem.model, Diaries(offsets, columns), np.random.default_rng(0)
     )
     reference = create_evaluator(problem)
-    for evaluate in (score_all, expand_all):
+    for evaluate in (score_all, expand_all, score_probes):
         results = (vars(evaluate(item, candidates)).values() for item in (shortened, reference))
         for actual, expected in zip(*results, strict=True):
             np.testing.assert_array_equal(actual[:-1], expected[:-1])

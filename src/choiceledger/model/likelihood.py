@@ -42,6 +42,8 @@ _MAX_WIDTH_FACTOR = 8
 _LOGISTIC_VARIANCE = np.pi**2 / 3
 # More random coefficients than this double the draws.
 _MAX_LOW_DIMENSION = 6
+# Probes are evaluated at one in this many of their anchor's draws.
+_SUBSAMPLE_DIVISOR = 4
 # Passes that bring a resident's retained point to the posterior before its first use.
 _WARM_UP_PASS_COUNT = 2
 # From a kept mode, Newton's method takes this fraction of its steps, rounded up.
@@ -142,13 +144,38 @@ class LikelihoodEvaluator:
     ) -> LogLikelihoods:
         """Evaluate candidates, shape (at most 64, parameter_count) in reported units, for rows.
 
-        Each candidate is integrated around its own posterior mode, with common random numbers, so
-        it may be far from candidate 0. The time is proportional to the number of candidates.
+        Each anchor is integrated around its own posterior mode, with common random numbers, and
+        the other candidates share their anchors' draws. By default every candidate is an anchor.
         """
         self._validate_arguments(candidates, draw_count)
-        values, _ = self._evaluate_rows(candidates, candidates[:0], rows, draw_count)
-        totals = values.astype(np.float64)
-        return LogLikelihoods(totals - totals[:, :1], totals[:, 0])
+        indexes = np.arange(len(candidates))
+        owners = np.array(anchors, np.int64) if len(anchors) else indexes
+        is_index = owners.shape == indexes.shape and np.isin(owners, indexes).all()
+        if not is_index or (owners[owners] != owners).any():
+            raise ValueError(f"{anchors=} must name a self-anchored candidate for each candidate")
+        if not self._terms.expand_parameters(candidates)[1].any():
+            draw_count = 0
+        # The first anchor moves the retained points, which makes its probes unbiased.
+        sizes = np.bincount(owners)
+        ordered = np.argsort(-sizes, kind="stable")[: np.count_nonzero(sizes)]
+        totals, differences = np.zeros((2, np.size(rows), len(candidates)))
+        for rank, anchor in enumerate(ordered[: max(np.count_nonzero(sizes > 1), 1)]):
+            group = [anchor] if rank else ordered
+            probes = np.flatnonzero((owners == anchor) & (indexes != anchor))
+            values, differences[:, probes] = self._evaluate_rows(
+                candidates[group],
+                candidates[probes],
+                rows,
+                draw_count,
+                -(-draw_count // _SUBSAMPLE_DIVISOR),
+                is_expansion=False,
+            )
+            if not rank:
+                totals[:, ordered] = values
+        # Subtracting the anchors' values first keeps a short probe's precision.
+        log_likelihoods = totals[:, owners[0]] + differences[:, 0]
+        differences += totals[:, owners] - totals[:, owners[:1]]
+        return LogLikelihoods(differences - differences[:, :1], log_likelihoods)
 
     def expand_log_likelihoods(
         self,
@@ -194,12 +221,13 @@ class LikelihoodEvaluator:
         rows: ArrayLike,
         draw_count: int,
         hessian_draw_count: int = 0,
+        is_expansion: bool = True,
     ) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
-        """Return `Batch.log_likelihoods` and `Batch.expansions` for rows."""
+        """Return `Batch.log_likelihoods` and `Batch.probe_results` for rows."""
         # Indexing checks the bounds, which the kernel does not.
         rows = np.arange(len(self.trip_counts))[np.asarray(rows, np.int64)]
         random_count = self._terms.random_count
-        if self._has_whitened_probes and len(probes):
+        if self._has_whitened_probes and is_expansion and len(probes):
             self._mode_cache.set_axes((probes - candidates[0]) / PROBE_LENGTH)
         modes, is_kept = self._mode_cache.find_starts(candidates, rows)
         query = _build_query(self._terms, _encode_array(candidates), _encode_array(probes))
@@ -208,9 +236,10 @@ class LikelihoodEvaluator:
         uniforms = self._generator.random((len(rows), pass_count), np.float32)
         uniforms[self._is_warm[rows], 1:] = 0
         order = np.argsort(-self._stored_trip_counts[rows], kind="stable")
-        hessian_size = len(probes) ** 2 if hessian_draw_count else 0
+        hessian_size = len(probes) ** 2 if is_expansion and hessian_draw_count else 0
         batch = Batch(
             *query,
+            is_expansion,
             compute_shifts(self._select_scrambles(candidates, rows), max_draw_count),
             order,
             rows[order],
@@ -223,9 +252,10 @@ class LikelihoodEvaluator:
             np.empty((len(rows), len(probes) + hessian_size), np.float32),
         )
         evaluate_batch(self._table, batch)
-        self._retained[rows], self._is_warm[rows] = batch.retained, True
-        self._mode_cache.store_modes(rows, modes)
-        return batch.log_likelihoods, batch.expansions
+        if draw_count:
+            self._retained[rows], self._is_warm[rows] = batch.retained, True
+            self._mode_cache.store_modes(rows, modes)
+        return batch.log_likelihoods, batch.probe_results
 
     def _select_scrambles(
         self, candidates: NDArray[np.floating], rows: NDArray[np.int64]
@@ -249,9 +279,11 @@ class LikelihoodEvaluator:
         is_mode_kept: NDArray[np.bool],
     ) -> Effort:
         random_count, factor = self._terms.random_count, self._compute_draw_factor(candidates)
-        counts = _round_up_to_power_of_2([factor * draw_count, factor * max(hessian_draw_count, 1)])
+        counts = _round_up_to_power_of_2(factor * np.maximum([draw_count, hessian_draw_count], 1))
         counts = np.outer(counts, self._draw_factors[rows])
-        draw_counts = np.minimum(counts[0], MAX_DRAW_COUNT if random_count else 1)
+        draw_counts = np.minimum(counts[0], MAX_DRAW_COUNT if random_count else 1) * (
+            draw_count > 0
+        )
         iteration_counts = count_newton_iterations(draw_counts) * (random_count > 0)
         step_fractions = np.where(is_mode_kept, _KEPT_MODE_STEP_FRACTION, 1)
         return Effort(

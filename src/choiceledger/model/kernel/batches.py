@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.model.compilation import compile_cached
+from choiceledger.model.kernel.anchors import evaluate_probes
 from choiceledger.model.kernel.arrays import (
     Arena,
     Array,
@@ -14,16 +15,24 @@ from choiceledger.model.kernel.arrays import (
     create_arena,
     flatten_matrix,
 )
+from choiceledger.model.kernel.differences import compute_differences
 from choiceledger.model.kernel.expansion import expand_log_likelihood
 from choiceledger.model.kernel.laplace import find_mode
+from choiceledger.model.kernel.logits import compute_probabilities
 from choiceledger.model.kernel.packs import (
+    Pack,
     TripTable,
     compute_log_odds,
     load_pack,
     load_resident_values,
     store_resident_values,
 )
-from choiceledger.model.kernel.posterior import Candidates, create_posterior
+from choiceledger.model.kernel.posterior import (
+    Candidates,
+    Points,
+    compute_coefficients,
+    create_posterior,
+)
 from choiceledger.model.kernel.probes import Probes
 from choiceledger.model.kernel.proposal import fit_proposal
 from choiceledger.model.kernel.sampling import (
@@ -39,6 +48,7 @@ from choiceledger.model.kernel.simd import (
     compile_function,
     exchange_float_mode,
     select_greater,
+    sum_lane_groups,
 )
 from choiceledger.model.kernel.trip_sums import CHUNK_TRIP_COUNT
 
@@ -47,8 +57,8 @@ class Effort(NamedTuple):
     """Each resident's work. It depends on that resident's stored length, and on no other diary."""
 
     group_sizes: NDArray[np.int64]
-    draw_counts: NDArray[np.int64]
-    hessian_draw_counts: NDArray[np.int64]  # 0 for the scores alone.
+    draw_counts: NDArray[np.int64]  # 0 if no coefficient varies: the likelihood is that at z = 0.
+    subsample_sizes: NDArray[np.int64]  # The draws for probes or a Hessian; 0 for scores alone.
     iteration_counts: NDArray[np.int64]  # Of Newton's method, by candidate.
     warm_up_counts: NDArray[np.int64]  # Passes that only move the retained point.
 
@@ -57,7 +67,8 @@ class Batch(NamedTuple):
     """The inputs and outputs of one call. From `effort` on, arrays have one row per resident."""
 
     candidates: Candidates
-    probes: Probes  # M is 0 unless there is one candidate.
+    probes: Probes  # Around candidate 0.
+    is_expansion: bool
     shifts: NDArray[np.float32]  # From `compute_shifts`, last pass first.
     order: NDArray[np.int64]  # By descending stored length, so that packs need little padding.
     rows: NDArray[np.int64]  # The residents' rows in the table, in that order.
@@ -69,7 +80,8 @@ class Batch(NamedTuple):
     retained: NDArray[np.float32]  # A point's coordinates; updated under candidate 0.
     modes: NDArray[np.float32]  # K values of z by candidate. Newton's method starts there.
     log_likelihoods: NDArray[np.float32]  # By candidate.
-    expansions: NDArray[np.float32]  # The flattened results of `expand_log_likelihood`.
+    # The flattened result of `expand_log_likelihood` if is_expansion, else of `evaluate_probes`.
+    probe_results: NDArray[np.float32]
 
 
 def evaluate_batch(table: TripTable, batch: Batch) -> None:
@@ -90,13 +102,16 @@ def _bound_vector_count(table: TripTable, batch: Batch) -> int:
     random_count, alternative_count, _ = table.random_terms.term_ranges.shape
     effort, size = batch.effort, max(batch.probes.loadings.shape) + 3 * random_count + 16
     lengths = table.offsets[batch.rows + 1] - table.offsets[batch.rows]
-    per_trip = table.values.shape[1] + alternative_count * (random_count + DRAW_BATCH_SIZE + 2)
+    per_trip = table.values.shape[1] + alternative_count * (random_count + DRAW_BATCH_SIZE + 3)
     per_factor = alternative_count * (CHUNK_TRIP_COUNT + TILE_SIZE)
-    counts = effort.draw_counts * (5 * random_count + 8) + effort.hessian_draw_counts * (
+    counts = effort.draw_counts * (5 * random_count + 8) + effort.subsample_sizes * (
         per_factor + 3 * size + random_count * (random_count + 10)
     )
     trip_count = (lengths // effort.group_sizes[batch.order]).max(initial=0) + 3 * TILE_SIZE
-    return int(trip_count * per_trip + counts.max(initial=0) + 3 * size * per_factor + 8 * size**2)
+    per_probe = 4 * per_factor + 8 * size + DRAW_BATCH_SIZE * (random_count + 1)
+    return int(
+        trip_count * per_trip + counts.max(initial=0) + size * per_probe + batch.modes.shape[1]
+    )
 
 
 @compile_function
@@ -105,7 +120,7 @@ def _find_pack_stop(effort: Effort, order: NDArray[np.int64], start: int) -> int
     first = order[start]
     limit = min(start + LANE_COUNT // effort.group_sizes[first], len(order))
     for stop in range(start + 1, limit):
-        for counts in (effort.group_sizes, effort.draw_counts, effort.hessian_draw_counts):
+        for counts in (effort.group_sizes, effort.draw_counts, effort.subsample_sizes):
             if counts[order[stop]] != counts[first]:
                 return stop
     return int(limit)
@@ -137,26 +152,79 @@ def _evaluate_pack(
     indexes: NDArray[np.int64],
     rows: NDArray[np.int64],
 ) -> None:
-    effort, random_count = batch.effort, len(table.exponential_signs)
-    draw_count = effort.draw_counts[indexes[0]]
-    pack = load_pack(table, arena, rows, effort.group_sizes[indexes[0]])
+    pack = load_pack(table, arena, rows, batch.effort.group_sizes[indexes[0]])
     counts = load_resident_values(pack, batch.counts, indexes)
+    attributes = compute_log_odds(pack, table.random_terms, 0.0)
+    log_likelihoods = allocate_array(arena, (len(batch.candidates.locations),), 1)
+    probe_results = allocate_array(arena, (batch.probe_results.shape[1],), 1)
+    if batch.effort.draw_counts[indexes[0]]:
+        _integrate_pack(
+            pack, batch, indexes, attributes, counts[1:], log_likelihoods, probe_results
+        )
+    else:
+        _evaluate_fixed_coefficients(pack, batch, attributes, log_likelihoods, probe_results)
+    _clear_invalid_lanes(counts[0], log_likelihoods, probe_results)
+    store_resident_values(pack, log_likelihoods, batch.log_likelihoods, indexes)
+    store_resident_values(pack, probe_results, batch.probe_results, indexes)
+
+
+@compile_function
+def _copy_vectors(source: Array, target: Array) -> None:
+    for index in range(len(target)):
+        target[index] = source[index]
+
+
+@compile_function
+def _evaluate_fixed_coefficients(
+    pack: Pack, batch: Batch, attributes: Array, log_likelihoods: Array, probe_results: Array
+) -> None:
+    arena, random_count = pack.arena, len(pack.table.exponential_signs)
+    arrays, weights = allocate_array(arena, (3, 1, random_count), 1), allocate_array(arena, (1,), 1)
+    point, weights[0] = Points(arrays[0], arrays[1], arrays[2]), 1
+    zeros = allocate_array(arena, (len(probe_results), random_count), 1)
+    probabilities = allocate_array(arena, (1, len(attributes[0, 0]) + 1), TILE_SIZE)
+    cursor = arena.cursor[0]
+    for candidate in range(len(log_likelihoods)):
+        arena.cursor[0] = cursor
+        posterior = create_posterior(pack, attributes, batch.candidates, candidate)
+        compute_coefficients(posterior, point)
+        for block in range(len(attributes)):
+            log_odds, sums = posterior.log_odds[block, 0], log_likelihoods[candidate:]
+            compute_probabilities(attributes[block], log_odds, point.offsets, probabilities, sums)
+        log_likelihoods[candidate] = sum_lane_groups(log_likelihoods[candidate], pack.group_size)
+        if len(probe_results) and not candidate:
+            differences = compute_differences(
+                pack, posterior, batch.probes, point, weights, zeros[0], zeros[0], zeros
+            )
+            _copy_vectors(differences, probe_results)
+
+
+@compile_function
+def _integrate_pack(
+    pack: Pack,
+    batch: Batch,
+    indexes: NDArray[np.int64],
+    attributes: Array,
+    iteration_counts: Array,
+    log_likelihoods: Array,
+    probe_results: Array,
+) -> None:
+    arena, effort, random_count = pack.arena, batch.effort, len(pack.table.exponential_signs)
+    draw_count, size = effort.draw_counts[indexes[0]], effort.subsample_sizes[indexes[0]]
     uniforms = load_resident_values(pack, batch.uniforms, indexes)
     retained = load_resident_values(pack, batch.retained, indexes)
     modes = load_resident_values(pack, batch.modes, indexes)
-    attributes = compute_log_odds(pack, table.random_terms, 0.0)
-    log_likelihoods = allocate_array(arena, (len(batch.candidates.locations),), 1)
     first_weights = allocate_array(arena, (draw_count,), 1)
-    has_probes, candidate_cursor = batch.expansions.shape[1] > 0, arena.cursor[0]
+    candidate_cursor = arena.cursor[0]
     for candidate in range(len(log_likelihoods)):
         arena.cursor[0] = candidate_cursor
         posterior = create_posterior(pack, attributes, batch.candidates, candidate)
         start = modes[candidate * random_count :][:random_count]
         iteration_count = _find_maximum(effort.iteration_counts[:, candidate], indexes)
-        mode = find_mode(arena, posterior, start, iteration_count, counts[1 + candidate])
+        mode = find_mode(arena, posterior, start, iteration_count, iteration_counts[candidate])
         proposal, pass_cursor = fit_proposal(arena, posterior, mode, draw_count), arena.cursor[0]
-        for k in range(random_count):
-            start[k] = proposal.mode[k]
+        _copy_vectors(proposal.mode, start)
+        has_probes = len(probe_results) > 0 and not candidate
         warm_up_count = 0 if candidate else _find_maximum(effort.warm_up_counts, indexes)
         for remaining_count in range(warm_up_count, -1, -1):
             arena.cursor[0] = pass_cursor
@@ -166,20 +234,17 @@ def _evaluate_pack(
             if remaining_count:
                 resample_retained_point(sample.weights, shifts, uniforms[remaining_count], retained)
         log_likelihoods[candidate] = sample.log_likelihood
-        for draw in range(0 if candidate else draw_count):
-            first_weights[draw] = sample.weights[draw]
+        if not candidate:
+            _copy_vectors(sample.weights, first_weights)
+        if has_probes:
+            arguments = pack, posterior, mode, sample, batch.probes, size, uniforms[0]
+            if batch.is_expansion:
+                _copy_vectors(flatten_matrix(expand_log_likelihood(*arguments)), probe_results)
+            else:
+                _copy_vectors(evaluate_probes(*arguments), probe_results)
     resample_retained_point(first_weights, shifts, uniforms[0], retained)
-    expansion = log_likelihoods[:0]
-    if has_probes:
-        count = effort.hessian_draw_counts[indexes[0]]
-        expansion = flatten_matrix(
-            expand_log_likelihood(pack, posterior, mode, sample, batch.probes, count, uniforms[0])
-        )
-    _clear_invalid_lanes(counts[0], log_likelihoods, expansion)
     store_resident_values(pack, retained, batch.retained, indexes)
     store_resident_values(pack, modes, batch.modes, indexes)
-    store_resident_values(pack, log_likelihoods, batch.log_likelihoods, indexes)
-    store_resident_values(pack, expansion, batch.expansions, indexes)
 
 
 @functools.partial(compile_cached, nogil=True, error_model="numpy", no_cfunc_wrapper=True)

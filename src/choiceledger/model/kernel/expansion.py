@@ -67,9 +67,9 @@ def expand_log_likelihood(
     probe_count, direction_count = len(probes.loadings) - random_count, probes.loadings.shape[1]
     motions = compute_motions(arena, posterior, mode)
     draws = select_draws(arena, posterior, sample, motions, hessian_draw_count, uniform)
-    sums = sum_trips(pack, posterior, probes, sample.mean_probabilities, mode.point, draws)
+    sums = sum_trips(pack, posterior, probes, sample.mean_probabilities[:1], mode.point, draws)
     coordinates = compute_probe_coordinates(arena, posterior, mode, motions, probes, sums.couplings)
-    score = _compute_mean_score(arena, posterior, sample, motions, sums.residuals)
+    score = compute_mean_score(arena, posterior, sample, motions, sums.residuals[0])
     controls = allocate_array(arena, (2, random_count), 1)
     add_draw_controls(posterior, sample, controls)
     result = allocate_array(arena, (1 + probe_count * (hessian_draw_count > 0), probe_count), 1)
@@ -77,23 +77,24 @@ def expand_log_likelihood(
         point, _, _ = subsample_draws(arena, posterior, sample, motions.mode, np.int64(1), uniform)
         add_cumulant_controls(arena, posterior, point, controls)
         hessian = compute_negative_hessian(arena, posterior, motions, draws, sums, score)
+        diagonal = allocate_array(arena, (random_count,), 1)
         if hessian_draw_count < len(sample.weights):
             units = slice_columns(coordinates[probe_count:], direction_count, len(score))
             add_subsample_controls(
-                arena, posterior, mode, motions, sample, draws, units, score, hessian
+                arena, posterior, mode, motions, sample, draws, units, score, diagonal
             )
         for k in range(random_count):
             index = direction_count + random_count + k
             own_score = score[index] + motions.mode[k] * score[direction_count + k]
-            control = _scale_control(motions, k, controls[0, k])
+            control = scale_control(motions, k, controls[0, k])
             change = control * (2 * own_score + control) - controls[1, k]
-            hessian[index, index] += _scale_control(motions, k, change)
+            hessian[index, index] += diagonal[k] + scale_control(motions, k, change)
         products = allocate_array(arena, (probe_count, len(score)), 1)
         add_products(products, coordinates, hessian)
         add_lower_products(result[1:], products, coordinates)
         mirror_lower_triangle(result[1:])
     for k in range(random_count):
-        score[direction_count + random_count + k] += _scale_control(motions, k, controls[0, k])
+        score[direction_count + random_count + k] += scale_control(motions, k, controls[0, k])
     for index in range(len(score)):
         for probe in range(probe_count):
             result[0, probe] += coordinates[probe, index] * score[index]
@@ -101,13 +102,13 @@ def expand_log_likelihood(
 
 
 @inline_function
-def _scale_control(motions: Motions, k: int, control: Vector) -> Vector:
+def scale_control(motions: Motions, k: int, control: Vector) -> Vector:
     """A control may overflow where its share is 0."""
     return select_greater(motions.heat_shares[k], 0, motions.heat_shares[k] * control, 0)
 
 
 @compile_function
-def _compute_mean_score(
+def compute_mean_score(
     arena: Arena, posterior: Posterior, sample: Sample, motions: Motions, residuals: Array
 ) -> Array:
     """Return shape (N + 3K,), without the controls of `small_deviations`."""

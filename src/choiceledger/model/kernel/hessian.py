@@ -58,7 +58,7 @@ def compute_negative_hessian(
     score: Array,
 ) -> Array:
     """Return shape (N + 3K, N + 3K)."""
-    size, direction_count, random_count = len(score), len(sums.residuals), len(motions.mode)
+    size, direction_count, random_count = len(score), len(sums.residuals[0]), len(motions.mode)
     hessian = allocate_array(arena, (size, size), 1)
     for column in range(direction_count):
         for row in range(column, direction_count):
@@ -103,13 +103,13 @@ def add_subsample_controls(
     draws: HessianDraws,
     units: Array,
     score: Array,
-    hessian: Array,
+    diagonal: Array,
 ) -> None:
     """Take most of each standard deviation's own second derivative from all the draws.
 
     It is the noisiest entry, and nearly a function of a draw's gradient and diagonal information.
     That function's mean over sample minus its mean over draws has the expectation 0. units holds
-    the motion of a unit change of each standard deviation.
+    the motion of a unit change of each standard deviation. The results are added to diagonal (K,).
     """
     random_count = len(units)
     start = len(score) - 3 * random_count
@@ -134,8 +134,7 @@ def add_subsample_controls(
             own, cross = _compute_prior_information(posterior, motions, point, gradient, k)
             value = change * sample.diagonals[draw, k] * change - total * total
             value += own + 2 * units[k, 2 * random_count + k] * cross
-            index = start + random_count + k
-            hessian[index, index] += draws.weight_differences[draw] * value
+            diagonal[k] += draws.weight_differences[draw] * value
 
 
 @inline_function

@@ -20,20 +20,20 @@ from choiceledger.model.kernel.packs import (
 )
 from choiceledger.model.kernel.simd import (
     Vector,
+    clip,
     compile_function,
     exp,
     fill_tile,
     inline_function,
-    maximum,
     minimum,
     sum_lane_groups,
 )
 
 # Keeps a lognormal coefficient within float32.
-_MAX_EXPONENT = 30.0
+MAX_EXPONENT = 30.0
 # Other diaries' lengths determine the padding, so it must add exactly 0, never 0 * infinity.
-_MAX_OFFSET = 1e38
-_UNAVAILABLE_LOG_ODDS = -1e37
+MAX_OFFSET = 1e38
+UNAVAILABLE_LOG_ODDS = -1e37
 
 
 class Candidates(NamedTuple):
@@ -84,7 +84,7 @@ def create_posterior(
         candidates.locations[index],
         candidates.standard_deviations[index],
         attributes,
-        compute_log_odds(pack, utilities, _UNAVAILABLE_LOG_ODDS),
+        compute_log_odds(pack, utilities, UNAVAILABLE_LOG_ODDS),
     )
 
 
@@ -103,8 +103,8 @@ def compute_coefficients(posterior: Posterior, points: Points) -> None:
             offset = posterior.standard_deviations[k] * points.values[index, k]
             jacobian = fill_tile(1, 1)
             if sign:
-                offset = jacobian = sign * exp(minimum(location + offset, _MAX_EXPONENT))
-            points.offsets[index, k] = maximum(minimum(offset, _MAX_OFFSET), -_MAX_OFFSET)
+                offset = jacobian = sign * exp(minimum(location + offset, MAX_EXPONENT))
+            points.offsets[index, k] = clip(offset, -MAX_OFFSET, MAX_OFFSET)
             points.jacobians[index, k] = jacobian
 
 

@@ -28,6 +28,7 @@ class Probes(NamedTuple):
     # Directions below group_starts[0] change every alternative, and the range from group_starts[j]
     # to group_starts[j + 1] only alternative j.
     group_starts: NDArray[np.int64]
+    utilities: Utilities  # M rows: loadings @ directions.
 
 
 @functools.lru_cache(maxsize=4)
@@ -56,14 +57,19 @@ def build_probes(terms: Terms, candidates: NDArray[np.floating]) -> Probes:
         np.vstack([loadings, np.zeros((terms.random_count, len(directions)))]),
     )
     return Probes._make(
-        [*map(convert_to_float32, fields), build_utilities(terms, directions), group_starts]
+        [
+            *map(convert_to_float32, fields),
+            build_utilities(terms, directions),
+            group_starts,
+            build_utilities(terms, differences),
+        ]
     )
 
 
 def _factorize_differences(
     terms: Terms, differences: NDArray[np.float64]
 ) -> tuple[NDArray[np.float64], NDArray[np.float64], NDArray[np.int64]]:
-    """Return the last three fields of `Probes` for differences of shape (M, coefficient_count)."""
+    """Return loadings, directions and group_starts for differences (M, coefficient_count)."""
     is_changed = differences.any(axis=0)
     is_shared = np.bincount(terms.coefficients, minlength=terms.coefficient_count) > 1
     shared = _factorize_qr(differences[:, is_changed & is_shared])[0]

@@ -66,7 +66,8 @@ class Sample(NamedTuple):
     log_likelihood: Vector
     gradients: Array  # (R, K): of the diary's log-likelihood by the latent values; 0 at weight 0.
     diagonals: Array  # (R, K): the diagonal of its negative Hessian; 0 at weight 0.
-    mean_probabilities: Array  # (B, S) tiles: the rivals' posterior means.
+    # (2, B, S) tiles: the rivals' posterior means, then zeros for their means in a subsample.
+    mean_probabilities: Array
 
 
 def draw_coordinates(generator: np.random.Generator, shape: tuple[int, int]) -> NDArray[np.float32]:
@@ -125,8 +126,8 @@ def sample_posterior(
     points, log_weights = _generate_points(arena, posterior, proposal, shifts, retained)
     derivatives = allocate_array(arena, (2, draw_count, len(proposal.mode)), 1)
     gradients, diagonals = derivatives[0], derivatives[1]
-    means = allocate_array(arena, (block_count * has_derivatives, rival_count), TILE_SIZE)
-    shape = (max(len(means), 1), batch_size, rival_count + 1)
+    means = allocate_array(arena, (2, block_count * has_derivatives, rival_count), TILE_SIZE)
+    shape = (max(len(means[0]), 1), batch_size, rival_count + 1)
     probabilities = allocate_uninitialized(arena, shape, TILE_SIZE)
     sums, weights = allocate_array(arena, (draw_count,), 1), allocate_array(arena, (draw_count,), 1)
     # The weights so far add up to total * exp(peak).
@@ -148,7 +149,9 @@ def sample_posterior(
         for draw in range(start, stop):
             weights[draw] = exp(log_weights[draw] - peak)
             total += weights[draw]
-        _update_means(means, previous_total, probabilities, weights[start:stop], maximum(total, 1))
+        _update_means(
+            means[0], previous_total, probabilities, weights[start:stop], maximum(total, 1)
+        )
     for draw in range(draw_count):
         weights[draw] = exp(log_weights[draw] - peak) / total
     normalizer = math.log(draw_count) + 0.5 * math.log(2 * math.pi) * len(proposal.mode)
@@ -203,6 +206,22 @@ def _update_means(
             for draw in range(len(weights)):
                 mean += weights[draw] * values[block, draw, s]
             means[block, s] = mean * reciprocal
+
+
+@compile_function
+def average_probabilities(
+    arena: Arena, posterior: Posterior, points: Points, weights: Array, means: Array
+) -> None:
+    """Add the rivals' weighted probabilities at points to means (B, S)."""
+    values = allocate_uninitialized(arena, (1, len(means[0]) + 1), TILE_SIZE)
+    unused_sums = allocate_array(arena, (1,), 1)
+    for block in range(len(means)):
+        attributes, log_odds = posterior.attributes[block], posterior.log_odds[block, 0]
+        for draw in range(len(weights)):
+            offsets = points.offsets[draw : draw + 1]
+            compute_probabilities(attributes, log_odds, offsets, values, unused_sums)
+            for s in range(len(means[block])):
+                means[block, s] += weights[draw] * values[0, s]
 
 
 @compile_function

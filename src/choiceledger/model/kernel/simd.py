@@ -40,6 +40,8 @@ FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
 _INTEGERS = ir.VectorType(ir.IntType(32), LANE_COUNT)
 # A minimax fit to exp(x) on |x| <= log(2) / 2, with relative error 1.1e-7.
 _EXP_COEFFICIENTS = (1.0, 1.0, 0.49999231, 0.16667114, 0.04189012, 0.00831252)
+# Likewise for expm1(x) / x, with the first two derivatives of expm1 exact at 0.
+_EXPM1_COEFFICIENTS = (1.0, 0.5, 0.16666577, 0.04166655, 0.00836314, 0.00139262)
 # The x86 MXCSR register's default, with the flush-to-zero and denormals-are-zero flags.
 FLUSH_SUBNORMALS = 0x1F80 | 0x8040
 
@@ -85,22 +87,39 @@ def _emit_polynomial(builder: Any, argument: Any, coefficients: tuple[float, ...
     return result
 
 
-def _emit_exp(builder: Any, value: Any) -> Any:
+def _emit_range_reduction(builder: Any, value: Any) -> tuple[Any, Any]:
+    """Return remainder and power, with exp(value) = exp(remainder) * power."""
     value = _emit_selection(builder, FLOATS(-88.0), value, FLOATS(-88.0), value)
     # Adding 1.5 * 2**23 rounds to an integer, and 127 makes its low bits a float32 exponent.
     bias = FLOATS(1.5 * 2**23 + 127)
     biased = _emit_fma(builder, value, FLOATS(1 / math.log(2)), bias)
     remainder = _emit_fma(builder, builder.fsub(biased, bias), FLOATS(-math.log(2)), value)
     power = builder.bitcast(builder.shl(builder.bitcast(biased, _INTEGERS), _INTEGERS(23)), FLOATS)
+    return remainder, power
+
+
+def _emit_exp(builder: Any, value: Any) -> Any:
+    remainder, power = _emit_range_reduction(builder, value)
     return builder.fmul(_emit_polynomial(builder, remainder, _EXP_COEFFICIENTS), power)
 
 
-def _emit_log(builder: Any, value: Any) -> Any:
+def _emit_expm1(builder: Any, value: Any) -> Any:
+    remainder, power = _emit_range_reduction(builder, value)
+    ratio = _emit_polynomial(builder, remainder, _EXPM1_COEFFICIENTS)
+    addend = builder.fsub(power, FLOATS(1.0))
+    return _emit_fma(builder, builder.fmul(remainder, power), ratio, addend)
+
+
+def _emit_log(builder: Any, value: Any, excess: Any = None) -> Any:
     # value = mantissa * 2**exponent, with the mantissa in [sqrt(1/2), sqrt(2)).
     bits = builder.bitcast(value, _INTEGERS)
     exponent = builder.ashr(builder.sub(bits, _INTEGERS(0x3F3504F3)), _INTEGERS(23))
     mantissa = builder.bitcast(builder.sub(bits, builder.shl(exponent, _INTEGERS(23))), FLOATS)
-    ratio = builder.fdiv(builder.fsub(mantissa, FLOATS(1.0)), builder.fadd(mantissa, FLOATS(1.0)))
+    numerator = builder.fsub(mantissa, FLOATS(1.0))
+    if excess is not None:
+        is_near_one = builder.icmp_signed("==", exponent, _INTEGERS(0))
+        numerator = builder.select(is_near_one, excess, numerator)
+    ratio = builder.fdiv(numerator, builder.fadd(mantissa, FLOATS(1.0)))
     series = _emit_polynomial(
         builder, builder.fmul(ratio, ratio), (2.0, 2 / 3, 2 / 5, 2 / 7, 2 / 9)
     )
@@ -218,9 +237,23 @@ absolute = _define_function(lambda builder, x: _emit_intrinsic(builder, "fabs", 
 sqrt = _define_function(lambda builder, x: _emit_intrinsic(builder, "sqrt", x))
 # Valid for positive, finite x.
 log = _define_function(_emit_log)
+# log_near_one(x, x - 1) is log(x), with the relative precision of its second argument.
+log_near_one = _define_function(_emit_log)
 # Valid for x < 87; exactly 0 below -88.
 exp = _define_function(_emit_exp)
+expm1 = _define_function(_emit_expm1)
 xor_bits = _define_function(_emit_xor)
+
+
+@inline_function
+def log1p(value: Tile) -> Tile:
+    return log_near_one(1 + value, value)
+
+
+@inline_function
+def clip(value: Tile, lower: float, upper: float) -> Tile:
+    """NaN becomes upper."""
+    return maximum(minimum(value, upper), lower)
 
 
 @intrinsic(prefer_literal=True)
@@ -265,6 +298,10 @@ def _emit_sum(builder: Any, left: Any, right: Any) -> Any:
 # Combine a tile's vectors into one, lane by lane.
 add_vectors = _define_fold(_emit_sum, 1)
 multiply_vectors = _define_fold(lambda builder, x, y: builder.fmul(x, y), 1)
+# The product of (1 + x), minus 1.
+compound_vectors = _define_fold(
+    lambda builder, x, y: _emit_fma(builder, x, y, builder.fadd(x, y)), 1
+)
 # Combine the tiles that `load_tiles` has concatenated.
 add_tiles = _define_fold(_emit_sum, TILE_SIZE)
 maximize_tiles = _define_fold(_emit_maximum, TILE_SIZE)

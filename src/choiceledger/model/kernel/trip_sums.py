@@ -57,7 +57,7 @@ class HessianDraws(NamedTuple):
 class TripSums(NamedTuple):
     """Derivatives of the diary's log-likelihood. From draw_residuals on, they need a draw."""
 
-    residuals: Array  # (N,): the posterior mean of the negative score.
+    residuals: Array  # (n, N): the negative score at each of n sets of mean probabilities.
     couplings: Array  # (K, N): at the mode, the information between latent values and directions.
     draw_residuals: Array  # (D, N): each draw's negative score.
     # (2K, N): the mean information between a motion's first 2K values and the directions.
@@ -80,7 +80,8 @@ def sum_trips(
     random_count, direction_count = len(mode.values[0]), starts[-1]
     alternative_count = len(starts) - 1
     # The factors are in the order of the fields of `TripSums`.
-    draw_row = 1 + random_count
+    mean_count = len(mean_probabilities)
+    draw_row = mean_count + random_count
     cross_row = draw_row + draw_count
     direction_row = cross_row + 2 * random_count
     row_count = direction_row + direction_count if draw_count else draw_row
@@ -105,13 +106,20 @@ def sum_trips(
                 shared[j, row, index] = sum_terms(pack, block, probes.directions, row, j)
             for row in range(starts[j], starts[j + 1]):
                 specific[row, index] = sum_terms(pack, block, probes.directions, row, j)
-        order_by_alternative(get_choices(columns), mean_probabilities[block], rows[0])
+        for row in range(mean_count):
+            order_by_alternative(get_choices(columns), mean_probabilities[row, block], rows[row])
         if random_count:
             compute_probabilities(attributes, log_odds, mode.offsets, probabilities, unused_sums)
             for k in range(random_count):
                 means[0, k] = compute_mean(probabilities[0], attributes[k])
             _write_sensitivities(
-                columns, attributes, probabilities, means, mode.jacobians, scratch[0, 0], rows[1:]
+                columns,
+                attributes,
+                probabilities,
+                means,
+                mode.jacobians,
+                scratch[0, 0],
+                rows[mean_count:],
             )
         if draw_count:
             compute_probabilities(
@@ -150,8 +158,8 @@ def sum_trips(
         jacobians = draws.points.jacobians[draw]
         convert_derivatives(pack.group_size, jacobians, gradients[draw], information[draw])
     return TripSums(
-        totals[0],
-        totals[1:draw_row],
+        totals[:mean_count],
+        totals[mean_count:draw_row],
         totals[draw_row:cross_row],
         totals[cross_row:direction_row],
         totals[direction_row:],
