@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from benchmarks.accuracy_harness import run_job
+from benchmarks.accuracy_harness import InProcessNodes, run_job
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import FittedModel
@@ -44,6 +44,16 @@ def get_reference_fit(name):
 
 def run_analysis(task, diaries, epsilon=NOISELESS_EPSILON, seed=0):
     return run_job(task, diaries, epsilon, seed, offline_fraction=0).estimate
+
+
+def run_seeds(task, diaries, seed_count=30):
+    nodes = InProcessNodes(task, [diaries], 0)
+    return [run_analysis(task, nodes, 1.0, seed) for seed in range(seed_count)]
+
+
+def compute_coverage(estimates, name, expected):
+    rows = [index_rows(estimate)[name] for estimate in estimates]
+    return np.mean([row.lower <= expected <= row.upper for row in rows])
 
 
 def index_rows(estimate):

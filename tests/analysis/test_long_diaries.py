@@ -3,27 +3,24 @@
 import numpy as np
 import pytest
 
-from benchmarks.accuracy_harness import InProcessNodes, run_job
+from benchmarks.accuracy_harness import run_job
 from choiceledger.analysis.resident_vectors import create_vector_source
 from choiceledger.analysis.table_syntax import parse_table
 from choiceledger.queries.records import PredictionTask, TabulationTask, Weight
-from tests.analysis.support import FIT, compute_rows, create_diaries, index_rows, run_analysis
+from tests.analysis.support import (
+    FIT,
+    compute_coverage,
+    compute_rows,
+    create_diaries,
+    index_rows,
+    run_seeds,
+)
 
 TABULATION = TabulationTask(tuple(map(parse_table, ["count", "share choice(0.5)"])))
 
 
 def create_cohort(long_diary_count, length):
     return create_diaries(np.repeat([length, 4], [long_diary_count, 8000 - long_diary_count]))
-
-
-def run_seeds(task, diaries, seed_count=30):
-    nodes = InProcessNodes(task, [diaries], 0)
-    return [run_analysis(task, nodes, 1.0, seed) for seed in range(seed_count)]
-
-
-def compute_coverage(estimates, name, expected):
-    rows = [index_rows(estimate)[name] for estimate in estimates]
-    return np.mean([row.lower <= expected <= row.upper for row in rows])
 
 
 @pytest.mark.parametrize(

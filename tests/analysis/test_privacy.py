@@ -19,7 +19,17 @@ from choiceledger.queries.records import FitTask, JobStoppedError
 from tests.analysis.support import FIT, MODEL_TEXT, create_diaries, create_fit
 
 TABLES = "count by has_car(0.5)", "share choice(0.5) by fare(1.5)", "mean fare(0, 9) by choice(0.5)"
-KINDS = "fit", "predict", "elasticities", "compare", "validate", "screen", "tabulate"
+KINDS = (
+    "fit",
+    "predict",
+    "elasticities",
+    "compare",
+    "validate",
+    "screen",
+    "tabulate",
+    "appraise",
+    "calibrate",
+)
 
 
 def create_task(kind, trip_filter, model_text=MODEL_TEXT, values=FIT.values):
@@ -30,6 +40,17 @@ def create_task(kind, trip_filter, model_text=MODEL_TEXT, values=FIT.values):
     return {
         "fit": FitTask(text),
         "predict": records.PredictionTask((fit,), {"fare": "log(fare)", "has_car": "fare > 1"}),
+        "appraise": records.PredictionTask(
+            (fit,),
+            {"fare": "log(fare)"},
+            {},
+            None,
+            (parse_segmentation("fare(1.5)"),),
+            "b_fare",
+            "fare",
+            "1 / fare",
+        ),
+        "calibrate": records.CalibrationTask((fit,), {"drive": 0.9, "bus": 0.1}),
         "elasticities": records.ElasticityTask((fit,), ("fare",)),
         "compare": records.ComparisonTask((fit, other)),
         "validate": records.ValidationTask((fit,), (parse_segmentation("fare(1.5)"),)),

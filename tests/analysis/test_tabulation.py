@@ -20,7 +20,14 @@ from choiceledger.queries.records import (
     ValidationTask,
     Weight,
 )
-from tests.analysis.support import compute_rows, create_fit, index_rows
+from tests.analysis.support import (
+    compute_rows,
+    create_diaries,
+    create_fit,
+    index_rows,
+    run_analysis,
+    run_seeds,
+)
 
 DICTIONARY = Dictionary(
     (),
@@ -124,6 +131,29 @@ def test_intervals_cover_the_generating_values_at_epsilon_one():
             value = expected[name].value / (1 if name.startswith(("share", "mean")) else 20)
             is_covered.append(row.lower <= value <= row.upper)
     assert 0.92 <= np.mean(is_covered) <= 0.98
+
+
+@pytest.mark.parametrize("rare_count", [400, 2500])
+def test_shares_of_a_segment_never_add_up_to_more_than_one(rare_count):
+    """The rare class is withheld, or has so few trips that noise makes its share negative."""
+    trip_counts = np.tile([3, 3, 3, 3, 300], 1000)
+    diaries = create_diaries(trip_counts)
+    diaries.columns["area"] = diaries.columns["row"] % 2
+    diaries.columns["area"][diaries.offsets[:rare_count]] = 2
+    estimates = run_seeds(TabulationTask((parse_table("share area(0.5, 1.5)"),)), diaries, 20)
+    totals = [sum(row.value or 0 for row in item.tables[0].rows) for item in estimates]
+    assert max(totals) == pytest.approx(1)
+
+
+def test_title_says_which_values_a_table_leaves_out():
+    texts = "mean time(0, 30)", "mean weight(0, 3)", "share purpose(work, shop)", "share rain"
+    estimate = run_analysis(create_task(*texts), create_survey(2000)[0])
+    assert [table.title for table in estimate.tables] == [
+        "Mean of time (only values from 0 to 30)",
+        "Mean of weight",
+        "Shares of purpose (among work, shop)",
+        "Shares of rain",
+    ]
 
 
 def test_validation_shows_an_omitted_term_in_its_segment():

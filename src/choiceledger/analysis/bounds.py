@@ -4,10 +4,11 @@ journal/analysis-jobs.md has the measurements behind the constants.
 """
 
 import math
+from statistics import NormalDist
 from typing import NamedTuple
 
 import numpy as np
-from scipy import special
+import scipy
 
 from choiceledger.privacy.units import QUANTIZED_NORM
 from choiceledger.queries.blocks import Block, Release
@@ -15,7 +16,7 @@ from choiceledger.queries.radial_code import FloatArray
 
 # A sum below this many standard deviations of its noise may be zero.
 MIN_SIGNAL_RATIO = 4
-NORMAL_QUANTILE_95 = float(special.ndtri(0.975))
+NORMAL_QUANTILE_95 = NormalDist().inv_cdf(0.975)
 # Of one word, relative to the clip norm.
 QUANTIZATION_ERROR = 1 / QUANTIZED_NORM
 
@@ -90,11 +91,11 @@ def estimate_mean_norm(norms: Release) -> float:
 
 
 def estimate_mean(
-    release: Release, norms: Release, default_bound: float = 0.0
+    release: Release, norms: Release, min_bound: float = 0.0
 ) -> tuple[FloatArray, float]:
     """Return the mean, with a bias well below its noise, and the noise in each of its values.
 
-    The bound covers the detected norms, whose release has the same knots, and default_bound. Where
+    The bound covers the detected norms, whose release has the same knots, and min_bound. Where
     the largest contributions point one way, the upper layers stand out and the bound rises.
     """
     norm_count = count_detected_layers(norms, _NORM_P_VALUE)
@@ -115,15 +116,28 @@ def estimate_mean(
         _extrapolate_norms(norms, release.layers.shape[1]),
         _find_group_end(release, slice(max(sum_count, norm_count), tail_end), _TAIL_TEST),
         _find_group_end(release, slice(int(body_count), None), _OUTLIER_TEST),
-        np.count_nonzero(release.knots <= default_bound),
+        _count_layers(release, min_bound),
     )
-    weights = np.clip(layer_count - np.arange(len(release.knots)), 0, 1)
-    return weights @ release.layers, math.hypot(*weights * release.noise)
+    return _sum_fractional_layers(release, layer_count)
+
+
+def sum_to_bound(release: Release, bound: float) -> tuple[FloatArray, float]:
+    """Return the mean with the clip bound given, and the noise in each of its values."""
+    return _sum_fractional_layers(release, _count_layers(release, bound))
 
 
 def estimate_rough_mean(release: Release, margin: int = 1) -> tuple[FloatArray, float]:
     """Like `estimate_mean`, with less noise and more bias, for a value that has no interval."""
     return release.sum_layers(max(count_detected_layers(release) + margin, 1))
+
+
+def _count_layers(release: Release, bound: float) -> float:
+    return float(np.interp(bound, np.r_[0, release.knots], np.arange(len(release.knots) + 1)))
+
+
+def _sum_fractional_layers(release: Release, layer_count: float) -> tuple[FloatArray, float]:
+    weights = np.clip(layer_count - np.arange(len(release.knots)), 0, 1)
+    return weights @ release.layers, math.hypot(*weights * release.noise)
 
 
 def _compute_chi_squares(release: Release) -> FloatArray:
@@ -134,7 +148,7 @@ def _compute_chi_squares(release: Release) -> FloatArray:
 def _compute_evidence(release: Release, max_p_value: float) -> FloatArray:
     """Return each layer's chi-squared statistic over the value that has max_p_value."""
     return _compute_chi_squares(release) / float(
-        special.chdtri(release.layers.shape[1], max_p_value)
+        scipy.special.chdtri(release.layers.shape[1], max_p_value)
     )
 
 
@@ -148,7 +162,7 @@ def _find_group_end(release: Release, layers: slice, test: _GroupTest) -> float:
     starts, ends = np.triu_indices(len(sums), 1)
     chi_squares = np.square(sums[ends] - sums[starts]).sum(axis=1) / (ends - starts)
     chi_squares *= ends - starts <= test.max_width
-    if chi_squares.max(initial=0) < special.chdtri(scores.shape[1], test.max_p_value):
+    if chi_squares.max(initial=0) < scipy.special.chdtri(scores.shape[1], test.max_p_value):
         return 0
     return int(layers.start + ends[chi_squares.argmax()]) + test.margin
 
@@ -169,6 +183,6 @@ def _extrapolate_norms(norms: Release, size: int) -> float:
 
 def _has_steep_end(release: Release, detected_count: int) -> bool:
     # The first layer includes all smaller norms, and the first undetected one is below the limit.
-    limit = special.chdtri(release.layers.shape[1], _SUM_P_VALUE)
+    limit = scipy.special.chdtri(release.layers.shape[1], _SUM_P_VALUE)
     tail = np.r_[_compute_chi_squares(release)[1:detected_count], limit][-3:]
     return bool((tail[:-1] > _STEEP_DECAY**2 * tail[1:]).any())

@@ -3,7 +3,6 @@
 import dataclasses
 
 import numpy as np
-from scipy import linalg
 
 from choiceledger.analysis import rows
 from choiceledger.analysis.handlers import BlockSource, QuerySequence
@@ -16,13 +15,14 @@ from choiceledger.analysis.models import (
 )
 from choiceledger.analysis.predicted_sums import PredictionSummer
 from choiceledger.analysis.ratio_blocks import validate_size
-from choiceledger.analysis.ratio_sums import RatioSource
+from choiceledger.analysis.ratio_sums import SHARE_LIMITS, RatioSource, ResidentSums
 from choiceledger.analysis.ratios import RatioSurvey
 from choiceledger.analysis.segments import Segmentation
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import CONDITION_OPERATORS, Column, Number, Operation
-from choiceledger.model.prediction import ChoicePredictor
+from choiceledger.model.prediction import ChoicePredictor, TripPredictions
 from choiceledger.model.specification import Model, ModelError
+from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import ElasticityTask, Estimate, JobContext
 
 # Elasticities are central differences over this relative change of a column.
@@ -51,9 +51,8 @@ class Elasticities(ModelAnalysis):
         survey = RatioSurvey(self._ratios)
         yield from survey.run_queries()
         names, (shares, *elasticities) = self.alternative_names, survey.estimates.values()
-        tables = [
-            rows.create_mode_table("Predicted shares", "share", names, shares, rows.SHARE_LIMITS)
-        ]
+        shares = shares.constrain_shares()
+        tables = [rows.create_mode_table("Predicted shares", "share", names, shares, SHARE_LIMITS)]
         for column, estimate in zip(self._columns, elasticities, strict=True):
             title = f"Elasticities with respect to {column}"
             tables.append(
@@ -69,13 +68,16 @@ class Elasticities(ModelAnalysis):
         ]
         # A difference across a threshold, at which rounded values collect, is no derivative.
         predictor = ChoicePredictor(self.model, [{}, *scenarios], fixed_conditions=True)
-        difference = np.array([-0.5, 0.5]) / _RELATIVE_STEP
-        contrasts = linalg.block_diag(1.0, *[difference] * len(self._columns))
-        summer = PredictionSummer(self, predictor, contrasts, diaries, generator)
+        counts = {ratio.name: ratio.cell_count for ratio in self._ratios}
+        summer = PredictionSummer(self, predictor, self._compute_values, counts, diaries, generator)
         [sums] = summer.compute_sums([Segmentation(())])
-        result = sums.name_contrasts([ratio.name for ratio in self._ratios])
-        result.values[SIZE_BLOCK_NAME] = sums.trips
-        return RatioSource(self._ratios, result)
+        values = sums.predictions | {SIZE_BLOCK_NAME: sums.trips}
+        return RatioSource(self._ratios, ResidentSums(values, sums.gradients))
+
+    def _compute_values(self, predictions: TripPredictions) -> dict[str, FloatArray]:
+        shares = predictions.probabilities
+        values = shares[0], *(shares[2::2] - shares[1::2]) / (2 * _RELATIVE_STEP)
+        return {ratio.name: value for ratio, value in zip(self._ratios, values, strict=True)}
 
 
 def _validate_columns(model: Model, columns: tuple[str, ...]) -> None:

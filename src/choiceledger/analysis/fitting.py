@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from choiceledger.analysis.handlers import Flags, TaskHandler, VectorSource
-from choiceledger.analysis.models import find_choice_trips, has_selection
+from choiceledger.analysis.models import find_choice_trips, get_weight, has_selection
 from choiceledger.fit.planner import FitPlanner
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.specification import ModelError, parse_model
@@ -27,6 +27,7 @@ class Fit(TaskHandler):
         self.parameter_names = self._model.parameter_names
         self.column_names = self._model.column_names
         self.selects_residents = has_selection(self._model)
+        self.resident_weight = get_weight(self._model)
 
     def find_usable_trips(self, diaries: Diaries) -> Flags:
         return find_choice_trips(self._model, diaries)

@@ -14,7 +14,14 @@ from choiceledger.model.diaries import Diaries
 from choiceledger.privacy.clipping import ResidentVectors
 from choiceledger.queries.blocks import Block, Release, count_words, decode_blocks, factorize_blocks
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import Estimate, JobContext, Planner, QueryPlan, StepResult
+from choiceledger.queries.records import (
+    Estimate,
+    JobContext,
+    Planner,
+    QueryPlan,
+    StepResult,
+    Weight,
+)
 
 Rows = NDArray[np.int64]
 Flags = NDArray[np.bool]
@@ -52,9 +59,12 @@ class TaskHandler(TaskDescription, ABC):
 
     Attributes:
         selects_residents: whether the task must pass the test of `minimum_count` first.
+        resident_weight: a weight that multiplies a resident's log-likelihood. That test stops the
+            job if it differs between the trips of many diaries.
     """
 
     selects_residents: bool
+    resident_weight: Weight | None = None
 
     @abstractmethod
     def find_usable_trips(self, diaries: Diaries) -> Flags:

@@ -76,7 +76,8 @@ class SizeMeasurement:
         [offset], noise = pilot.releases[_NONEMPTY_BLOCK_NAME].sum_layers()
         nonempty_share = float(np.clip(offset + 0.5, noise, 1))
         self._bound = 2 * bound
-        self._max_excess = max(MAX_EXCESS_RATIO * self._rough_mean / nonempty_share, bound)
+        self.mean_nonempty_size = self._rough_mean / nonempty_share
+        self._max_excess = max(MAX_EXCESS_RATIO * self.mean_nonempty_size, bound)
         self.arguments = {SIZE_BLOCK_NAME: [self._bound, self._max_excess]}
 
     def append_blocks(self, blocks: list[Block], size_cost: float = 0.0) -> tuple[Block, ...]:

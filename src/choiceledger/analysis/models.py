@@ -2,12 +2,13 @@
 
 import dataclasses
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 
 from choiceledger.analysis.handlers import Analysis, Flags
 from choiceledger.analysis.ratio_sums import Ratio
+from choiceledger.analysis.weights import compute_trip_weights
 from choiceledger.fit.matrices import unpack_triangle
 from choiceledger.model.design import build_design
 from choiceledger.model.diaries import Diaries
@@ -38,7 +39,7 @@ class ModelAnalysis(Analysis):
             model = dataclasses.replace(
                 model, weight_column=weight.column, max_weight=weight.maximum
             )
-        self.model, self.cohort_size = model, fit.cohort_size
+        self.model, self.cohort_size, self.weight = model, fit.cohort_size, get_weight(model)
         self.alternative_names = tuple(alternative.name for alternative in model.alternatives)
         self.parameter_names, self.parameter_values = model.parameter_names, fit.values
         self.covariance_root = compute_covariance_root(fit)
@@ -46,7 +47,8 @@ class ModelAnalysis(Analysis):
         self.selects_residents = has_selection(model)
 
     def find_usable_trips(self, diaries: Diaries) -> Flags:
-        return find_choice_trips(self.model, diaries)
+        has_weight = compute_trip_weights(diaries, self.weight) > 0
+        return find_choice_trips(self.model, diaries) & has_weight
 
     def create_ratio(
         self, name: str, denominator: str, total: float | None = None, cost: float = 1.0
@@ -56,6 +58,10 @@ class ModelAnalysis(Analysis):
         return Ratio(
             name, denominator, shape, total=total, gradient_count=gradient_count, cost=cost
         )
+
+
+def get_weight(model: Model) -> Weight | None:
+    return Weight(model.weight_column, model.max_weight) if model.weight_column else None
 
 
 def has_selection(model: Model) -> bool:
@@ -122,6 +128,22 @@ def parse_expression(text: str, location: str, model: Model | None = None) -> Ex
         raise ModelError(f"{location}: {error}") from None
 
 
+def validate_modes(model: Model, location: str, names: Iterable[str]) -> None:
+    modes = [alternative.name for alternative in model.alternatives]
+    for name in names:
+        if name not in modes:
+            expected = ", ".join(modes)
+            raise ModelError(f"{location}: unknown alternative {name!r}; expected {expected}")
+
+
+def parse_mode_expressions(
+    model: Model, location: str, texts: Mapping[str, str]
+) -> dict[str, Expression]:
+    """Parse an expression for each of some alternatives."""
+    validate_modes(model, location, texts)
+    return {mode: parse_expression(text, location, model) for mode, text in texts.items()}
+
+
 def merge_column_names(
     names: Iterable[str], expressions: Iterable[Expression] = ()
 ) -> tuple[str, ...]:
@@ -140,14 +162,16 @@ def select_columns(diaries: Diaries, column_names: Iterable[str]) -> Diaries:
     return dataclasses.replace(diaries, columns=columns)
 
 
-def validate_changed_columns(model: Model, names: Sequence[str]) -> None:
+def validate_changed_columns(
+    model: Model, names: Sequence[str], other_expressions: Sequence[Expression] = ()
+) -> None:
     """Raise ModelError unless a scenario or an elasticity can change the named columns."""
     if len(names) > MAX_CHANGED_COLUMN_COUNT:
         raise ModelError(f"{len(names)} columns exceed the limit of {MAX_CHANGED_COLUMN_COUNT}")
     leaves = [
         leaf
         for alternative in model.alternatives
-        for expression in (alternative.available, *alternative.utility.values())
+        for expression in (alternative.available, *alternative.utility.values(), *other_expressions)
         for leaf in iterate_leaves(expression)
         if not isinstance(leaf, Number)
     ]

@@ -1,18 +1,19 @@
 """Sums a fit's predictions over each resident's trips, with derivatives in the parameters."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
 
 from choiceledger.analysis.handlers import Flags, Rows
 from choiceledger.analysis.models import ModelAnalysis, select_columns, select_terms
-from choiceledger.analysis.ratio_sums import ResidentSums
 from choiceledger.analysis.segments import Segmentation, SegmentSums
-from choiceledger.model.design import build_design, compute_resident_weights
+from choiceledger.analysis.weights import compute_trip_weights
+from choiceledger.model.design import build_design
 from choiceledger.model.diaries import Diaries
-from choiceledger.model.prediction import ChoicePredictor
+from choiceledger.model.prediction import ChoicePredictor, TripPredictions
+from choiceledger.privacy.clipping import clear_values
 from choiceledger.queries.radial_code import FloatArray
 
 # Simulation errors average out over the cohort, so these are totals for the cohort.
@@ -23,6 +24,10 @@ _COHORT_GRADIENT_TRIP_COUNT = 2**17
 _GRADIENT_STEP = 1e-3
 _CHUNK_ELEMENT_COUNT, _MAX_CHUNK_TRIP_COUNT = 2**18, 2**13
 
+# Returns arrays of shape (category_count, set_count, trip_count) to sum, by name. A trip with a
+# non-finite value is undefined.
+TripValues = Callable[[TripPredictions], Mapping[str, FloatArray]]
+
 
 @dataclass(frozen=True)
 class PredictedSums:
@@ -30,28 +35,24 @@ class PredictedSums:
 
     Attributes:
         trips, undefined_trips: a last axis of size 1. A trip is undefined, and left out of the
-            other sums, if some scenario gives it no probabilities.
+            other sums, if some scenario gives it no probabilities or no value.
         choices: the last axis is the alternative.
-        predictions: the last axes are (contrast, alternative).
+        predictions: by the names of the `TripValues`. The last axis is the category.
         gradients: those of predictions, with a last axis as in `ResidentSums`.
     """
 
     trips: FloatArray
     undefined_trips: FloatArray
     choices: FloatArray
-    predictions: FloatArray
-    gradients: FloatArray
-
-    def name_contrasts(self, names: Sequence[str]) -> ResidentSums:
-        """Return the predictions and the gradients of each contrast under its name."""
-        return ResidentSums(
-            {name: self.predictions[:, :, index] for index, name in enumerate(names)},
-            {name: self.gradients[:, :, index] for index, name in enumerate(names)},
-        )
+    predictions: dict[str, FloatArray]
+    gradients: dict[str, FloatArray]
 
 
 class PredictionSummer:
-    """contrasts, shape (contrast_count, scenario_count), combines the predictor's scenarios.
+    """Sums the arrays that compute_values returns. category_counts has the length of each.
+
+    The columns of directions, by default the analysis's covariance root, are those of the
+    gradients.
 
     With should_sample, a large cohort's long diaries are represented by samples of their trips.
     That suits sums over all trips, but would add noise to those of small segments.
@@ -61,24 +62,26 @@ class PredictionSummer:
         self,
         analysis: ModelAnalysis,
         predictor: ChoicePredictor,
-        contrasts: FloatArray,
+        compute_values: TripValues,
+        category_counts: Mapping[str, int],
         diaries: Diaries,
         generator: np.random.Generator,
         *,
         should_sample: bool = True,
+        directions: FloatArray | None = None,
     ) -> None:
-        self._analysis, self._predictor, self._contrasts = analysis, predictor, contrasts
-        self._generator = generator
+        self._analysis, self._predictor, self._generator = analysis, predictor, generator
+        self._compute_values, self._category_counts = compute_values, category_counts
+        self._directions = analysis.covariance_root if directions is None else directions
         self._cohort_size = max(analysis.cohort_size, diaries.resident_count, 1)
-        model = analysis.model
-        self._weights = compute_resident_weights(diaries, model.weight_column, model.max_weight)
+        self._weights = compute_trip_weights(diaries, analysis.weight)
         self._diaries = select_columns(diaries, analysis.column_names)
         if should_sample:
             sample_size = max(_COHORT_TRIP_COUNT // self._cohort_size, _MIN_TRIP_COUNT)
             sample, offsets, factors = _sample_trips(diaries.offsets, sample_size, generator)
             columns = {name: values[sample] for name, values in self._diaries.columns.items()}
             self._diaries = Diaries(offsets, columns, diaries.labels)
-            self._weights *= factors
+            self._weights = self._weights[sample] * np.repeat(factors, np.diff(offsets))
 
     def compute_sums(self, segmentations: Sequence[Segmentation]) -> list[PredictedSums]:
         """Sum over the trips that the fit would use."""
@@ -89,19 +92,24 @@ class PredictionSummer:
         targets = [SegmentSums(segmentation, diaries) for segmentation in segmentations]
         predictions, is_usable, is_counted = self._sum_predictions(targets, design.is_usable)
         gradients = self._sum_gradients(targets, is_counted)
-        results = []
+        results, weights = [], self._weights * is_counted
         for target, *predicted in zip(targets, predictions, gradients, strict=True):
             choices = np.concatenate(
                 [
-                    target.sum_trips(is_counted & (design.chosen == index))
+                    target.sum_trips(weights * (design.chosen == index))
                     for index in range(len(analysis.alternative_names))
                 ],
                 axis=2,
             )
-            undefined_trips = target.sum_trips(is_usable & ~is_counted)
-            arrays = choices.sum(axis=2, keepdims=True), undefined_trips, choices, *predicted
-            results.append(PredictedSums(*((array.T * self._weights).T for array in arrays)))
+            trips = choices.sum(axis=2, keepdims=True)
+            undefined_trips = target.sum_trips(self._weights * (is_usable & ~is_counted))
+            named_sums = map(self._split_categories, predicted)
+            results.append(PredictedSums(trips, undefined_trips, choices, *named_sums))
         return results
+
+    def _split_categories(self, sums: FloatArray) -> dict[str, FloatArray]:
+        stops = np.cumsum(list(self._category_counts.values()))
+        return dict(zip(self._category_counts, np.split(sums, stops[:-1], axis=2), strict=True))
 
     def _sum_predictions(
         self, targets: Sequence[SegmentSums], is_usable: Flags
@@ -118,26 +126,26 @@ class PredictionSummer:
                 values, is_defined = self._predict_trips(trips, parameters, draw_count)
                 is_usable[trips] &= is_defined[0]
                 is_counted[trips] &= is_defined.sum(axis=0) == len(is_defined)
-                yield trips, values[:, :, 0] * is_counted[trips]
+                yield trips, values[:, 0] * (self._weights[trips] * is_counted[trips])
 
         return self._accumulate_chunks(targets, iterate_chunks()), is_usable, is_counted
 
     def _sum_gradients(self, targets: Sequence[SegmentSums], is_counted: Flags) -> list[FloatArray]:
         """A standard error needs few digits, so each resident contributes a sample of trips."""
-        root = self._analysis.covariance_root
+        root = self._directions
         steps = np.vstack([np.zeros(len(root)), _GRADIENT_STEP * root.T])
         parameters = np.array(self._analysis.parameter_values) + steps
         offsets = self._diaries.offsets
         sample_size = math.ceil(_COHORT_GRADIENT_TRIP_COUNT / self._cohort_size)
         sample, _, factors = _sample_trips(offsets, sample_size, self._generator)
-        factors = np.repeat(factors / _GRADIENT_STEP, np.diff(offsets)) * is_counted
+        factors = np.repeat(factors / _GRADIENT_STEP, np.diff(offsets)) * is_counted * self._weights
 
         def iterate_chunks() -> Iterator[tuple[Rows, FloatArray]]:
             for trips in (
                 self._split_trips(sample, _MIN_DRAW_COUNT, len(steps)) if root.size else ()
             ):
                 values, _ = self._predict_trips(trips, parameters, _MIN_DRAW_COUNT)
-                yield trips, (values[:, :, 1:] - values[:, :, :1]) * factors[trips]
+                yield trips, (values[:, 1:] - values[:, :1]) * factors[trips]
 
         return self._accumulate_chunks(targets, iterate_chunks(), root.shape[1])
 
@@ -155,7 +163,10 @@ class PredictionSummer:
         columns = {name: values[trips] for name, values in self._diaries.columns.items()}
         chunk = Diaries(np.array([0, len(trips)]), columns, self._diaries.labels)
         predictions = self._predictor.predict_trips(chunk, parameters, draw_count, self._generator)
-        return np.tensordot(self._contrasts, predictions.probabilities, 1), predictions.is_defined
+        named_values = self._compute_values(predictions)
+        values = np.concatenate([named_values[name] for name in self._category_counts])
+        is_finite = np.isfinite(values).sum(axis=(0, 1)) == math.prod(values.shape[:2])
+        return clear_values(values, is_finite), np.vstack([predictions.is_defined, is_finite])
 
     def _accumulate_chunks(
         self,
@@ -163,7 +174,7 @@ class PredictionSummer:
         chunks: Iterator[tuple[Rows, FloatArray]],
         *trailing_shape: int,
     ) -> list[FloatArray]:
-        shape = len(self._contrasts), len(self._analysis.alternative_names), *trailing_shape
+        shape = sum(self._category_counts.values()), *trailing_shape
         totals = [(target, target.create_totals(*shape)) for target in targets]
         for trips, values in chunks:
             for target, array in totals:

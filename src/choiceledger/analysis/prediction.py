@@ -1,12 +1,14 @@
-"""The task `predict`: a fit's mode shares, as recorded and under scenarios."""
+"""The task `predict`: a fit's mode shares and other `measures`, as recorded and under scenarios."""
 
+import dataclasses
+import functools
 import math
 import re
-from collections.abc import Mapping
+from collections.abc import Sequence
 
 import numpy as np
 
-from choiceledger.analysis import rows
+from choiceledger.analysis import measures, rows
 from choiceledger.analysis.bounds import MIN_SIGNAL_RATIO
 from choiceledger.analysis.handlers import BlockSource, QuerySequence
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
@@ -18,13 +20,16 @@ from choiceledger.analysis.models import (
 )
 from choiceledger.analysis.predicted_sums import PredictionSummer
 from choiceledger.analysis.ratio_blocks import validate_size
-from choiceledger.analysis.ratio_sums import Ratio, RatioSource
+from choiceledger.analysis.ratio_sums import SHARE_LIMITS, Ratio, RatioSource, ResidentSums
 from choiceledger.analysis.ratios import RatioEstimate, RatioSurvey
-from choiceledger.analysis.segments import Segmentation
+from choiceledger.analysis.segments import Segmentation, validate_titles
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
-from choiceledger.model.prediction import ChoicePredictor, Scenario
+from choiceledger.model.prediction import ChoicePredictor, TripPredictions
+from choiceledger.model.structure import Model
+from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate, JobContext, PredictionTask
+from choiceledger.queries.results import ResultTable
 
 MAX_SCENARIO_COUNT = 16
 
@@ -36,77 +41,141 @@ _MIN_REPORTED_UNDEFINED_SHARE = 5e-4
 class Prediction(ModelAnalysis):
     def __init__(self, task: PredictionTask) -> None:
         super().__init__(task.fits[0], task.weight)
-        if len(task.scenarios) > MAX_SCENARIO_COUNT:
-            raise ModelError(
-                f"{len(task.scenarios)} scenarios exceed the limit of {MAX_SCENARIO_COUNT}"
-            )
-        for name, changes in task.scenarios.items():
-            if not _SCENARIO_NAME.fullmatch(name):
-                raise ModelError(
-                    f"scenario name {name!r} is not 1 to 64 letters, digits, spaces and _ % + -"
-                )
-            if not changes:
-                raise ModelError(f"scenario {name!r} changes no column")
-        if task.changes and task.scenarios:
-            raise ModelError("give either unnamed changes or named scenarios, not both")
-        # By the suffix of the scenario's statistics.
-        texts = {f".{name}": changes for name, changes in task.scenarios.items()}
-        self._scenarios = {
-            suffix: self._parse_scenario(changes)
-            for suffix, changes in ({"": task.changes} if task.changes else texts).items()
+        self._scenarios = _parse_scenarios(task, self.model)
+        self._measures = self._create_measures(task)
+        expressions = [item for measure in self._measures for item in measure.expressions]
+        for scenario in self._scenarios.values():
+            validate_changed_columns(self.model, tuple(scenario), expressions)
+        expressions += [item for scenario in self._scenarios.values() for item in scenario.values()]
+        segmentations = [Segmentation(items) for items in ((), *task.segmentations)]
+        validate_titles([item.format_title("Predicted shares") for item in segmentations])
+        names = [name for item in segmentations for name in item.column_names]
+        self.column_names = merge_column_names([*self.column_names, *names], expressions)
+        self._outputs = [output for measure in self._measures for output in measure.outputs]
+        # By segmentation, then by the name of the output.
+        self._output_ratios = {
+            item: {output.name: self._create_output_ratio(output, item) for output in self._outputs}
+            for item in segmentations
         }
-        self.column_names = merge_column_names(
-            self.column_names,
-            (value for scenario in self._scenarios.values() for value in scenario.values()),
-        )
-        self._share_ratios = [
-            self.create_ratio("share", SIZE_BLOCK_NAME, total=1.0),
-            *(
-                self.create_ratio(f"change{suffix}", SIZE_BLOCK_NAME, total=0.0)
-                for suffix in self._scenarios
-            ),
-        ]
-        self._ratios = self._share_ratios + [_UNDEFINED_RATIO] * bool(self._scenarios)
+        self._ratios = [ratio for item in self._output_ratios.values() for ratio in item.values()]
+        self._ratios += [_UNDEFINED_RATIO] * bool(expressions)
         validate_size(self._ratios)
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
         survey = RatioSurvey(self._ratios)
         yield from survey.run_queries()
-        names, shares = self.alternative_names, survey.estimates["share"]
         tables = [
-            rows.create_mode_table("Predicted shares", "share", names, shares, rows.SHARE_LIMITS)
+            _create_table(
+                layout,
+                segmentation,
+                [survey.estimates[ratios[name].name] for name in layout.output_names],
+            )
+            for segmentation, ratios in self._output_ratios.items()
+            for measure in self._measures
+            for layout in measure.tables
         ]
-        for suffix in self._scenarios:
-            label, changes = suffix[1:] or "the scenario", survey.estimates[f"change{suffix}"]
-            tables += [
-                rows.create_mode_table(f"{title} under {label}", prefix + suffix, names, *settings)
-                for title, prefix, settings in (
-                    ("Shares", "scenario_share", (shares.add(changes), rows.SHARE_LIMITS)),
-                    ("Changes", "change", (changes, rows.SHARE_DIFFERENCE_LIMITS)),
-                )
-            ]
         undefined = survey.estimates.get(_UNDEFINED_RATIO.name)
         warnings = _list_warnings(undefined) if undefined else []
         return rows.create_estimate(tables, warnings + survey.sizes.list_warnings())
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
-        predictor = ChoicePredictor(self.model, [{}, *self._scenarios.values()])
-        contrasts = np.eye(len(self._share_ratios))
-        contrasts[1:, 0] = -1
-        summer = PredictionSummer(self, predictor, contrasts, diaries, generator)
-        [sums] = summer.compute_sums([Segmentation(())])
-        result = sums.name_contrasts([ratio.name for ratio in self._share_ratios])
-        result.values[SIZE_BLOCK_NAME] = sums.trips
-        result.values[_UNDEFINED_RATIO.name] = sums.undefined_trips
-        result.values[_UNDEFINED_RATIO.denominator] = sums.trips + sums.undefined_trips
+        summer = PredictionSummer(
+            self,
+            ChoicePredictor(self.model, [{}, *self._scenarios.values()]),
+            self._compute_values,
+            {output.name: output.category_count for output in self._outputs},
+            diaries,
+            generator,
+            should_sample=len(self._output_ratios) == 1,
+        )
+        all_sums = summer.compute_sums(list(self._output_ratios))
+        result = ResidentSums({_UNDEFINED_RATIO.name: all_sums[0].undefined_trips})
+        usable_trips = all_sums[0].trips + all_sums[0].undefined_trips
+        result.values[_UNDEFINED_RATIO.denominator] = usable_trips
+        for sums, ratios in zip(all_sums, self._output_ratios.values(), strict=True):
+            result.values[ratios["share"].denominator] = sums.trips
+            if members := ratios["share"].members:
+                result.values[members] = np.asarray(sums.trips > 0, np.float64)
+            for name, ratio in ratios.items():
+                result.values[ratio.name] = sums.predictions[name]
+                result.gradients[ratio.name] = sums.gradients[name]
         return RatioSource(self._ratios, result)
 
-    def _parse_scenario(self, changes: Mapping[str, str]) -> Scenario:
-        validate_changed_columns(self.model, tuple(changes))
-        return {
-            name: parse_expression(text, f"change of {name!r}", self.model)
-            for name, text in changes.items()
+    def _create_measures(self, task: PredictionTask) -> list[measures.Measure]:
+        scenarios = self._scenarios
+        items: list[measures.Measure] = [measures.ModeShares(self.alternative_names, scenarios)]
+        if task.surplus is not None:
+            items.append(measures.ConsumerSurplus(self, scenarios, task.surplus))
+        for name, texts in ("revenue", task.revenue), ("distance", task.distance):
+            if isinstance(texts, str):
+                texts = dict.fromkeys(self.alternative_names, texts)
+            if texts:
+                is_money = name == "revenue"
+                items.append(
+                    measures.ModeQuantity(self, scenarios, name, texts, has_surcharges=is_money)
+                )
+        return items
+
+    def _create_output_ratio(self, output: measures.Output, segmentation: Segmentation) -> Ratio:
+        ratio = Ratio(
+            segmentation.format_title(f"{output.name}:"),
+            SIZE_BLOCK_NAME,
+            (segmentation.segment_count, output.category_count),
+            total=output.total,
+            gradient_count=self.covariance_root.shape[1],
+            cost=output.cost,
+            limits=output.limits,
+        )
+        if not segmentation.column_names:
+            return ratio
+        trips, members = map(segmentation.format_title, ("trips", "members"))
+        return dataclasses.replace(ratio, denominator=trips, members=members, counts_segments=True)
+
+    def _compute_values(self, predictions: TripPredictions) -> dict[str, FloatArray]:
+        groups = (measure.compute_values(predictions) for measure in self._measures)
+        return {name: values for group in groups for name, values in group.items()}
+
+
+def _parse_scenarios(task: PredictionTask, model: Model) -> measures.Scenarios:
+    if len(task.scenarios) > MAX_SCENARIO_COUNT:
+        raise ModelError(
+            f"{len(task.scenarios)} scenarios exceed the limit of {MAX_SCENARIO_COUNT}"
+        )
+    for name, changes in task.scenarios.items():
+        if not _SCENARIO_NAME.fullmatch(name):
+            raise ModelError(
+                f"scenario name {name!r} is not 1 to 64 letters, digits, spaces and _ % + -"
+            )
+        if not changes:
+            raise ModelError(f"scenario {name!r} changes no column")
+    if task.changes and task.scenarios:
+        raise ModelError("give either unnamed changes or named scenarios, not both")
+    texts = {f".{name}": changes for name, changes in task.scenarios.items()}
+    return {
+        suffix: {
+            column: parse_expression(text, f"change of {column!r}", model)
+            for column, text in changes.items()
         }
+        for suffix, changes in ({"": task.changes} if task.changes else texts).items()
+    }
+
+
+def _create_table(
+    layout: measures.TableLayout, segmentation: Segmentation, terms: Sequence[RatioEstimate]
+) -> ResultTable:
+    estimate = functools.reduce(RatioEstimate.add, terms)
+    if layout.limits == SHARE_LIMITS:
+        estimate = estimate.constrain_shares()
+    table_rows = []
+    for segment, index in np.ndindex(estimate.values.shape):
+        mode = layout.modes[index : index + 1]
+        name = segmentation.format_name(".".join([layout.prefix, *mode]), segment)
+        keys = (*segmentation.keys[segment], *(mode or ["all"]))
+        table_rows.append(
+            rows.create_cell_row(name, keys, estimate, (segment, index), layout.limits)
+        )
+    key_names = (*segmentation.column_names, "mode")
+    return ResultTable(segmentation.format_title(layout.title), key_names, tuple(table_rows))
 
 
 def _list_warnings(undefined: RatioEstimate) -> list[str]:
@@ -114,6 +183,6 @@ def _list_warnings(undefined: RatioEstimate) -> list[str]:
     if not share > max(MIN_SIGNAL_RATIO * noise, _MIN_REPORTED_UNDEFINED_SHARE):
         return []
     return [
-        f"about {min(share, 1):.1%} of the trips are left out: a scenario leaves them a missing "
-        "value or no available alternative"
+        f"about {min(share, 1):.1%} of the trips are left out: as recorded or in a scenario, they "
+        "have a missing value, no available alternative or no positive utility of money"
     ]

@@ -3,10 +3,10 @@
 import math
 from collections.abc import Sequence
 
-from choiceledger.analysis import bounds, long_diaries
+from choiceledger.analysis import bounds, long_diaries, outliers
 from choiceledger.analysis.handlers import Answer
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
-from choiceledger.analysis.ratio_sums import Part, Ratio
+from choiceledger.analysis.ratio_sums import UNLIMITED, Limits, Part, Ratio
 from choiceledger.model.errors import ModelError
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.records import MAX_WORD_COUNT
@@ -76,16 +76,26 @@ class BlockPlanner:
     def get_bound(self, part: Part, ratio: Ratio) -> float:
         return self._bounds[part.format_name(ratio)]
 
+    def get_limits(self, ratio: Ratio) -> Limits | None:
+        if ratio.limits != UNLIMITED:
+            return ratio.limits
+        [scale] = self.pair_scales[Part.PAIRS.format_name(ratio)]
+        return -outliers.MAX_VALUE_RATIO * scale, outliers.MAX_VALUE_RATIO * scale
+
     def create_pair_blocks(self) -> tuple[Block, ...]:
         return tuple(self._create_part_blocks(Part.PAIRS, 1.0))
 
-    def create_sum_blocks(self, measurement: long_diaries.SizeMeasurement) -> tuple[Block, ...]:
+    def create_sum_blocks(
+        self, measurement: long_diaries.SizeMeasurement, permits_outliers: bool
+    ) -> tuple[Block, ...]:
         blocks = [block for item in _SUM_COSTS.items() for block in self._create_part_blocks(*item)]
+        if permits_outliers:
+            blocks.append(outliers.create_outlier_block(sum(block.cost for block in blocks)))
         has_sizes = any(ratio.denominator == SIZE_BLOCK_NAME for ratio in self.cell_counts)
         return measurement.append_blocks(blocks, has_sizes * _SIZE_COST)
 
     def choose_bounds(self, ratio: Ratio, answer: Answer) -> bool:
-        """Return False if the norms of the denominators are all noise."""
+        """Return False if the norms that ratio needs are all noise."""
         norms = answer.releases.get(
             Part.DENOMINATORS.format_name(ratio), answer.releases[SIZE_BLOCK_NAME]
         )
@@ -99,6 +109,8 @@ class BlockPlanner:
         bound = chosen[Part.RESIDUALS]
         scale = bounds.estimate_mean_norm(get_release(answer, Part.RESIDUALS, ratio))
         if not scale:
+            if ratio.limits == UNLIMITED:
+                return False
             self.default_names.add(ratio.name)
         scale = scale / bounds.estimate_mean_norm(norms) or bound / denominator_bound
         chosen |= {Part.SQUARES: bound**2, Part.PAIRS: math.hypot(bound / scale, denominator_bound)}
@@ -154,7 +166,7 @@ def get_release(answer: Answer, part: Part, ratio: Ratio) -> Release:
 
 def create_member_blocks(ratios: Sequence[Ratio]) -> list[Block]:
     """Each cost is a share of the remaining budget."""
-    sizes = {Part.MEMBERS.format_name(item): item.cell_count for item in ratios if item.members}
+    sizes = {Part.MEMBERS.format_name(item): item.member_count for item in ratios if item.members}
     exponents = range(1 - _MEMBER_LAYER_COUNT, 1)
     return [
         bounds.create_sum_block(name, size, math.sqrt(size), _MEMBER_SHARE / len(sizes), exponents)

@@ -1,5 +1,6 @@
 """Describes ratios of sums over residents, and computes each resident's part. See `ratios`."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import StrEnum
@@ -9,7 +10,12 @@ import numpy as np
 from choiceledger.analysis.bounds import compute_norms
 from choiceledger.analysis.handlers import Query, Rows
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME, compute_size_blocks
+from choiceledger.analysis.outliers import OUTLIER_BLOCK_NAME, compute_outlier_words
 from choiceledger.queries.radial_code import FloatArray
+
+Limits = tuple[float, float]
+
+UNLIMITED, SHARE_LIMITS, SHARE_DIFFERENCE_LIMITS = (-math.inf, math.inf), (0.0, 1.0), (-1.0, 1.0)
 
 
 @dataclass(frozen=True)
@@ -24,11 +30,14 @@ class Ratio:
         total: what the ratios of a segment add up to, if that is known.
         members: if given, flags with the shape of the numerators. A cell is withheld unless its
             noised count of members passes the test of `minimum_count`.
+        counts_segments: whether members has one flag per segment instead, for all of its cells.
         shared_axes: the axes of shape along which the cells have one denominator.
         grows_with_size: whether a resident's sums grow with the diary's length or weight.
         has_sampling_error: whether the ratios describe the population that the cohort samples.
         gradient_count: the number of derivatives of each sum in `ResidentSums.gradients`.
         cost: the ratio's part of the budget, relative to the other ratios' costs.
+        limits: if given, the range of one trip's value, and intervals allow for `outliers` in it.
+            If it is UNLIMITED, the range and the unit follow from the values' mean magnitude.
     """
 
     name: str
@@ -37,15 +46,21 @@ class Ratio:
     unit: float = 1.0
     total: float | None = None
     members: str | None = None
+    counts_segments: bool = False
     shared_axes: tuple[int, ...] = (1,)
     grows_with_size: bool = True
     has_sampling_error: bool = False
     gradient_count: int = 0
     cost: float = 1.0
+    limits: Limits | None = None
 
     @property
     def cell_count(self) -> int:
         return self.shape[0] * self.shape[1]
+
+    @property
+    def member_count(self) -> int:
+        return self.shape[0] if self.counts_segments else self.cell_count
 
     @property
     def denominator_shape(self) -> tuple[int, ...]:
@@ -99,13 +114,26 @@ class RatioSource:
     def __call__(self, query: Query, rows: Rows) -> dict[str, FloatArray]:
         blocks = compute_size_blocks(self._sums.values[SIZE_BLOCK_NAME][rows].ravel(), query)
         for block in query.blocks:
-            if block.name not in blocks:
+            if block.name == OUTLIER_BLOCK_NAME:
+                blocks[block.name] = self._compute_outlier_words(query, rows)
+            elif block.name not in blocks:
                 part, ratio = self._parts[block.name]
                 values = _compute_part(part, ratio, self._sums, query, rows)
                 is_norm = query.stage == NORM_STAGE and part is not Part.MEMBERS
                 is_norm |= part is Part.RESIDUAL_NORMS
                 blocks[block.name] = compute_norms(values) if is_norm else values
         return blocks
+
+    def _compute_outlier_words(self, query: Query, rows: Rows) -> FloatArray:
+        """An argument with the name of a block of residuals holds their range."""
+        ranges, norms = [], []
+        for name, (part, ratio) in self._parts.items():
+            if part is Part.RESIDUALS and name in query.arguments:
+                ranges.append(query.arguments[name])
+                norms.append(compute_norms(_compute_part(part, ratio, self._sums, query, rows)))
+        [mean_size] = query.arguments[OUTLIER_BLOCK_NAME]
+        sizes = self._sums.values[SIZE_BLOCK_NAME][rows].ravel()
+        return compute_outlier_words(np.transpose(norms), np.array(ranges), sizes / mean_size)
 
 
 def _compute_part(

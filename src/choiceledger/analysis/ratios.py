@@ -6,18 +6,19 @@ Three queries measure all the tables of a job:
 2. Numerators and denominators together, which give a rough *centre* of each cell's ratio.
 3. The residuals about the centres, and the denominators. A ratio is its centre plus their quotient.
    Residuals are smaller than numerators and have either sign, so noise and clipping move them less.
-   Their squares, their derivatives in a fit's parameters and `long_diaries` give the errors.
+   Their squares, their derivatives in a fit's parameters, `long_diaries` and `outliers` give the
+   errors.
 """
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
-from choiceledger.analysis import bounds, long_diaries
+from choiceledger.analysis import bounds, long_diaries, outliers
 from choiceledger.analysis.handlers import Answer, Flags, Query, QuerySequence
-from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME, SizeEstimate
+from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME, SizeEstimate, SizeMeasurement
 from choiceledger.analysis.minimum_count import compute_count_threshold
 from choiceledger.analysis.ratio_blocks import (
     CENTRE_SHARE,
@@ -38,6 +39,8 @@ class RatioEstimate:
         sampling_variances: includes the error from clipping the long diaries that were detected.
         gradients: with one more axis, as in `ResidentSums`.
         gradient_noise_variances: the variance of the noise in each of a cell's gradients.
+        outlier_margins: with a last axis of size 2: what `outliers` adds below and above the 95%
+            interval.
     """
 
     values: FloatArray
@@ -46,6 +49,7 @@ class RatioEstimate:
     sampling_variances: FloatArray
     gradient_noise_variances: FloatArray
     gradients: FloatArray
+    outlier_margins: FloatArray
 
     def compute_standard_error(self, cell: tuple[int, int]) -> float:
         """Combine noise, sampling error and, by the delta method, the parameters' uncertainty."""
@@ -57,18 +61,40 @@ class RatioEstimate:
         """Return the sum of two estimates that share only the uncertainty of the parameters."""
         return RatioEstimate(*map(np.add, vars(self).values(), vars(other).values()))
 
+    def constrain_shares(self) -> "RatioEstimate":
+        """Return the estimate with the nearest values that are shares of a segment's trips.
+
+        They are not negative, and add up to at most 1 (Held, Wolfe and Crowder 1974).
+        """
+        descending = -np.sort(-np.nan_to_num(self.values).clip(0), axis=1)
+        excesses = (descending.cumsum(axis=1) - 1) / np.arange(1, descending.shape[1] + 1)
+        shifts = excesses.max(axis=1, keepdims=True, initial=0)
+        return replace(self, values=np.maximum(self.values - shifts, 0))
+
 
 class RatioSurvey:
-    """estimates, sizes and cohort_size are final once `run_queries` has returned."""
+    """estimates, sizes and cohort_size are final once `run_queries` has returned.
+
+    Attributes:
+        arguments: what the queries of centres and sums pass to the task's own block source.
+    """
 
     def __init__(self, ratios: Sequence[Ratio]) -> None:
         self._ratios = list(ratios)
         self._planner = BlockPlanner(ratios)
+        self._ranges: dict[Ratio, outliers.ResidualRange] = {}
+        self.arguments: dict[str, list[float]] = {}
         self.cohort_size = 0
         self.sizes = SizeEstimate(1.0, 0.0, 0.0, 0.0)
         self.estimates = {ratio.name: _create_empty_estimate(ratio) for ratio in ratios}
 
     def run_queries(self) -> QuerySequence[None]:
+        if measurement := (yield from self.measure_norms()):
+            yield from self.measure_centres()
+            yield from self.measure_sums(measurement)
+
+    def measure_norms(self) -> QuerySequence[SizeMeasurement | None]:
+        """Return None if no ratio can be measured."""
         members = create_member_blocks(self._ratios)
         blocks = (*members, *self._planner.create_norm_blocks())
         share = sum(block.cost for block in blocks)
@@ -78,16 +104,23 @@ class RatioSurvey:
             self._record_members(ratio, answer, count_words(members))
             if not (measurement and self._planner.choose_bounds(ratio, answer)):
                 self.estimates[ratio.name].values[:] = np.nan
-        if not (self._keep_measurable_ratios() and measurement):
-            return
-        blocks = self._planner.create_pair_blocks()
-        answer = yield Query(
-            "sums", CENTRE_SHARE, blocks, self._list_centres() | self._planner.pair_scales
-        )
+        return measurement if self._keep_measurable_ratios() else None
+
+    def measure_centres(self) -> QuerySequence[dict[str, RatioEstimate]]:
+        """Return rough values, with their noise alone. This query may be repeated."""
+        arguments = self._list_centres() | self._planner.pair_scales | self.arguments
+        answer = yield Query("sums", CENTRE_SHARE, self._planner.create_pair_blocks(), arguments)
+        # The centre is that of the smaller residents. About the exact mean, the layers' sums would
+        # change sign, and the gap between the two signs would look like their end.
         for ratio in self._ratios:
-            self._record_centres(ratio, answer)
-        blocks = self._planner.create_sum_blocks(measurement)
-        answer = yield Query("sums", 1.0, blocks, self._list_centres() | measurement.arguments)
+            self.estimates[ratio.name].values = self._read_pairs(ratio, answer, margin=-2).values
+        return {ratio.name: self._read_pairs(ratio, answer, margin=0) for ratio in self._ratios}
+
+    def measure_sums(self, measurement: SizeMeasurement) -> QuerySequence[None]:
+        ranges = self._plan_ranges(measurement.mean_nonempty_size)
+        blocks = self._planner.create_sum_blocks(measurement, bool(ranges))
+        arguments = self._list_centres() | measurement.arguments | ranges | self.arguments
+        answer = yield Query("sums", 1.0, blocks, arguments)
         self.cohort_size, self.sizes = answer.cohort_size, measurement.read_answer(answer)
         for ratio in self._ratios:
             cells = self._find_cells(ratio)
@@ -109,41 +142,57 @@ class RatioSurvey:
             ratio.name: self.estimates[ratio.name].values.ravel().tolist() for ratio in self._ratios
         }
 
+    def _plan_ranges(self, mean_size: float) -> dict[str, list[float]]:
+        """Return the arguments of the outliers' word, or none if no ratio can have outliers."""
+        for ratio in self._ratios:
+            if limits := self._planner.get_limits(ratio):
+                bound = self._planner.get_bound(Part.RESIDUALS, ratio)
+                self._ranges[ratio] = outliers.create_residual_range(
+                    limits,
+                    self.estimates[ratio.name].values,
+                    mean_size,
+                    math.inf if ratio.name in self._planner.default_names else bound,
+                )
+        ranges = {
+            Part.RESIDUALS.format_name(ratio): [item.min_bound, item.max_norm]
+            for ratio, item in self._ranges.items()
+            if item.permits_outliers
+        }
+        return ranges and ranges | {outliers.OUTLIER_BLOCK_NAME: [mean_size]}
+
     def _record_members(self, ratio: Ratio, answer: Answer, test_count: int) -> None:
         if ratio.members:
             estimate = self.estimates[ratio.name]
             members = get_release(answer, Part.MEMBERS, ratio)
-            estimate.is_withheld = ~_test_counts(members, answer, test_count).reshape(ratio.shape)
+            is_passed = _test_counts(members, answer, test_count)
+            estimate.is_withheld[:] = ~is_passed.reshape(ratio.shape[0], -1)
             estimate.values[estimate.is_withheld] = np.nan
 
-    def _record_centres(self, ratio: Ratio, answer: Answer) -> None:
+    def _read_pairs(self, ratio: Ratio, answer: Answer, margin: int) -> RatioEstimate:
         """Shrink each cell's ratio toward its category's, by the noise in its denominator."""
-        centres, cells = self.estimates[ratio.name].values, self._find_cells(ratio)
-        # The centre is that of the smaller residents. About the exact mean, the layers' sums would
-        # change sign, and the gap between the two signs would look like their end.
-        means, noise = bounds.estimate_rough_mean(get_release(answer, Part.PAIRS, ratio), margin=-2)
+        estimate, cells = _create_empty_estimate(ratio), self._find_cells(ratio)
+        means, noise = bounds.estimate_rough_mean(get_release(answer, Part.PAIRS, ratio), margin)
         numerators = np.zeros(ratio.shape)
         numerators[cells], denominators = np.split(means, [cells.sum()])
-        numerators *= self._planner.pair_scales[Part.PAIRS.format_name(ratio)]
+        [scale] = self._planner.pair_scales[Part.PAIRS.format_name(ratio)]
+        numerators *= scale
         denominators = cells * denominators.reshape(ratio.denominator_shape).clip(0)
         products, squares = numerators * denominators, np.square(denominators)
         penalty = (bounds.MIN_SIGNAL_RATIO * noise) ** 2
         pooled = products.sum(axis=0) / (squares.sum(axis=0) + noise**2)
-        centres += (products + penalty * pooled) / (squares + penalty)
-        _impose_total(ratio, centres)
+        estimate.values = np.where(cells, products + penalty * pooled, np.nan) / (squares + penalty)
+        estimate.noise_variances = noise**2 * (scale**2 + estimate.values**2) / (squares + penalty)
+        _impose_total(ratio, estimate.values)
+        return estimate
 
     def _record_sums(self, ratio: Ratio, answer: Answer) -> FloatArray:
         """Return the cells' mean denominators."""
         estimate, residuals = self.estimates[ratio.name], np.zeros(ratio.shape)
-        norms = get_release(answer, Part.RESIDUAL_NORMS, ratio)
-        is_undetected = ratio.name in self._planner.default_names or not bounds.choose_bound(norms)
-        residuals[self._find_cells(ratio)], noise = bounds.estimate_mean(
-            get_release(answer, Part.RESIDUALS, ratio),
-            norms,
-            is_undetected * self._planner.get_bound(Part.RESIDUALS, ratio),
-        )
+        cells = self._find_cells(ratio)
+        residuals[cells], noise, margins = self._read_residuals(ratio, answer)
         denominators, denominator_noise = self._read_denominators(ratio, answer)
         denominators = np.broadcast_to(denominators.reshape(ratio.denominator_shape), ratio.shape)
+        estimate.outlier_margins[cells] = margins / denominators[cells, np.newaxis]
         offsets = residuals / denominators
         estimate.values += offsets
         # Only noise keeps a complete segment from adding up.
@@ -151,6 +200,20 @@ class RatioSurvey:
         variances = kept_shares * noise**2 + (offsets * denominator_noise) ** 2
         estimate.noise_variances = variances / np.square(denominators)
         return denominators
+
+    def _read_residuals(self, ratio: Ratio, answer: Answer) -> tuple[FloatArray, float, FloatArray]:
+        """Return the means, their noise, and their margins for outliers."""
+        release = get_release(answer, Part.RESIDUALS, ratio)
+        norms = get_release(answer, Part.RESIDUAL_NORMS, ratio)
+        is_undetected = ratio.name in self._planner.default_names or not bounds.choose_bound(norms)
+        min_bound = is_undetected * self._planner.get_bound(Part.RESIDUALS, ratio)
+        if residual_range := self._ranges.get(ratio):
+            min_bound = max(min_bound, residual_range.min_bound)
+        means, noise = bounds.estimate_mean(release, norms, min_bound)
+        if not (residual_range and residual_range.permits_outliers):
+            return means, noise, np.zeros((len(means), 2))
+        word = answer.releases[outliers.OUTLIER_BLOCK_NAME]
+        return residual_range.correct_means(means, noise, release, word)
 
     def _read_denominators(self, ratio: Ratio, answer: Answer) -> tuple[FloatArray, float]:
         """A denominator that may be zero is NaN."""
@@ -188,6 +251,7 @@ def _create_empty_estimate(ratio: Ratio) -> RatioEstimate:
         sampling_variances=np.zeros(ratio.shape),
         gradient_noise_variances=np.zeros(ratio.shape),
         gradients=np.zeros((*ratio.shape, ratio.gradient_count)),
+        outlier_margins=np.zeros((*ratio.shape, 2)),
     )
 
 

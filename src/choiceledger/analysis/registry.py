@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import Any
 
+from choiceledger.analysis.calibration import Calibration
 from choiceledger.analysis.comparison import Comparison
 from choiceledger.analysis.elasticities import Elasticities
 from choiceledger.analysis.fitting import Fit
@@ -25,6 +26,7 @@ _HANDLER_TYPES: dict[type[Task], Callable[[Any], TaskHandler]] = {
     records.ElasticityTask: Elasticities,
     records.ComparisonTask: Comparison,
     records.ValidationTask: Validation,
+    records.CalibrationTask: Calibration,
     records.ScreeningTask: Screening,
     records.TabulationTask: Tabulation,
 }

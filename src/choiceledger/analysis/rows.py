@@ -3,19 +3,17 @@
 import math
 from collections.abc import Sequence
 
-from scipy import special
+import scipy
 
 from choiceledger.analysis.bounds import NORMAL_QUANTILE_95
 from choiceledger.analysis.handlers import TOO_NOISY_ESTIMATE
 from choiceledger.analysis.long_diaries import SizeEstimate
 from choiceledger.analysis.minimum_count import MINIMUM_RESIDENT_COUNT
+from choiceledger.analysis.ratio_sums import UNLIMITED, Limits
 from choiceledger.analysis.ratios import RatioEstimate
 from choiceledger.queries.records import Estimate
 from choiceledger.queries.results import ResultRow, ResultTable
 
-Limits = tuple[float, float]
-
-UNLIMITED, SHARE_LIMITS, SHARE_DIFFERENCE_LIMITS = (-math.inf, math.inf), (0.0, 1.0), (-1.0, 1.0)
 WITHHELD_NOTE, TOO_NOISY_NOTE = "withheld", "too noisy"
 
 
@@ -26,14 +24,21 @@ def create_row(
     noise: float,
     standard_error: float,
     limits: Limits = UNLIMITED,
+    outlier_margins: Sequence[float] = (0.0, 0.0),
 ) -> ResultRow:
-    """Return a row whose value and 95% interval lie within limits."""
+    """Return a row whose value and 95% interval lie within limits.
+
+    outlier_margins widen the two sides. The row's standard error is then that of a symmetric
+    interval of the same width.
+    """
 
     def apply_limits(number: float) -> float:
         return float(min(max(number, limits[0]), limits[1]))
 
     value, margin = apply_limits(value), NORMAL_QUANTILE_95 * standard_error
-    lower, upper = apply_limits(value - margin), apply_limits(value + margin)
+    lower = apply_limits(value - margin - outlier_margins[0])
+    upper = apply_limits(value + margin + outlier_margins[1])
+    standard_error += sum(outlier_margins) / (2 * NORMAL_QUANTILE_95)
     return ResultRow(name, tuple(keys), value, float(noise), float(standard_error), lower, upper)
 
 
@@ -51,7 +56,8 @@ def create_cell_row(
         return ResultRow(name, tuple(keys), None, note=note)
     noise = factor * math.sqrt(max(estimate.noise_variances[cell], 0))
     standard_error = factor * estimate.compute_standard_error(cell)
-    return create_row(name, keys, factor * estimate.values[cell], noise, standard_error, limits)
+    value, margins = factor * estimate.values[cell], factor * estimate.outlier_margins[cell]
+    return create_row(name, keys, value, noise, standard_error, limits, margins)
 
 
 def create_total_row(share: ResultRow, sizes: SizeEstimate) -> ResultRow:
@@ -85,7 +91,7 @@ def create_mode_table(
 
 def compute_p_value(z_score: float) -> float:
     """Return the two-sided p-value of a standard normal statistic."""
-    return float(2 * special.ndtr(-abs(z_score)))
+    return float(2 * scipy.special.ndtr(-abs(z_score)))
 
 
 def create_estimate(tables: Sequence[ResultTable], warnings: Sequence[str] = ()) -> Estimate:

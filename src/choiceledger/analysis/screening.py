@@ -20,7 +20,7 @@ from choiceledger.analysis.handlers import (
 from choiceledger.analysis.models import (
     ModelAnalysis,
     merge_column_names,
-    parse_expression,
+    parse_mode_expressions,
     select_terms,
 )
 from choiceledger.analysis.score_tests import SCALE_STAGE, ScoreTests, select_entries
@@ -58,7 +58,7 @@ class Screening(ModelAnalysis):
             # Candidates may duplicate each other, since each is tested alone.
             check_identification(_add_term(base, name, attributes))
             self.model = _add_term(self.model, name, attributes)
-        self.term_names = tuple(task.terms)
+        self.term_names, self.resident_weight = tuple(task.terms), self.weight
         self.column_names = merge_column_names(self.model.column_names)
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
@@ -137,12 +137,7 @@ def _parse_term(model: Model, name: str, texts: Mapping[str, str]) -> dict[str, 
         raise ModelError(f"term {name!r}: a name has up to 64 ASCII letters, digits and '_'")
     if any(coefficient.name == name for coefficient in model.coefficients):
         raise ModelError(f"term {name!r}: the model already has a parameter of that name")
-    alternative_names = [alternative.name for alternative in model.alternatives]
-    for key in texts:
-        if key not in alternative_names:
-            expected = ", ".join(alternative_names)
-            raise ModelError(f"term {name!r}: unknown alternative {key!r}; expected {expected}")
-    return {key: parse_expression(text, f"term {name!r}", model) for key, text in texts.items()}
+    return parse_mode_expressions(model, f"term {name!r}", texts)
 
 
 def _add_term(model: Model, name: str, attributes: Mapping[str, Expression]) -> Model:

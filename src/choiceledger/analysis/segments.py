@@ -6,7 +6,6 @@ from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy import sparse
 
 from choiceledger.model.columns import ColumnReader
 from choiceledger.model.diaries import Diaries
@@ -80,11 +79,9 @@ class SegmentSums:
         cells = self._cells[trips]
         start = cells[0] - cells[0] % self._shape[1]
         stop = cells[-1] - cells[-1] % self._shape[1] + self._shape[1]
-        incidence = sparse.csc_array(
-            (np.ones(len(cells)), cells - start, np.arange(len(cells) + 1)),
-            (stop - start, len(cells)),
-        )
-        sums = incidence @ values.reshape(-1, len(cells)).T
+        rows = values.reshape(-1, len(cells))
+        indexes = (cells - start) * len(rows) + np.arange(len(rows))[:, np.newaxis]
+        sums = np.bincount(indexes.ravel(), rows.ravel(), (stop - start) * len(rows))
         totals[start:stop] += sums.reshape(-1, *totals.shape[1:])
 
     def split_totals(self, totals: FloatArray) -> FloatArray:

@@ -32,11 +32,13 @@ def parse_table(text: str) -> TableDefinition:
         if not rest or _BY_KEYWORD.match(rest):
             raise ModelError(f"table {text!r} names no column after {match[1]!r}")
         variable, rest = _parse_classification(rest)
-    if not rest:
-        return TableDefinition(statistic, variable)
-    if not (keyword := _BY_KEYWORD.match(rest)):
+    segmentation: tuple[Classification, ...] = ()
+    if keyword := _BY_KEYWORD.match(rest):
+        segmentation = parse_segmentation(rest[keyword.end() :])
+    elif rest:
         raise ModelError(f"table {text!r}: expected 'by' before {rest!r}")
-    return TableDefinition(statistic, variable, parse_segmentation(rest[keyword.end() :]))
+    has_range = statistic == "mean" and bool(variable and variable.edges)
+    return TableDefinition(statistic, variable, segmentation, is_partial=has_range)
 
 
 def parse_segmentation(text: str) -> tuple[Classification, ...]:

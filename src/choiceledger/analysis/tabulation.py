@@ -10,12 +10,12 @@ from choiceledger.analysis.handlers import Analysis, BlockSource, Flags, QuerySe
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
 from choiceledger.analysis.models import merge_column_names, parse_expression
 from choiceledger.analysis.ratio_blocks import validate_size
-from choiceledger.analysis.ratio_sums import Ratio, RatioSource, ResidentSums
+from choiceledger.analysis.ratio_sums import SHARE_LIMITS, Limits, Ratio, RatioSource, ResidentSums
 from choiceledger.analysis.ratios import RatioSurvey
 from choiceledger.analysis.segments import Segmentation, SegmentSums, validate_titles
+from choiceledger.analysis.weights import compute_trip_weights
 from choiceledger.model.arithmetic import clip_values
 from choiceledger.model.columns import ColumnReader
-from choiceledger.model.design import compute_resident_weights
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import ONE, Column
@@ -52,11 +52,11 @@ class Tabulation(Analysis):
             if item
         ]
         self.column_names = merge_column_names(names, [self._filter])
-        # Without a filter, the test of each cell's count is the first release.
-        self.selects_residents = task.filter is not None
+        # Without a filter or a weight, the test of each cell's count is the first release.
+        self.selects_residents = task.filter is not None or task.weight is not None
 
     def find_usable_trips(self, diaries: Diaries) -> Flags:
-        return self._compute_weights(diaries)[1]
+        return self._compute_weights(diaries) > 0
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
         survey = RatioSurvey(self._ratios)
@@ -65,33 +65,24 @@ class Tabulation(Analysis):
         return rows.create_estimate(tables, survey.sizes.list_warnings())
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
-        weights, is_usable = self._compute_weights(diaries)
-        trips = _WeightedTrips(diaries, weights[:, np.newaxis, np.newaxis], is_usable)
-        sizes = (weights * diaries.sum_by_resident(is_usable)).reshape(-1, 1, 1)
+        trips = _WeightedTrips(diaries, self._compute_weights(diaries))
+        sizes = diaries.sum_by_resident(trips.weights).reshape(-1, 1, 1)
         sums = {SIZE_BLOCK_NAME: sizes, _COHORT_NAME: np.ones_like(sizes)}
         for table in self._tables:
             sums |= table.compute_sums(trips)
         return RatioSource(self._ratios, ResidentSums(sums))
 
-    def _compute_weights(self, diaries: Diaries) -> tuple[FloatArray, Flags]:
-        """Return each resident's weight, and flag the usable trips."""
+    def _compute_weights(self, diaries: Diaries) -> FloatArray:
+        """Return each trip's weight, which is 0 unless the trip passes the filter."""
         is_selected = np.abs(ColumnReader(diaries).evaluate_expression(self._filter)) > 0
-        weight = self._weight
-        column, maximum = (weight.column, weight.maximum) if weight else (None, 1.0)
-        weights = compute_resident_weights(diaries, column, maximum)
-        return weights, is_selected & np.repeat(weights > 0, np.diff(diaries.offsets))
+        weights: FloatArray = is_selected * compute_trip_weights(diaries, self._weight)
+        return weights
 
 
 @dataclass(frozen=True)
 class _WeightedTrips:
-    """weights has shape (resident_count, 1, 1), and is_usable has one flag per trip."""
-
     diaries: Diaries
     weights: FloatArray
-    is_usable: Flags
-
-    def count_trips(self, segmentation: Segmentation) -> FloatArray:
-        return SegmentSums(segmentation, self.diaries).sum_trips(self.is_usable)
 
 
 class _CountTable:
@@ -112,10 +103,10 @@ class _CountTable:
         ]
 
     def compute_sums(self, trips: _WeightedTrips) -> dict[str, FloatArray]:
-        counts = trips.count_trips(self._segmentation)
-        return _name_sums(
-            self.title, counts, residents=trips.weights * (counts > 0), trips=trips.weights * counts
-        )
+        segments = SegmentSums(self._segmentation, trips.diaries)
+        counts, totals = segments.sum_trips(trips.weights > 0), segments.sum_trips(trips.weights)
+        mean_weights = totals / np.maximum(counts, 1)
+        return _name_sums(self.title, counts, residents=mean_weights, trips=totals)
 
     def create_result(self, survey: RatioSurvey) -> ResultTable:
         segmentation, table_rows = self._segmentation, []
@@ -145,34 +136,37 @@ class _ShareTable:
         segment_count = self._segmentation.segment_count
         self._shape = segment_count, self._cells.segment_count // segment_count
         self.title = self._segmentation.format_title(f"Shares of {variable.column}")
+        self._scope = definition.is_partial * f" (among {', '.join(variable.labels)})"
         self.ratios = [_create_ratio(self.title, "trips", self._shape, total=1.0)]
 
     def compute_sums(self, trips: _WeightedTrips) -> dict[str, FloatArray]:
-        counts = trips.count_trips(self._cells).reshape(-1, *self._shape)
-        weighted_counts = trips.weights * counts
-        denominators = weighted_counts.sum(axis=2, keepdims=True)
-        return _name_sums(self.title, counts, denominators=denominators, trips=weighted_counts)
+        counts = SegmentSums(self._cells, trips.diaries).sum_trips(trips.weights)
+        counts = counts.reshape(-1, *self._shape)
+        denominators = counts.sum(axis=2, keepdims=True)
+        return _name_sums(self.title, counts, denominators=denominators, trips=counts)
 
     def create_result(self, survey: RatioSurvey) -> ResultTable:
+        estimate = survey.estimates[self.ratios[0].name].constrain_shares()
         table_rows = tuple(
             rows.create_cell_row(
                 self._segmentation.format_name(f"share.{self._column}.{keys[-1]}", segment),
                 keys,
-                survey.estimates[self.ratios[0].name],
+                estimate,
                 (segment, category),
-                rows.SHARE_LIMITS,
+                SHARE_LIMITS,
             )
             for (segment, category), keys in zip(
                 np.ndindex(self._shape), self._cells.keys, strict=True
             )
         )
-        return ResultTable(self.title, self._cells.column_names, table_rows)
+        return ResultTable(self.title + self._scope, self._cells.column_names, table_rows)
 
 
 class _MeanTable:
     """The mean of a column over the trips on which it lies in its range."""
 
-    def __init__(self, segmentation: Segmentation, variable: Classification) -> None:
+    def __init__(self, definition: TableDefinition, variable: Classification) -> None:
+        segmentation = Segmentation(definition.segmentation)
         self._segmentation, self._column = segmentation, variable.column
         if len(variable.edges) != 2 or not -1e15 < variable.edges[0] < variable.edges[1] < 1e15:
             raise ModelError(
@@ -181,19 +175,18 @@ class _MeanTable:
             )
         self._limits = variable.edges[0], variable.edges[1]
         self.title = segmentation.format_title(f"Mean of {variable.column}")
+        scope = " (only values from {:.12g} to {:.12g})".format(*self._limits)
+        self._scope = definition.is_partial * scope
         shape, unit = (segmentation.segment_count, 1), max(map(abs, self._limits))
-        self.ratios = [_create_ratio(self.title, "values", shape, unit=unit)]
+        self.ratios = [_create_ratio(self.title, "values", shape, unit=unit, limits=self._limits)]
 
     def compute_sums(self, trips: _WeightedTrips) -> dict[str, FloatArray]:
         values = ColumnReader(trips.diaries).evaluate_expression(Column(self._column))
         clipped = clip_values(values, *self._limits)
-        is_valid = trips.is_usable & (clipped == values)
+        weights = trips.weights * (clipped == values)
         segments = SegmentSums(self._segmentation, trips.diaries)
-        counts, sums = segments.sum_trips(is_valid), segments.sum_trips(clipped * is_valid)
-        denominators = trips.weights * counts
-        return _name_sums(
-            self.title, counts, denominators=denominators, values=trips.weights * sums
-        )
+        counts, sums = segments.sum_trips(weights), segments.sum_trips(clipped * weights)
+        return _name_sums(self.title, counts, denominators=counts, values=sums)
 
     def create_result(self, survey: RatioSurvey) -> ResultTable:
         table_rows = tuple(
@@ -206,7 +199,8 @@ class _MeanTable:
             )
             for segment, keys in enumerate(self._segmentation.keys)
         )
-        return ResultTable(self.title, (*self._segmentation.column_names, "mean of"), table_rows)
+        key_names = (*self._segmentation.column_names, "mean of")
+        return ResultTable(self.title + self._scope, key_names, table_rows)
 
 
 def _create_table(
@@ -217,7 +211,7 @@ def _create_table(
     assert definition.variable, f"{definition.statistic=} needs a variable"
     if definition.statistic == "share":
         return _ShareTable(definition, definition.variable)
-    return _MeanTable(Segmentation(definition.segmentation), definition.variable)
+    return _MeanTable(definition, definition.variable)
 
 
 def _create_ratio(
@@ -227,6 +221,7 @@ def _create_ratio(
     *,
     unit: float = 1.0,
     total: float | None = None,
+    limits: Limits | None = None,
 ) -> Ratio:
     return Ratio(
         f"{title}/{numerator}",
@@ -236,6 +231,7 @@ def _create_ratio(
         total,
         members=f"{title}/members",
         has_sampling_error=True,
+        limits=limits,
     )
 
 

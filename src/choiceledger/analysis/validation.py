@@ -11,7 +11,13 @@ from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
 from choiceledger.analysis.models import PREDICTED_SHARE_COST, ModelAnalysis, merge_column_names
 from choiceledger.analysis.predicted_sums import PredictionSummer
 from choiceledger.analysis.ratio_blocks import validate_size
-from choiceledger.analysis.ratio_sums import Ratio, RatioSource, ResidentSums
+from choiceledger.analysis.ratio_sums import (
+    SHARE_DIFFERENCE_LIMITS,
+    SHARE_LIMITS,
+    Ratio,
+    RatioSource,
+    ResidentSums,
+)
 from choiceledger.analysis.ratios import RatioEstimate, RatioSurvey
 from choiceledger.analysis.segments import Segmentation, validate_titles
 from choiceledger.model.diaries import Diaries
@@ -45,18 +51,23 @@ class Validation(ModelAnalysis):
         )
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
-        predictor = ChoicePredictor(self.model, [{}])
         summer = PredictionSummer(
-            self, predictor, np.eye(1), diaries, generator, should_sample=False
+            self,
+            ChoicePredictor(self.model, [{}]),
+            lambda predictions: {"share": predictions.probabilities[0]},
+            {"share": len(self.alternative_names)},
+            diaries,
+            generator,
+            should_sample=False,
         )
         all_sums = summer.compute_sums(self._segmentations)
         result = ResidentSums({SIZE_BLOCK_NAME: all_sums[0].trips})
         for sums, (predicted, difference) in zip(all_sums, self._ratio_pairs, strict=True):
             assert difference.members
             result.values[predicted.denominator] = sums.trips
-            result.values[predicted.name] = sums.predictions[:, :, 0]
-            result.gradients[predicted.name] = sums.gradients[:, :, 0]
-            result.values[difference.name] = sums.choices - sums.predictions[:, :, 0]
+            result.values[predicted.name] = sums.predictions["share"]
+            result.gradients[predicted.name] = sums.gradients["share"]
+            result.values[difference.name] = sums.choices - sums.predictions["share"]
             result.values[difference.members] = np.asarray(sums.choices > 0, np.float64)
         return RatioSource(self._ratios, result)
 
@@ -87,9 +98,9 @@ class Validation(ModelAnalysis):
         difference.gradients = -predicted.gradients
         difference.gradient_noise_variances = predicted.gradient_noise_variances
         statistics = {
-            "observed": (predicted.add(difference), rows.SHARE_LIMITS),
-            "predicted": (predicted, rows.SHARE_LIMITS),
-            "difference": (difference, rows.SHARE_DIFFERENCE_LIMITS),
+            "observed": (predicted.add(difference).constrain_shares(), SHARE_LIMITS),
+            "predicted": (predicted.constrain_shares(), SHARE_LIMITS),
+            "difference": (difference, SHARE_DIFFERENCE_LIMITS),
         }
         table_rows = []
         for segment, index in np.ndindex(predicted.values.shape):

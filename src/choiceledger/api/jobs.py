@@ -178,7 +178,7 @@ class JobDetails(msgspec.Struct, frozen=True):
     """A job with the parts that are too large for every read.
 
     Attributes:
-        model: the model file of a fit, and otherwise empty.
+        model: the model file of a fit or a calibration, and otherwise empty.
         covariance: in the order of job.parameters; empty until a fit has finished.
         task: the task as the ledger records it.
     """

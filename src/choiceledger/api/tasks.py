@@ -21,16 +21,22 @@ class FitRequest(_TaskRequest, frozen=True, tag="fit"):
     start_from: str | None = None
 
 
-class PredictionRequest(_TaskRequest, frozen=True, tag="predict"):
+class PredictionRequest(_TaskRequest, frozen=True, tag="predict", omit_defaults=True):
     """fit is a finished fit. weight, a column, replaces the weight of its model.
 
     changes maps a column to an expression for its new value, as does each of the named scenarios.
+    by is as in `ValidationRequest`. surplus is the utility of paying one unit of money. revenue and
+    distance give the amount on a trip by each of some modes, or by every mode.
     """
 
     fit: str
     changes: dict[str, str] = {}
     scenarios: dict[str, dict[str, str]] = {}
     weight: str | None = None
+    by: _TableTexts = ()
+    surplus: str | None = None
+    revenue: dict[str, str] | str = {}
+    distance: dict[str, str] | str = {}
 
 
 class ElasticityRequest(_TaskRequest, frozen=True, tag="elasticities"):
@@ -48,6 +54,14 @@ class ValidationRequest(_TaskRequest, frozen=True, tag="validate"):
 
     fit: str
     by: _TableTexts = ()
+    weight: str | None = None
+
+
+class CalibrationRequest(_TaskRequest, frozen=True, tag="calibrate"):
+    """targets maps each mode to its share. Without any, the observed shares are the targets."""
+
+    fit: str
+    targets: dict[str, float] = {}
     weight: str | None = None
 
 
@@ -72,6 +86,7 @@ TaskRequest = (
     | ElasticityRequest
     | ComparisonRequest
     | ValidationRequest
+    | CalibrationRequest
     | ScreeningRequest
     | TabulationRequest
 )

@@ -1,5 +1,7 @@
 """The commands that describe diaries and apply finished fits."""
 
+import math
+import re
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any
 
@@ -13,6 +15,7 @@ if TYPE_CHECKING:
 
 _CHANGE_FORM = "COLUMN = EXPRESSION"
 _SCENARIO_FORM = "NAME: COLUMN = EXPRESSION; ..."
+_TARGET_FORM = "MODE = SHARE"
 _TERM_FORM = "NAME = MODE: EXPRESSION; ..."
 
 
@@ -23,8 +26,14 @@ def _convert_fit_id(text: str) -> str:
 
 
 _fit_argument = click.argument("fit", metavar="JOB", type=_convert_fit_id)
+_by_option = click.option(
+    "--by",
+    multiple=True,
+    metavar="COLUMNS",
+    help="The segments of one table, such as 'purpose, age(18, 65)'. Repeatable.",
+)
 _weight_option = click.option(
-    "--weight", metavar="COLUMN", help="Each resident's weight.  [default: that of the model]"
+    "--weight", metavar="COLUMN", help="Each trip's weight.  [default: that of the model]"
 )
 
 
@@ -42,6 +51,25 @@ def _parse_pairs(texts: Iterable[str], separator: str, form: str) -> dict[str, s
     return pairs
 
 
+def _parse_modes(text: str) -> dict[str, str]:
+    return _parse_pairs(text.split(";"), ":", "MODE: EXPRESSION")
+
+
+def _parse_amounts(texts: tuple[str, ...]) -> dict[str, str] | str:
+    """Return one expression for every mode, or an expression for each of some modes."""
+    return texts[0] if len(texts) == 1 and ":" not in texts[0] else _parse_modes(";".join(texts))
+
+
+def _parse_share(text: str) -> float:
+    try:
+        share = float(text.removesuffix("%").replace(",", "."))
+    except ValueError:
+        share = math.nan
+    if not math.isfinite(share):
+        raise click.UsageError(f"{text!r} is not a share, such as 0.25 or 25%")
+    return share / 100 if text.endswith("%") else share
+
+
 def _run_task(
     client: "Client", task: tasks.TaskRequest, as_json: bool, detach: bool, **options: Any
 ) -> None:
@@ -51,7 +79,7 @@ def _run_task(
 @click.command("tabulate")
 @click.argument("tables", nargs=-1, required=True, metavar="TABLE...")
 @click.option("--filter", "trip_filter", metavar="EXPRESSION", help="The trips to describe.")
-@click.option("--weight", metavar="COLUMN", help="Each resident's weight.")
+@click.option("--weight", metavar="COLUMN", help="Each trip's weight.")
 @job_options
 @pass_client
 def tabulate_command(
@@ -88,20 +116,14 @@ def tabulate_command(
 def screen_command(client: "Client", fit: str, terms: tuple[str, ...], **options: Any) -> None:
     """Test terms that a fit's model could add."""
     attributes = {
-        name: _parse_pairs(text.split(";"), ":", "MODE: EXPRESSION")
-        for name, text in _parse_pairs(terms, "=", _TERM_FORM).items()
+        name: _parse_modes(text) for name, text in _parse_pairs(terms, "=", _TERM_FORM).items()
     }
     _run_task(client, tasks.ScreeningRequest(fit, attributes), **options)
 
 
 @click.command("validate")
 @_fit_argument
-@click.option(
-    "--by",
-    multiple=True,
-    metavar="COLUMNS",
-    help="The segments of one table, such as 'purpose, age(18, 65)'. Repeatable.",
-)
+@_by_option
 @_weight_option
 @job_options
 @pass_client
@@ -110,6 +132,34 @@ def validate_command(
 ) -> None:
     """Compare a fit's predicted shares with the observed."""
     _run_task(client, tasks.ValidationRequest(fit, by, weight), **options)
+
+
+@click.command("calibrate")
+@_fit_argument
+@click.option(
+    "--target",
+    "targets",
+    multiple=True,
+    metavar=f"'{_TARGET_FORM}; ...'",
+    help="Every mode's share of the trips. Repeatable.  [default: the observed shares]",
+)
+@_weight_option
+@job_options
+@pass_client
+def calibrate_command(
+    client: "Client", fit: str, targets: tuple[str, ...], weight: str | None = None, **options: Any
+) -> None:
+    """Adjust a fit's constants to target or observed shares.
+
+    The finished job can be used wherever a fit can.
+    """
+    # A comma separates two targets unless it is a decimal comma.
+    texts = re.split(r";|,(?!\d+\s*(?:[%;,]|$))", ";".join(targets))
+    pairs = _parse_pairs(texts, "=", _TARGET_FORM)
+    shares = {mode: _parse_share(text) for mode, text in pairs.items()}
+    if targets and not shares:
+        raise click.UsageError(f"--target is empty; expected {_TARGET_FORM}")
+    _run_task(client, tasks.CalibrationRequest(fit, shares, weight), **options)
 
 
 @click.command("predict")
@@ -128,6 +178,24 @@ def validate_command(
     metavar=f"'{_SCENARIO_FORM}'",
     help="One of several scenarios, instead of --set. Repeatable.",
 )
+@_by_option
+@click.option(
+    "--surplus",
+    metavar="COEFFICIENT",
+    help="Add consumer surplus, given the utility of paying one unit of money, such as b_cost.",
+)
+@click.option(
+    "--revenue",
+    multiple=True,
+    metavar="'MODE: EXPRESSION; ...'",
+    help="Add revenue, given what a trip pays, such as 'transit: cost_transit'.",
+)
+@click.option(
+    "--distance",
+    multiple=True,
+    metavar="'[MODE:] EXPRESSION; ...'",
+    help="Add the distance by mode, given a trip's length, such as distance_km.",
+)
 @_weight_option
 @job_options
 @pass_client
@@ -136,18 +204,30 @@ def predict_command(
     fit: str,
     changes: tuple[str, ...],
     scenarios: tuple[str, ...],
+    by: tuple[str, ...],
+    revenue: tuple[str, ...],
+    distance: tuple[str, ...],
+    surplus: str | None = None,
     weight: str | None = None,
     **options: Any,
 ) -> None:
-    """Predict a fit's mode shares under scenarios."""
+    """Predict and appraise scenarios with a fit."""
     named_changes = {
         name: _parse_pairs(text.split(";"), "=", _CHANGE_FORM)
         for name, text in _parse_pairs(scenarios, ":", _SCENARIO_FORM).items()
     }
     unnamed_changes = _parse_pairs(changes, "=", _CHANGE_FORM)
-    _run_task(
-        client, tasks.PredictionRequest(fit, unnamed_changes, named_changes, weight), **options
+    task = tasks.PredictionRequest(
+        fit,
+        unnamed_changes,
+        named_changes,
+        weight,
+        by,
+        surplus,
+        _parse_amounts(revenue),
+        _parse_amounts(distance),
     )
+    _run_task(client, task, **options)
 
 
 @click.command("elasticities")

@@ -62,16 +62,33 @@ class AnalysisClient(JobClient):
         changes: Expressions | None = None,
         *,
         scenarios: Mapping[str, Expressions] | None = None,
+        by: str | Sequence[str] = (),
+        surplus: str | None = None,
+        revenue: Expressions | str | None = None,
+        distance: Expressions | str | None = None,
         weight: str | None = None,
         **options: Unpack[JobOptions],
     ) -> "AnalysisResult":
         """Predict mode shares as recorded, and under changes or under each of the named scenarios.
 
-        changes maps a column to an expression: `{"cost_transit": "0.8 * cost_transit"}`.
+        Args:
+            changes: maps a column to an expression: `{"cost_transit": "0.8 * cost_transit"}`.
+            by: repeats the results for the segments of each item, such as "income_group".
+            surplus: the utility of paying one unit of money, such as "b_cost". Adds the changes
+                in consumer surplus.
+            revenue: what a trip pays, by mode: `{"transit": "cost_transit"}`.
+            distance: a trip's length, as one expression or by mode.
         """
         texts = {name: _convert_to_texts(scenario) for name, scenario in (scenarios or {}).items()}
         task = tasks.PredictionRequest(
-            get_fit_id(fit), _convert_to_texts(changes or {}), texts, weight
+            get_fit_id(fit),
+            _convert_to_texts(changes or {}),
+            texts,
+            weight,
+            _convert_to_tuple(by),
+            surplus,
+            _convert_amounts(revenue),
+            _convert_amounts(distance),
         )
         return self._run_analysis(task, options)
 
@@ -121,6 +138,10 @@ def get_fit_id(fit: FitReference) -> str:
 
 def _convert_to_tuple(texts: str | Sequence[str]) -> tuple[str, ...]:
     return (texts,) if isinstance(texts, str) else tuple(texts)
+
+
+def _convert_amounts(amounts: Expressions | str | None) -> dict[str, str] | str:
+    return amounts if isinstance(amounts, str) else _convert_to_texts(amounts or {})
 
 
 def _convert_to_texts(expressions: Expressions) -> dict[str, str]:

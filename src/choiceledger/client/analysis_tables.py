@@ -16,6 +16,14 @@ _EXPLANATIONS = {
     "share": "the fraction of the trips",
     "scenario_share": "the predicted fraction of the trips under the scenario",
     "change": "the share under the scenario minus the share as recorded",
+    "surplus_change": "what travellers gain, in units of money, averaged over all trips",
+    "revenue": "what the mode's users pay, divided by the number of trips by all modes",
+    "revenue_change": "the revenue per trip under the scenario minus that as recorded",
+    "surcharge": "the scenario's change of price, paid by those who then use the mode, divided by "
+    "the number of trips by all modes",
+    "distance": "the distance by the mode, divided by the number of trips by all modes",
+    "distance_change": "the distance per trip under the scenario minus that as recorded",
+    "adjustment": "what the calibration added to the mode's utility, through its constant",
     "elasticity": "the percentage change of the share if the column is 1% larger in every trip",
     "observed": "the fraction of the segment's trips on which the mode was chosen",
     "predicted": "the fraction that the fit predicts for the same trips",
@@ -28,7 +36,7 @@ _EXPLANATIONS = {
     "likelihood_ratio": "twice the larger model's gain in log-likelihood",
     "degrees_of_freedom": "the number of parameters that the larger model adds",
     "wald_statistic": "tests the smaller model's restrictions with the larger fit's covariance",
-    "p_value": "that of the Wald test if the models are nested, and of Vuong's test otherwise",
+    "p_value": "that of the Wald test if one model restricts the other, or else of Vuong's test",
 }
 _SCREENING_NOTE = (
     "Value: the one-step estimate of the term's coefficient, if it alone were added. "
@@ -55,17 +63,26 @@ def describe_task(task: Mapping[str, Any]) -> list[Row]:
     labels = ("First fit", "Second fit") if len(fits) == 2 else ("Fit",)
     rows = [(label, fit.get("job_id")) for label, fit in zip(labels, fits, strict=False)]
     for name, changes in {"": task.get("changes", {}), **task.get("scenarios", {})}.items():
-        text = "; ".join(f"{column} = {value.strip()}" for column, value in changes.items())
-        rows.append((f"Scenario {name}".strip(), text))
+        rows.append((f"Scenario {name}".strip(), _format_pairs(changes, " = ")))
     for name, attributes in task.get("terms", {}).items():
-        text = "; ".join(f"{mode}: {value.strip()}" for mode, value in attributes.items())
-        rows.append((f"Term {name}", text))
+        rows.append((f"Term {name}", _format_pairs(attributes, ": ")))
+    if "targets" in task:
+        rows.append(("Targets", _format_pairs(task["targets"], " = ") or "the observed shares"))
     rows += [
+        ("Utility of paying", task.get("surplus")),
+        ("Revenue", _format_pairs(task.get("revenue", ""), ": ")),
+        ("Distance", _format_pairs(task.get("distance", ""), ": ")),
         ("Columns", ", ".join(task.get("columns", ()))),
         ("Filter", task.get("filter")),
         ("Weight", (task.get("weight") or {}).get("column")),
     ]
     return [row for row in rows if row[1]]
+
+
+def _format_pairs(pairs: Mapping[str, object] | str, separator: str) -> str:
+    if isinstance(pairs, str):
+        return pairs
+    return "; ".join(f"{key}{separator}{str(value).strip()}" for key, value in pairs.items())
 
 
 def _format_table(table: ResultTable, kind: str) -> Table:

@@ -77,8 +77,26 @@ class Client(AnalysisClient):
         task = _create_fit_request(model, iterations, start_from, proposer)
         return self.submit_task(task, **options)
 
+    def calibrate(
+        self,
+        fit: FitReference,
+        targets: Mapping[str, float] | None = None,
+        *,
+        weight: str | None = None,
+        **options: Unpack[JobOptions],
+    ) -> "FitResult":
+        """Adjust the constants of fit to each mode's share in targets, or to the observed shares.
+
+        The result can be used wherever a fit can.
+        """
+        shares = {
+            mode: float(share) for mode, share in dict({} if targets is None else targets).items()
+        }
+        job = self.submit_task(tasks.CalibrationRequest(get_fit_id(fit), shares, weight), **options)
+        return self.get_result(self.wait(job.job_id).job_id)
+
     def get_result(self, job_id: str) -> "FitResult":
-        """Return the result of a finished fit."""
+        """Return the result of a finished fit or calibration."""
         from choiceledger.client.results import FitResult
 
         return FitResult(self.get_details(job_id))

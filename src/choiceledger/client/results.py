@@ -1,4 +1,4 @@
-"""The results of finished jobs, and of nested models derived from a fit."""
+"""The results of finished jobs, and of restricted models derived from a fit."""
 
 import math
 import os
@@ -157,11 +157,11 @@ class ModelEstimates:
 
 
 class FitResult(JobResult, ModelEstimates):
-    """A finished fit. If `job.partly_converged`, the estimates that are not NaN can be used."""
+    """A finished fit or calibration. If `job.partly_converged`, only some estimates are NaN."""
 
     def __init__(self, details: JobDetails) -> None:
         job = details.job
-        if job.kind != "fit":
+        if job.kind not in ("fit", "calibrate"):
             raise JobError(f"job {job.job_id} is not a fit")
         JobResult.__init__(self, job)
         parameters = job.parameters.values()
@@ -175,7 +175,7 @@ class FitResult(JobResult, ModelEstimates):
         ModelEstimates.__init__(self, job, details.model, values, covariance)
 
     def restrict(self, *equations: str, drop: str | Iterable[str] = ()) -> "RestrictedResult":
-        """Derive a nested model and test it against this fit. This spends nothing.
+        """Derive a restricted model and test it against this fit. This spends nothing.
 
         Args:
             equations: linear in the parameters, such as "b_wait = 2 * b_time" or "b_time.sd = 0".
@@ -190,7 +190,7 @@ class FitResult(JobResult, ModelEstimates):
 
 
 class RestrictedResult(ModelEstimates):
-    """A nested model, derived from a fit's estimates and covariance.
+    """A restricted model, derived from a fit's estimates and covariance.
 
     Attributes:
         test: the Wald test of all the restrictions together.

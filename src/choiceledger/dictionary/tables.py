@@ -18,12 +18,18 @@ _INDICATOR_LABELS = ("0", "1")
 
 
 def resolve_table(table: TableDefinition, dictionary: Dictionary) -> TableDefinition:
-    resolve = _resolve_range if table.statistic == "mean" else _resolve_classes
-    return TableDefinition(
-        table.statistic,
-        resolve(table.variable, dictionary) if table.variable else None,
-        resolve_segmentation(table.segmentation, dictionary),
-    )
+    variable, is_partial = table.variable, False
+    if variable and table.statistic == "mean":
+        whole = _resolve_range(Classification(variable.column), dictionary).edges
+        variable = _resolve_range(variable, dictionary)
+        is_partial = len(whole) < 2 or variable.edges[0] > whole[0] or variable.edges[-1] < whole[1]
+    elif variable:
+        column = get_column(variable.column, dictionary)
+        label_count = 2 if column.type == "indicator" else len(column.labels)
+        variable = _resolve_classes(variable, dictionary)
+        is_partial = not variable.edges and len(variable.labels) != label_count
+    segmentation = resolve_segmentation(table.segmentation, dictionary)
+    return TableDefinition(table.statistic, variable, segmentation, is_partial)
 
 
 def resolve_segmentation(

@@ -25,7 +25,7 @@ def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
             task = replace(
                 task, tables=tuple(resolve_table(item, dictionary) for item in task.tables)
             )
-        case records.ValidationTask():
+        case records.ValidationTask() | records.PredictionTask():
             segmentations = (resolve_segmentation(item, dictionary) for item in task.segmentations)
             task = replace(task, segmentations=tuple(segmentations))
     return replace(task, weight=task.weight and _resolve_weight(task.weight, dictionary))
@@ -34,8 +34,12 @@ def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
 def _list_expressions(task: Task) -> list[str]:
     match task:
         case records.PredictionTask():
-            groups = task.changes, *task.scenarios.values()
-            return [text for changes in groups for text in changes.values()]
+            groups = task.changes, *task.scenarios.values(), task.revenue, task.distance
+            return [
+                text
+                for group in groups
+                for text in ([group] if isinstance(group, str) else group.values())
+            ]
         case records.ScreeningTask():
             return [text for attributes in task.terms.values() for text in attributes.values()]
         case records.TabulationTask(filter=str(text)):

@@ -20,6 +20,11 @@ from choiceledger.model.labels import LabelTable, get_label_table
 from choiceledger.model.structure import normalize_label
 
 
+def evaluate_constant(expression: Expression) -> float:
+    """Return the value of expression, or NaN if it depends on a column."""
+    return float(ColumnReader(Diaries(np.array([0, 1]), {})).evaluate_expression(expression)[0])
+
+
 class ColumnReader:
     """Reads values so that they do not depend on whether other trips made a column text.
 

@@ -52,7 +52,7 @@ class FittedModel(msgspec.Struct, frozen=True):
 
 
 class Weight(msgspec.Struct, frozen=True):
-    """The column that holds each resident's weight. Larger weights are reduced to maximum."""
+    """The column that holds each trip's weight. Larger weights are reduced to maximum."""
 
     column: str
     maximum: float
@@ -74,23 +74,33 @@ class TableDefinition(msgspec.Struct, frozen=True, omit_defaults=True):
 
     Attributes:
         variable: for shares, the classes; for a mean, the column, with its valid range as edges.
+        is_partial: whether variable leaves out some of the column's valid values.
     """
 
     statistic: TableStatistic
     variable: Classification | None = None
     segmentation: tuple[Classification, ...] = ()
+    is_partial: bool = False
 
 
 class PredictionTask(msgspec.Struct, frozen=True, tag="predict"):
     """Predict shares as recorded, under changes, and under each of the named scenarios.
 
     changes and each scenario map a column to an expression for its new value.
+
+    Attributes:
+        surplus: the utility of paying one unit of money, if consumer surplus is to be reported.
+        revenue, distance: the amount on a trip by each of some modes, or by every mode.
     """
 
     fits: tuple[FittedModel]
     changes: dict[str, str]
     scenarios: dict[str, dict[str, str]] = {}
     weight: Weight | None = None
+    segmentations: tuple[tuple[Classification, ...], ...] = ()
+    surplus: str | None = None
+    revenue: dict[str, str] | str = {}
+    distance: dict[str, str] | str = {}
 
 
 class ElasticityTask(msgspec.Struct, frozen=True, tag="elasticities"):
@@ -115,6 +125,14 @@ class ValidationTask(msgspec.Struct, frozen=True, tag="validate"):
     weight: Weight | None = None
 
 
+class CalibrationTask(msgspec.Struct, frozen=True, tag="calibrate"):
+    """Adjust a fit's constants to the shares in targets or, without any, to the observed shares."""
+
+    fits: tuple[FittedModel]
+    targets: dict[str, float] = {}
+    weight: Weight | None = None
+
+
 class ScreeningTask(msgspec.Struct, frozen=True, tag="screen"):
     """Test candidate coefficients. terms maps each to its attribute's expression by alternative."""
 
@@ -135,6 +153,7 @@ AnalysisTask = (
     | ElasticityTask
     | ComparisonTask
     | ValidationTask
+    | CalibrationTask
     | ScreeningTask
     | TabulationTask
 )
@@ -192,6 +211,7 @@ class Estimate(msgspec.Struct, frozen=True, omit_defaults=True):
         warnings: why the estimate cannot be trusted, naming the parameters.
         statistics: name -> (value, standard deviation of its noise).
         tables: the results of an analysis.
+        parameters: the result of a calibration. That of a fit is its incumbent.
         usable_resident_count: in a job that selects residents, the noised number of those with a
             usable trip, and the standard deviation of its noise.
     """
@@ -203,6 +223,7 @@ class Estimate(msgspec.Struct, frozen=True, omit_defaults=True):
     warnings: tuple[str, ...] = ()
     statistics: dict[str, tuple[float, float]] = {}
     tables: tuple[ResultTable, ...] = ()
+    parameters: tuple[float, ...] = ()
     usable_resident_count: tuple[float, float] | None = None
 
 

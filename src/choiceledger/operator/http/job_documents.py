@@ -1,6 +1,7 @@
 """What a researcher may see of a job: counts and noised results, never who took part."""
 
 import math
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -11,7 +12,7 @@ from choiceledger.fit.matrices import unpack_triangle
 from choiceledger.ledger.jobs import Job, JobState, JobSummary
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.privacy.units import RHO_UNIT
-from choiceledger.queries.records import Estimate, FitTask
+from choiceledger.queries.records import CalibrationTask, Estimate, FitTask
 
 NO_DICTIONARY_WARNING = (
     "no data dictionary applies to this job, so units, codes and mode names are not checked, and "
@@ -23,6 +24,21 @@ _NO_ESTIMATE = Estimate(progress=0.0)
 
 def get_commit_index(job: Job) -> int:
     return job.steps[-1].committed_index if job.steps else job.submitted_index
+
+
+def get_model_text(job: Job) -> str:
+    """Return the model file of a job whose result is a model's parameters, and otherwise ""."""
+    task = job.submission.task
+    if isinstance(task, CalibrationTask):
+        return task.fits[0].model_text
+    return task.model_text if isinstance(task, FitTask) else ""
+
+
+def get_parameters(job: Job) -> Sequence[float]:
+    """Return the incumbent of a fit or the result of a calibration, if there is one yet."""
+    if job.steps and isinstance(job.submission.task, FitTask):
+        return job.steps[-1].get_parameters()
+    return (job.estimate or _NO_ESTIMATE).parameters
 
 
 def describe_missing_columns(resident_count: int) -> str:
@@ -40,14 +56,12 @@ def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
     estimate = job.estimate or _NO_ESTIMATE
     step = job.steps[-1] if job.steps else None
     parameters = {}
-    if step is not None and isinstance(job.submission.task, FitTask):
+    if values := get_parameters(job):
         names = job.submission.parameter_names
         standard_errors = estimate.standard_errors or (None,) * len(names)
         parameters = {
             name: api.ParameterEstimate(value, error)
-            for name, value, error in zip(
-                names, step.get_parameters(), standard_errors, strict=True
-            )
+            for name, value, error in zip(names, values, standard_errors, strict=True)
         }
     warnings = estimate.warnings
     if job.missing_column_count:
@@ -78,7 +92,7 @@ def create_details(job: Job, step_hash: bytes) -> api.JobDetails:
     triangle = np.frombuffer((job.estimate or _NO_ESTIMATE).covariance, "<f8")
     return api.JobDetails(
         create_status(job, step_hash),
-        task.model_text if isinstance(task, FitTask) else "",
+        get_model_text(job),
         unpack_triangle(triangle).tolist(),
         job.submission.researcher,
         job.submission.institution,

@@ -9,6 +9,7 @@ from choiceledger.api.protocol import HttpErrorCode
 from choiceledger.ledger.jobs import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.operator.http.errors import HttpError
+from choiceledger.operator.http.job_documents import get_model_text, get_parameters
 from choiceledger.operator.http.routing import Call
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS
@@ -51,7 +52,19 @@ def create_task(call: Call, request: tasks.TaskRequest) -> records.Task:
             return create_fit_task(call, request)
         case tasks.PredictionRequest():
             fit, weight = _get_fitted_model(call, request.fit), _create_weight(request.weight)
-            return records.PredictionTask((fit,), request.changes, request.scenarios, weight)
+            return records.PredictionTask(
+                (fit,),
+                request.changes,
+                request.scenarios,
+                weight,
+                tuple(map(parse_segmentation, request.by)),
+                request.surplus,
+                request.revenue,
+                request.distance,
+            )
+        case tasks.CalibrationRequest():
+            fit, weight = _get_fitted_model(call, request.fit), _create_weight(request.weight)
+            return records.CalibrationTask((fit,), request.targets, weight)
         case tasks.ElasticityRequest():
             fit, weight = _get_fitted_model(call, request.fit), _create_weight(request.weight)
             return records.ElasticityTask((fit,), request.columns, weight)
@@ -80,7 +93,7 @@ def create_fit_task(call: Call, request: tasks.FitRequest) -> records.FitTask:
     start_values, start_covariance = {}, b""
     if request.start_from is not None:
         job, _, estimate = _get_finished_fit(call, request.start_from)
-        values = job.steps[-1].get_parameters()
+        values = get_parameters(job)
         start_values = dict(zip(job.submission.parameter_names, values, strict=True))
         start_covariance = estimate.covariance
     return records.FitTask(
@@ -94,21 +107,21 @@ def _create_weight(column: str | None) -> records.Weight | None:
 
 
 def _get_fitted_model(call: Call, job_id: str) -> records.FittedModel:
-    job, task, estimate = _get_finished_fit(call, job_id)
+    job, model_text, estimate = _get_finished_fit(call, job_id)
     if not estimate.converged or None in estimate.standard_errors:
         raise HttpError(HttpErrorCode.BAD_REQUEST, f"job {job_id!r} has not converged")
     shortfall = estimate.statistics.get("log_likelihood_shortfall", (0.0, 0.0))
-    values = tuple(job.steps[-1].get_parameters())
+    values = tuple(get_parameters(job))
     return records.FittedModel(
-        task.model_text, values, shortfall, estimate.covariance, job_id, job.steps[-1].cohort_size
+        model_text, values, shortfall, estimate.covariance, job_id, job.steps[-1].cohort_size
     )
 
 
-def _get_finished_fit(call: Call, job_id: str) -> tuple[Job, records.FitTask, records.Estimate]:
+def _get_finished_fit(call: Call, job_id: str) -> tuple[Job, str, records.Estimate]:
+    """Return a fit or a calibration, with its model file and its last estimate."""
     job = get_own_job(call, job_id)
-    task = job.submission.task
-    if not isinstance(task, records.FitTask):
+    if not (model_text := get_model_text(job)):
         raise HttpError(HttpErrorCode.BAD_REQUEST, f"job {job_id!r} is not a fit")
     if job.state is not JobState.FINISHED or job.estimate is None:
         raise HttpError(HttpErrorCode.BAD_REQUEST, f"job {job_id!r} is {job.state}, not finished")
-    return job, task, job.estimate
+    return job, model_text, job.estimate

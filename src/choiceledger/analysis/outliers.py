@@ -1,0 +1,108 @@
+"""Allows for a few residents whose values are far larger than the others'.
+
+A clip bound follows from noised norms, which cannot show fewer than a few hundred residents. Yet 90
+long journeys can add a tenth to a mean distance, and a scenario may concern only 50 residents. So
+the main query has one more word: the fraction of the largest possible residual that a resident has,
+if that residual is beyond the bound. The upper confidence limit of its sum limits the bias from
+clipping, for any values in the ratio's range (journal/analysis-jobs.md).
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+import scipy
+
+from choiceledger.analysis import bounds
+from choiceledger.queries.blocks import Block, Release
+from choiceledger.queries.radial_code import FloatArray
+
+OUTLIER_BLOCK_NAME = "outliers"
+# A value without a range is assumed to be at most this many times its mean magnitude.
+MAX_VALUE_RATIO = 32
+# Outliers' diaries are assumed to be at most this many times as long as the mean diary, on average.
+_MAX_SIZE_RATIO = 1.5
+# Relative to the cost of the query's other blocks.
+_COST_FRACTION = 0.25
+# In standard deviations of the word's noise.
+_DETECTION_THRESHOLD = 3
+_TAIL_P_VALUE = 0.05
+
+
+@dataclass(frozen=True)
+class ResidualRange:
+    """The residuals that one resident can have in a ratio.
+
+    Attributes:
+        extremes: shape (cell_count, 2), the magnitudes of the lowest and the highest residual.
+        max_norm: the largest norm of a resident's residuals.
+        min_bound: the lowest clip bound that the ratio uses. A larger norm is an outlier.
+    """
+
+    extremes: FloatArray
+    max_norm: float
+    min_bound: float
+
+    @property
+    def permits_outliers(self) -> bool:
+        return self.min_bound < self.max_norm
+
+    def correct_means(
+        self, means: FloatArray, noise: float, residuals: Release, outliers: Release
+    ) -> tuple[FloatArray, float, FloatArray]:
+        """Return the mean residuals, their noise, and how far clipping may have moved them.
+
+        The last array has the shape of extremes, and widens each side of the 95% interval.
+        """
+        [word], share_noise = outliers.sum_layers()
+        share = float(word) + 0.5
+        limit = max(share + bounds.NORMAL_QUANTILE_95 * share_noise, 0)
+        # On the short side of a range, many more outliers than that would show in the layers.
+        excesses = bounds.MIN_SIGNAL_RATIO * (self.extremes - self.min_bound)
+        margins = limit * excesses.clip(0, self.extremes.max())
+        if share < _DETECTION_THRESHOLD * share_noise or residuals.knots[-1] < self.max_norm:
+            return means, noise, margins
+        unclipped, unclipped_noise = bounds.sum_to_bound(residuals, self.max_norm)
+        tails = unclipped - means
+        chi_square = np.square(tails / unclipped_noise).sum()
+        if scipy.special.chdtrc(len(tails), chi_square) < _TAIL_P_VALUE:
+            return unclipped, unclipped_noise, np.zeros_like(margins)
+        # The outliers may belong to another ratio of the job.
+        unclipped_margins = np.outer(tails, [-1, 1]) + bounds.NORMAL_QUANTILE_95 * unclipped_noise
+        return means, noise, unclipped_margins.clip(0, margins)
+
+
+def create_residual_range(
+    limits: tuple[float, float],
+    centres: FloatArray,
+    mean_size: float,
+    bound: float,
+) -> ResidualRange:
+    """Trips have values within limits. centres is NaN in withheld cells. Few norms exceed bound."""
+    differences = np.subtract.outer(centres[np.isfinite(centres)], limits)
+    extremes = _MAX_SIZE_RATIO * mean_size * np.abs(differences)
+    # What one category gains, another can lose.
+    max_norm = float(extremes.max()) * math.sqrt(min(centres.shape[1], 2))
+    return ResidualRange(extremes, max_norm, max_norm if 2 * bound >= max_norm else bound)
+
+
+def create_outlier_block(other_cost: float) -> Block:
+    return Block(OUTLIER_BLOCK_NAME, 1, 0.5, _COST_FRACTION * other_cost)
+
+
+def compute_outlier_words(
+    norms: FloatArray, ranges: FloatArray, relative_sizes: FloatArray
+) -> FloatArray:
+    """Return each resident's word, centred in its range. Runs on nodes.
+
+    Args:
+        norms: shape (row_count, ratio_count), those of the residuals.
+        ranges: shape (ratio_count, 2), each ratio's min_bound and max_norm.
+        relative_sizes: shape (row_count,), the diaries' sizes over their mean.
+    """
+    min_bounds, max_norms = ranges.T
+    # A long diary of ordinary values is no outlier: `long_diaries` allows for it.
+    thresholds = np.outer(np.maximum(relative_sizes / _MAX_SIZE_RATIO, 1), min_bounds)
+    fractions = np.minimum(norms, 2 * (norms - thresholds)) / max_norms
+    words: FloatArray = fractions.max(axis=1).clip(0, 1) - 0.5
+    return words
