@@ -24,6 +24,9 @@ from choiceledger.privacy.word_packing import UNPACKED_FORMAT, WordFormat
 # whenever an earlier release's node would reject or misread a job or a query.
 QUERY_VERSION = 3
 HEARTBEAT_INTERVAL_MS = 500
+PRESENCE_INTERVAL_MS = 5000
+# By default, no job proceeds while a larger share of the residents is unreachable.
+_OUTAGE_SHARE = 0.1
 # The limit on a node's signed statement.
 MAX_STATEMENT_BYTES = 1024 * 1024
 
@@ -34,6 +37,30 @@ def _create_tag(class_name: str) -> str:
 
 class WireMessage(msgspec.Struct, frozen=True, array_like=True, tag=_create_tag):
     """The base of all messages. The tag carries the protocol version."""
+
+
+class PresenceTally(msgspec.Struct, frozen=True, array_like=True):
+    """A leader's samples of the share of residents whose nodes are unreachable.
+
+    Attributes:
+        sequence_number: advances every PRESENCE_INTERVAL_MS.
+        sample_count, absent_share_sum: cover the leader's term, except for outages.
+        absent_share: that of the last sample outside an outage.
+    """
+
+    sequence_number: int = 0
+    sample_count: int = 0
+    absent_share_sum: float = 0.0
+    absent_share: float = 0.0
+
+    def add_sample(self, absent_share: float) -> "PresenceTally":
+        is_counted = absent_share <= _OUTAGE_SHARE
+        return PresenceTally(
+            self.sequence_number + 1,
+            self.sample_count + is_counted,
+            self.absent_share_sum + is_counted * absent_share,
+            absent_share if is_counted else self.absent_share,
+        )
 
 
 class View(WireMessage, frozen=True):
@@ -48,6 +75,7 @@ class View(WireMessage, frozen=True):
     view_id: bytes
     active_job_ids: tuple[str, ...]
     query_version: int = 1
+    presence: PresenceTally = PresenceTally()
 
 
 class OperatorList(WireMessage, frozen=True):

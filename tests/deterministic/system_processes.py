@@ -102,7 +102,7 @@ class RelayProcess(Process):
 
 def _create_summer(job, secrets):
     source = fixtures.SecretVectorSource(job.task, secrets)
-    return lambda plan, rows: [sum_vectors(source, plan, rows)]
+    return lambda *arguments: [sum_vectors(source, *arguments)]
 
 
 class NodeProcess(Process):

@@ -32,7 +32,7 @@ def create_task(rows, import_counter=1, job_id="job"):
 
 def create_summer(_job, diaries):
     totals = diaries.sum_by_resident(diaries.columns["x"]).astype(np.int64)
-    return lambda _plan, rows: totals[rows, None]
+    return lambda _plan, rows, _weighting: totals[rows, None]
 
 
 def compute_expected_sum(rows):
@@ -120,7 +120,7 @@ def test_stopped_shard_does_not_outlive_a_killed_node():
 def test_only_the_first_query_of_a_shape_is_completed_after_it_was_superseded():
     computed_rows = []
 
-    def record_rows(_plan, rows):
+    def record_rows(_plan, rows, _weighting):
         for row in rows:
             computed_rows.append(row)
             yield np.array([row])

@@ -28,7 +28,7 @@ JOB_PAYLOAD = encode_entry(JobSubmitted("job", "", "", "", "", FitTask(""), (), 
 def create_worst_case_summer(job, diaries):
     """Treat each diary as the resident's vector, as if the researcher could choose any model."""
     source = SimpleNamespace(compute_vectors=lambda plan, rows: diaries[rows])
-    return lambda plan, rows: [sum_vectors(source, plan, rows)]
+    return lambda *arguments: [sum_vectors(source, *arguments)]
 
 
 def compute_answer(scorer, task):

@@ -205,7 +205,6 @@ class _BlockEncoder:
             share = query.blocks[-1].cost / sum(block.cost for block in query.blocks)
             words = np.clip(math.sqrt(share) * values[PRIORITY_BLOCK_NAME], -1, 1)
             scales = np.sqrt(np.minimum((1 - np.square(words)) / (1 - share), 1))
-            for factors, _ in vectors.parts:
-                factors *= scales[:, np.newaxis]
+            vectors.scale_rows(scales)
             vectors.parts[-1] = np.ones((len(rows), 1)), words[:, np.newaxis]
         return vectors

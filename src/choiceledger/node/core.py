@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.cohorts import compute_cohort_checksum
 from choiceledger.ledger.entries import QueryOpened, decode_entry
+from choiceledger.node.presence import PresenceHistory, PresenceRecord
 from choiceledger.node.scoring import ScoringTask
 from choiceledger.node.store import StoreSnapshot
 from choiceledger.node.sync import AcceptedIndices, LedgerSync, Readiness, Signer
@@ -37,6 +38,7 @@ from choiceledger.protocol import (
     SyncReply,
     View,
 )
+from choiceledger.queries.absence import REPLICATE_COUNT
 
 logger = logging.getLogger(__name__)
 
@@ -71,11 +73,15 @@ class NodeCore:
         send: Callable[[NodeToRelay], None],
         random_bytes: Callable[[int], bytes],
         presence: Presence | None = None,
+        presence_record: PresenceRecord | None = None,
     ) -> None:
         self.sync = LedgerSync(name, signer, store, checkpoint, send, random_bytes)
         self.active_job_ids: tuple[str, ...] = ()
         self.import_counter = store.import_counter
+        self.presence_history = PresenceHistory(presence_record)
+        self.presence_history.set_residents(_list_resident_ids(store))
         self._send = send
+        self._random_bytes = random_bytes
         self._presence = presence
         # By job identifier, then by log index. Each job here has at least one.
         self._queries: dict[str, dict[int, _Query]] = {}
@@ -99,6 +105,7 @@ class NodeCore:
 
     def set_store(self, store: StoreSnapshot, now_ms: float) -> None:
         self._queries, self.import_counter = {}, store.import_counter
+        self.presence_history.set_residents(_list_resident_ids(store))
         self.sync.set_store(store, now_ms)
         self._send_heartbeat_if_changed()
 
@@ -117,6 +124,11 @@ class NodeCore:
                 if message.view_id:
                     self._leaderless_tick_count = 0
                     self._record_leader_version(message.query_version)
+                    readiness = self.sync.readiness
+                    is_online = self._find_online_residents(readiness.store) if readiness else None
+                    self.presence_history.record_tally(
+                        message.term, message.presence, is_online, now_ms
+                    )
                     self.active_job_ids = message.active_job_ids
                     for job_id in self._queries.keys() - message.active_job_ids:
                         del self._queries[job_id]
@@ -138,12 +150,15 @@ class NodeCore:
         # A resident who was enrolled after the query opened may have no bit.
         bits = np.frombuffer(query.message.eligibility.ljust(len(readiness.rows), b"\0"), np.uint8)
         included = np.unpackbits(bits, count=len(readiness.rows)).view(np.bool_)
+        eligible_count = int(included.sum())
         included &= readiness.rows >= 0
-        if self._presence and included.any():
-            included &= self._presence(len(readiness.store.residents))[readiness.rows]
+        if included.any():
+            included &= self._find_online_residents(readiness.store)[readiness.rows]
         query.included = included
         job_payload, rows = query.message.query.job_payload, readiness.rows[included]
-        query.task = ScoringTask(query.entry, job_payload, readiness.store, rows)
+        signs = self._random_bytes(REPLICATE_COUNT)
+        weighting = self.presence_history.create_weighting(rows, eligible_count, signs)
+        query.task = ScoringTask(query.entry, job_payload, readiness.store, rows, weighting)
         return query.task
 
     def needs_result(self, task: ScoringTask) -> bool:
@@ -167,6 +182,10 @@ class NodeCore:
             packed = pack_words(words, message.query.word_format)
             query.answer = NodeAnswer(message.query.hash, message.session_index, included, packed)
         self._send(query.answer)
+
+    def _find_online_residents(self, store: StoreSnapshot) -> NDArray[np.bool_]:
+        resident_count = len(store.residents)
+        return self._presence(resident_count) if self._presence else np.ones(resident_count, bool)
 
     def _find_unanswered_query(self, task: ScoringTask) -> _Query | None:
         queries = self._queries.get(task.entry.job_id, {}).values()
@@ -223,6 +242,11 @@ class NodeCore:
         if (heartbeat := self._create_heartbeat()) != self._heartbeat:
             self._heartbeat = heartbeat
             self._send(heartbeat)
+
+
+def _list_resident_ids(store: StoreSnapshot) -> list[str]:
+    """An erased resident's identifier is empty, so that no history is kept."""
+    return ["" if resident.is_erased else resident.resident_id for resident in store.residents]
 
 
 def _get_newest_query(queries: dict[int, _Query]) -> CommittedQuery:

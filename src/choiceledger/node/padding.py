@@ -28,6 +28,8 @@ from choiceledger.node.capacity import (
 )
 from choiceledger.node.store import StoredColumn, create_diaries, select_trips
 from choiceledger.privacy.clipping import FactoredVectors, sum_clipped_vectors
+from choiceledger.queries.absence import Weighting, create_unit_weighting
+from choiceledger.queries.blocks import apply_weighting
 from choiceledger.queries.records import QueryPlan
 
 if TYPE_CHECKING:
@@ -67,11 +69,16 @@ class _BatchSummer:
     def __init__(self, plan: QueryPlan) -> None:
         self._plan, self._stored_word_count = plan, plan.word_count
 
-    def sum_vectors(self, source: "VectorSource", rows: NDArray[np.int64]) -> NDArray[np.int64]:
+    def sum_vectors(
+        self, source: "VectorSource", rows: NDArray[np.int64], weighting: Weighting | None
+    ) -> NDArray[np.int64]:
         total = np.zeros(self._plan.word_count, np.int64)
         batch_size = _BATCH_WORD_COUNT >> (self._stored_word_count.bit_length() - 1)
         for start in range(0, len(rows), batch_size):
-            vectors = source.compute_vectors(self._plan, rows[start : start + batch_size])
+            batch = rows[start : start + batch_size]
+            vectors = source.compute_vectors(self._plan, batch)
+            if weighting:
+                vectors = apply_weighting(vectors, weighting.select_rows(batch))
             total += sum_clipped_vectors(vectors, self._plan.clip_norm)
             if isinstance(vectors, FactoredVectors):
                 self._stored_word_count = sum(values.shape[1] for _, values in vectors.parts)
@@ -79,10 +86,13 @@ class _BatchSummer:
 
 
 def sum_vectors(
-    source: "VectorSource", plan: QueryPlan, rows: NDArray[np.int64]
+    source: "VectorSource",
+    plan: QueryPlan,
+    rows: NDArray[np.int64],
+    weighting: Weighting | None = None,
 ) -> NDArray[np.int64]:
     """Return the sum of the clipped vectors of rows, without padding."""
-    return _BatchSummer(plan).sum_vectors(source, rows)
+    return _BatchSummer(plan).sum_vectors(source, rows, weighting)
 
 
 class PaddedSource:
@@ -119,18 +129,21 @@ class PaddedSource:
             budget_seconds * margin, lambda: create_source(_truncate_diaries(diaries))
         )
 
-    def sum_slices(self, plan: QueryPlan, rows: NDArray[np.int64]) -> Iterator[NDArray[np.int64]]:
+    def sum_slices(
+        self, plan: QueryPlan, rows: NDArray[np.int64], weighting: Weighting | None = None
+    ) -> Iterator[NDArray[np.int64]]:
         """Yield clipped sums that add up to that of rows. Another job may run between two."""
         summer = _BatchSummer(plan)
+        sample_weighting = weighting and create_unit_weighting(len(self._sample_rows))
         _, budget_seconds = self._measure_budget(
-            lambda: summer.sum_vectors(self._sample_source, self._sample_rows)
+            lambda: summer.sum_vectors(self._sample_source, self._sample_rows, sample_weighting)
         )
         slices: list[NDArray[np.int64]] = []
 
         def sum_slice(index: int) -> NDArray[np.int64]:
             if not slices:  # The sort's duration depends on the lengths, so it is padded too.
                 slices.extend(_divide_rows(rows, self._trip_counts, self._slice_count))
-            return summer.sum_vectors(self._source, slices[index])
+            return summer.sum_vectors(self._source, slices[index], weighting)
 
         slice_count = min(self._slice_count, len(rows))
         for index in range(slice_count):

@@ -24,6 +24,7 @@ from choiceledger.node.core import TICK_INTERVAL_MS, NodeCore, Presence
 from choiceledger.node.dictionary_monitor import DictionaryMonitor
 from choiceledger.node.host import retain_freed_memory
 from choiceledger.node.padding import PaddedSource
+from choiceledger.node.presence import PRESENCE_FILE_NAME, read_presence, write_presence
 from choiceledger.node.scoring import Scorer, SliceSummer
 from choiceledger.node.shards import ShardPool, compute_shard_count
 from choiceledger.node.store import DiaryStore, StoreError, StoreSnapshot
@@ -62,6 +63,7 @@ class _NodeDriver:
         presence: Presence | None,
         trip_capacity: int | None,
     ) -> None:
+        self._presence_path = directory / PRESENCE_FILE_NAME
         self._store = DiaryStore(directory)
         self._checkpoint_path = directory / CHECKPOINT_FILE_NAME
         self._saved_checkpoint = _read_checkpoint(self._checkpoint_path)
@@ -79,6 +81,7 @@ class _NodeDriver:
             self._send_message,
             os.urandom,
             presence,
+            read_presence(self._presence_path),
         )
         self.worker = ScoringWorker(self._core, Scorer(self._create_summer, sample_noise, shards))
 
@@ -103,19 +106,21 @@ class _NodeDriver:
                 self._dictionary_monitor.check_store(self._core.sync.dictionary, readiness.store)
         if now_ms >= self._checkpoint_due_ms and self._core.sync.readiness:
             self._checkpoint_due_ms = now_ms + _CHECKPOINT_INTERVAL_MS * random.uniform(1, 2)
-            self.save_checkpoint()
+            self.save_state()
 
-    def save_checkpoint(self) -> None:
+    def save_state(self) -> None:
         checkpoint = self._core.sync.checkpoint
-        if checkpoint and checkpoint != self._saved_checkpoint:
-            content = msgspec.json.encode(_CheckpointFile(1, checkpoint))
-            try:
-                write_file_atomically(self._checkpoint_path, content)
-            except OSError as error:
-                # The checkpoint in memory still guards this process, and the next call retries.
-                logger.error("Cannot write %s: %s", self._checkpoint_path, error.strerror)
-            else:
+        path = self._checkpoint_path
+        try:
+            if checkpoint and checkpoint != self._saved_checkpoint:
+                content = msgspec.json.encode(_CheckpointFile(1, checkpoint))
+                write_file_atomically(path, content)
                 self._saved_checkpoint = checkpoint
+            path = self._presence_path
+            write_presence(path, self._core.presence_history.create_record())
+        except OSError as error:
+            # The state in memory still serves this process, and the next call retries.
+            logger.error("Cannot write %s: %s", path, error.strerror)
 
     def handle_connect(self, link: Link) -> None:
         self._link = link
@@ -224,4 +229,4 @@ async def run_node(
         finally:
             if driver.shards:
                 driver.shards.kill_processes()
-            driver.save_checkpoint()
+            driver.save_state()

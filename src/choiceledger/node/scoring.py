@@ -12,24 +12,28 @@ from choiceledger.model.diaries import Diaries
 from choiceledger.node.store import StoreSnapshot
 from choiceledger.privacy.noise import compute_node_noise_scale
 from choiceledger.privacy.noise_pool import NoisePool, NoiseSampler, choose_noise_grid
+from choiceledger.queries.absence import Weighting
 from choiceledger.queries.records import QueryPlan
 
 # Drawing this many values takes about as long as scoring one slice of the residents.
 _NOISE_BATCH_SIZE = 2048
 
-# Given a plan and store rows, returns clipped sums over disjoint slices of the rows.
-SliceSummer = Callable[[QueryPlan, NDArray[np.int64]], Iterable[NDArray[np.int64]]]
+# Given a plan, store rows and a weighting, returns clipped sums over disjoint slices of the rows.
+SliceSummer = Callable[
+    [QueryPlan, NDArray[np.int64], Weighting | None], Iterable[NDArray[np.int64]]
+]
 SliceSummerFactory = Callable[[JobSubmitted, Diaries], SliceSummer]
 
 
 @dataclass(frozen=True, eq=False)
 class ScoringTask:
-    """rows are the store rows of the residents to include."""
+    """rows are the store rows of the residents to include. weighting covers the whole store."""
 
     entry: QueryOpened
     job_payload: bytes
     store: StoreSnapshot
     rows: NDArray[np.int64]
+    weighting: Weighting | None = None
 
 
 class SliceSource(Protocol):
@@ -70,7 +74,7 @@ class JobSummers:
         job, plan = self._get_job(task), task.entry.plan
         for _ in job.unfinished_slices:
             yield np.zeros(plan.word_count, np.int64)
-        slices = iter(job.summer(plan, task.rows))
+        slices = iter(job.summer(plan, task.rows, task.weighting))
         if (candidate_count := len(plan.get_candidates())) not in job.candidate_counts:
             job.candidate_counts.add(candidate_count)
             job.unfinished_slices = slices

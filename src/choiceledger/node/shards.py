@@ -30,6 +30,7 @@ from choiceledger.node.host import count_cores
 from choiceledger.node.scoring import JobSummers, ScoringTask, SliceSummer, SliceSummerFactory
 from choiceledger.node.store import StoreSnapshot, select_trips
 from choiceledger.node.store_file import StoreChangedError, StoreError
+from choiceledger.queries.absence import Weighting
 from choiceledger.runtime import isolate_forked_child
 
 logger = logging.getLogger(__name__)
@@ -48,12 +49,13 @@ class ShardExitedError(ChoiceLedgerError):
 
 
 class _Start(NamedTuple):
-    """Requests the first slice of a query. rows are the shard's own."""
+    """Requests the first slice of a query. rows and weighting are the shard's own."""
 
     entry: QueryOpened
     job_payload: bytes
     import_counter: int
     rows: NDArray[np.int64]
+    weighting: Weighting | None
 
 
 class _Continue(NamedTuple):
@@ -119,13 +121,15 @@ class ShardPool:
                 os.kill(process_id, signal.SIGCONT)
 
     def sum_slices(self, task: ScoringTask) -> Iterator[NDArray[np.int64]]:
-        rows, shard_indices = np.divmod(task.rows, len(self._connections))
+        shard_count = len(self._connections)
+        rows, shard_indices = np.divmod(task.rows, shard_count)
         requests: dict[Connection, _Start | _Continue] = {
             connection: _Start(
                 task.entry,
                 task.job_payload,
                 task.store.import_counter,
                 rows[shard_indices == index],
+                task.weighting and task.weighting.select_rows(slice(index, None, shard_count)),
             )
             for index, connection in enumerate(self._connections)
         }
@@ -194,8 +198,8 @@ class _Shard:
     def sum_slice(self, request: _Start | _Continue) -> NDArray[np.int64] | None:
         if isinstance(request, _Continue):
             return next(self._slices[request.job_id], None)
-        entry, job_payload, import_counter, rows = request
-        task = ScoringTask(entry, job_payload, self._get_store(import_counter), rows)
+        entry, job_payload, import_counter, rows, weighting = request
+        task = ScoringTask(entry, job_payload, self._get_store(import_counter), rows, weighting)
         self._slices[entry.job_id] = self._summers.sum_slices(task)
         return next(self._slices[entry.job_id], None)
 

@@ -10,7 +10,14 @@ from numpy.typing import NDArray
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.messages import FleetSummary
 from choiceledger.operator.node_presence import NodePresence
-from choiceledger.protocol import QUERY_VERSION, OperatorToRelay, RelayStatus, View
+from choiceledger.protocol import (
+    PRESENCE_INTERVAL_MS,
+    QUERY_VERSION,
+    OperatorToRelay,
+    PresenceTally,
+    RelayStatus,
+    View,
+)
 
 _VIEW_INTERVAL_MS = 250
 _RELAY_TIMEOUT_MS = 2500
@@ -72,6 +79,7 @@ class Fleet:
         self._connected_names = relay_names
         self._leadership_id = leadership_id
         self._view_sent_ms = self._assigned_ms = ledger.now_ms
+        self._tally, self._tally_ms = PresenceTally(), ledger.now_ms
         self._relays: dict[str, _Relay] = {}
         self._assignments: dict[str, Assignment] = {}
         self._assigned_revision: tuple[int, int] | None = None
@@ -127,11 +135,19 @@ class Fleet:
             self._update_summary(self.summary.ready_node_count, self.summary.ready_resident_count)
         if now_ms >= self._assigned_ms + self.summary.ready_node_count / _NODES_ASSIGNED_PER_MS:
             self.get_assignments()
+        if now_ms >= self._tally_ms + PRESENCE_INTERVAL_MS and self.view.view_id:
+            self._tally, self._tally_ms = (
+                self._tally.add_sample(self._compute_absent_share()),
+                now_ms,
+            )
+            self.update_view()
 
     def update_view(self) -> None:
         state = self._ledger.state
         view_id = self._leadership_id + state.registry.key_version.to_bytes(8, "big")
-        view = View(self._ledger.replica.term, view_id, tuple(state.jobs.active), QUERY_VERSION)
+        view = View(
+            self._ledger.replica.term, view_id, tuple(state.jobs.active), QUERY_VERSION, self._tally
+        )
         if view_id != self.view.view_id:
             self._relays, self._assigned_revision, self.summary = {}, None, FleetSummary()
             self.arrival_ms = self.view_started_ms = self._ledger.now_ms
@@ -195,6 +211,20 @@ class Fleet:
             )
             presences.append(presence)
         return presences
+
+    def _compute_absent_share(self) -> float:
+        """Return the share of residents whose nodes are expected but not ready; 1 without any."""
+        state, assignments = self._ledger.state, self.get_assignments().values()
+        is_absent = np.ones(len(state.registry.nodes), np.bool_)
+        for assignment in assignments:
+            is_absent[assignment.node_indices] = False
+        absent_count = sum(
+            len(state.consent.get_roster(index))
+            for index in np.flatnonzero(is_absent).tolist()
+            if not state.registry.nodes[index].is_revoked
+        )
+        ready_count = sum(assignment.resident_count for assignment in assignments)
+        return 1 - ready_count / max(ready_count + absent_count, 1)
 
     def _update_summary(self, ready_node_count: int, ready_resident_count: int) -> None:
         self.summary = FleetSummary(

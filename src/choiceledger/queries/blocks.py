@@ -6,24 +6,36 @@ query made of blocks has a clip norm of 1.
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
 
-from choiceledger.privacy.clipping import FactoredVectors, clear_values
+from choiceledger.privacy.clipping import FactoredVectors, ResidentVectors, clear_values
 from choiceledger.privacy.units import RHO_UNIT
+from choiceledger.queries.absence import (
+    REPLICATE_CODE,
+    REPLICATE_COUNT,
+    REPLICATE_KNOT,
+    Weighting,
+    estimate_absence_factors,
+)
 from choiceledger.queries.radial_code import FloatArray, RadialCode, create_radial_code
 from choiceledger.queries.records import JobContext, StepResult
 
 
-class Block(msgspec.Struct, frozen=True, array_like=True):
+class Block(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """One statistic of a query.
 
     Attributes:
         size: the number of values per resident.
         first_knot: the smallest clip bound on their L2 norm; with one layer, the only one.
         cost: the block's part of the query's charge, relative to the other blocks' costs.
+        is_weighted: whether values are multiplied by presence weights before they are clipped, so
+            that the mean is that of all eligible residents. The knots must leave room for them.
+        replicate_share: the part of cost that measures the variance from absent nodes. It must be
+            0 unless is_weighted and `JobContext.allows_replicates`.
+        replicate_norm: a norm that most residents' values stay within.
     """
 
     name: str
@@ -32,10 +44,14 @@ class Block(msgspec.Struct, frozen=True, array_like=True):
     cost: float = 1.0
     layer_count: int = 1
     knot_ratio: float = 2.0
+    is_weighted: bool = False
+    replicate_share: float = 0.0
+    replicate_norm: float = 0.0
 
     @property
     def word_count(self) -> int:
-        return self.size * self.layer_count
+        replicate_count = REPLICATE_COUNT if self.replicate_share else 0
+        return self.size * (self.layer_count + replicate_count * len(REPLICATE_CODE.knots))
 
     @property
     def code(self) -> RadialCode:
@@ -49,15 +65,30 @@ class Release:
     Attributes:
         layers: shape (layer_count, size). Their sum is the mean, clipped at the last knot.
         noise: per layer, the standard deviation of the independent noise in each value.
+        absence_factors: if the block has replicates, F of shape (rank, size), such that absent
+            nodes add F.T @ F to the covariance of the mean.
     """
 
     layers: FloatArray
     noise: FloatArray
     knots: FloatArray
+    absence_factors: FloatArray | None = None
 
     def sum_layers(self, layer_count: int | None = None) -> tuple[FloatArray, float]:
         """Return the sum of the first layer_count layers (default: all), and its noise."""
         return self.layers[:layer_count].sum(axis=0), math.hypot(*self.noise[:layer_count])
+
+
+@dataclass(frozen=True)
+class BlockVectors(FactoredVectors):
+    """Vectors with one part for each of blocks. row_scales, shape (row_count, 1), shrink them."""
+
+    blocks: Sequence[Block]
+    row_scales: FloatArray
+
+    def scale_rows(self, scales: FloatArray) -> None:
+        for factors in (self.row_scales, *(factors for factors, _ in self.parts)):
+            factors *= scales[:, None]
 
 
 def count_words(blocks: Sequence[Block]) -> int:
@@ -77,7 +108,7 @@ def encode_blocks(blocks: Sequence[Block], values: Mapping[str, FloatArray]) -> 
     return np.asarray(factorize_blocks(blocks, values))
 
 
-def factorize_blocks(blocks: Sequence[Block], values: Mapping[str, FloatArray]) -> FactoredVectors:
+def factorize_blocks(blocks: Sequence[Block], values: Mapping[str, FloatArray]) -> BlockVectors:
     """Return `encode_blocks` without computing its words."""
     parts = []
     for block, _, amplitude in _locate_blocks(blocks):
@@ -85,22 +116,66 @@ def factorize_blocks(blocks: Sequence[Block], values: Mapping[str, FloatArray]) 
         with np.errstate(all="ignore"):
             norms = np.sqrt(np.vecdot(rows, rows)) / block.first_knot
         is_finite = np.isfinite(norms)
-        factors = block.code.compute_factors(clear_values(norms, is_finite))
-        factors *= amplitude / block.first_knot
+        factors = amplitude * _compute_factors(block, clear_values(norms, is_finite))
         parts.append((factors, clear_values(rows, is_finite[:, None])))
-    return FactoredVectors(parts)
+    return BlockVectors(parts, blocks, np.ones((len(parts[0][0]), 1)))
+
+
+def apply_weighting(vectors: ResidentVectors, weighting: Weighting) -> ResidentVectors:
+    """Return vectors with the weights and replicates that their blocks ask for."""
+    if not isinstance(vectors, BlockVectors):
+        return vectors
+    parts = list(vectors.parts)
+    for index, (block, _, amplitude) in enumerate(_locate_blocks(vectors.blocks)):
+        if block.is_weighted:
+            values = parts[index][1]
+            with np.errstate(all="ignore"):
+                norms = weighting.weights * np.sqrt(np.vecdot(values, values)) / block.first_knot
+                factors = _compute_factors(block, norms, weighting.replicate_factors)
+            factors *= amplitude * weighting.weights[:, None] * vectors.row_scales
+            parts[index] = factors, values
+    return replace(vectors, parts=parts)
 
 
 def decode_blocks(blocks: Sequence[Block], result: StepResult) -> dict[str, Release]:
     releases = {}
     for block, words, amplitude in _locate_blocks(blocks):
-        factors = block.code.loadings * block.first_knot / (amplitude * result.cohort_size)
+        divisor = amplitude * (result.cohort_size + block.is_weighted * result.offline_count)
+        sums, replicates = np.split(result.sums[words].reshape(-1, block.size), [block.layer_count])
+        factors = block.code.loadings * block.first_knot / divisor
+        factors /= math.sqrt(1 - block.replicate_share)
         releases[block.name] = Release(
-            factors[:, None] * result.sums[words].reshape(block.layer_count, block.size),
+            factors[:, None] * sums,
             factors * result.noise_stddev,
             block.first_knot * block.code.knots,
+            _decode_replicates(block, replicates / divisor, result.noise_stddev / divisor),
         )
     return releases
+
+
+def _compute_factors(
+    block: Block, norms: FloatArray, replicate_factors: FloatArray | None = None
+) -> FloatArray:
+    """Return what multiplies values in each layer and replicate. norms are in first knots."""
+    factors = block.code.compute_factors(norms)
+    factors *= math.sqrt(1 - block.replicate_share) / block.first_knot
+    if not block.replicate_share:
+        return factors
+    if replicate_factors is None:
+        replicate_factors = np.zeros(REPLICATE_COUNT)
+    scales = replicate_factors / (REPLICATE_KNOT * block.replicate_norm)
+    layers = REPLICATE_CODE.compute_factors(norms * (block.first_knot * abs(scales[0])))
+    amplitude = math.sqrt(block.replicate_share / REPLICATE_COUNT)
+    return np.hstack([factors, np.kron(layers, amplitude * scales)])
+
+
+def _decode_replicates(block: Block, means: FloatArray, noise: float) -> FloatArray | None:
+    if not block.replicate_share:
+        return None
+    amplitude = math.sqrt(block.replicate_share / REPLICATE_COUNT)
+    factors = REPLICATE_CODE.loadings * REPLICATE_KNOT * block.replicate_norm / amplitude
+    layers = factors[:, None, None] * means.reshape(-1, REPLICATE_COUNT, block.size)
+    return estimate_absence_factors(layers, factors * noise)
 
 
 def _locate_blocks(blocks: Sequence[Block]) -> list[tuple[Block, slice, float]]:

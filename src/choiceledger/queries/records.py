@@ -236,12 +236,14 @@ class JobContext:
         resident_count: the residents who consented and could fund the whole budget.
         noise_inflation: the expected variance of released noise over the variance that a
             charge requires. It exceeds 1 because the noise of colluding nodes does not count.
+        allows_replicates: whether there are enough nodes that replicates expose no small group.
     """
 
     seed: int
     rho_units: int
     resident_count: int
     noise_inflation: float
+    allows_replicates: bool = False
 
 
 @dataclass(frozen=True)
@@ -253,6 +255,7 @@ class StepResult:
         noise_stddev: the standard deviation of the noise in each sum.
         accepted_index: the candidate that the step rule chose; 0 keeps the incumbent.
         remaining_rho_units: the job's budget after this query's charge.
+        offline_count: the eligible residents that the answering nodes left out.
     """
 
     plan: QueryPlan
@@ -261,6 +264,7 @@ class StepResult:
     noise_stddev: float
     accepted_index: int
     remaining_rho_units: int
+    offline_count: int = 0
 
 
 class JobStoppedError(ChoiceLedgerError):
