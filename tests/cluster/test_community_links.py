@@ -72,7 +72,7 @@ def test_local_up_freezes_nodes(start_cluster, tmp_path):
 
 
 def test_frozen_share_is_stationary():
-    schedule = schedule_freezes([str(index) for index in range(2000)], 0.2, random.Random(0))
+    schedule = schedule_freezes({str(index): 0.2 for index in range(2000)}, random.Random(0))
     first, *_, last = (next(schedule) for _ in range(600))
     assert [len(first), len(last)] == pytest.approx([400, 400], rel=0.15)
     assert len(first & last) / len(first) == pytest.approx(0.2 + 0.8 * np.exp(-1.25), abs=0.08)

@@ -1,23 +1,17 @@
 """The local commands, which run a whole consortium on this machine."""
 
-import math
+import time
 from pathlib import Path
 
 import click
 
 from choiceledger.cli.interrupts import interrupt_on_termination
-from choiceledger.cli.options import json_option, print_progress, print_result
+from choiceledger.cli.options import json_option, print_progress, print_result, require_finite
 from choiceledger.simulation.link_profiles import LINK_PROFILES
 
 _cluster_argument = click.argument(
     "directory", metavar="CLUSTER", type=click.Path(file_okay=False, path_type=Path)
 )
-
-
-def _require_finite(_context: click.Context, _option: click.Parameter, value: float) -> float:
-    if not math.isfinite(value):
-        raise click.BadParameter(f"{value} is not a finite number")
-    return value
 
 
 @click.group("local")
@@ -41,21 +35,22 @@ def local_command() -> None:
     "--offline-fraction",
     type=click.FloatRange(0, 1),
     default=0.0,
-    callback=_require_finite,
-    help="The share of residents that is offline in any minute.",
+    callback=require_finite,
+    help="The share of residents that is offline in any minute, of those without an "
+    "offline_probability.",
 )
 @click.option(
     "--revocations-per-hour",
     type=click.FloatRange(min=0),
     default=0.0,
-    callback=_require_finite,
+    callback=require_finite,
     help="The rate at which random residents revoke their consent.",
 )
 @click.option(
     "--frozen-fraction",
     type=click.FloatRange(0, 0.5),
     default=0.0,
-    callback=_require_finite,
+    callback=require_finite,
     help="The share of nodes that is frozen at any time, each for 60 s on average.",
 )
 @click.option(
@@ -143,6 +138,23 @@ def start_command(directory: Path, names: tuple[str, ...], as_json: bool) -> Non
     else:
         started_names = restart_cluster(cluster, print_progress)
     print_result({"started": started_names}, f"Processes started: {len(started_names):,}", as_json)
+
+
+@local_command.command("outage")
+@_cluster_argument
+@click.argument("region")
+@click.option("--seconds", type=click.IntRange(1, 86_400), default=60, show_default=True)
+@json_option
+@interrupt_on_termination()
+def outage_command(directory: Path, region: str, seconds: int, as_json: bool) -> None:
+    """Freeze the nodes of a region in the population's nodes.csv, and then resume them."""
+    from choiceledger.simulation.churn import freeze_region
+    from choiceledger.simulation.cluster import Cluster
+
+    with freeze_region(Cluster.load(directory), region) as names:
+        print_progress(f"Froze {len(names):,} nodes for {seconds:,} s")
+        time.sleep(seconds)
+    print_result({"resumed": names}, f"Nodes resumed: {len(names):,}", as_json)
 
 
 @local_command.command("link")

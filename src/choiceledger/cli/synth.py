@@ -1,12 +1,13 @@
 """The synth command."""
 
 import re
+from dataclasses import replace
 from pathlib import Path
 from typing import Literal
 
 import click
 
-from choiceledger.cli.options import json_option, print_result
+from choiceledger.cli.options import json_option, print_result, require_finite
 
 
 def _parse_node_range(
@@ -42,6 +43,27 @@ def _parse_node_range(
     "[default: the preset's]",
 )
 @click.option(
+    "--offline-fraction",
+    type=click.FloatRange(0, 0.5),
+    default=0.0,
+    callback=require_finite,
+    help="The mean offline_probability. Residents who like transit are offline more often.",
+)
+@click.option(
+    "--neighbourhood-share",
+    type=click.FloatRange(0, 0.5),
+    default=0.0,
+    callback=require_finite,
+    help="The share of the transit constant's variance that lies between nodes.",
+)
+@click.option(
+    "--unreliable-fraction",
+    type=click.FloatRange(0, 0.5),
+    default=0.0,
+    callback=require_finite,
+    help="The share of nodes that are frozen 30% of the time, and whose residents like transit.",
+)
+@click.option(
     "--nodes",
     "node_indices",
     metavar="START:STOP",
@@ -69,16 +91,23 @@ def synth_command(
     resident_count: int | None,
     node_count: int | None,
     largest_node_ratio: int | None,
+    offline_fraction: float,
+    neighbourhood_share: float,
+    unreliable_fraction: float,
     node_indices: range | None,
     file_format: Literal["parquet", "csv"],
     process_count: int | None,
     as_json: bool,
 ) -> None:
     """Write a synthetic population with its model and generating values."""
+    from choiceledger.simulation.absence import AbsenceSpec
     from choiceledger.simulation.populations import PRESETS, resize_population
     from choiceledger.simulation.synth import write_population
 
     spec = resize_population(PRESETS[preset], resident_count, node_count, largest_node_ratio)
+    spec = replace(
+        spec, absence=AbsenceSpec(offline_fraction, neighbourhood_share, unreliable_fraction)
+    )
     trip_count = write_population(
         spec, seed, output_directory, node_indices, file_format, process_count
     )

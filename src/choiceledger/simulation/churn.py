@@ -7,13 +7,14 @@ import contextlib
 import random
 import signal
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import psutil
 
 from choiceledger.runtime import run_periodically, run_process
-from choiceledger.simulation.cluster import Cluster
+from choiceledger.simulation.cluster import CHURN_NAME, Cluster, ClusterError
+from choiceledger.simulation.processes import get_state
 from choiceledger.transport.identity import Role
 
 STEP_MS = 100
@@ -21,31 +22,62 @@ MEAN_FROZEN_MS = 60_000
 
 
 def schedule_freezes(
-    names: Sequence[str], frozen_fraction: float, generator: random.Random
+    probabilities: Mapping[str, float], generator: random.Random
 ) -> Iterator[set[str]]:
     """Yield the frozen nodes of each step. Each node is a stationary two-state Markov chain."""
     resume_probability = STEP_MS / MEAN_FROZEN_MS
-    freeze_probability = resume_probability * frozen_fraction / (1 - frozen_fraction)
-    frozen = {name for name in names if generator.random() < frozen_fraction}
+    freeze_probabilities = {
+        name: resume_probability * probability / (1 - probability)
+        for name, probability in probabilities.items()
+        if 0 < probability < 1
+    }
+    frozen = {name for name in probabilities if generator.random() < probabilities[name]}
     while True:
         yield frozen
         frozen = frozen ^ {
             name
-            for name in names
+            for name, freeze_probability in freeze_probabilities.items()
             if generator.random() < (resume_probability if name in frozen else freeze_probability)
         }
 
 
+@contextlib.contextmanager
+def freeze_region(cluster: Cluster, region: str) -> Iterator[list[str]]:
+    """Yield the names of the region's nodes while they are frozen."""
+    from choiceledger.simulation.absence_files import NODES_FILE_NAME, read_regions
+
+    directory = Path(cluster.workload.population_directory)
+    regions = read_regions(directory, [node.name for node in cluster.select_processes(Role.NODE)])
+    if not (names := [name for name in regions if regions[name] == region.casefold()]):
+        raise ClusterError(
+            f"{directory / NODES_FILE_NAME} puts no node in region {region!r}; "
+            f"its regions are: {', '.join(sorted({*regions.values()})) or 'none'}"
+        )
+    with contextlib.ExitStack() as stack:
+        # The churn process is frozen first, since it would resume some of the nodes.
+        for name in (CHURN_NAME, *names):
+            process = cluster.get_pid_file(name).find_process()
+            if process and get_state(process) != "paused":
+                stack.callback(_send_signal, cluster, name, signal.SIGCONT)
+                _send_signal(cluster, name, signal.SIGSTOP)
+        yield names
+
+
+def _send_signal(cluster: Cluster, name: str, signal_number: int) -> None:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        if process := cluster.get_pid_file(name).find_process():
+            process.send_signal(signal_number)
+
+
 async def _run_churn(cluster: Cluster) -> None:
     names = [node.name for node in cluster.select_processes(Role.NODE)]
-    schedule = schedule_freezes(names, cluster.workload.frozen_fraction, random.Random())
+    probabilities = {name: cluster.workload.get_frozen_probability(name) for name in names}
+    schedule = schedule_freezes(probabilities, random.Random())
     frozen: set[str] = set()
 
     def set_frozen_nodes(expected: set[str]) -> None:
         for name in frozen ^ expected:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                if process := cluster.get_pid_file(name).find_process():
-                    process.send_signal(signal.SIGSTOP if name in expected else signal.SIGCONT)
+            _send_signal(cluster, name, signal.SIGSTOP if name in expected else signal.SIGCONT)
             frozen.symmetric_difference_update([name])
 
     try:

@@ -7,7 +7,7 @@
     credentials/NAME/   each party's credentials, which survive the loss of its data directory
     data/NAME/          each process's data directory
     logs/NAME.log       each process's output
-    run/                pid files, and the counter of each node's last import
+    run/                pid files, and each node's last import counter and offline probabilities
 
 To spread a cluster over machines, create it with their addresses, copy the directory to each,
 and pass `launcher.start_processes` the names that run there.
@@ -76,7 +76,10 @@ class ProcessSpec(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Workload(msgspec.Struct, frozen=True):
-    """The simulated residents and nodes, and their behaviour."""
+    """The simulated residents and nodes, and their behaviour.
+
+    frozen_probabilities replace frozen_fraction for the nodes that they name.
+    """
 
     population_directory: str
     resident_count: int
@@ -84,6 +87,10 @@ class Workload(msgspec.Struct, frozen=True):
     revocations_per_hour: float = 0.0
     frozen_fraction: float = 0.0
     link_profile: str = "loopback"
+    frozen_probabilities: dict[str, float] = {}
+
+    def get_frozen_probability(self, name: str) -> float:
+        return self.frozen_probabilities.get(name, self.frozen_fraction)
 
 
 class _Manifest(msgspec.Struct, frozen=True):
@@ -132,6 +139,9 @@ class Cluster:
 
     def get_import_counter_path(self, name: str) -> Path:
         return self.directory / "run" / f"{name}.import-counter"
+
+    def get_offline_probabilities_path(self, name: str) -> Path:
+        return self.directory / "run" / f"{name}.offline-probabilities.npy"
 
     def register_ports(self) -> None:
         """Keep new clusters off this one's loopback ports for as long as its manifest exists."""

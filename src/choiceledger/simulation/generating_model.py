@@ -26,8 +26,16 @@ class Coefficient:
     scale: float = 0.0
     distribution: Literal["normal", "lognormal", "negative_lognormal"] | None = None
 
-    def draw_values(self, generator: np.random.Generator, count: int) -> NDArray[np.float64]:
-        latent = generator.normal(self.location, self.scale, count)
+    def draw_values(
+        self,
+        generator: np.random.Generator,
+        count: int,
+        deviations: NDArray[np.float64] | None = None,
+    ) -> NDArray[np.float64]:
+        """deviations, if given, replace the standard normal draws."""
+        if deviations is None:
+            deviations = generator.standard_normal(count)
+        latent = self.location + self.scale * deviations
         if self.distribution == "lognormal":
             return np.exp(latent)
         return -np.exp(latent) if self.distribution == "negative_lognormal" else latent
@@ -97,12 +105,21 @@ class GeneratingModel:
         return values
 
     def simulate_trips(
-        self, generator: np.random.Generator, trip_counts: NDArray[np.int64]
+        self,
+        generator: np.random.Generator,
+        trip_counts: NDArray[np.int64],
+        deviations: Columns | None = None,
     ) -> Columns:
-        """Return the columns of every resident's trips; the choice indexes `alternatives`."""
+        """Return the columns of every resident's trips; the choice indexes `alternatives`.
+
+        deviations holds each resident's standardized value of some of the random coefficients.
+        """
+        count, deviations = len(trip_counts), deviations or {}
         columns = self.draw_columns(generator, trip_counts)
         values: dict[str, float | NDArray[np.float64]] = {
-            name: np.repeat(coefficient.draw_values(generator, len(trip_counts)), trip_counts)
+            name: np.repeat(
+                coefficient.draw_values(generator, count, deviations.get(name)), trip_counts
+            )
             if coefficient.distribution
             else coefficient.location
             for name, coefficient in self.coefficients.items()

@@ -62,6 +62,7 @@ def launch_cluster(
 
     A failure leaves no process and, apart from the logs, no file.
     """
+    from choiceledger.simulation.absence_files import read_frozen_probabilities
     from choiceledger.simulation.population_files import read_population
 
     nodes = read_population(population_directory)
@@ -73,6 +74,7 @@ def launch_cluster(
         revocations_per_hour,
         frozen_fraction,
         link_profile,
+        read_frozen_probabilities(population_directory, [node.name for node in nodes]),
     )
     directory.mkdir(parents=True, exist_ok=True)
     with lock_directory(directory), contextlib.ExitStack() as rollback:
@@ -143,7 +145,7 @@ def start_agents(cluster: Cluster) -> None:
     with _lock_cluster(cluster):
         if cluster.workload.revocations_per_hour:
             _start_program(cluster, AGENT_NAME, "agents")
-        if cluster.workload.frozen_fraction:
+        if cluster.workload.frozen_fraction or cluster.workload.frozen_probabilities:
             _start_program(cluster, CHURN_NAME, "churn")
 
 

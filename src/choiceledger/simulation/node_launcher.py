@@ -10,6 +10,8 @@ import os
 import sys
 from pathlib import Path
 
+import numpy as np
+
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.node.process import run_node
 from choiceledger.node.warm_up import preload_node
@@ -41,9 +43,10 @@ def _run_forked_node(cluster: Cluster, name: str, relay_addresses: list[str]) ->
         os.dup2(log.fileno(), sys.stdout.fileno())
         os.dup2(log.fileno(), sys.stderr.fileno())
     os.nice(_NODE_NICENESS)
-    offline_fraction = cluster.workload.offline_fraction
-    presence = PresenceModel(offline_fraction).sample_presence if offline_fraction else None
-    run_process(run_node(cluster.get_data_directory(name), relay_addresses, presence))
+    path = cluster.get_offline_probabilities_path(name)
+    probabilities = np.load(path) if path.exists() else ()
+    model = PresenceModel(cluster.workload.offline_fraction, offline_probabilities=probabilities)
+    run_process(run_node(cluster.get_data_directory(name), relay_addresses, model.sample_presence))
 
 
 def _list_relay_addresses(cluster: Cluster, node_index: int) -> list[str]:

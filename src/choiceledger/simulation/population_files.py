@@ -7,6 +7,8 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import numpy as np
+
 from choiceledger.dictionary.files import DICTIONARY_FILE_NAME, format_dictionary, read_dictionary
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.node.importer import import_diaries
@@ -15,10 +17,13 @@ from choiceledger.node.inputs.mapping import DiaryMapping, read_mapping
 from choiceledger.node.inputs.plausibility import check_plausibility
 from choiceledger.node.inputs.profiles import FileProfile
 from choiceledger.node.inputs.settings import create_settings
+from choiceledger.node.presence import PRESENCE_FILE_NAME, write_presence
 from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import DiaryStore, StoreError
 from choiceledger.node.tables import profile_file, read_residents
+from choiceledger.simulation.absence_files import read_offline_probabilities
 from choiceledger.simulation.cluster import Cluster, ClusterError
+from choiceledger.simulation.presence import PresenceModel
 from choiceledger.simulation.process_pool import map_in_processes
 from choiceledger.simulation.resident_keys import derive_resident_seed
 from choiceledger.transport.files import write_file_atomically
@@ -34,6 +39,7 @@ class NodeInput:
     name: str
     diary_path: Path
     residents: list[ResidentRow] = field(default_factory=list)
+    offline_probabilities: dict[str, float] = field(default_factory=dict)
 
 
 def read_population(directory: Path) -> list[NodeInput]:
@@ -41,6 +47,7 @@ def read_population(directory: Path) -> list[NodeInput]:
     nodes = _find_diaries(directory / "diaries")
     residents_path = directory / "residents.csv"
     resident_ids: set[str] = set()
+    probabilities = read_offline_probabilities(directory)
     for resident in read_residents(residents_path):
         description = f"{residents_path}: resident {resident.resident_id!r}"
         if resident.node is None:
@@ -53,7 +60,10 @@ def read_population(directory: Path) -> list[NodeInput]:
         if resident.resident_id in resident_ids:
             raise ClusterError(f"{description} is listed twice")
         resident_ids.add(resident.resident_id)
-        nodes[resident.node.casefold()].residents.append(resident)
+        node = nodes[resident.node.casefold()]
+        node.residents.append(resident)
+        if resident.resident_id in probabilities:
+            node.offline_probabilities[resident.resident_id] = probabilities[resident.resident_id]
     return list(nodes.values())
 
 
@@ -108,6 +118,27 @@ def import_nodes(cluster: Cluster, population: Sequence[NodeInput], names: Colle
             [cluster.get_import_counter_path(node.name) for node in nodes],
             process_count=_count_processes(nodes),
         )
+    frozen_count = sum(
+        len(node.residents) * cluster.workload.get_frozen_probability(node.name)
+        for node in population
+    )
+    mean_probability = frozen_count / max(sum(len(node.residents) for node in population), 1)
+    for node in nodes:
+        if node.offline_probabilities or cluster.workload.offline_fraction or mean_probability:
+            _prepare_presence(cluster, node, mean_probability)
+
+
+def _prepare_presence(cluster: Cluster, node: NodeInput, mean_frozen_probability: float) -> None:
+    """Write the input of the node's presence model and, if the node has none, a past of it."""
+    directory, workload = cluster.get_data_directory(node.name), cluster.workload
+    resident_ids = [each.resident_id for each in DiaryStore(directory).load_snapshot().residents]
+    probabilities = [node.offline_probabilities.get(each, np.nan) for each in resident_ids]
+    np.save(cluster.get_offline_probabilities_path(node.name), probabilities)
+    if not (path := directory / PRESENCE_FILE_NAME).exists():
+        model = PresenceModel(workload.offline_fraction, offline_probabilities=probabilities)
+        frozen_probability = workload.get_frozen_probability(node.name)
+        record = model.simulate_history(resident_ids, frozen_probability, mean_frozen_probability)
+        write_presence(path, record)
 
 
 def _count_processes(nodes: Sequence[NodeInput]) -> int:

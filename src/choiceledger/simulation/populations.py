@@ -3,7 +3,7 @@
 import functools
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from statistics import NormalDist
 
 import numpy as np
@@ -11,7 +11,13 @@ from numpy.typing import NDArray
 
 from choiceledger.model.diaries import Diaries
 from choiceledger.node.residents import ResidentRow
-from choiceledger.simulation.generating_model import CHOICE_COLUMN, GeneratingModel
+from choiceledger.simulation.absence import (
+    DIFFERING_COEFFICIENT,
+    AbsenceSpec,
+    compute_offline_probabilities,
+    draw_deviations,
+)
+from choiceledger.simulation.generating_model import CHOICE_COLUMN, Columns, GeneratingModel
 from choiceledger.simulation.phone_model import PHONE_MODEL
 from choiceledger.simulation.travel_models import CITY_MODEL, TOWN_MODEL
 
@@ -39,6 +45,7 @@ class PopulationSpec:
         trip_count_sigma: the log-scale standard deviation of trips per resident.
         largest_node_ratio: residents of the largest node over the mean; node sizes are lognormal.
         trip_count_overrides: (share of residents, their exact number of trips) pairs.
+        absence: how the residents and nodes that are absent differ from the others.
     """
 
     model: GeneratingModel
@@ -49,6 +56,7 @@ class PopulationSpec:
     trip_count_sigma: float = 0.8
     largest_node_ratio: float = 4.0
     trip_count_overrides: tuple[tuple[float, int], ...] = ()
+    absence: AbsenceSpec = field(default_factory=AbsenceSpec)
 
     @property
     def model_text(self) -> str:
@@ -119,11 +127,28 @@ def generate_node(
     """Return one node's residents and their diaries, in the same order."""
     node_offsets, all_trip_counts = draw_layout(spec, seed)
     trip_counts = all_trip_counts[node_offsets[node_index] : node_offsets[node_index + 1]]
-    columns = spec.model.simulate_trips(np.random.default_rng([seed, 2, node_index]), trip_counts)
+    deviations: Columns = {}
+    if spec.absence != AbsenceSpec():
+        deviations[DIFFERING_COEFFICIENT] = _draw_node_deviations(spec, seed, node_index)
+    generator = np.random.default_rng([seed, 2, node_index])
+    columns = spec.model.simulate_trips(generator, trip_counts, deviations)
     modes = tuple(alternative.name for alternative in spec.model.alternatives)
     labels = {CHOICE_COLUMN: modes, **spec.model.labels}
     diaries = Diaries(np.cumulative_sum(trip_counts, include_initial=True), columns, labels)
     return generate_residents(spec, seed, node_index), diaries
+
+
+def generate_offline_probabilities(
+    spec: PopulationSpec, seed: int, node_index: int
+) -> NDArray[np.float64]:
+    return compute_offline_probabilities(
+        spec.absence, _draw_node_deviations(spec, seed, node_index)
+    )
+
+
+def _draw_node_deviations(spec: PopulationSpec, seed: int, node_index: int) -> NDArray[np.float64]:
+    resident_count = np.diff(draw_layout(spec, seed)[0])[node_index]
+    return draw_deviations(spec.absence, seed, spec.node_count, node_index, resident_count)
 
 
 def generate_population(spec: PopulationSpec, seed: int) -> tuple[list[ResidentRow], Diaries]:

@@ -15,12 +15,15 @@ from choiceledger.dictionary.files import DICTIONARY_FILE_NAME, format_dictionar
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.node.residents import format_csv
 from choiceledger.simulation import phone_files
+from choiceledger.simulation.absence import REGIONS, draw_node_traits
+from choiceledger.simulation.absence_files import NODES_FILE_NAME
 from choiceledger.simulation.dictionaries import create_preset_dictionary
 from choiceledger.simulation.phone_model import draw_phone_columns
 from choiceledger.simulation.populations import (
     PopulationSpec,
     format_node_name,
     generate_node,
+    generate_offline_probabilities,
     generate_residents,
 )
 from choiceledger.simulation.process_pool import map_in_processes
@@ -77,6 +80,9 @@ def write_population(
         (output_directory / DICTIONARY_FILE_NAME).write_text(format_dictionary(dictionary), "utf-8")
     (output_directory / "model.toml").write_text(spec.model_text, "utf-8")
     (output_directory / "truth.json").write_text(json.dumps(spec.truth, indent=2) + "\n", "utf-8")
+    (output_directory / NODES_FILE_NAME).write_text(
+        _format_nodes(spec, seed, node_indices), "utf-8"
+    )
     residents_text = _format_residents(spec, seed, node_indices)
     write_file_atomically(output_directory / "residents.csv", residents_text.encode(), 0o666)
     return sum(trip_counts)
@@ -129,9 +135,25 @@ def _write_table(table: pa.Table, path: Path) -> None:
 
 
 def _format_residents(spec: PopulationSpec, seed: int, node_indices: range) -> str:
+    header = ["resident_id", "node", "purposes", "epsilon_allowance"]
+    if spec.absence.offline_fraction:
+        header.append("offline_probability")
     rows = (
-        (row.resident_id, row.node, ";".join(row.purposes), row.epsilon_allowance)
+        (row.resident_id, row.node, ";".join(row.purposes), row.epsilon_allowance, probability)
         for node_index in node_indices
-        for row in generate_residents(spec, seed, node_index)
+        for row, probability in zip(
+            generate_residents(spec, seed, node_index),
+            generate_offline_probabilities(spec, seed, node_index).round(4).tolist(),
+            strict=True,
+        )
     )
-    return format_csv(("resident_id", "node", "purposes", "epsilon_allowance"), rows)
+    return format_csv(header, (row[: len(header)] for row in rows))
+
+
+def _format_nodes(spec: PopulationSpec, seed: int, node_indices: range) -> str:
+    _, probabilities, regions = draw_node_traits(spec.absence, seed, spec.node_count)
+    rows = (
+        (format_node_name(index), REGIONS[regions[index]], float(probabilities[index]) or "")
+        for index in node_indices
+    )
+    return format_csv(("node", "region", "frozen_probability"), rows)
