@@ -90,11 +90,7 @@ def evaluate_batch(table: TripTable, batch: Batch) -> None:
     They are zeros without usable trips, or if any is not finite.
     """
     arena = create_arena(_bound_vector_count(table, batch))
-    try:
-        evaluate_packs(table, batch, arena)
-    except OSError:
-        # Numba could not save its cache, as on a full disk, but has kept the compiled code.
-        evaluate_packs(table, batch, arena)
+    evaluate_packs(table, batch, arena)
 
 
 def _bound_vector_count(table: TripTable, batch: Batch) -> int:

@@ -14,7 +14,6 @@ from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.stats import qmc
 
 from choiceledger.model.kernel.arrays import (
     Arena,
@@ -49,7 +48,7 @@ from choiceledger.model.kernel.simd import (
     sum_lane_groups,
     xor_bits,
 )
-from choiceledger.model.specification import MAX_RANDOM_COUNT
+from choiceledger.model.sobol import BIT_COUNT, create_sobol_generators
 
 MAX_DRAW_COUNT = 4096
 _MANTISSA_RANGE = 2**23
@@ -84,9 +83,8 @@ def _create_sobol_bases() -> NDArray[np.uint32]:
     """
     bases = []
     for seed in range(_SCRAMBLE_COUNT):
-        points = qmc.Sobol(MAX_RANDOM_COUNT + 1, seed=seed).random(MAX_DRAW_COUNT)
-        bits = (points * _MANTISSA_RANGE).astype(np.uint32)
-        basis = bits[2 ** np.arange(MAX_DRAW_COUNT.bit_length() - 1)] ^ bits[0]
+        generators = create_sobol_generators(seed)[: MAX_DRAW_COUNT.bit_length() - 1]
+        basis = generators // (2**BIT_COUNT // _MANTISSA_RANGE)
         # One more linear scramble turns point 1 into the reflection u -> 1 - u.
         bases.append(basis ^ basis // (_MANTISSA_RANGE // 2) * (basis[0] ^ (_MANTISSA_RANGE - 1)))
     return np.array(bases)
