@@ -1,15 +1,19 @@
 """Takes the one-time costs of scoring before the first job, whose padding would multiply them."""
 
 import functools
+import os
+import sys
 
 import numpy as np
 
 from choiceledger.analysis.registry import create_planner
 from choiceledger.analysis.resident_vectors import create_vector_source, warm_up
+from choiceledger.node.host import release_compiler_pages, release_freed_memory
 from choiceledger.node.padding import sum_vectors
 from choiceledger.node.store import StoredColumn, create_diaries
 from choiceledger.privacy.noise import MINIMUM_SCALE, sample_noise
 from choiceledger.queries.records import FitTask, JobContext
+from choiceledger.runtime import isolate_forked_child
 
 _TASK = FitTask("""
 choice = "x"
@@ -18,25 +22,38 @@ alternatives.first = { code = 1, utility = "a + b * x", available = "x > 0" }
 alternatives.second = { code = 2, utility = "b * log(x) / 2" }
 """)
 _CONTEXT = JobContext(seed=0, rho_units=10**9, resident_count=1000, noise_inflation=1.0)
-# The arrays of a 40-parameter fit, on a node of 30,000 trips.
-_HEAP_BYTES = 10 * 2**20
 
 
 @functools.cache
 def preload_node() -> None:
-    """Load the kernels and the noise sampler. A parent process calls this before it forks nodes."""
+    """Load the kernels and the noise sampler. It forks, so call it before any thread starts."""
+    _fill_kernel_cache()
+    warm_up()
+    release_compiler_pages()
     sample_noise(MINIMUM_SCALE, 1)
     _score_sample()
+    release_freed_memory()
+
+
+def _fill_kernel_cache() -> None:
+    """Compile in a child, since the compiler keeps 130 MiB. If that fails, the caller compiles."""
+    if sys.platform != "linux":
+        return
+    if (process_id := os.fork()) == 0:
+        try:
+            isolate_forked_child()
+            warm_up()
+        finally:
+            os._exit(0)
+    os.waitpid(process_id, 0)
 
 
 def warm_up_thread() -> None:
     """Take the page faults of the calling thread's heap, and of copy-on-write after a fork."""
     _score_sample()
-    np.ones(_HEAP_BYTES, np.uint8)
 
 
 def _score_sample() -> None:
-    warm_up()
     diaries = create_diaries([2], [StoredColumn("x", "number")], lambda _: np.array([1.0, 2.0]))
     source = create_vector_source(_TASK, diaries, np.random.default_rng())
     plan = create_planner(_TASK, _CONTEXT).propose_query(_CONTEXT.rho_units)
