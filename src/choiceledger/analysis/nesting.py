@@ -7,7 +7,7 @@ alternative, rescaled units, or a term that is split at a threshold. No diary is
 from collections import defaultdict
 
 import numpy as np
-from scipy import linalg
+import scipy
 
 from choiceledger.analysis.models import iterate_leaves
 from choiceledger.model.columns import ColumnReader
@@ -64,7 +64,7 @@ def _restrict_locations(
     errors = np.linalg.norm(large_free / scales @ mapping - required, axis=0)
     if (errors > _TOLERANCE * np.maximum(np.linalg.norm(required, axis=0), 1)).any():
         return None
-    rows = linalg.null_space(mapping[:, :-1].T, _TOLERANCE).T
+    rows = scipy.linalg.null_space(mapping[:, :-1].T, _TOLERANCE).T
     coefficients = [item for item in larger.coefficients if not item.location.is_fixed]
     indexes = [larger.parameters.index(item.location) for item in coefficients]
     signs = [item.exponential_sign for item in coefficients]

@@ -12,7 +12,7 @@ from collections.abc import Sequence
 
 import msgspec
 import numpy as np
-from scipy import linalg
+import scipy
 
 from choiceledger.analysis import bounds, rows
 from choiceledger.analysis.handlers import Answer, Flags, Query, QuerySequence
@@ -46,7 +46,7 @@ class ScoreTests:
     def __init__(self, covariance_root: FloatArray, names: Sequence[str]) -> None:
         self._covariance_root, self._size = covariance_root, len(covariance_root)
         self._names = list(names)
-        self._probes = linalg.block_diag(covariance_root, np.zeros((len(names), 0)))
+        self._probes = scipy.linalg.block_diag(covariance_root, np.zeros((len(names), 0)))
         # Nodes divide the scores by these, so that no candidate takes most of the clip bound.
         self._score_scales = np.ones(len(names))
         # The part of the fit's errors that the noise in the Hessian leaves in each score.
@@ -90,7 +90,7 @@ class ScoreTests:
         self._score_scales = self._score_scales[is_detected]
         candidates = np.eye(len(variances))[:, is_detected] / np.sqrt(variances)[is_detected]
         base = self._probes[: self._size] / math.sqrt(trace or 1)
-        self._probes = linalg.block_diag(base, candidates)
+        self._probes = scipy.linalg.block_diag(base, candidates)
         self._first_steps = candidates.sum(axis=0)
 
     def _record_hessian(self, answer: Answer) -> bool:
@@ -109,7 +109,7 @@ class ScoreTests:
         whitening = eigenvectors / np.sqrt(np.maximum(eigenvalues, floor)) @ eigenvectors.T
         loadings, diagonal = hessian[size:, :size] @ whitening, np.diag(hessian)[size:]
         information = np.maximum(diagonal - np.square(loadings).sum(axis=1), floor)
-        transform = linalg.block_diag(whitening, np.eye(len(self._names)))
+        transform = scipy.linalg.block_diag(whitening, np.eye(len(self._names)))
         transform[:size, size:] = -whitening @ loadings.T
         transform[:, size:] /= np.sqrt(information)
         fit_error = np.linalg.norm(
