@@ -8,14 +8,15 @@ import pytest
 
 ROOT = Path(__file__).parents[1]
 SOURCE = ROOT / "src" / "choiceledger"
-ESTIMATION = {"errors", "fixed_costs", "model", "privacy", "queries"}
+ESTIMATION = {"errors", "fixed_costs", "model", "privacy", "queries", "transactions"}
 LIBRARIES = ESTIMATION | {"dictionary", "fit", "analysis", "consensus", "transport", "ledger"}
 SERVERS = LIBRARIES | {"protocol", "runtime"}
 CLIENTS = LIBRARIES | {"api", "consortium"}
 ALLOWED_IMPORTS = {
     "errors": set(),
     "fixed_costs": set(),
-    "model": {"errors", "fixed_costs"},
+    "transactions": set(),
+    "model": {"errors", "fixed_costs", "transactions"},
     "privacy": {"errors"},
     "consensus": {"errors"},
     "queries": {"errors", "fixed_costs", "privacy"},

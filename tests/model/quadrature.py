@@ -16,7 +16,7 @@ GRID_RADIUS = 8.0
 
 def expand_by_quadrature(model, diaries, centre, point_counts) -> Expansion:
     """Expand along the parameter axes. point_counts is by random coefficient, normal ones first."""
-    compute = _create_integrator(model, diaries, centre, point_counts)
+    compute = create_integrator(model, diaries, centre, point_counts)
     sizes = 1e-3 * np.abs(centre)
     terms = build_terms(model)
     for index, deviation in enumerate(terms.expand_parameters(centre)[1]):
@@ -33,10 +33,10 @@ def expand_by_quadrature(model, diaries, centre, point_counts) -> Expansion:
 
 
 def compute_log_likelihoods(model, diaries, parameters, point_counts):
-    return _create_integrator(model, diaries, parameters, point_counts)(parameters)
+    return create_integrator(model, diaries, parameters, point_counts)(parameters)
 
 
-def _create_integrator(model, diaries, centre, point_counts):
+def create_integrator(model, diaries, centre, point_counts):
     terms, design = build_terms(model), build_design(model, diaries)
     random_count, signs = terms.random_count, terms.exponential_signs
     attributes = np.zeros((diaries.trip_count, len(design.available), terms.coefficient_count))

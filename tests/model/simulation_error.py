@@ -14,7 +14,7 @@ from choiceledger.model.likelihood import MAX_DRAW_COUNT, Expansion, LikelihoodE
 from choiceledger.model.specification import Model, parse_model
 from choiceledger.simulation.populations import PRESETS, generate_population
 from tests.model.oracle import Problem, Taste
-from tests.model.quadrature import expand_by_quadrature
+from tests.model.quadrature import create_integrator, expand_by_quadrature
 from tests.model.surveys import DATA_DIRECTORY, SURVEY_OPTIMA
 
 RESIDENT_COUNT = 400_000
@@ -32,6 +32,7 @@ class Case:
     diaries: Diaries
     centre: np.ndarray
     point_counts: tuple[int, ...] | None
+    reference_call_count: int = 1  # More if the default is already near MAX_DRAW_COUNT.
 
 
 @dataclass(frozen=True)
@@ -113,17 +114,17 @@ def load_swissmetro_lognormal_case() -> Case:
     return Case(parse_model(text), survey.read_diaries(), centre, (61, 151))
 
 
-def load_london_case(resident_count=1500) -> Case:
+def load_london_case() -> Case:
     directory = DATA_DIRECTORY / "london"
     if not directory.exists():
         pytest.skip(f"{directory} does not exist")
     model = parse_model((directory / "lognormal.toml").read_text())
     optimum = json.loads((directory / "optima.json").read_text())["lognormal"]
     table = pd.read_csv(directory / "trips.csv.gz").sort_values("household_id", kind="stable")
-    offsets = np.append(0, table.groupby("household_id").size().cumsum())[: resident_count + 1]
-    columns = {name: table[name].to_numpy(float)[: offsets[-1]] for name in table}
+    offsets = np.append(0, table.groupby("household_id").size().cumsum())
+    columns = {name: table[name].to_numpy(float) for name in table}
     centre = np.array([optimum[name][0] for name in model.parameter_names])
-    return Case(model, Diaries(offsets, columns), centre, None)
+    return Case(model, Diaries(offsets, columns), centre, None, reference_call_count=8)
 
 
 _WIDE_CONSTANTS = dict.fromkeys(("asc_transit", "asc_walk"), "normal"), [-0.06, -0.3, -1, 8, 1, 4]
@@ -165,7 +166,11 @@ def compute_reference(case: Case) -> Expansion:
     evaluator = LikelihoodEvaluator(case.model, case.diaries, np.random.default_rng(1))
     candidates = np.vstack([case.centre, case.centre + np.eye(len(case.centre))])
     rows = np.arange(case.diaries.resident_count)
-    return evaluator.expand_log_likelihoods(candidates, rows, MAX_DRAW_COUNT)
+    results = [
+        vars(evaluator.expand_log_likelihoods(candidates, rows, MAX_DRAW_COUNT)).values()
+        for _ in range(case.reference_call_count)
+    ]
+    return Expansion(*(np.mean(values, axis=0) for values in zip(*results, strict=True)))
 
 
 def expand_by_differences(evaluator, centre, axes, rows, draw_count=16) -> Expansion:
@@ -238,3 +243,26 @@ def measure_errors(
             compute_standard_errors(mean_hessian, np.vstack(scores)) / standard_errors - 1
         ).max(),
     )
+
+
+def measure_probe_errors(case: Case, repeat_count: int, length: float) -> tuple[float, float]:
+    """Return the mean error of a difference, and its standard error, both over length.
+
+    Each is the root mean square over 16 random probes of that whitened length.
+    """
+    hessian = compute_reference(case).negative_hessians.mean(axis=0, dtype=float)
+    steps = np.random.default_rng(0).normal(size=(16, len(hessian)))
+    steps *= length / np.linalg.norm(steps, axis=1, keepdims=True)
+    probes = case.centre + steps @ np.linalg.inv(np.linalg.cholesky(hessian))
+    candidates, rows = np.vstack([case.centre, probes]), np.arange(case.diaries.resident_count)
+    integrate = create_integrator(case.model, case.diaries, case.centre, case.point_counts)
+    expected = np.array([integrate(candidate).mean() for candidate in candidates])
+    evaluator = LikelihoodEvaluator(case.model, case.diaries, np.random.default_rng(0))
+    means = [
+        evaluator.score_candidates(candidates, rows, 16, [0] * 17).differences.mean(axis=0)
+        for _ in range(repeat_count)
+    ]
+    errors = (means - (expected - expected[0]))[:, 1:] / length
+    return np.mean(errors.mean(axis=0) ** 2) ** 0.5, np.mean(
+        errors.var(axis=0) / repeat_count
+    ) ** 0.5

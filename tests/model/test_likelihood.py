@@ -14,6 +14,7 @@ from choiceledger.model.kernel.arrays import create_arena
 from choiceledger.model.kernel.simd import HAS_AVX512
 from choiceledger.model.likelihood import LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
+from choiceledger.transactions import Transaction
 from tests.model.oracle import Problem, Taste
 from tests.model.quadrature import expand_by_quadrature
 from tests.model.surveys import SURVEY_MODELS
@@ -135,8 +136,11 @@ def test_shifts_do_not_depend_on_the_division_into_batches(monkeypatch):
     )
     for division in ([[0, 1], [2, 3]], [[0, 2], [1, 3]]):
         evaluator = create_evaluator(problem)
-        for rows in 2 * division:
-            evaluator.compute_scores(candidates, rows)
+        for transaction in (Transaction(), Transaction()):
+            with transaction.collect_updates():
+                for rows in division:
+                    evaluator.compute_scores(candidates, rows)
+            transaction.commit_updates()
     assert shifts == 2 * [shifts[0], shifts[0], shifts[2], shifts[2]]
     assert shifts[0] != shifts[2]
 

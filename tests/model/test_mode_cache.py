@@ -12,7 +12,7 @@ def create_cache(axes):
     cache = ModeCache(resident_count=2, random_count=1, parameter_count=2)
     cache.set_axes(np.array(axes, float))
     assert not cache.find_starts(CANDIDATES, ROWS)[1].any()
-    cache.store_modes(ROWS, MODES)
+    cache.store_modes(CANDIDATES, ROWS, MODES)
     return cache
 
 
@@ -25,8 +25,7 @@ def test_candidate_starts_at_the_mode_of_a_near_one_in_whitened_units():
 
 def test_mode_of_an_absent_resident_expires_as_small_moves_add_up():
     cache = create_cache(np.eye(2))
-    cache.find_starts(np.array([[0.04, 0]]), ROWS[:1])
-    cache.store_modes(ROWS[:1], MODES[:1, :1])
+    cache.store_modes(np.array([[0.04, 0]]), ROWS[:1], MODES[:1, :1])
     assert cache.find_starts(np.array([[0.08, 0]]), ROWS)[1].tolist() == [[True], [False]]
 
 

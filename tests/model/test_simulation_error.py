@@ -7,7 +7,12 @@ from choiceledger.model.likelihood import PROBE_LENGTH, LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
 from tests.model.oracle import Problem, Taste
 from tests.model.quadrature import compute_log_likelihoods, expand_by_quadrature
-from tests.model.simulation_error import CASES, measure_errors
+from tests.model.simulation_error import (
+    CASES,
+    create_synthetic_case,
+    measure_errors,
+    measure_probe_errors,
+)
 
 
 @pytest.mark.parametrize("name", CASES)
@@ -17,6 +22,15 @@ def test_simulation_error_is_small_beside_sampling_error(name):
     assert errors.variance < 0.03
     assert errors.hessian_error < 0.03
     assert errors.standard_error_error < 0.03
+
+
+@pytest.mark.parametrize("length", [0.001, 0.1])
+def test_probes_have_no_systematic_error(length):
+    tastes = [Taste(-0.6), Taste(0.5, 0.8), Taste(-0.7, 0.5, "negative_lognormal")]
+    case = create_synthetic_case(tastes, [3, 12] * 128, (41, 41))
+    error, standard_error = measure_probe_errors(case, 500, length)
+    assert standard_error < 5e-4
+    assert error < 1e-4 + 2 * standard_error
 
 
 @pytest.mark.parametrize("distribution", ["normal", "negative_lognormal"])

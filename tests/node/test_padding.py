@@ -7,6 +7,7 @@ import pytest
 
 from choiceledger import fixed_costs
 from choiceledger.model.diaries import Diaries
+from choiceledger.model.likelihood import LikelihoodEvaluator
 from choiceledger.node import padding
 from choiceledger.node.capacity import (
     MAX_DIARY_TRIP_COUNT,
@@ -17,6 +18,7 @@ from choiceledger.node.capacity import (
 from choiceledger.node.padding import PaddedSource
 from choiceledger.privacy.clipping import sum_clipped_vectors
 from choiceledger.queries.records import MAX_WORD_COUNT, QueryPlan
+from tests.model.oracle import Problem, Taste
 
 SECONDS_PER_TRIP = 2.0**-20
 
@@ -153,3 +155,35 @@ def test_slices_and_batches_add_up_to_the_whole_sum_in_bounded_memory(clock):
     assert 8 * max(batch_sizes) * plan.word_count <= 8 * 2**20
     expected = sum_clipped_vectors(compute_vectors(plan, rows), plan.clip_norm)
     np.testing.assert_array_equal(total, expected)
+
+
+@pytest.mark.parametrize("is_first_query_complete", [False, True])
+def test_one_diarys_length_changes_no_other_vector_after_dropped_queries(
+    clock, is_first_query_complete
+):
+    problem = Problem([Taste(0.5, 0.8), Taste(-0.7, 0.5, "lognormal")], [*range(2, 31), 40])
+    candidates, rows = problem.truth + 0.01 * np.eye(5, 4, -1), np.arange(30)
+
+    def compute_last_vectors(trip_count):
+        offsets = np.append(problem.offsets[:-1], problem.offsets[-2] + trip_count)
+        columns = {name: values[: offsets[-1]] for name, values in problem.diaries.columns.items()}
+        vectors = {}
+
+        def create_source(diaries):
+            evaluator = LikelihoodEvaluator(problem.model, diaries, np.random.default_rng(0))
+
+            def compute_vectors(_plan, rows):
+                values = evaluator.score_candidates(candidates, rows, 16, [0] * 5).differences
+                vectors.update(zip(rows, values, strict=True))
+                return values
+
+            return SimpleNamespace(compute_vectors=compute_vectors)
+
+        source = PaddedSource(create_source, Diaries(offsets, columns), 3 * MINIMUM_TRIP_CAPACITY)
+        if is_first_query_complete:
+            sum(source.sum_slices(create_plan(5), rows[:2]))
+        next(source.sum_slices(create_plan(5), rows))
+        sum(source.sum_slices(create_plan(5), rows))
+        return [vectors[row] for row in rows[:-1]]
+
+    np.testing.assert_array_equal(compute_last_vectors(1), compute_last_vectors(40))

@@ -117,7 +117,7 @@ def test_stopped_shard_does_not_outlive_a_killed_node():
     wait_until(lambda: get_state(shard) == "stopped")
 
 
-def test_only_the_first_query_of_a_shape_is_completed_after_it_was_superseded():
+def test_superseded_query_is_not_completed():
     computed_rows = []
 
     def record_rows(_plan, rows, _weighting):
@@ -130,4 +130,4 @@ def test_only_the_first_query_of_a_shape_is_completed_after_it_was_superseded():
     assert sum(summers.sum_slices(create_task([4]))) == 4
     next(summers.sum_slices(create_task([5, 6])))
     assert sum(summers.sum_slices(create_task([7]))) == 7
-    assert computed_rows == [1, 2, 3, 4, 5, 7]
+    assert computed_rows == [1, 4, 5, 7]

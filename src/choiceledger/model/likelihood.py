@@ -25,6 +25,7 @@ from choiceledger.model.kernel.simd import LANE_COUNT
 from choiceledger.model.mode_cache import ModeCache
 from choiceledger.model.specification import parse_model
 from choiceledger.model.structure import Model
+from choiceledger.transactions import defer_update
 
 MAX_CANDIDATE_COUNT = 64
 # The root of a probe's mean d'(-H)d per resident. An expansion is exact at any length; this one is
@@ -40,10 +41,15 @@ _LONG_TRIP_COUNT = 128
 # sum of the lognormal variances or the ratio of a normal constant's variance to the logistic one.
 _MAX_WIDTH_FACTOR = 8
 _LOGISTIC_VARIANCE = np.pi**2 / 3
+# Above this sigma of a lognormal coefficient, Newton's method searches for a second mode.
+_MAX_UNIMODAL_SIGMA = 1.0
+_SECOND_ITERATION_COUNT = 16
 # More random coefficients than this double the draws.
 _MAX_LOW_DIMENSION = 6
 # Probes are evaluated at one in this many of their anchor's draws.
 _SUBSAMPLE_DIVISOR = 4
+# If the draws are multiplied by more than this, the subsample grows as the factor's square root.
+_MAX_FACTOR_WITHOUT_GROWTH = 2
 # Passes that bring a resident's retained point to the posterior before its first use.
 _WARM_UP_PASS_COUNT = 2
 # From a kept mode, Newton's method takes this fraction of its steps, rounded up.
@@ -68,7 +74,8 @@ class Expansion:
 class LikelihoodEvaluator:
     """Holds one node's trips for one model, and each resident's sampler state. Not thread-safe.
 
-    A resident's results depend only on that resident's diary, the calls so far and `generator`.
+    A resident's results depend only on that resident's diary, the committed calls (see
+    `transactions`) and `generator`.
     They are zeros without usable trips, or if any is not finite. A simulated log-likelihood is too
     high by about half its variance. The work depends only on the calls and the stored lengths.
 
@@ -110,7 +117,6 @@ class LikelihoodEvaluator:
         self._table = build_trip_table(design, self._terms)
         if samples_variances:
             self._sampled_variances = design.sample_attribute_variances(self._terms)
-        self._generator = generator
         # A class depends on the diary's own length alone, and so do its draws and its rounding.
         classes = _round_up_to_power_of_2(np.maximum(self._stored_trip_counts, _SHORT_TRIP_COUNT))
         self._group_sizes = np.clip(classes // _MAX_LANE_TRIP_COUNT, 1, LANE_COUNT)
@@ -119,13 +125,10 @@ class LikelihoodEvaluator:
         self._has_whitened_probes = has_whitened_probes
         self._retained = draw_coordinates(generator, (len(classes), self._terms.random_count + 1))
         self._is_warm = np.full(diaries.resident_count, not self._terms.random_count)
-        random_count = self._terms.random_count
-        self._get_scrambles = functools.lru_cache(maxsize=MAX_CANDIDATE_COUNT)(
-            lambda *_: draw_scrambles(generator, 1 + _WARM_UP_PASS_COUNT, random_count)
-        )
-        self._get_repeat_counts = functools.lru_cache(maxsize=MAX_CANDIDATE_COUNT)(
-            lambda _: np.zeros(len(classes), np.int32)
-        )
+        # A query's random numbers are a function of these seeds and of the committed query count.
+        self._seed, self._query_count = int(generator.integers(2**63)), 0
+        shape = len(classes), 1 + _WARM_UP_PASS_COUNT
+        self._resident_seeds = generator.integers(2**64, size=shape, dtype=np.uint64)
 
     def sample_attribute_variances(self, rows: ArrayLike) -> NDArray[np.float64]:
         """Return `Design.sample_attribute_variances` with shape (row_count, parameter_count).
@@ -231,44 +234,38 @@ class LikelihoodEvaluator:
             self._mode_cache.set_axes((probes - candidates[0]) / PROBE_LENGTH)
         modes, is_kept = self._mode_cache.find_starts(candidates, rows)
         query = _build_query(self._terms, _encode_array(candidates), _encode_array(probes))
-        effort = self._choose_effort(query[0], rows, draw_count, hessian_draw_count, is_kept)
-        pass_count, max_draw_count = 1 + _WARM_UP_PASS_COUNT, int(effort.draw_counts.max(initial=1))
-        uniforms = self._generator.random((len(rows), pass_count), np.float32)
+        effort = self._choose_effort(
+            query[0], rows, draw_count, hessian_draw_count, is_expansion, is_kept
+        )
+        query_count, max_draw_count = self._query_count, int(effort.draw_counts.max(initial=1))
+        uniforms = _hash_to_uniforms(self._resident_seeds[rows], query_count)
         uniforms[self._is_warm[rows], 1:] = 0
         order = np.argsort(-self._stored_trip_counts[rows], kind="stable")
         hessian_size = len(probes) ** 2 if is_expansion and hessian_draw_count else 0
         batch = Batch(
             *query,
             is_expansion,
-            compute_shifts(self._select_scrambles(candidates, rows), max_draw_count),
+            _build_shifts(self._seed, query_count, random_count, max_draw_count),
             order,
             rows[order],
             effort,
             convert_to_float32(np.column_stack([self.trip_counts[rows], effort.iteration_counts])),
             uniforms,
-            self._retained[rows],
+            retained := self._retained[rows],
             modes.reshape(len(rows), len(candidates) * random_count),
             np.empty((len(rows), len(candidates)), np.float32),
             np.empty((len(rows), len(probes) + hessian_size), np.float32),
         )
         evaluate_batch(self._table, batch)
+
+        def update_states() -> None:
+            self._retained[rows], self._is_warm[rows] = retained, True
+            self._mode_cache.store_modes(candidates, rows, modes)
+            self._query_count = query_count + 1
+
         if draw_count:
-            self._retained[rows], self._is_warm[rows] = batch.retained, True
-            self._mode_cache.store_modes(rows, modes)
+            defer_update(update_states)
         return batch.log_likelihoods, batch.probe_results
-
-    def _select_scrambles(
-        self, candidates: NDArray[np.floating], rows: NDArray[np.int64]
-    ) -> NDArray[np.uint32]:
-        """Return the same scrambles for all batches of a query, and new ones if it is repeated.
-
-        Batches follow the diaries' lengths, so one diary could otherwise change which of the other
-        residents share theirs.
-        """
-        digest = hash(candidates.tobytes())
-        repeat_counts = self._get_repeat_counts(digest)
-        repeat_counts[rows] = repeat_count = int(repeat_counts[rows].max(initial=0)) + 1
-        return self._get_scrambles(digest, repeat_count)
 
     def _choose_effort(
         self,
@@ -276,22 +273,29 @@ class LikelihoodEvaluator:
         rows: NDArray[np.int64],
         draw_count: int,
         hessian_draw_count: int,
+        is_expansion: bool,
         is_mode_kept: NDArray[np.bool],
     ) -> Effort:
         random_count, factor = self._terms.random_count, self._compute_draw_factor(candidates)
         counts = _round_up_to_power_of_2(factor * np.maximum([draw_count, hessian_draw_count], 1))
         counts = np.outer(counts, self._draw_factors[rows])
+        if not is_expansion:
+            # Probes take most of the time, and the control variates gain from all the added draws.
+            growth = np.sqrt(factor * self._draw_factors[rows] / _MAX_FACTOR_WITHOUT_GROWTH)
+            counts[1] = _round_up_to_power_of_2(max(hessian_draw_count, 2) * growth)
         draw_counts = np.minimum(counts[0], MAX_DRAW_COUNT if random_count else 1) * (
             draw_count > 0
         )
         iteration_counts = count_newton_iterations(draw_counts) * (random_count > 0)
         step_fractions = np.where(is_mode_kept, _KEPT_MODE_STEP_FRACTION, 1)
+        sigmas = candidates.standard_deviations[:, self._terms.exponential_signs != 0]
         return Effort(
             self._group_sizes[rows],
             draw_counts,
             np.minimum(counts[1], draw_counts if hessian_draw_count else 0),
             np.ceil(iteration_counts[:, np.newaxis] * step_fractions).astype(np.int64),
             _WARM_UP_PASS_COUNT * ~self._is_warm[rows],
+            _SECOND_ITERATION_COUNT * bool((sigmas > _MAX_UNIMODAL_SIGMA).any()),
         )
 
     def _compute_draw_factor(self, candidates: Candidates) -> float:
@@ -325,6 +329,28 @@ def _build_query(
     )
     differences = build_probes(terms, np.vstack([candidates[:1], probes]))
     return build_candidates(terms, candidates), differences
+
+
+@functools.lru_cache(maxsize=4)
+def _build_shifts(
+    seed: int, query_count: int, random_count: int, draw_count: int
+) -> NDArray[np.float32]:
+    return compute_shifts(_build_scrambles(seed, query_count, random_count), draw_count)
+
+
+@functools.lru_cache(maxsize=4)
+@count_as_fixed_cost()
+def _build_scrambles(seed: int, query_count: int, random_count: int) -> NDArray[np.uint32]:
+    generator = np.random.default_rng([seed, query_count])
+    return draw_scrambles(generator, 1 + _WARM_UP_PASS_COUNT, random_count)
+
+
+def _hash_to_uniforms(seeds: NDArray[np.uint64], counter: int) -> NDArray[np.float32]:
+    """Return output number counter of SplitMix64 for each seed, as a variate in [0, 1)."""
+    bits = seeds + np.uint64(counter * 0x9E3779B97F4A7C15 % 2**64)
+    for shift, multiplier in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):
+        bits = (bits ^ bits >> shift) * np.uint64(multiplier)
+    return convert_to_float32((bits >> 40) / 2**24)
 
 
 def _round_up_to_power_of_2(values: ArrayLike) -> NDArray[np.int64]:

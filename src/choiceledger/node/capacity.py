@@ -6,9 +6,13 @@ length of the longest other diary. That total is rounded up at boundaries that a
 """
 
 import math
+from pathlib import Path
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
+
+from choiceledger.errors import ChoiceLedgerError
+from choiceledger.transport.files import write_file_atomically
 
 # A query uses at most this many trips of one diary: over 5 years of 4 trips a day.
 MAX_DIARY_TRIP_COUNT = 2**13
@@ -19,9 +23,15 @@ MINIMUM_TRIP_CAPACITY = 2**16
 _CAPACITIES_PER_DOUBLING = 4
 # The grid is geometric in the total plus this, so its boundaries are over 17,000 trips apart.
 _GRID_OFFSET = 2**16 - RESERVED_TRIP_COUNT
+# Tells imports the --trip-capacity of the node's latest start.
+_FIXED_CAPACITY_FILE_NAME = "trip-capacity"
 
 
-def weigh_diaries(offsets: NDArray[np.int64]) -> NDArray[np.int64]:
+class CapacityError(ChoiceLedgerError):
+    """The diaries exceed the fixed trip capacity, so answer times would show their lengths."""
+
+
+def weigh_diaries(offsets: ArrayLike) -> NDArray[np.int64]:
     """Return the capacity that each diary takes, given `Diaries.offsets`."""
     trip_counts = np.minimum(np.diff(offsets), MAX_DIARY_TRIP_COUNT)
     weights: NDArray[np.int64] = trip_counts + np.maximum(trip_counts - _CACHED_TRIP_COUNT, 0)
@@ -36,3 +46,30 @@ def compute_trip_capacity(offsets: NDArray[np.int64], dither: float) -> int:
     doubling_count = math.log2((total + _GRID_OFFSET) / origin)
     level = max(0, math.ceil(_CAPACITIES_PER_DOUBLING * doubling_count + dither))
     return math.ceil(origin * math.exp2(level / _CAPACITIES_PER_DOUBLING)) - _GRID_OFFSET
+
+
+def check_fixed_capacity(offsets: ArrayLike, trip_capacity: int | None) -> None:
+    """Raise CapacityError if the diaries with these offsets need more than trip_capacity."""
+    if trip_capacity is not None and (total := weigh_diaries(offsets).sum()) > trip_capacity:
+        raise CapacityError(
+            f"the diaries need a capacity of {total} trips, above --trip-capacity {trip_capacity}; "
+            "start the node with a larger value, or without the option"
+        )
+
+
+def save_fixed_capacity(directory: Path, trip_capacity: int | None) -> None:
+    path = directory / _FIXED_CAPACITY_FILE_NAME
+    if trip_capacity is None:
+        path.unlink(missing_ok=True)
+    else:
+        write_file_atomically(path, b"%d\n" % trip_capacity)
+
+
+def load_fixed_capacity(directory: Path) -> int | None:
+    path = directory / _FIXED_CAPACITY_FILE_NAME
+    try:
+        return int(path.read_bytes())
+    except FileNotFoundError:
+        return None
+    except ValueError:
+        raise CapacityError(f"{path} is corrupt; start the node again to rewrite it") from None

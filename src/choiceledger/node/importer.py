@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from choiceledger.dictionary.records import Dictionary
+from choiceledger.node.capacity import check_fixed_capacity, load_fixed_capacity
 from choiceledger.node.enrolment import LinkFile, count_changed_rules, merge_residents
 from choiceledger.node.erasure import erase_in_place
 from choiceledger.node.exports import find_resident_row
@@ -98,7 +99,7 @@ def import_diaries(
             check_plausibility(merger.add_file(path, settings, find_row))
         if replace_trips and previous.diaries.trip_count and not merger.input_trip_count:
             raise InputError("the files hold no trips, so --replace would discard every diary")
-        trip_count = _write_store(writer, merger, merged)
+        trip_count = _write_store(writer, merger, merged, load_fixed_capacity(directory))
         links.save_links()
     stored_keys = {column.name.casefold() for column in merger.describe_columns()}
     return ImportSummary(
@@ -151,11 +152,15 @@ def _list_erased_rows(residents: Sequence[StoredResident]) -> list[int]:
 
 
 def _write_store(
-    writer: StoreWriter, merger: TripMerger, residents: Sequence[StoredResident]
+    writer: StoreWriter,
+    merger: TripMerger,
+    residents: Sequence[StoredResident],
+    trip_capacity: int | None = None,
 ) -> int:
     trip_counts = np.zeros(len(residents), np.int64)
     for group in merger.read_groups():
         writer.write_row_group(len(group), group.columns.values())
         trip_counts += np.bincount(group.resident_rows, minlength=len(residents))
+    check_fixed_capacity(np.cumulative_sum(trip_counts, include_initial=True), trip_capacity)
     writer.write_manifest(residents, trip_counts.tolist(), merger.describe_columns())
     return int(trip_counts.sum())

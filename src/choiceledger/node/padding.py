@@ -31,6 +31,7 @@ from choiceledger.privacy.clipping import FactoredVectors, sum_clipped_vectors
 from choiceledger.queries.absence import Weighting, create_unit_weighting
 from choiceledger.queries.blocks import apply_weighting
 from choiceledger.queries.records import QueryPlan
+from choiceledger.transactions import Transaction
 
 if TYPE_CHECKING:
     from choiceledger.analysis.resident_vectors import VectorSource
@@ -132,20 +133,28 @@ class PaddedSource:
     def sum_slices(
         self, plan: QueryPlan, rows: NDArray[np.int64], weighting: Weighting | None = None
     ) -> Iterator[NDArray[np.int64]]:
-        """Yield clipped sums that add up to that of rows. Another job may run between two."""
-        summer = _BatchSummer(plan)
+        """Yield clipped sums that add up to that of rows. Another job may run between two.
+
+        A query that is dropped before its last slice changes no state, not even the sample's.
+        """
+        summer, transaction = _BatchSummer(plan), Transaction()
         sample_weighting = weighting and create_unit_weighting(len(self._sample_rows))
-        _, budget_seconds = self._measure_budget(
-            lambda: summer.sum_vectors(self._sample_source, self._sample_rows, sample_weighting)
-        )
+        with transaction.collect_updates():
+            _, budget_seconds = self._measure_budget(
+                lambda: summer.sum_vectors(self._sample_source, self._sample_rows, sample_weighting)
+            )
         slices: list[NDArray[np.int64]] = []
+        slice_count = min(self._slice_count, len(rows))
 
         def sum_slice(index: int) -> NDArray[np.int64]:
             if not slices:  # The sort's duration depends on the lengths, so it is padded too.
                 slices.extend(_divide_rows(rows, self._trip_counts, self._slice_count))
-            return summer.sum_vectors(self._source, slices[index], weighting)
+            with transaction.collect_updates():
+                total = summer.sum_vectors(self._source, slices[index], weighting)
+            if index == slice_count - 1:
+                transaction.commit_updates()
+            return total
 
-        slice_count = min(self._slice_count, len(rows))
         for index in range(slice_count):
             fraction = (1 - self._reserved_fraction) / slice_count
             fraction += 0 if index else self._reserved_fraction

@@ -19,7 +19,12 @@ from choiceledger.dictionary.constraints import apply_constraints
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.entries import JobSubmitted
 from choiceledger.model.diaries import Diaries
-from choiceledger.node.capacity import MAX_DIARY_TRIP_COUNT, compute_trip_capacity, weigh_diaries
+from choiceledger.node.capacity import (
+    MAX_DIARY_TRIP_COUNT,
+    check_fixed_capacity,
+    compute_trip_capacity,
+    save_fixed_capacity,
+)
 from choiceledger.node.core import TICK_INTERVAL_MS, NodeCore, Presence
 from choiceledger.node.dictionary_monitor import DictionaryMonitor
 from choiceledger.node.host import retain_freed_memory
@@ -83,6 +88,7 @@ class _NodeDriver:
             presence,
             read_presence(self._presence_path),
         )
+        save_fixed_capacity(directory, trip_capacity)
         self.worker = ScoringWorker(self._core, Scorer(self._create_summer, sample_noise, shards))
 
     def tick(self) -> None:
@@ -153,6 +159,7 @@ class _NodeDriver:
 
     def _load_snapshot(self) -> StoreSnapshot:
         snapshot = self._store.load_snapshot()
+        check_fixed_capacity(snapshot.diaries.offsets, self._trip_capacity)
         list(snapshot.diaries.labels.values())  # Builds the label tables, which no query may do.
         if long_count := np.count_nonzero(np.diff(snapshot.diaries.offsets) > MAX_DIARY_TRIP_COUNT):
             logger.warning(
@@ -163,11 +170,9 @@ class _NodeDriver:
     def _create_summer(
         self, job: JobSubmitted, diaries: Diaries, shard_count: int = 1
     ) -> SliceSummer:
-        trip_capacity = self._trip_capacity
-        if trip_capacity is None or trip_capacity < weigh_diaries(diaries.offsets).sum():
-            if trip_capacity is not None:
-                logger.warning("Ignoring --trip-capacity %d: the store is larger", trip_capacity)
-            trip_capacity = compute_trip_capacity(diaries.offsets, self._capacity_dither)
+        trip_capacity = self._trip_capacity or compute_trip_capacity(
+            diaries.offsets, self._capacity_dither
+        )
         create_source = functools.partial(_create_source, job)
         return PaddedSource(create_source, diaries, trip_capacity, shard_count).sum_slices
 

@@ -1,7 +1,7 @@
 """Turns diaries into a clipped, noised sum. Nothing else derived from a diary leaves a node."""
 
 from collections.abc import Callable, Collection, Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Protocol
 
 import numpy as np
@@ -48,17 +48,9 @@ class SliceSource(Protocol):
 
 @dataclass
 class _JobState:
-    """unfinished_slices are those that remain of the first query with some candidate count.
-
-    Such a query can initialize residents' sampler states. If it were dropped halfway, a later query
-    would do that work for the diaries but not for the calibration sample, and overrun its padding.
-    """
-
     payload: bytes
     import_counter: int
     summer: SliceSummer
-    candidate_counts: set[int] = field(default_factory=set)
-    unfinished_slices: Iterable[NDArray[np.int64]] = ()
 
 
 class JobSummers:
@@ -69,17 +61,8 @@ class JobSummers:
         self._jobs: dict[str, _JobState] = {}
 
     def sum_slices(self, task: ScoringTask) -> Iterator[NDArray[np.int64]]:
-        if not len(task.rows):
-            return
-        job, plan = self._get_job(task), task.entry.plan
-        for _ in job.unfinished_slices:
-            yield np.zeros(plan.word_count, np.int64)
-        slices = iter(job.summer(plan, task.rows, task.weighting))
-        if (candidate_count := len(plan.get_candidates())) not in job.candidate_counts:
-            job.candidate_counts.add(candidate_count)
-            job.unfinished_slices = slices
-        for slice_sum in slices:  # noqa: UP028 - `yield from` would close slices with this generator.
-            yield slice_sum
+        if len(task.rows):
+            yield from self._get_job(task).summer(task.entry.plan, task.rows, task.weighting)
 
     def discard_jobs(self, active_job_ids: Collection[str], import_counter: int) -> None:
         self._jobs = {

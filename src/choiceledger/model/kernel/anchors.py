@@ -11,7 +11,11 @@ import numpy as np
 from choiceledger.model.kernel.arrays import Array, allocate_array, slice_columns
 from choiceledger.model.kernel.differences import compute_differences
 from choiceledger.model.kernel.expansion import compute_mean_score, scale_control
-from choiceledger.model.kernel.hessian import add_subsample_controls, select_draws
+from choiceledger.model.kernel.hessian import (
+    compute_subsample_controls,
+    project_controls,
+    select_draws,
+)
 from choiceledger.model.kernel.laplace import Mode
 from choiceledger.model.kernel.motion import (
     add_motion_score,
@@ -42,7 +46,7 @@ def evaluate_probes(
 ) -> Array:
     """Return shape (M,): each probe's log-likelihood minus the anchor's."""
     arena, random_count = pack.arena, len(mode.gradient)
-    probe_count, direction_count = len(probes.loadings) - random_count, probes.loadings.shape[1]
+    probe_count, direction_count = len(probes.loadings) - 2 * random_count, probes.loadings.shape[1]
     motions = compute_motions(arena, posterior, mode)
     draws = select_draws(arena, posterior, sample, motions, subsample_size, uniform)
     no_draws = select_draws(arena, posterior, sample, motions, np.int64(0), uniform)
@@ -72,29 +76,25 @@ def evaluate_probes(
         weight = draws.weight_differences[draw] - sample.weights[draw]
         point, gradient = sample.points.values[draw], sample.gradients[draw]
         add_motion_score(posterior, motions, point, gradient, weight, errors[direction_count:])
-    controls, diagonal = (
-        allocate_array(arena, (2, random_count), 1),
-        allocate_array(arena, (random_count,), 1),
-    )
+    controls = allocate_array(arena, (2, random_count), 1)
     add_draw_controls(posterior, sample, controls)
     points, _, _ = subsample_draws(arena, posterior, sample, motions.mode, np.int64(1), uniform)
     add_cumulant_controls(arena, posterior, points, controls)
     units = slice_columns(coordinates[probe_count:], direction_count, len(score))
-    add_subsample_controls(arena, posterior, mode, motions, sample, draws, units, score, diagonal)
+    blocks = compute_subsample_controls(
+        arena, posterior, mode, motions, sample, draws, units, score
+    )
     for k in range(random_count):
         index = direction_count + random_count + k
         own_score = score[index] + motions.mode[k] * score[direction_count + k]
         control = scale_control(motions, k, controls[0, k])
         errors[index] += control
-        diagonal[k] += scale_control(motions, k, 2 * control * own_score - controls[1, k])
+        blocks[k, 0] += scale_control(motions, k, 2 * control * own_score - controls[1, k])
     for probe in range(probe_count):
-        centre, control = fill_tile(0, 1), fill_tile(0, 1)
+        centre, control = fill_tile(0, 1), -0.5 * project_controls(blocks, probes, probe, probe)
         for index in range(len(score)):
             centre += coordinates[probe, index] * score[index]
             control += coordinates[probe, index] * errors[index]
-        for k in range(random_count):
-            change = probes.standard_deviations[probe, k]
-            control -= 0.5 * diagonal[k] * change * change
         # The controls are for the likelihood ratio divided by exp(centre), which is less noisy.
         control *= exp(clip(centre - differences[probe], -1.0, 1.0))
         control = clip(control, 1 / _MAX_CONTROL_FACTOR - 1, _MAX_CONTROL_FACTOR - 1)

@@ -61,6 +61,7 @@ class Effort(NamedTuple):
     subsample_sizes: NDArray[np.int64]  # The draws for probes or a Hessian; 0 for scores alone.
     iteration_counts: NDArray[np.int64]  # Of Newton's method, by candidate.
     warm_up_counts: NDArray[np.int64]  # Passes that only move the retained point.
+    second_iteration_count: int  # For a second mode; equal for all residents.
 
 
 class Batch(NamedTuple):
@@ -218,8 +219,9 @@ def _integrate_pack(
         start = modes[candidate * random_count :][:random_count]
         iteration_count = _find_maximum(effort.iteration_counts[:, candidate], indexes)
         mode = find_mode(arena, posterior, start, iteration_count, iteration_counts[candidate])
-        proposal, pass_cursor = fit_proposal(arena, posterior, mode, draw_count), arena.cursor[0]
-        _copy_vectors(proposal.mode, start)
+        proposal = fit_proposal(arena, posterior, mode, draw_count, effort.second_iteration_count)
+        pass_cursor = arena.cursor[0]
+        _copy_vectors(proposal.first.mode, start)
         has_probes = len(probe_results) > 0 and not candidate
         warm_up_count = 0 if candidate else _find_maximum(effort.warm_up_counts, indexes)
         for remaining_count in range(warm_up_count, -1, -1):

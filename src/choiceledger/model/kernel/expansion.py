@@ -26,8 +26,9 @@ from choiceledger.model.kernel.arrays import (
     slice_columns,
 )
 from choiceledger.model.kernel.hessian import (
-    add_subsample_controls,
     compute_negative_hessian,
+    compute_subsample_controls,
+    project_controls,
     select_draws,
 )
 from choiceledger.model.kernel.laplace import Mode
@@ -64,7 +65,7 @@ def expand_log_likelihood(
 ) -> Array:
     """Return the M scores as one row, then the negative Hessian unless hessian_draw_count is 0."""
     arena, random_count = pack.arena, len(mode.gradient)
-    probe_count, direction_count = len(probes.loadings) - random_count, probes.loadings.shape[1]
+    probe_count, direction_count = len(probes.loadings) - 2 * random_count, probes.loadings.shape[1]
     motions = compute_motions(arena, posterior, mode)
     draws = select_draws(arena, posterior, sample, motions, hessian_draw_count, uniform)
     sums = sum_trips(pack, posterior, probes, sample.mean_probabilities[:1], mode.point, draws)
@@ -77,21 +78,22 @@ def expand_log_likelihood(
         point, _, _ = subsample_draws(arena, posterior, sample, motions.mode, np.int64(1), uniform)
         add_cumulant_controls(arena, posterior, point, controls)
         hessian = compute_negative_hessian(arena, posterior, motions, draws, sums, score)
-        diagonal = allocate_array(arena, (random_count,), 1)
-        if hessian_draw_count < len(sample.weights):
-            units = slice_columns(coordinates[probe_count:], direction_count, len(score))
-            add_subsample_controls(
-                arena, posterior, mode, motions, sample, draws, units, score, diagonal
-            )
+        units = slice_columns(coordinates[probe_count:], direction_count, len(score))
+        blocks = compute_subsample_controls(
+            arena, posterior, mode, motions, sample, draws, units, score
+        )
         for k in range(random_count):
             index = direction_count + random_count + k
             own_score = score[index] + motions.mode[k] * score[direction_count + k]
             control = scale_control(motions, k, controls[0, k])
             change = control * (2 * own_score + control) - controls[1, k]
-            hessian[index, index] += diagonal[k] + scale_control(motions, k, change)
+            hessian[index, index] += scale_control(motions, k, change)
         products = allocate_array(arena, (probe_count, len(score)), 1)
         add_products(products, coordinates, hessian)
         add_lower_products(result[1:], products, coordinates)
+        for row in range(probe_count):
+            for column in range(row + 1):
+                result[1 + row, column] += project_controls(blocks, probes, row, column)
         mirror_lower_triangle(result[1:])
     for k in range(random_count):
         score[direction_count + random_count + k] += scale_control(motions, k, controls[0, k])

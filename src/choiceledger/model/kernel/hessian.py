@@ -16,13 +16,13 @@ from choiceledger.model.kernel.motion import (
     compute_partial,
 )
 from choiceledger.model.kernel.posterior import Posterior
+from choiceledger.model.kernel.probes import Probes
 from choiceledger.model.kernel.sampling import Sample, subsample_draws
 from choiceledger.model.kernel.simd import (
     Vector,
     compile_function,
     fill_tile,
     inline_function,
-    maximum,
 )
 from choiceledger.model.kernel.trip_sums import HessianDraws, TripSums
 
@@ -94,7 +94,7 @@ def compute_negative_hessian(
 
 
 @compile_function
-def add_subsample_controls(
+def compute_subsample_controls(
     arena: Arena,
     posterior: Posterior,
     mode: Mode,
@@ -103,38 +103,63 @@ def add_subsample_controls(
     draws: HessianDraws,
     units: Array,
     score: Array,
-    diagonal: Array,
-) -> None:
-    """Take most of each standard deviation's own second derivative from all the draws.
+) -> Array:
+    """Return (K, 3): control variates for each random coefficient's own negative Hessian.
 
-    It is the noisiest entry, and nearly a function of a draw's gradient and diagonal information.
-    That function's mean over sample minus its mean over draws has the expectation 0. units holds
-    the motion of a unit change of each standard deviation. The results are added to diagonal (K,).
+    Column n is the entry with n derivatives by the location, and 2 - n by the standard deviation.
+    These are the noisiest entries, and nearly a function of a draw's gradient and diagonal
+    information. That function's mean over sample minus its mean over draws has the expectation 0.
+    units holds the motions of the 2K unit changes in `Probes`.
     """
-    random_count = len(units)
-    start = len(score) - 3 * random_count
+    random_count = len(units) // 2
+    start, controls = len(score) - 3 * random_count, allocate_array(arena, (random_count, 3), 1)
     # The change of latent value k alone that changes gradient k as much as the motion does.
-    latents = allocate_array(arena, (random_count,), 1)
-    for k in range(random_count):
+    latents = allocate_array(arena, (len(units),), 1)
+    for row in range(len(units)):
+        k = row % random_count
         for m in range(random_count):
             if m != k:
-                latents[k] += mode.information[k, m] * units[k, m]
-        latents[k] = units[k, k] + latents[k] / maximum(mode.information[k, k], 1e-30)
+                latents[row] += mode.information[k, m] * units[row, m]
+        # The prior's precision bounds this where the draws meet far more information than the mode.
+        variance = posterior.standard_deviations[k] ** 2
+        gain = variance / (1 + variance * mode.information[k, k])
+        latents[row] = units[row, k] + gain * latents[row]
     difference = allocate_uninitialized(arena, (3 * random_count,), 1)
-    for draw in range(len(sample.weights)):
+    for draw in range(len(sample.weights) * (len(draws.weights) < len(sample.weights))):
         point, gradient = sample.points.values[draw], sample.gradients[draw]
         for index in range(len(difference)):
             difference[index] = 0 - score[start + index]
         add_motion_score(posterior, motions, point, gradient, fill_tile(1, 1), difference)
         for k in range(random_count):
-            total = fill_tile(0, 1)
+            row, deviation_score, location_score = (
+                random_count + k,
+                fill_tile(0, 1),
+                fill_tile(0, 1),
+            )
             for index in range(len(difference)):
-                total += units[k, index] * difference[index]
+                deviation_score += units[k, index] * difference[index]
+                location_score += units[row, index] * difference[index]
             change = latents[k] + compute_partial(posterior, motions, point, k)
             own, cross = _compute_prior_information(posterior, motions, point, gradient, k)
-            value = change * sample.diagonals[draw, k] * change - total * total
-            value += own + 2 * units[k, 2 * random_count + k] * cross
-            diagonal[k] += draws.weight_differences[draw] * value
+            weight, information = draws.weight_differences[draw], sample.diagonals[draw, k]
+            value = change * information * change - deviation_score * deviation_score
+            controls[k, 0] += weight * (value + own + 2 * units[k, random_count + row] * cross)
+            value = change * information * latents[row] - deviation_score * location_score
+            controls[k, 1] += weight * (value + units[row, random_count + row] * cross)
+            value = latents[row] * information * latents[row] - location_score * location_score
+            controls[k, 2] += weight * value
+    return controls
+
+
+@inline_function
+def project_controls(controls: Array, probes: Probes, first: int, second: int) -> Vector:
+    """Return the entry for two probes, given the result of `compute_subsample_controls`."""
+    total, deviations, locations = fill_tile(0, 1), probes.standard_deviations, probes.locations
+    for k in range(len(controls)):
+        for order, change in enumerate((deviations[first, k], locations[first, k])):
+            row = controls[k, order] * deviations[second, k]
+            total += change * (row + controls[k, order + 1] * locations[second, k])
+    return total
 
 
 @inline_function

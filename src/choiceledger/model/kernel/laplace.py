@@ -38,6 +38,7 @@ class Mode(NamedTuple):
     # (K, K): its negative Hessian, with the lognormal second derivative only where it is positive.
     information: Array
     factor: Array  # From `factorize_precision`.
+    log_density: Vector  # Of the unnormalized posterior.
 
 
 @compile_function
@@ -51,12 +52,14 @@ def find_mode(
     random_count = len(start)
     vectors = allocate_array(arena, (2, random_count), 1)
     matrices = allocate_array(arena, (3, random_count, random_count), 1)
-    mode = Mode(allocate_points(arena, posterior, 1), vectors[0], matrices[0], matrices[1])
+    best_value = fill_tile(-3e38, 1)
+    mode = Mode(
+        allocate_points(arena, posterior, 1), vectors[0], matrices[0], matrices[1], best_value
+    )
     trial, gradient, information = allocate_points(arena, posterior, 1), vectors[1:], matrices[2:]
     best, step = mode.point.values[0], allocate_array(arena, (random_count, 1), 1)
     for k in range(random_count):
         best[k] = trial.values[0, k] = start[k]
-    best_value = fill_tile(-3e38, 1)
     radius, length = fill_tile(_INITIAL_RADIUS, 1), fill_tile(0, 1)
     for iteration in range(iteration_count):
         value = _evaluate_point(arena, posterior, trial, gradient, information)
@@ -82,7 +85,7 @@ def find_mode(
         for k in range(random_count):
             trial.values[0, k] = best[k] + fraction * step[k, 0]
     compute_coefficients(posterior, mode.point)
-    return mode
+    return Mode(mode.point, mode.gradient, mode.information, mode.factor, best_value)
 
 
 @compile_function

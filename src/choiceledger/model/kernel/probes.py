@@ -18,12 +18,12 @@ from choiceledger.model.kernel.packs import Utilities, build_utilities, convert_
 
 
 class Probes(NamedTuple):
-    """The M probes' differences from the centre, then a unit change of each standard deviation."""
+    """The M probes' differences, then a unit change of each standard deviation and location."""
 
-    locations: NDArray[np.float32]  # (M + K, K); 0 for a coefficient that directions change.
-    standard_deviations: NDArray[np.float32]  # (M + K, K)
+    locations: NDArray[np.float32]  # (M + 2K, K); 0 for a coefficient that directions change.
+    standard_deviations: NDArray[np.float32]  # (M + 2K, K)
     # The other coefficients' differences are loadings @ directions.
-    loadings: NDArray[np.float32]  # (M + K, N)
+    loadings: NDArray[np.float32]  # (M + 2K, N)
     directions: Utilities  # N rows.
     # Directions below group_starts[0] change every alternative, and the range from group_starts[j]
     # to group_starts[j + 1] only alternative j.
@@ -51,10 +51,11 @@ def build_probes(terms: Terms, candidates: NDArray[np.floating]) -> Probes:
     loadings, directions, group_starts = _factorize_differences(terms, differences)
     # `Candidates` holds absolute standard deviations.
     changes = (deviations[1:] - deviations[0]) * np.copysign(1, deviations[0])
+    units = np.eye(2 * terms.random_count)
     fields = (
-        np.vstack([latents, np.zeros((terms.random_count, terms.random_count))]),
-        np.vstack([changes, np.eye(terms.random_count)]),
-        np.vstack([loadings, np.zeros((terms.random_count, len(directions)))]),
+        np.vstack([latents, units[:, terms.random_count :]]),
+        np.vstack([changes, units[:, : terms.random_count]]),
+        np.vstack([loadings, np.zeros((len(units), len(directions)))]),
     )
     return Probes._make(
         [

@@ -122,7 +122,7 @@ def sample_posterior(
     draw_count, block_count = len(shifts), len(posterior.log_odds)
     batch_size, rival_count = min(draw_count, DRAW_BATCH_SIZE), len(posterior.log_odds[0, 0])
     points, log_weights = _generate_points(arena, posterior, proposal, shifts, retained)
-    derivatives = allocate_array(arena, (2, draw_count, len(proposal.mode)), 1)
+    derivatives = allocate_array(arena, (2, draw_count, len(posterior.locations)), 1)
     gradients, diagonals = derivatives[0], derivatives[1]
     means = allocate_array(arena, (2, block_count * has_derivatives, rival_count), TILE_SIZE)
     shape = (max(len(means[0]), 1), batch_size, rival_count + 1)
@@ -152,7 +152,7 @@ def sample_posterior(
         )
     for draw in range(draw_count):
         weights[draw] = exp(log_weights[draw] - peak) / total
-    normalizer = math.log(draw_count) + 0.5 * math.log(2 * math.pi) * len(proposal.mode)
+    normalizer = math.log(draw_count) + 0.5 * math.log(2 * math.pi) * len(posterior.locations)
     sample = Sample(points, weights, peak + (log(total) - normalizer), gradients, diagonals, means)
     if has_derivatives:
         _convert_derivatives(posterior, sample)
@@ -168,7 +168,7 @@ def _generate_points(
     retained: Array,
 ) -> tuple[Points, Array]:
     """Return the points, and the logarithms of their prior densities over the proposal's."""
-    draw_count, random_count = len(shifts), len(proposal.mode)
+    draw_count, random_count = len(shifts), len(posterior.locations)
     points = allocate_points(arena, posterior, draw_count)
     log_ratios = allocate_uninitialized(arena, (draw_count,), 1)
     # The map is one long chain of dependent operations, so it takes a tile of draws at a time.
