@@ -50,6 +50,8 @@ class HarnessResult:
 class InProcessNodes:
     """The data nodes of a job. Rows are numbered across the nodes, in order."""
 
+    allows_replicates = False
+
     def __init__(self, task: Task, node_diaries: Iterable[Diaries], seed: int) -> None:
         self._sources: list[VectorSource] = []
         self._offsets = [0]
@@ -58,6 +60,10 @@ class InProcessNodes:
             self._sources.append(create_vector_source(task, diaries, generator))
             self._offsets.append(self._offsets[-1] + diaries.resident_count)
         self.resident_count = self._offsets[-1]
+
+    def select_cohort(self, plan: QueryPlan, rows: Rows) -> tuple[Rows, int]:
+        """Return the rows that answer, and the number of others that their weights stand for."""
+        return rows, 0
 
     def sum_vectors(self, plan: QueryPlan, cohort: Rows, thread_count: int = 1) -> Rows:
         """Return the exact sum of the clipped vectors of cohort, which is sorted."""
@@ -111,7 +117,7 @@ def run_job(
     if rows is None:
         rows = np.arange(nodes.resident_count)
     remaining_units = min(convert_epsilon_to_rho_units(epsilon, DEFAULT_DELTA), MAX_JOB_RHO_UNITS)
-    context = JobContext(seed, remaining_units, len(rows), NOISE_INFLATION)
+    context = JobContext(seed, remaining_units, len(rows), NOISE_INFLATION, nodes.allows_replicates)
     planner = create_planner(task, context)
     steps = list(earlier_steps)
     for step in steps:
@@ -127,6 +133,7 @@ def run_job(
         cohort = rows[generator.random(len(rows)) >= offline_fraction]
         if plan.is_search and late_rows is not None:
             cohort = np.setdiff1d(cohort, late_rows)
+        cohort, offline_count = nodes.select_cohort(plan, cohort)
         noise = 2 * QUANTIZED_NORM * math.sqrt(NOISE_INFLATION / (2 * RHO_UNIT * plan.rho_units))
         sums = nodes.sum_vectors(plan, cohort, thread_count)
         sums += np.rint(generator.normal(0, noise, plan.word_count)).astype(np.int64)
@@ -134,7 +141,13 @@ def run_job(
         unit = plan.clip_norm / QUANTIZED_NORM
         steps.append(
             StepResult(
-                plan, len(cohort), unit * sums, unit * noise, accepted_index, remaining_units
+                plan,
+                len(cohort),
+                unit * sums,
+                unit * noise,
+                accepted_index,
+                remaining_units,
+                offline_count,
             )
         )
         planner_seconds -= time.perf_counter()

@@ -211,10 +211,11 @@ def _create_sum_blocks(costs: dict[str, float], pilot: Answer) -> list[Block]:
     chosen = {name: bounds.choose_bound(pilot.releases[name]) for name in costs}
     chosen["difference"] = bound = chosen["difference"] or _DEFAULT_BOUND
     # A variance whose norms are all noise is far below the square of the difference's bound.
-    return [bounds.create_sum_block(_NORM_BLOCK_NAME, 1, bound, _NORM_COST)] + [
+    blocks = [bounds.create_sum_block(_NORM_BLOCK_NAME, 1, bound, _NORM_COST)] + [
         bounds.create_sum_block(name, 1, chosen[name] or (bound / 16) ** 2, cost)
         for name, cost in costs.items()
     ]
+    return [bounds.add_weights(block, (block.name == "difference") * bound) for block in blocks]
 
 
 def _read_sums(answer: Answer) -> Statistics | None:
@@ -227,6 +228,9 @@ def _read_sums(answer: Answer) -> Statistics | None:
         else:
             [mean], noise = bounds.estimate_rough_mean(release, margin=2)
         sums[name] = float(answer.cohort_size * mean), answer.cohort_size * noise
+    # Absent nodes add to the difference's variance as more residents' squares would.
+    [variance] = answer.cohort_size**2 * answer.releases["difference"].compute_absence_variances()
+    sums["squares"] = sums["squares"][0] + float(variance), sums["squares"][1]
     if "trips" not in sums:
         return sums
     if any(sums[name][0] < bounds.MIN_SIGNAL_RATIO * sums[name][1] for name in _WEIGHT_COSTS):

@@ -12,7 +12,14 @@ from numpy.typing import NDArray
 
 from choiceledger.model.diaries import Diaries
 from choiceledger.privacy.clipping import ResidentVectors
-from choiceledger.queries.blocks import Block, Release, count_words, decode_blocks, factorize_blocks
+from choiceledger.queries.blocks import (
+    Block,
+    Release,
+    add_replicates,
+    count_words,
+    decode_blocks,
+    factorize_blocks,
+)
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import (
     Estimate,
@@ -97,10 +104,13 @@ class Query(msgspec.Struct, frozen=True, omit_defaults=True, tag="analysis/2"):
 
 @dataclass(frozen=True)
 class Answer:
+    """offline_variance is what offline residents add to a mean of values with a variance of 1."""
+
     releases: dict[str, Release]
     cohort_size: int
     rho_units: int
     remaining_rho_units: int
+    offline_variance: float = 0.0
 
 
 _Result = TypeVar("_Result")
@@ -155,12 +165,14 @@ def create_stationary_plan(
 class _SequencePlanner:
     def __init__(self, analysis: Analysis, context: JobContext) -> None:
         self._values = np.array(analysis.parameter_values)
+        self._context = context
         self._sequence = analysis.run_queries(context)
         self._query = next(self._sequence)
         self._progress = 0.0
 
     def propose_query(self, remaining_rho_units: int) -> QueryPlan:
-        query = self._query
+        blocks = add_replicates(self._query.blocks, self._context)
+        query = msgspec.structs.replace(self._query, blocks=blocks)
         return create_stationary_plan(
             self._values,
             msgspec.msgpack.encode(query),
@@ -179,6 +191,7 @@ class _SequencePlanner:
             result.cohort_size,
             result.plan.rho_units,
             remaining_rho_units,
+            1 / result.cohort_size - 1 / (result.cohort_size + result.offline_count),
         )
         try:
             self._query = self._sequence.send(answer)

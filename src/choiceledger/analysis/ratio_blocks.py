@@ -141,13 +141,13 @@ class BlockPlanner:
         knot_part = Part.RESIDUALS if part is Part.RESIDUAL_NORMS else part
         value_count = sum(self._count_values(knot_part, ratio) for ratio in self.cell_counts)
         exponents = _select_exponents(knot_part, max(value_count, 1))
-        return [
-            bounds.create_sum_block(
-                name, size, self.get_bound(knot_part, ratio), cost * ratio.cost, exponents
-            )
-            for name, ratio in {part.format_name(item): item for item in self.cell_counts}.items()
-            if (size := self._count_values(part, ratio))
-        ]
+        blocks = []
+        for name, ratio in {part.format_name(item): item for item in self.cell_counts}.items():
+            if size := self._count_values(part, ratio):
+                bound = self.get_bound(knot_part, ratio)
+                block = bounds.create_sum_block(name, size, bound, cost * ratio.cost, exponents)
+                blocks.append(bounds.add_weights(block, (part is Part.RESIDUALS) * bound))
+        return blocks
 
     def _count_values(self, part: Part, ratio: Ratio) -> int:
         cell_count = self.cell_counts[ratio]

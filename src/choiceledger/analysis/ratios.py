@@ -36,7 +36,8 @@ class RatioEstimate:
     """Arrays with the shape of a `Ratio`. A value is NaN if it is withheld or too noisy.
 
     Attributes:
-        sampling_variances: includes the error from clipping the long diaries that were detected.
+        sampling_variances: includes the errors from absence, and from clipping the long diaries
+            that were detected.
         gradients: with one more axis, as in `ResidentSums`.
         gradient_noise_variances: the variance of the noise in each of a cell's gradients.
         outlier_margins: with a last axis of size 2: what `outliers` adds below and above the 95%
@@ -233,9 +234,12 @@ class RatioSurvey:
         estimate = self.estimates[ratio.name]
         # Together, the clipped diaries may differ from the others as much as one resident does.
         excess = ratio.grows_with_size * self.sizes.compute_excess_interval()[0]
-        factor = ratio.has_sampling_error / self.cohort_size + (excess / (1 + excess)) ** 2
+        factor = 1 / self.cohort_size if ratio.has_sampling_error else answer.offline_variance
+        factor += (excess / (1 + excess)) ** 2
         squares, _ = _read_mean(answer, Part.SQUARES, ratio)
-        estimate.sampling_variances[cells] = factor * squares.clip(0) / np.square(denominators)
+        variances = get_release(answer, Part.RESIDUALS, ratio).compute_absence_variances()
+        variances += factor * squares.clip(0)
+        estimate.sampling_variances[cells] = variances / np.square(denominators)
         if ratio.gradient_count:
             gradients, noise = _read_mean(answer, Part.GRADIENTS, ratio)
             gradients = gradients.reshape(-1, ratio.gradient_count)

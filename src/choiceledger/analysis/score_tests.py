@@ -81,7 +81,8 @@ class ScoreTests:
 
     def _create_score_block(self, name: str) -> Block:
         size, first_knot = 1 if name == "score_norms" else len(self._names), len(self._names) ** 0.5
-        return Block(name, size, first_knot / 4, _SCORE_COSTS[name], _SCORE_LAYER_COUNT)
+        block = Block(name, size, first_knot / 4, _SCORE_COSTS[name], _SCORE_LAYER_COUNT)
+        return bounds.add_weights(block, (name == "scores") * 8 * first_knot)
 
     def _record_scales(self, answer: Answer) -> None:
         trace, *variances = map(bounds.estimate_mean_norm, answer.releases.values())
@@ -128,7 +129,8 @@ class ScoreTests:
         scores, noise = bounds.estimate_mean(releases["scores"], releases["score_norms"])
         squares, _ = bounds.estimate_rough_mean(releases["squares"])
         information, information_noise = bounds.estimate_rough_mean(releases["information"])
-        sampling_errors = np.sqrt(np.maximum(squares - np.square(scores), 0) / cohort_size)
+        variances = np.maximum(squares - np.square(scores), 0) / cohort_size
+        sampling_errors = np.sqrt(variances + releases["scores"].compute_absence_variances())
         noises = np.hypot(self._score_scales * noise, self._direction_errors)
         errors = np.hypot(self._score_scales * sampling_errors, noises)
         scores = self._score_scales * scores

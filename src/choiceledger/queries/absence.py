@@ -12,13 +12,17 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.queries.radial_code import FloatArray, create_radial_code
+from choiceledger.queries.radial_code import FloatArray
 
 REPLICATE_COUNT = 16
+# Of a block's cost. Its other words get 2.6% more noise.
+REPLICATE_SHARE = 0.05
 # The first knot, relative to a typical resident's norm, covers nodes that are absent 6% of the
 # time, and the second those that are absent 56% of the time.
 REPLICATE_KNOT = 1 / 4
-REPLICATE_CODE = create_radial_code(2, 3.0)
+REPLICATE_KNOT_RATIO = 3.0
+# In noise deviations: the further evidence that a knot needs if the one below it shows nothing.
+_UNCONFIRMED_MARGIN = 2.0
 # The 97.5% quantile of Student's t with REPLICATE_COUNT degrees of freedom over the normal one.
 _QUANTILE_RATIO = 2.120 / 1.960
 
@@ -49,6 +53,8 @@ def estimate_absence_factors(layers: FloatArray, noise: FloatArray) -> FloatArra
 
     Only the directions in which the replicates exceed their noise count. Subtracting the noise in
     every direction and truncating at zero would widen intervals even if all nodes were alike.
+    A low knot clips part of the variance and a high one hides it in noise, so the knot that shows
+    the most is used.
 
     Args:
         layers: the released replicates, shape (layer_count, REPLICATE_COUNT, size).
@@ -57,11 +63,13 @@ def estimate_absence_factors(layers: FloatArray, noise: FloatArray) -> FloatArra
     size = layers.shape[2]
     # Unit noise has a larger singular value with a probability of about 2% (Tracy-Widom).
     threshold = math.sqrt(REPLICATE_COUNT) + math.sqrt(size) + 1 / 2
-    is_visible = np.linalg.norm(layers, 2, axis=(1, 2)) > threshold * noise
-    layer_count = 1 + np.flatnonzero(is_visible).max(initial=0)
-    total_noise = math.hypot(*noise[:layer_count])
-    _, values, directions = np.linalg.svd(layers[:layer_count].sum(axis=0), full_matrices=False)
-    is_kept = values > threshold * total_noise
-    variances = (values[is_kept] ** 2 - (REPLICATE_COUNT + size) * total_noise**2) / REPLICATE_COUNT
-    factors: FloatArray = _QUANTILE_RATIO * np.sqrt(variances)[:, None] * directions[is_kept]
-    return factors
+    best_factors, lower_rank = np.zeros((0, size)), 1
+    for sums, sum_noise in zip(layers.cumsum(axis=0), np.hypot.accumulate(noise), strict=True):
+        _, values, directions = np.linalg.svd(sums / sum_noise, full_matrices=False)
+        rank = int(np.sum(values > threshold + (0 if lower_rank else _UNCONFIRMED_MARGIN)))
+        deviations = sum_noise * np.sqrt((values[:rank] ** 2 - size) / REPLICATE_COUNT - 1)
+        factors = _QUANTILE_RATIO * deviations[:, None] * directions[:rank]
+        if np.linalg.norm(factors) > np.linalg.norm(best_factors):
+            best_factors = factors
+        lower_rank = rank
+    return best_factors

@@ -14,14 +14,15 @@ import numpy as np
 from choiceledger.privacy.clipping import FactoredVectors, ResidentVectors, clear_values
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.queries.absence import (
-    REPLICATE_CODE,
     REPLICATE_COUNT,
     REPLICATE_KNOT,
+    REPLICATE_KNOT_RATIO,
+    REPLICATE_SHARE,
     Weighting,
     estimate_absence_factors,
 )
 from choiceledger.queries.radial_code import FloatArray, RadialCode, create_radial_code
-from choiceledger.queries.records import JobContext, StepResult
+from choiceledger.queries.records import MAX_WORD_COUNT, JobContext, StepResult
 
 
 class Block(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -33,9 +34,9 @@ class Block(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         cost: the block's part of the query's charge, relative to the other blocks' costs.
         is_weighted: whether values are multiplied by presence weights before they are clipped, so
             that the mean is that of all eligible residents. The knots must leave room for them.
-        replicate_share: the part of cost that measures the variance from absent nodes. It must be
-            0 unless is_weighted and `JobContext.allows_replicates`.
+        replicate_share: the part of cost that measures the variance from absent nodes.
         replicate_norm: a norm that most residents' values stay within.
+        replicate_layer_count: each layer beyond 2 allows for a norm that is 3 times larger.
     """
 
     name: str
@@ -47,15 +48,29 @@ class Block(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     is_weighted: bool = False
     replicate_share: float = 0.0
     replicate_norm: float = 0.0
+    replicate_layer_count: int = 2
 
     @property
     def word_count(self) -> int:
         replicate_count = REPLICATE_COUNT if self.replicate_share else 0
-        return self.size * (self.layer_count + replicate_count * len(REPLICATE_CODE.knots))
+        return self.size * (self.layer_count + replicate_count * self.replicate_layer_count)
 
     @property
     def code(self) -> RadialCode:
         return create_radial_code(self.layer_count, self.knot_ratio)
+
+    @property
+    def replicate_code(self) -> RadialCode:
+        return create_radial_code(self.replicate_layer_count, REPLICATE_KNOT_RATIO)
+
+    def add_weights(self, replicate_norm: float = 0.0, replicate_layer_count: int = 2) -> "Block":
+        """Return this block weighted. With replicate_norm, `add_replicates` applies to it."""
+        return msgspec.structs.replace(
+            self,
+            is_weighted=True,
+            replicate_norm=replicate_norm,
+            replicate_layer_count=replicate_layer_count,
+        )
 
 
 @dataclass(frozen=True)
@@ -78,6 +93,12 @@ class Release:
         """Return the sum of the first layer_count layers (default: all), and its noise."""
         return self.layers[:layer_count].sum(axis=0), math.hypot(*self.noise[:layer_count])
 
+    def compute_absence_variances(self) -> FloatArray:
+        """Return what absent nodes add to the variance of each value of the mean."""
+        factors = self.layers[:0] if self.absence_factors is None else self.absence_factors
+        variances: FloatArray = np.square(factors).sum(axis=0)
+        return variances
+
 
 @dataclass(frozen=True)
 class BlockVectors(FactoredVectors):
@@ -93,6 +114,19 @@ class BlockVectors(FactoredVectors):
 
 def count_words(blocks: Sequence[Block]) -> int:
     return sum(block.word_count for block in blocks)
+
+
+def add_replicates(
+    blocks: Sequence[Block], context: JobContext, share: float = REPLICATE_SHARE
+) -> tuple[Block, ...]:
+    """Give replicates to the blocks with a replicate_norm, where they are allowed and fit."""
+    result, spare_count = list(blocks), MAX_WORD_COUNT - count_words(blocks)
+    for index, block in enumerate(blocks if context.allows_replicates else ()):
+        replicated = msgspec.structs.replace(block, replicate_share=share)
+        added_count = replicated.word_count - block.word_count
+        if block.replicate_norm and added_count <= spare_count:
+            result[index], spare_count = replicated, spare_count - added_count
+    return tuple(result)
 
 
 def compute_sum_noise(context: JobContext, rho_units: float) -> float:
@@ -164,7 +198,7 @@ def _compute_factors(
     if replicate_factors is None:
         replicate_factors = np.zeros(REPLICATE_COUNT)
     scales = replicate_factors / (REPLICATE_KNOT * block.replicate_norm)
-    layers = REPLICATE_CODE.compute_factors(norms * (block.first_knot * abs(scales[0])))
+    layers = block.replicate_code.compute_factors(norms * (block.first_knot * abs(scales[0])))
     amplitude = math.sqrt(block.replicate_share / REPLICATE_COUNT)
     return np.hstack([factors, np.kron(layers, amplitude * scales)])
 
@@ -173,7 +207,7 @@ def _decode_replicates(block: Block, means: FloatArray, noise: float) -> FloatAr
     if not block.replicate_share:
         return None
     amplitude = math.sqrt(block.replicate_share / REPLICATE_COUNT)
-    factors = REPLICATE_CODE.loadings * REPLICATE_KNOT * block.replicate_norm / amplitude
+    factors = block.replicate_code.loadings * REPLICATE_KNOT * block.replicate_norm / amplitude
     layers = factors[:, None, None] * means.reshape(-1, REPLICATE_COUNT, block.size)
     return estimate_absence_factors(layers, factors * noise)
 

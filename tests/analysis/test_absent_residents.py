@@ -1,0 +1,28 @@
+"""Jobs under informative absence, compared with the answer for all eligible residents."""
+
+import numpy as np
+import pytest
+
+from benchmarks import absence
+
+
+def run_methods(task, scenario):
+    arguments = ["--task", task, "--scenarios", scenario, "--methods", "none", "weights"]
+    records = absence.run_seed(absence.create_parser().parse_args(arguments), seed=0)
+    assert all(record["converged"] for record in records)
+    return [np.array([each[key][0] for each in records]) for key in ("errors", "standard_errors")]
+
+
+@pytest.mark.parametrize("task", ["table"])
+def test_weights_remove_the_bias_from_offline_residents(task):
+    errors, standard_errors = run_methods(task, "offline-8")
+    unweighted, weighted = np.abs(errors / standard_errors)
+    assert unweighted > 6
+    assert weighted < 2.5
+
+
+@pytest.mark.parametrize("task", ["table"])
+def test_replicates_widen_the_interval_when_unreliable_nodes_differ(task):
+    errors, standard_errors = run_methods(task, "unreliable")
+    assert standard_errors[1] > 2 * standard_errors[0]
+    assert abs(errors[1]) < 3 * standard_errors[1]
