@@ -28,7 +28,6 @@ from choiceledger.simulation.workspace import open_workspace
 # The likelihood kernel is the only code that Numba compiles, for which perf names a map file.
 CATEGORY_PATTERNS = {
     "likelihood_kernel": r"perf-\d+\.map",
-    "opendp": "opendp",
     "numpy": "umath|openblas|linalg|_generator|libm[.-]",
     "python": "python",
     "linux": "kernel",

@@ -8,6 +8,7 @@ import pytest
 from scipy import stats
 
 from choiceledger.privacy.accounting import PrivacyParameterError
+from choiceledger.privacy.discrete_gaussian import DiscreteGaussianSampler
 from choiceledger.privacy.noise import L2_SENSITIVITY, compute_node_noise_scale, sample_noise
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS, RHO_UNIT
 
@@ -63,15 +64,45 @@ def test_invalid_query_parameters_are_rejected(arguments):
         compute_node_noise_scale(*arguments)
 
 
-def test_few_values_come_from_random_positions_of_a_fresh_batch(monkeypatch):
+def test_few_values_come_from_a_fresh_batch(monkeypatch):
     batch_sizes = []
 
-    def draw_batch(zeros):
-        batch_sizes.append(len(zeros))
-        return 1000 * len(batch_sizes) + np.arange(len(zeros))
+    def draw_batch(_sampler, _scale, count):
+        batch_sizes.append(count)
+        return np.full(count, len(batch_sizes))
 
-    monkeypatch.setattr("choiceledger.privacy.noise._create_measurement", lambda _: draw_batch)
-    batches, positions = np.divmod([sample_noise(10, 1)[0] for _ in range(50)], 1000)
+    monkeypatch.setattr(DiscreteGaussianSampler, "draw_values", draw_batch)
+    assert [sample_noise(10, 1)[0] for _ in range(50)] == list(range(1, 51))
     assert min(batch_sizes) >= 128
-    assert batches.tolist() == list(range(1, 51))
-    assert len(set(positions)) > 20
+
+
+def compute_exact_p_value(values, scale):
+    """Return the chi-squared test of values against the probability mass function."""
+    support, limit = np.arange(-40 * scale, 40 * scale + 1), int(scale * math.log(len(values)) / 3)
+    masses = np.bincount(support.clip(-limit, limit) + limit, np.exp(-((support / scale) ** 2) / 2))
+    counts = np.bincount(values.clip(-limit, limit) + limit, minlength=len(masses))
+    return stats.chisquare(counts, len(values) * masses / masses.sum()).pvalue
+
+
+@pytest.mark.parametrize("scale", [1, 4, 37])
+def test_values_are_independent_and_have_the_exact_probabilities(scale):
+    values = DiscreteGaussianSampler(np.random.default_rng(0).bytes).draw_values(scale, 400_000)
+    assert compute_exact_p_value(values, scale) > 1e-3
+    for series in (values, np.abs(values)):
+        assert stats.pearsonr(series[1:], series[:-1]).pvalue > 1e-3
+
+
+def test_a_batch_of_one_has_the_exact_probabilities():
+    sampler = DiscreteGaussianSampler(np.random.default_rng(0).bytes)
+    values = np.concatenate([sampler.draw_values(2, 1) for _ in range(2000)])
+    assert compute_exact_p_value(values, 2) > 1e-3
+
+
+def test_fractional_scale_is_rounded_up():
+    assert compute_exact_p_value(sample_noise(4.01, 50_000), 5) > 1e-9
+
+
+def test_a_large_denominator_has_no_rounding_bias():
+    sampler = DiscreteGaussianSampler(np.random.default_rng(0).bytes)
+    outcomes = sampler._draw_bernoulli(2**61, 3 * 2**61, 100_000)
+    assert outcomes.mean() == pytest.approx(1 / 3, abs=0.005)

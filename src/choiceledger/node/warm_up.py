@@ -11,7 +11,6 @@ from choiceledger.analysis.resident_vectors import create_vector_source, warm_up
 from choiceledger.node.host import release_compiler_pages, release_freed_memory
 from choiceledger.node.padding import sum_vectors
 from choiceledger.node.store import StoredColumn, create_diaries
-from choiceledger.privacy.noise import MINIMUM_SCALE, sample_noise
 from choiceledger.queries.records import FitTask, JobContext
 from choiceledger.runtime import isolate_forked_child
 
@@ -26,11 +25,10 @@ _CONTEXT = JobContext(seed=0, rho_units=10**9, resident_count=1000, noise_inflat
 
 @functools.cache
 def preload_node() -> None:
-    """Load the kernels and the noise sampler. It forks, so call it before any thread starts."""
+    """Load the kernels. It forks, so call it before any thread starts."""
     _fill_kernel_cache()
     warm_up()
     release_compiler_pages()
-    sample_noise(MINIMUM_SCALE, 1)
     _score_sample()
     release_freed_memory()
 

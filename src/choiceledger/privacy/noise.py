@@ -1,13 +1,13 @@
 """Each node's share of the discrete Gaussian noise in a released sum."""
 
-import functools
 import math
-from collections.abc import Callable
+import os
 
 import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.privacy.accounting import PrivacyParameterError
+from choiceledger.privacy.discrete_gaussian import MAX_SCALE, DiscreteGaussianSampler
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS, QUANTIZED_NORM, RHO_UNIT
 
 # One resident's clipped vector is replaced by any other.
@@ -43,36 +43,14 @@ def compute_node_noise_scale(
 
 
 def sample_noise(scale: float, count: int) -> NDArray[np.int64]:
-    """Draw count independent discrete Gaussian values with OpenDP's exact sampler.
+    """Draw count independent discrete Gaussian values, with scale rounded up to an integer.
 
-    Its cryptographic generator cannot be seeded and reseeds itself after a fork. The first call
-    imports OpenDP, so a parent process makes one call before it forks nodes.
+    The randomness is the operating system's, which has no seed and is not copied by a fork.
 
-    The sampler takes longer for a larger magnitude, so values come from a shuffled batch of at
+    The sampler works a little longer for a larger magnitude, so values come from a batch of at
     least _MINIMUM_BATCH_SIZE, of which only the total time shows. The rest of the batch is dropped.
     """
-    if not MINIMUM_SCALE <= scale < math.inf:
-        raise PrivacyParameterError(f"{scale=} is outside [{MINIMUM_SCALE}, inf)")
-    # A scale of 24 significant bits, rounded up, shortens the sampler's rational arithmetic.
-    fraction, exponent = math.frexp(scale)
-    measurement = _create_measurement(math.ldexp(math.ceil(fraction * 2**24), exponent - 24))
-    batch = np.array(measurement(np.zeros(max(count, _MINIMUM_BATCH_SIZE), np.int64)), np.int64)
-    return np.random.default_rng().permutation(batch)[:count]
-
-
-@functools.lru_cache(maxsize=16)
-def _create_measurement(scale: float) -> Callable[[NDArray[np.int64]], list[int]]:
-    return _load_measurement_factory()(scale)
-
-
-@functools.cache
-def _load_measurement_factory() -> Callable[[float], Callable[[NDArray[np.int64]], list[int]]]:
-    from opendp.domains import atom_domain, vector_domain
-    from opendp.measurements import make_gaussian
-    from opendp.metrics import l2_distance
-    from opendp.mod import enable_features
-
-    enable_features("contrib")
-    return functools.partial(
-        make_gaussian, vector_domain(atom_domain(T="i64")), l2_distance(T="i64")
-    )
+    if not MINIMUM_SCALE <= scale <= MAX_SCALE:
+        raise PrivacyParameterError(f"{scale=} is outside [{MINIMUM_SCALE}, {MAX_SCALE}]")
+    batch_size = max(count, _MINIMUM_BATCH_SIZE)
+    return DiscreteGaussianSampler(os.urandom).draw_values(math.ceil(scale), batch_size)[:count]
