@@ -250,9 +250,12 @@ class AnswerCounts(NamedTuple):
 
 
 class QueryProgress(WireMessage, frozen=True):
+    """silent_count is the number of eligible residents on the awaited nodes that are silent."""
+
     view_id: bytes
     query_hash: bytes
     counts: AnswerCounts
+    silent_count: int = 0
 
 
 class QueryCutoff(WireMessage, frozen=True):

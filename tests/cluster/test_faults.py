@@ -91,7 +91,7 @@ def test_job_pauses_without_a_majority_and_resumes(cluster, job_id):
 def test_job_pauses_without_charge_while_the_cohort_is_too_small(cluster, job_id):
     cluster.kill_processes("node-0")
     paused = cluster.wait_for_job(job_id, lambda job: job["state"] == "paused")
-    assert "cohort too small" in paused["reason"]
+    assert "25.0% of the eligible residents are on 1 unreachable node" in paused["reason"]
 
     cluster.start_processes("node-0")
     assert cluster.wait_for_cohort(job_id, RESIDENT_COUNT)["state"] == "running"

@@ -117,7 +117,11 @@ def test_missing_node_shows_in_plan_and_its_paused_job_yields(cluster, other_cli
     wait_until(lambda: plan_cohort_size() == 1200)
     paused = submit_fit(cluster, cluster.client, 600_000, participation_percent=100)
     cluster.wait_for_job(paused.job_id, lambda job: job["state"] == "paused")
-    job = other_client.wait(submit_fit(cluster, other_client, 600_000).job_id)
+    job = other_client.wait(
+        submit_fit(
+            cluster, other_client, 600_000, outage_limit_percent=30, outage_tolerance_percent=30
+        ).job_id
+    )
     assert job.cohort_size == 1200 - SCARCE_COUNT * 4 // 5
     cluster.start_processes("node-4")
 

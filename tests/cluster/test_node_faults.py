@@ -38,6 +38,7 @@ def test_node_slower_than_the_timeout_costs_one_query_and_returns(start_cluster,
     replace_node(cluster, "node-0", command, cluster.environment)
     flag_path.touch()
     fit_arguments = cluster.format_fit_arguments(iteration_count=5000)
+    fit_arguments += ["--outage-limit", 40, "--outage-tolerance", 40]
     job_id = cluster.run_json(*fit_arguments, "--query-timeout", 5, "--detach")["job_id"]
     assert cluster.wait_for_step(job_id, 10)["cohort_size"] == 600
     nodes = cluster.run_json("status")["nodes"]

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from choiceledger.ledger import entries
 from choiceledger.ledger.state import LedgerState
 from tests.deterministic.consent_model import ConsentModel
+from tests.deterministic.outage_checker import ABSENCE_CAUSES
 from tests.deterministic.scheduler import require
 
 _MINIMUM_CHARGE = 500_000
@@ -23,13 +24,16 @@ class _Job:
     spent: int = 0
     unsealed_cost: int = 0
     is_last_query_sealed: bool = False
-    late_query_counts: Counter[int] = field(default_factory=Counter)
+    absence_counts: Counter[tuple[int, str]] = field(default_factory=Counter)
     used: Counter[int] = field(default_factory=Counter)
     refusals: dict[int, tuple[int, int]] = field(default_factory=dict)
 
     @property
     def remaining_cost(self) -> int:
         return max(_MINIMUM_CHARGE, self.submission.rho_units - self.spent)
+
+    def get_absence_counts(self, resident_index: int) -> list[int]:
+        return [self.absence_counts[resident_index, cause] for cause in ABSENCE_CAUSES]
 
     def get_charge(self, resident_index: int) -> int:
         used = self.used[resident_index]
@@ -75,8 +79,8 @@ class JobChecker:
         for job in self._jobs.values():
             job.unsealed_cost = 0
 
-    def record_late_residents(self, job_id: str, resident_indices: list[int]) -> None:
-        self._jobs[job_id].late_query_counts.update(resident_indices)
+    def record_absences(self, job_id: str, causes: dict[int, str]) -> None:
+        self._jobs[job_id].absence_counts.update(causes.items())
 
     def record_step(self, job_id: str) -> None:
         self._jobs[job_id].progress_ms = self._read_time_ms()
@@ -122,13 +126,15 @@ class JobChecker:
     def check_histories(self, state: LedgerState, resident_indices: list[int]) -> None:
         for row in resident_indices:
             expected = [
-                (job_id, job.get_charge(row), job.refusals.get(row), job.late_query_counts[row])
+                (job_id, job.get_charge(row), job.refusals.get(row), job.get_absence_counts(row))
                 for job_id, job in reversed(self._jobs.items())
-                if row in job.used or row in job.refusals or row in job.late_query_counts
+                if row in job.used or row in job.refusals or any(job.get_absence_counts(row))
             ]
             history = [
-                (job.job_id, charge, refusal and (refusal.index, refusal.needed_rho_units), late)
-                for job, charge, refusal, late in filter(None, state.jobs.list_participations(row))
+                (job.job_id, charge, refusal and (refusal.index, refusal.needed_rho_units), counts)
+                for job, charge, refusal, *counts in filter(
+                    None, state.jobs.list_participations(row)
+                )
             ]
             require(history == expected, "P4: a resident's history differs from the model's")
 

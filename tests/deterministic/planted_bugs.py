@@ -14,10 +14,11 @@ from choiceledger.ledger import funding, query_table
 from choiceledger.ledger.cohorts import compute_session_digest
 from choiceledger.ledger.consent import ConsentTable
 from choiceledger.ledger.entries import CohortSealed, decode_entry
-from choiceledger.ledger.jobs import Job, JobState, Seal
+from choiceledger.ledger.jobs import Job, JobState, Query, Seal
 from choiceledger.ledger.query_table import QueryTable
 from choiceledger.operator import shares
 from choiceledger.operator.commands import CommandRouter
+from choiceledger.operator.outages import OutageGate
 from choiceledger.operator.peers import PeerMonitor
 from choiceledger.operator.query_pipeline import QueryPipeline
 from choiceledger.operator.shares import ShareHolder
@@ -158,6 +159,21 @@ def seal_below_minimum_node_count(patch: MonkeyPatch) -> None:
         open_query(table, entry, *arguments)
 
     patch.setattr(QueryTable, "open_query", forget_minimum)
+
+
+def seal_during_outage(patch: MonkeyPatch) -> None:
+    """Neither the leader nor the state machine applies the outage limit."""
+    patch.setattr(OutageGate, "_must_wait", lambda *_: False)
+    patch.setattr(Query, "max_unreachable_count", property(lambda query: query.eligible_count))
+
+
+def count_unreachable_residents_as_offline(patch: MonkeyPatch) -> None:
+    classify_absences = query_table.classify_absences
+
+    def assume_answers(is_absent, resident_nodes, _has_answered, is_late):
+        return classify_absences(is_absent, resident_nodes, ~is_late, is_late)
+
+    patch.setattr(query_table, "classify_absences", assume_answers)
 
 
 def charge_partly_funded_resident(patch: MonkeyPatch) -> None:

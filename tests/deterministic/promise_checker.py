@@ -1,7 +1,7 @@
 """Checks P2 to P4 on every committed entry, and on every frame that could break them.
 
 `reference` is the production state machine, and says which entries took effect. What they may do is
-judged by ConsentModel, JobChecker and NoiseChecker.
+judged by ConsentModel, JobChecker, OutageChecker and NoiseChecker.
 """
 
 from collections import Counter
@@ -24,6 +24,7 @@ from tests.deterministic.consent_model import ConsentModel
 from tests.deterministic.fixtures import SIGNER_COUNT, get_secret, get_weights
 from tests.deterministic.job_checker import JobChecker
 from tests.deterministic.noise_checker import NoiseChecker
+from tests.deterministic.outage_checker import OutageChecker
 from tests.deterministic.scheduler import require
 
 _MINIMUM_COHORT_SIZE = 500
@@ -83,6 +84,7 @@ class PromiseChecker:
         self.noise = NoiseChecker()
         self.counts: Counter[str] = Counter()
         self._job_checker = JobChecker(self.reference, self.model, self.counts, read_time_ms)
+        self._outages = OutageChecker(self.reference, self.model, self.counts)
         self.request_indexes: dict[bytes, int] = {}
         # A directed test that corrupts a sum sets this.
         self.expects_wrong_check_words = False
@@ -109,6 +111,7 @@ class PromiseChecker:
         if entry is None or outcome.error:
             return
         self.counts[type(entry).__name__] += 1
+        self._outages.record_entry(entry, log_entry.index)
         match entry:
             case entries.NodeSigned():
                 statement = entries.decode_node_statement(entry.message)
@@ -185,6 +188,7 @@ class PromiseChecker:
     def _check_opening(self, entry: entries.QueryOpened, log_entry: LogEntry) -> None:
         job = self.reference.jobs.get_job(entry.job_id)
         consenting = self.model.find_consenting(job.submission.purpose, entry.time_ms)
+        consenting = self._outages.remove_excluded(entry.job_id, consenting)
         opened = self.reference.jobs.find_query(log_entry.index)
         eligible = set(np.flatnonzero(opened.eligible).tolist()) if opened else set()
         require(eligible <= consenting.keys(), "P3: a resident without consent is eligible")
@@ -224,6 +228,8 @@ class PromiseChecker:
         # Serial numbers can exceed the range of real noise, and then wrap around.
         total = np.sum([part.noised_sum for part in parts], axis=0)
         query.expected_sums = _wrap_words(total, parts[0].word_format).tolist()
+        causes = self._outages.check_seal(seal, query.eligible, job.cohort)
+        self._job_checker.record_absences(query.entry.job_id, causes)
         if seal.late_node_indices:
             self._check_late_nodes(query, BitMap.deserialize(seal.late_node_indices), node_indices)
 
@@ -231,9 +237,6 @@ class PromiseChecker:
         self.counts["quorum_seals"] += 1
         require(query.entry.plan.is_search, "P2: an estimation query did not wait for a live node")
         require(not late_indices & node_indices, "P2: a late node is in the sum")
-        names = {self.reference.registry.nodes[index].name for index in late_indices}
-        rows = [row for row in query.eligible if self.model.residents[row].node_name in names]
-        self._job_checker.record_late_residents(query.entry.job_id, rows)
 
     def _check_charges(self, query: _Query, cohort: BitMap) -> None:
         residents = self.model.residents
@@ -252,6 +255,7 @@ class PromiseChecker:
         job = self._jobs[query.entry.job_id]
         sums = np.frombuffer(step.sums, "<i8", query.entry.plan.word_count).tolist()
         require(sums == query.expected_sums, "P2: the sums are not those of the sealed cohort")
+        self._outages.check_step(self.reference.jobs.get_job(query.entry.job_id).steps[-1])
         job.step_count += 1
         job.total += sums[0]
         require(query.entry.step == job.step_count, "P1: a step was skipped or repeated")

@@ -22,6 +22,8 @@ _REVOCABLE_NODE_NAMES = (fixtures.get_node_name(4), fixtures.get_node_name(5))
 # Below the minimum charge, with queries that are below it, and an ordinary one.
 _JOB_EPSILONS = (0.04, 0.05, 0.1, 1.0, 1.0, 1.0, 1.0)
 _LATE_RESIDENT_COUNT = 3
+# The last one can spare one large node, and the default none.
+_OUTAGE_LIMITS = (entries.NO_OUTAGE_LIMITS, entries.OutageLimits(), entries.OutageLimits(25, 25))
 # Half of a job of epsilon 1.
 _MAX_SPARE_RHO_UNITS = 100_000_000
 
@@ -126,6 +128,7 @@ class Workload:
             self.cancel_job: self._random.choice([0.1, 0.1, 0.1, 0.1, 8]),
             self.set_limits: 1.5 * self._has_contention,
             self.set_search_quorum: 1,
+            self.set_outage_limits: 1,
             self.revoke_node_credential: 0.05,
         }
 
@@ -166,6 +169,7 @@ class Workload:
                 epsilon=self._random.choice(_JOB_EPSILONS),
                 is_pipelined=is_pipelined,
             )
+            job = msgspec.structs.replace(job, outage_limits=self._random.choice(_OUTAGE_LIMITS))
             if self._has_contention and self._random.random() < 0.3:
                 job = msgspec.structs.replace(
                     job, participation_percent=self._random.choice([97, 100])
@@ -196,6 +200,14 @@ class Workload:
         percent = self._random.choice([50, 60, 70, 70, 100])
         limits = msgspec.structs.replace(current, search_quorum_percent=percent)
         self._submit(entries.JobLimitsSet(current, limits, "administrator", fixtures.START_TIME_MS))
+
+    def set_outage_limits(self) -> None:
+        for job in list(self._system.promises.reference.jobs.active.values())[-1:]:
+            limits = job.outage_limits, self._random.choice(_OUTAGE_LIMITS)
+            nodes = self._random.choice([b"", job.missing_nodes.serialize()])
+            self._submit(
+                entries.OutageLimitsSet(job.job_id, job.submission.researcher, *limits, nodes)
+            )
 
     def revoke_consent(self) -> None:
         self._submit(self._system.create_revocation(self._random.choice(fixtures.SIGNER_IDS)))

@@ -21,6 +21,8 @@ MAX_SEED_COUNT = 1000
         (bugs.reuse_mask_after_node_restart, run_system_seed, "P4: one mask covers two values"),
         (bugs.use_noise_value_twice, run_system_seed, "P4: a noise value was used twice"),
         (bugs.seal_below_minimum_node_count, run_system_seed, "P4: the noise is less than"),
+        (bugs.seal_during_outage, run_system_seed, "above its outage limit"),
+        (bugs.count_unreachable_residents_as_offline, run_system_seed, "does not account for"),
         (bugs.charge_twice_after_failover, run_system_seed, "P4: a query was sealed and charged"),
         (bugs.charge_partly_funded_resident, run_system_seed, "cannot fund the whole job"),
         (bugs.fund_each_query_in_flight_alone, run_system_seed, "P4: .* is over the allowance"),

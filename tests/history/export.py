@@ -24,11 +24,13 @@ _FIELD_NAMES = {
     "NodeSessionStarted": "replaces_index key_version sealed_keys",
     "JobSubmitted": "job_id researcher institution name purpose task parameter_names column_names "
     "epsilon delta rho_units seed time_ms timeout_ms participation_percent "
-    "sample waits_for_reservations constraints",
+    "sample waits_for_reservations constraints outage_limits allows_refusals",
+    "OutageLimitsSet": "job_id researcher replaces limits excluded_node_indices",
+    "AbsentNodesListed": "node_indices time_ms",
     "DictionaryPublished": "replaces_version dictionary administrator",
     "ConsentFormPublished": "replaces_version content administrator",
     "JobCancelled": "job_id researcher time_ms",
-    "JobPaused": "job_id reason time_ms",
+    "JobPaused": "job_id reason time_ms missing_node_indices",
     "JobFailed": "job_id reason time_ms",
     "QueryOpened": "job_id step plan minimum_node_count collusion_bound time_ms quorum_percent",
     "CohortSealed": "query_index cohort_delta node_indices session_digest masked_sum time_ms "

@@ -165,6 +165,17 @@ def pause_nodes(scenario: Scenario) -> None:
 
 
 @register_fault
+def pause_region(scenario: Scenario) -> None:
+    """Enough residents remain for a cohort, so only a job's outage limit prevents its steps."""
+    cluster = scenario.cluster
+    names = scenario.generator.sample(cluster.nodes, 2 * len(cluster.nodes) // 5)
+    cluster.send_signal(signal.SIGSTOP, *names)
+    scenario.wait_for_nodes(len(cluster.nodes) - len(names))
+    scenario.hold_fault(None)
+    cluster.send_signal(signal.SIGCONT, *names)
+
+
+@register_fault
 def isolate_leader(scenario: Scenario) -> None:
     """The leader is in the minority, and every relay still reaches both sides."""
     operators, size = [scenario.leader, *scenario.followers], scenario.minority_size

@@ -14,12 +14,14 @@ from typing import Any
 
 from tests.history.arithmetic import matches_epsilon
 from tests.history.history import History, Request, Violations
-from tests.history.replay import Job, Replay
+from tests.history.replay import ABSENCE_CAUSES, Job, Replay
 from tests.history.session import OK
 
 _Ranges = list[tuple[int, float]]  # Inclusive and in increasing order.
 _RULE_FIELDS = ("purposes", "epsilon_allowance", "institutions", "columns", "expires_at_ms")
-_ABSENT_STUDY = {"epsilon_charged": 0.0, "refused_index": None, "late_query_count": 0}
+_ABSENT_STUDY = {"epsilon_charged": 0.0, "refused_index": None} | {
+    f"{cause}_query_count": 0 for cause in ABSENCE_CAUSES
+}
 
 
 def check_record(request: Request, replay: Replay, violations: Violations) -> None:
@@ -50,6 +52,8 @@ def check_record(request: Request, replay: Replay, violations: Violations) -> No
         for code, name, expected in (
             ("P4.refusal", "refused_index", int(job.refused_at[row]) or None),
             ("P4.late_count", "late_query_count", int(job.late_query_counts[row])),
+            ("P4.absence", "offline_query_count", int(job.offline_query_counts[row])),
+            ("P4.absence", "unreachable_query_count", int(job.unreachable_query_counts[row])),
             ("P5.study", "state", job.state),
         ):
             violations.require(
@@ -69,7 +73,7 @@ def check_trajectories(history: History, replay: Replay, violations: Violations)
         listed[request.job_id] += [
             (
                 *(step[name] for name in ("commit_index", "cohort_size", "eligible_count")),
-                step["late_count"],
+                {cause: step[f"{cause}_count"] for cause in ABSENCE_CAUSES},
                 step["parameters"],
             )
             for step in request.body["steps"]
@@ -80,7 +84,7 @@ def check_trajectories(history: History, replay: Replay, violations: Violations)
                 step.entry.index,
                 step.cohort_size,
                 step.eligible_count,
-                step.late_count,
+                step.absent_counts,
                 step.parameters,
             )
             for step in (replay.jobs[job_id].steps if job_id in replay.jobs else [])

@@ -30,6 +30,8 @@ _RETRY_DELAY_SECONDS = 0.25
 _ACTIVE_STATES = ("running", "paused")
 _READINESS_INTERVAL_SECONDS = 0.1
 _DICTIONARY_INTERVAL_SECONDS = 0.5
+# Fits must progress while a tenth of the nodes are down. Tabulations keep the default limits.
+_FIT_OUTAGE_LIMITS = {"outage_limit_percent": 30, "outage_tolerance_percent": 30}
 _TABULATION_INTERVAL_SECONDS = 15.0
 # With a fit, these exceed the quota of 4 started jobs.
 _TABULATIONS = (("all", "0 > 1"), ("estimation", None), ("holdout", None), ("all", None))
@@ -164,7 +166,7 @@ class _Recorder:
         workload = self._workload
         task = {"kind": "fit", "model": workload.model_text, "iterations": workload.iteration_count}
         while not self._stop_event.is_set():
-            if not await self._run_job(task=task, epsilon=workload.epsilon):
+            if not await self._run_job(task=task, epsilon=workload.epsilon, **_FIT_OUTAGE_LIMITS):
                 return
 
     async def _submit_tabulations(self) -> None:

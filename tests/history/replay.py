@@ -3,8 +3,9 @@
 An entry that lost a race is ignored, as docs/auditors.md says. If the product applied such an
 entry, its answers to clients differ from this replay, and `observations` reports that.
 
-It models format version 2 under the default job limits, except what the recorded workload does not
-use: jobs that do not queue, cancellation by an administrator, and the limits of 16 jobs.
+It models format version 3 under the default job limits, except what the recorded workload does not
+use: jobs that do not queue, cancellation by an administrator, the limits of 16 jobs, changes of a
+job's outage limits, and nodes that have been absent for a week.
 """
 
 import collections
@@ -24,6 +25,7 @@ from tests.history.export import Entry, decode_payload
 from tests.history.history import Violations
 
 MINIMUM_COHORT_SIZE = 500
+ABSENCE_CAUSES = ("offline", "late", "unreachable")
 _SEAL_GRACE_MS = 10_000
 _MINIMUM_CHARGE = 500_000
 _MAX_LATE_PERCENT = 10
@@ -51,7 +53,7 @@ class Step:
     parameters: list[float]
     cohort_size: int
     eligible_count: int
-    late_count: int
+    absent_counts: dict[str, int]
 
 
 @dataclass
@@ -66,7 +68,7 @@ class Query:
     is_eligible: np.ndarray
     allowances: np.ndarray
     members: np.ndarray | None = None
-    late_count: int = 0
+    absent_counts: dict[str, int] = field(default_factory=dict)
 
 
 @dataclass
@@ -78,7 +80,9 @@ class Job:
     charged: np.ndarray
     reserved: np.ndarray
     refused_at: np.ndarray
+    offline_query_counts: np.ndarray
     late_query_counts: np.ndarray
+    unreachable_query_counts: np.ndarray
     state: str = "paused"
     is_queued: bool = True
     has_started: bool = False
@@ -223,7 +227,13 @@ class Replay:
         self.rules += [{}] * row_count
         self.columns = {name: np.pad(each, (0, row_count)) for name, each in self.columns.items()}
         for job in self.jobs.values():
-            for name in ("used", "charged", "reserved", "refused_at", "late_query_counts"):
+            for name in (
+                "used",
+                "charged",
+                "reserved",
+                "refused_at",
+                *(f"{cause}_query_counts" for cause in ABSENCE_CAUSES),
+            ):
                 setattr(job, name, np.pad(getattr(job, name), (0, row_count)))
 
     def _write_rule(self, row: int, rule: dict[str, Any], allowance: int) -> None:
@@ -328,8 +338,9 @@ class Replay:
             "P4.conversion",
             f"rho_units={submission.rho_units} exceeds epsilon {submission.epsilon}",
         )
-        job = Job(entry, *np.zeros((5, len(self.rows)), np.int64))
-        if self._count_funded(job, [], submission.time_ms) < MINIMUM_COHORT_SIZE:
+        job = Job(entry, *np.zeros((7, len(self.rows)), np.int64))
+        consents = self._compute_consent(submission, submission.time_ms)
+        if _has_too_few_residents(job, self._count_funded(job, [], submission.time_ms), consents):
             return []
         self.jobs[submission.job_id] = self._active[submission.job_id] = job
         return [job]
@@ -407,7 +418,7 @@ class Replay:
         )
         consents, is_eligible = self._reserve_budget(job, opened.plan["rho_units"], opened.time_ms)
         job.refused_at[consents & ~is_eligible & (job.refused_at == 0)] = self._index
-        if np.count_nonzero(is_eligible) < MINIMUM_COHORT_SIZE:
+        if _has_too_few_residents(job, np.count_nonzero(is_eligible), consents):
             self._end_job(job, "failed", "too few eligible residents")
             return
         is_revoked, allowances = self.columns["is_revoked"] != 0, self.columns["allowance"].copy()
@@ -431,21 +442,32 @@ class Replay:
         job.sealed_word_counts.append(query.opened.plan["word_count"])
         remaining = _compute_charge(job, job.entry.payload.rho_units - job.spent)
         job.reserved = np.minimum(job.reserved, remaining)
-        self._check_cohort(query, list(BitMap.deserialize(seal.node_indices)))
-        if seal.late_node_indices:
-            self._check_late_nodes(query, list(BitMap.deserialize(seal.late_node_indices)))
+        node_indices = list(BitMap.deserialize(seal.node_indices))
+        late_indices = BitMap.deserialize(seal.late_node_indices) if seal.late_node_indices else ()
+        self._check_absences(query, node_indices, list(late_indices))
+        self._check_cohort(query, node_indices)
 
-    def _check_late_nodes(self, query: Query, node_indices: list[int]) -> None:
-        is_late = np.isin(self.columns["node"][: len(query.is_eligible)], node_indices)
-        late_rows = np.flatnonzero(is_late & query.is_eligible)
-        query.late_count = len(late_rows)
-        query.job.late_query_counts[late_rows] += 1
-        max_percent = _MAX_LATE_PERCENT if query.opened.plan.get("is_search") else 0
-        self._require(
-            100 * query.late_count <= max_percent * query.is_eligible.sum(),
-            "P2.quorum",
-            f"query {query.index} has {query.late_count} late residents, over {max_percent}%",
-        )
+    def _check_absences(
+        self, query: Query, node_indices: list[int], late_indices: list[int]
+    ) -> None:
+        nodes, is_absent = self.columns["node"][: len(query.is_eligible)], query.is_eligible.copy()
+        is_absent[query.members] = False
+        has_answered, is_late = np.isin(nodes, node_indices), np.isin(nodes, late_indices)
+        masks = has_answered, is_late, ~has_answered & ~is_late
+        for cause, mask in zip(ABSENCE_CAUSES, masks, strict=True):
+            rows = np.flatnonzero(mask & (is_absent if cause == "offline" else query.is_eligible))
+            query.absent_counts[cause] = len(rows)
+            getattr(query.job, f"{cause}_query_counts")[rows] += 1
+        for code, cause, max_percent in (
+            ("P2.quorum", "late", _MAX_LATE_PERCENT if query.opened.plan.get("is_search") else 0),
+            ("P2.outage", "unreachable", query.job.entry.payload.outage_limits["limit_percent"]),
+        ):
+            count = query.absent_counts[cause]
+            self._require(
+                100 * count <= max_percent * query.is_eligible.sum(),
+                code,
+                f"query {query.index} has {count} {cause} residents, over {max_percent}%",
+            )
         self._require(
             not is_late[query.members].any(), "P4.late_charge", "a late node's resident is charged"
         )
@@ -467,7 +489,8 @@ class Replay:
                 code,
                 f"members {members[is_wrong][:5]} of query {query.index} {description}",
             )
-        floor = max(MINIMUM_COHORT_SIZE, eligible_count * submission.participation_percent / 100)
+        reachable_count = eligible_count - query.absent_counts["unreachable"]
+        floor = max(MINIMUM_COHORT_SIZE, reachable_count * submission.participation_percent / 100)
         self._require(len(members) >= floor, "P4.small_cohort", f"{len(members)} < {floor}")
         self._require(
             len(node_indices) >= query.opened.minimum_node_count,
@@ -504,13 +527,18 @@ class Replay:
             f"accepted_index={payload.accepted_index}, but the step rule gives {decision}",
         )
         parameters, eligible_count = _get_candidate(plan, decision), int(query.is_eligible.sum())
-        counts = len(query.members), eligible_count, query.late_count
+        counts = len(query.members), eligible_count, query.absent_counts
         job.steps.append(Step(entry, query.index, parameters, *counts))
         job.queries, job.state, job.void_count = job.queries[1:], "running", 0
         if payload.estimate["progress"] >= 1:
             self._end_job(job, "finished")
         elif job.queries and not _starts_at_incumbent(job, job.queries[0].opened):
             self._end_queries(job)
+
+
+def _has_too_few_residents(job: Job, funded_count: int, consents: np.ndarray) -> bool:
+    may_refuse_most = job.spent or job.entry.payload.allows_refusals
+    return funded_count < max(MINIMUM_COHORT_SIZE, 0 if may_refuse_most else consents.sum() / 2)
 
 
 def _list_unsealed_queries(job: Job) -> list[Query]:

@@ -38,7 +38,10 @@ def summarize_history(history: History, replay: Replay) -> dict[str, Any]:
         "entries": dict(replay.counts),
         "jobs": dict(collections.Counter(job.state for job in replay.jobs.values())),
         "refusal_count": sum(int(np.count_nonzero(job.refused_at)) for job in replay.jobs.values()),
-        "steps_with_late_nodes": sum(bool(step.late_count) for step in steps),
+        "steps_with_late_nodes": sum(bool(step.absent_counts["late"]) for step in steps),
+        "steps_with_unreachable_nodes": sum(
+            bool(step.absent_counts["unreachable"]) for step in steps
+        ),
         "max_queries_in_flight": max(
             map(_count_queries_in_flight, replay.jobs.values()), default=0
         ),

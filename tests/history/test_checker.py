@@ -152,6 +152,24 @@ def omit_node(history, replay):
     select_entries(history, "CohortSealed")[0].payload.node_indices = BitMap([0]).serialize()
 
 
+@expect_violation("P2.outage")
+def seal_during_outage(history, replay):
+    """The seal omits four of the ten nodes together with their residents."""
+    seal = select_entries(history, "CohortSealed")[0]
+    seal.payload.node_indices = (
+        BitMap.deserialize(seal.payload.node_indices) - BitMap(range(4))
+    ).serialize()
+    seal.payload.late_node_indices = b""
+    members = BitMap.deserialize(seal.payload.cohort_delta)
+    toggle_members(seal, [row for row in members if replay.columns["node"][row] < 4])
+
+
+@expect_violation("P2.replay")
+def misreport_unreachable_count_of_step(history, replay):
+    page = next(each for each in history.select_successes("steps") if each.body["steps"])
+    page.body["steps"][0]["unreachable_count"] += 1
+
+
 @expect_violation("P2.quorum", "P4.late_charge")
 def list_charged_nodes_as_late(history, replay):
     seal = select_entries(history, "CohortSealed")[0].payload
@@ -338,6 +356,11 @@ def invert_refusals(history, replay):
     for request in history.select_successes("record"):
         for study in request.body["studies"]:
             study["refused_index"] = None if study["refused_index"] else 1
+
+
+@expect_violation("P4.absence")
+def misreport_unreachable_query_count(history, replay):
+    get_last_page(history)["studies"][0]["unreachable_query_count"] += 1
 
 
 @expect_violation("P4.late_count")

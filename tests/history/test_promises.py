@@ -12,6 +12,7 @@ FAULT_NAMES = (
     "pause_leader",
     "kill_relay",
     "kill_nodes",
+    "pause_region",
     "isolate_leader",
     "partition_three_ways",
     "restore_old_operator",

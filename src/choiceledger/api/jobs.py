@@ -14,6 +14,7 @@ JOB_ID_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z"
 
 JobId = Annotated[str, Meta(pattern=JOB_ID_PATTERN)]
 Sample = Literal["all", "estimation", "holdout"]
+Percent = Annotated[int, Meta(ge=0, le=100)]
 
 DEFAULT_QUERY_TIMEOUT_SECONDS = 300.0
 DEFAULT_PARTICIPATION_PERCENT = 50
@@ -43,8 +44,22 @@ class JobRequest(Budget, frozen=True, kw_only=True):
     job_id: JobId
     name: Annotated[str, Meta(max_length=200)] = ""
     query_timeout_seconds: Annotated[float, Meta(ge=1, le=86_400)] = DEFAULT_QUERY_TIMEOUT_SECONDS
-    participation_percent: Annotated[int, Meta(ge=0, le=100)] = DEFAULT_PARTICIPATION_PERCENT
+    participation_percent: Percent = DEFAULT_PARTICIPATION_PERCENT
     queue: bool = True
+    outage_limit_percent: Percent | None = None
+    outage_tolerance_percent: Percent | None = None
+    allow_refusals: bool = False
+
+
+class OutageRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Changes how an active job treats outages. None keeps a limit.
+
+    exclude_missing_nodes removes the nodes for which the job is paused from the rest of the job.
+    """
+
+    outage_limit_percent: Percent | None = None
+    outage_tolerance_percent: Percent | None = None
+    exclude_missing_nodes: bool = False
 
 
 class Allowance(msgspec.Struct, frozen=True):
@@ -145,14 +160,32 @@ class JobList(msgspec.Struct, frozen=True):
     jobs: list[JobSummary]
 
 
+class Coverage(msgspec.Struct, frozen=True):
+    """Whom a result describes.
+
+    Attributes:
+        included, offline, late, unreachable: shares of the eligible residents, averaged over the
+            steps in proportion to their budget. They add up to 1.
+        refused, not_expected: shares of the consenting residents, who were not eligible for lack
+            of allowance, or because the job did not expect their node.
+    """
+
+    included: float
+    offline: float
+    late: float
+    unreachable: float
+    refused: float
+    not_expected: float
+
+
 class JobStatus(JobSummary, frozen=True):
     """A job as of its latest committed step.
 
     Attributes:
         commit_index, step_hash: the ledger entry of that step, or at step 0 of the submission.
-        participation: cohort_size over the number of residents who were eligible.
+        participation: cohort_size over the number of residents who were eligible at that step.
         refused_count: the residents whose allowance did not cover one of the job's queries.
-        parameters: empty before the first step.
+        parameters, coverage: empty before the first step.
         partly_converged: converged is false, but the parameters with standard errors are usable.
         missing_column_count: the residents who consent but whose node lacks one of the columns.
         usable_resident_count: for a job that selects trips, the noised number of residents who
@@ -172,6 +205,7 @@ class JobStatus(JobSummary, frozen=True):
     missing_column_count: int = 0
     usable_resident_count: Statistic | None = None
     tables: tuple[ResultTable, ...] = ()
+    coverage: Coverage | None = None
 
 
 class JobDetails(msgspec.Struct, frozen=True):
@@ -194,7 +228,8 @@ class JobDetails(msgspec.Struct, frozen=True):
 class StepSummary(msgspec.Struct, frozen=True):
     """accepted is whether the step moved, and parameters is the estimate after it.
 
-    late_count is the number of eligible residents on nodes that the step did not wait for.
+    Each eligible resident is in the cohort, offline on a node that answered, on a late node that
+    the step did not wait for, or on an unreachable node.
     """
 
     step: int
@@ -207,6 +242,8 @@ class StepSummary(msgspec.Struct, frozen=True):
     epsilon_spent: float
     parameters: list[float]
     late_count: int = 0
+    offline_count: int = 0
+    unreachable_count: int = 0
 
 
 class StepPage(msgspec.Struct, frozen=True):

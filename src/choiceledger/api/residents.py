@@ -93,7 +93,7 @@ class Confirmation(Statement, frozen=True, tag="confirmation"):
 
 
 class Study(msgspec.Struct, frozen=True):
-    """A job that charged or refused a resident, or that did not wait for the resident's node.
+    """A job that charged or refused a resident, or one of whose queries lacked the resident.
 
     Attributes:
         refused_index: the first query that the resident's allowance did not cover, if any.
@@ -101,6 +101,8 @@ class Study(msgspec.Struct, frozen=True):
         charged_fraction, needed_fraction: as shares of the present allowance, unless that is 0.
         late_query_count: the search queries that omitted the resident, at no charge, because the
             resident's node was late.
+        offline_query_count, unreachable_query_count: the queries that omitted the resident, at no
+            charge, because the resident was offline or the node was unreachable.
     """
 
     job_id: str
@@ -116,6 +118,8 @@ class Study(msgspec.Struct, frozen=True):
     charged_fraction: float | None = None
     needed_fraction: float | None = None
     late_query_count: int = 0
+    offline_query_count: int = 0
+    unreachable_query_count: int = 0
 
 
 class Change(msgspec.Struct, frozen=True):

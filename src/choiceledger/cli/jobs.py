@@ -52,6 +52,22 @@ _budget_options = _combine_options(
         help="Use and charge only a fixed, random half of the residents.  [default: all]",
     ),
 )
+_outage_options = _combine_options(
+    click.option(
+        "--outage-limit",
+        "outage_limit_percent",
+        type=click.IntRange(0, 100),
+        metavar="PERCENT",
+        help="Pause while more of the eligible residents are on unreachable nodes.  [default: 10]",
+    ),
+    click.option(
+        "--outage-tolerance",
+        "outage_tolerance_percent",
+        type=click.IntRange(0, 100),
+        metavar="PERCENT",
+        help="Above this share, wait two minutes first.  [default: 5, or 0 in a small consortium]",
+    ),
+)
 job_options = _combine_options(
     _budget_options,
     click.option("--name", help="A title, which residents see too."),
@@ -68,7 +84,13 @@ job_options = _combine_options(
         "participation_percent",
         type=click.IntRange(0, 100),
         metavar="PERCENT",
-        help="Pause while fewer of the eligible residents answer.  [default: 50]",
+        help="Pause while fewer of the reachable residents are online.  [default: 50]",
+    ),
+    _outage_options,
+    click.option(
+        "--allow-refusals",
+        is_flag=True,
+        help="Run although most consenting residents lack the allowance.",
     ),
     click.option(
         "--queue/--no-queue",
@@ -182,6 +204,27 @@ def cancel_job(client: "Client", job_id: str, as_json: bool) -> None:
     """End the job and release its unspent budget."""
     job = client.cancel(job_id)
     print_document(job, f"Job {job_id} is {job.state}.", as_json)
+
+
+@job_command.command("continue")
+@_job_argument
+@pass_client
+def continue_job(client: "Client", job_id: str, as_json: bool) -> None:
+    """Go on without the nodes for which the job is paused."""
+    text = f"Job {job_id} no longer expects any node for which it was paused."
+    print_document(client.continue_job(job_id), text, as_json)
+
+
+@job_command.command("limits")
+@_job_argument
+@_outage_options
+@pass_client
+def set_outage_limits(client: "Client", job_id: str, as_json: bool, **options: int) -> None:
+    """Change the outage limits of an active job."""
+    if not options:
+        raise click.UsageError("expected --outage-limit or --outage-tolerance")
+    job = client.set_outage_limits(job_id, **options)
+    print_document(job, f"Changed the outage limits of job {job_id}.", as_json)
 
 
 @job_command.command("list")

@@ -34,7 +34,10 @@ class JobOptions(TypedDict, total=False):
         name: shown to the researcher and to residents.
         job_id: random by default. Repeating a call with one job_id starts only one job.
         query_timeout_seconds: how long a query waits for a node that is slow but alive.
-        participation_percent: the share of eligible residents below which the job pauses.
+        participation_percent: the job pauses while fewer of the reachable residents are online.
+        outage_limit_percent: it pauses while more of the residents are on unreachable nodes.
+        outage_tolerance_percent: above this share, it waits two minutes before it goes on.
+        allow_refusals: run although most consenting residents lack the allowance.
         sample: "estimation" or "holdout" uses and charges only that half of the residents.
         queue: if False, start without the residents whose allowance other jobs have reserved.
     """
@@ -46,6 +49,9 @@ class JobOptions(TypedDict, total=False):
     job_id: str
     query_timeout_seconds: float
     participation_percent: int
+    outage_limit_percent: int
+    outage_tolerance_percent: int
+    allow_refusals: bool
     sample: api.Sample
     queue: bool
 
@@ -104,6 +110,24 @@ class JobClient:
             "POST", path, api.JobStatus, retry_seconds=_RETRY_SECONDS
         )
 
+    def continue_job(self, job_id: str) -> api.JobStatus:
+        """Go on without the nodes for which the job is paused, even if they return."""
+        return self._post_outage_request(job_id, api.OutageRequest(exclude_missing_nodes=True))
+
+    def set_outage_limits(
+        self,
+        job_id: str,
+        *,
+        outage_limit_percent: int | None = None,
+        outage_tolerance_percent: int | None = None,
+    ) -> api.JobStatus:
+        """Change these options of a job that is queued, running or paused."""
+        request = api.OutageRequest(
+            outage_limit_percent=outage_limit_percent,
+            outage_tolerance_percent=outage_tolerance_percent,
+        )
+        return self._post_outage_request(job_id, request)
+
     def wait(
         self,
         job_id: str,
@@ -145,6 +169,12 @@ class JobClient:
     ) -> _Document:
         return self._connection.request_document(
             "GET", _get_job_path(job_id) + suffix, document_type, retry_seconds=retry_seconds
+        )
+
+    def _post_outage_request(self, job_id: str, request: api.OutageRequest) -> api.JobStatus:
+        path = f"{_get_job_path(job_id)}/outage"
+        return self._connection.request_document(
+            "POST", path, api.JobStatus, request, retry_seconds=_RETRY_SECONDS
         )
 
     def _poll_job(

@@ -67,15 +67,19 @@ def _format_study(study: Study) -> str:
     refusal = "" if study.refused_index is None else f", refused at index {study.refused_index}"
     if refusal and study.epsilon_needed is not None:
         refusal += f" (it needed epsilon {study.epsilon_needed:.4g})"
-    lateness = (
-        f", node late for {count} of its search queries"
-        if (count := study.late_query_count)
-        else ""
+    absences = "".join(
+        template.format(count)
+        for count, template in (
+            (study.offline_query_count, ", offline for {} of its queries"),
+            (study.late_query_count, ", node late for {} of its search queries"),
+            (study.unreachable_query_count, ", node unreachable for {} of its queries"),
+        )
+        if count
     )
     return (
         f"  {format_time(study.submitted_at_ms)}  {study.name or study.job_id!r} by "
         f"{study.institution or study.researcher!r} for {study.purpose!r}: "
-        f"charged epsilon {study.epsilon_charged:.4g}{refusal}{lateness}"
+        f"charged epsilon {study.epsilon_charged:.4g}{refusal}{absences}"
     )
 
 

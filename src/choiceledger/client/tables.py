@@ -3,7 +3,7 @@
 import datetime
 from collections.abc import Iterable, Mapping
 
-from choiceledger.api.jobs import JobStatus, JobSummary, ParameterEstimate, Plan
+from choiceledger.api.jobs import Coverage, JobStatus, JobSummary, ParameterEstimate, Plan
 from choiceledger.client.analysis_tables import create_analysis_tables
 from choiceledger.client.fit_statistics import create_fit_tables
 from choiceledger.client.formatting import (
@@ -35,8 +35,21 @@ def describe_status(job: JobStatus) -> str:
     return f"{status}: do not use these estimates"
 
 
+def describe_coverage(coverage: Coverage) -> str:
+    def format_shares(*names: str) -> str:
+        shares = ((name.replace("_", " "), getattr(coverage, name)) for name in names)
+        return ", ".join(f"{share:.1%} {label}" for label, share in shares if share)
+
+    text = f"{coverage.included:.1%} of those eligible, by budget"
+    if absences := format_shares("offline", "late", "unreachable"):
+        text += f" ({absences})"
+    if exclusions := format_shares("refused", "not_expected"):
+        text += f"; of those who consent, {exclusions}"
+    return text
+
+
 def list_facts(job: JobStatus) -> list[Row]:
-    cohort = f"{job.cohort_size:,} residents ({job.participation:.1%} of those eligible)"
+    cohort = f"{job.cohort_size:,} residents"
     if job.sample != "all":
         cohort += f" in the {job.sample} half"
     if count := job.usable_resident_count:
@@ -46,6 +59,7 @@ def list_facts(job: JobStatus) -> list[Row]:
         ("Purpose", job.purpose),
         ("Steps", f"{job.step:,} in {job.wall_seconds:.1f} s"),
         ("Cohort", f"{cohort}; {job.refused_count:,} refused for lack of allowance"),
+        *([("Coverage", describe_coverage(job.coverage))] if job.coverage else []),
         (
             "Epsilon",
             f"{job.epsilon_spent:.4g} spent of {job.epsilon:g} at delta {job.delta:g} "

@@ -30,7 +30,7 @@ _COMPRESSION_LEVEL = 1
 _CACHED_JOB_COUNT = 8
 # The first pages of all residents' records read the same few jobs, so their blocks stay decoded.
 _DECODED_JOB_COUNT = 16
-_COLUMN_COUNT = 4
+_COLUMN_COUNT = 6
 # These failures of a writer, such as a full disk, leave the archive intact.
 _RESOURCE_ERROR_NAMES = ("SQLITE_FULL", "SQLITE_IOERR", "SQLITE_BUSY", "SQLITE_CANTOPEN")
 
@@ -68,7 +68,7 @@ class ArchivedJob(NamedTuple):
 
     Attributes:
         record: the compressed Job, without its per-resident columns.
-        blocks: the charges, refusals and late query counts of each block of residents.
+        blocks: the charges, refusals and absence counts of each block of residents.
     """
 
     submitted_index: int
@@ -121,7 +121,7 @@ class JobArchive:
             resident_indices = np.asarray(residents.to_array(), np.intp)
             columns[1, resident_indices] = refusal.index
             columns[2, resident_indices] = refusal.needed_rho_units
-        columns[3] = job.late_query_counts[:resident_count]
+        columns[3:] = [column[:resident_count] for column in job.absence_counts]
         blocks = [
             _encode_block(columns[:, start : start + _BLOCK_RESIDENT_COUNT])
             for start in range(0, resident_count, _BLOCK_RESIDENT_COUNT)
@@ -130,7 +130,7 @@ class JobArchive:
             job,
             used=job.used[:0],
             charged=job.charged[:0],
-            late_query_counts=job.late_query_counts[:0],
+            absence_counts=[column[:0] for column in job.absence_counts],
             cohort=job.cohort[:0],
             refusals=[],
         )
@@ -145,9 +145,9 @@ class JobArchive:
         values = block.outcomes[block.codes.item(offset)].tolist()
         if not any(values):
             return None
-        charge, index, needed_rho_units, late_query_count = values
+        charge, index, needed_rho_units, *absence_counts = values
         refusal = Refusal(index, needed_rho_units) if index else None
-        return Participation(job, charge, refusal, late_query_count)
+        return Participation(job, charge, refusal, *absence_counts)
 
     def find_missing_jobs(self, end_hashes: dict[int, bytes]) -> list[int]:
         """Return the submitted indexes among end_hashes whose rows are not stored."""
@@ -242,11 +242,13 @@ class JobArchive:
 def _encode_block(columns: NDArray[np.int64]) -> bytes:
     """Store the distinct outcomes, and each resident's index into them.
 
-    columns has shape (4, residents): the charge, the refusal's index or 0, what it needed, and the
-    late query count.
+    columns has shape (6, residents): the charge, the refusal's index or 0, what it needed, and the
+    three absence counts.
     """
     keys = columns[1] * _BLOCK_RESIDENT_COUNT + _rank_values(columns[0])
-    codes = _rank_values(keys * (columns[3].max() + 1) + columns[3])
+    codes = _rank_values(keys)
+    for counts in filter(np.any, columns[3:]):
+        codes = _rank_values(codes * (counts.max() + 1) + counts)
     offsets = np.empty(codes.max() + 1, np.intp)
     offsets[codes] = np.arange(len(codes))
     block = _Block(columns[:, offsets].T.ravel(), codes.astype(np.min_scalar_type(len(offsets))))

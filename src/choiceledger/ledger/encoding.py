@@ -11,7 +11,7 @@ from pyroaring import BitMap
 
 # The version of snapshots and of the job archive. Raise it when a stored field changes its meaning,
 # or when a new field's default is wrong for entries that were applied before it existed.
-CACHE_FORMAT_VERSION = 1
+CACHE_FORMAT_VERSION = 2
 
 _Record = TypeVar("_Record")
 

@@ -25,9 +25,12 @@ MAX_STARTED_JOB_COUNT = 16
 MAX_ACTIVE_JOB_COUNT = 128
 # Epsilon 0.043 at the default delta: a four-hundredth of an allowance of epsilon 1.
 MINIMUM_CHARGE_RHO_UNITS = 500_000
+DEFAULT_OUTAGE_LIMIT_PERCENT = 10
+DEFAULT_OUTAGE_TOLERANCE_PERCENT = 5
 
 Label = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
 Labels = Annotated[tuple[Label, ...], msgspec.Meta(max_length=1024)]
+Percent = Annotated[int, msgspec.Meta(ge=0, le=100)]
 # Everyone, or one of the two halves into which the ledger divides the residents for ever.
 Sample = Literal["all", "estimation", "holdout"]
 
@@ -172,6 +175,13 @@ class NodeSigned(_Record, frozen=True):
     signature: bytes
 
 
+class AbsentNodesListed(_Record, frozen=True):
+    """Replaces the list of absent nodes, a Roaring bitmap. Jobs do not expect one after a week."""
+
+    node_indices: bytes
+    time_ms: int
+
+
 # Jobs
 
 
@@ -206,16 +216,34 @@ class JobLimitsSet(_Record, frozen=True):
     time_ms: int
 
 
+class OutageLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Limits on the share of a query's eligible residents who are on unreachable nodes.
+
+    Attributes:
+        limit_percent: above it, no query is sealed.
+        tolerance_percent: above it, the leader waits two minutes. None selects the default for the
+            consortium's size.
+    """
+
+    limit_percent: Percent = DEFAULT_OUTAGE_LIMIT_PERCENT
+    tolerance_percent: Percent | None = None
+
+
+NO_OUTAGE_LIMITS = OutageLimits(100, 100)
+
+
 class JobSubmitted(_Record, frozen=True):
     """A job. The researcher chooses job_id, which makes a repeated submission harmless.
 
     Attributes:
         rho_units: the conversion of (epsilon, delta).
         timeout_ms: how long one query waits for a node that is slow but alive.
-        participation_percent: the share of eligible residents below which the job pauses.
+        participation_percent: the job pauses while a smaller share of the eligible residents on
+            reachable nodes is included.
         waits_for_reservations: whether the job queues while other jobs' reservations would cost
             it residents. Otherwise it starts, and refuses those residents.
         constraints: the data dictionary's definitions of column_names at the submission.
+        allows_refusals: whether the job may refuse most of its consenting residents.
     """
 
     job_id: str
@@ -236,6 +264,22 @@ class JobSubmitted(_Record, frozen=True):
     sample: Sample = "all"
     waits_for_reservations: bool = True
     constraints: tuple[ColumnDefinition, ...] = ()
+    outage_limits: OutageLimits = NO_OUTAGE_LIMITS
+    allows_refusals: bool = True
+
+
+class OutageLimitsSet(_Record, frozen=True):
+    """Applies to the job's later queries. replaces keeps a repeat from undoing a later change.
+
+    excluded_node_indices is a Roaring bitmap of nodes that the job no longer expects, or empty.
+    Their residents stay ineligible even if they return, so that the cohort does not change again.
+    """
+
+    job_id: str
+    researcher: str
+    replaces: OutageLimits
+    limits: OutageLimits
+    excluded_node_indices: bytes
 
 
 class JobCancelled(_Record, frozen=True):
@@ -252,11 +296,15 @@ class JobCancelledByAdministrator(_Record, frozen=True):
 
 
 class JobPaused(_Record, frozen=True):
-    """States why a job is waiting. The job's next committed step ends the pause."""
+    """States why a job is waiting. The job's next committed step ends the pause.
+
+    missing_node_indices is a Roaring bitmap of the nodes that the job waits for, or empty.
+    """
 
     job_id: str
     reason: str
     time_ms: int = 0
+    missing_node_indices: bytes = b""
 
 
 class JobFailed(_Record, frozen=True):
@@ -302,7 +350,7 @@ class CohortSealed(_Record, frozen=True):
         session_digest: identifies the sessions under which those nodes answered.
         masked_sum: little-endian uint64: the plan's words, then the two check words.
         late_node_indices: Roaring bitmap of the responsive nodes that the seal did not wait for,
-            or empty.
+            or empty. A node in neither bitmap was unreachable.
     """
 
     query_index: int
@@ -348,8 +396,10 @@ Entry = (
     | ConsentFormPublished
     | NodeRegistered
     | NodeSigned
+    | AbsentNodesListed
     | JobLimitsSet
     | JobSubmitted
+    | OutageLimitsSet
     | JobCancelled
     | JobCancelledByAdministrator
     | JobPaused

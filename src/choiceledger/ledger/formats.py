@@ -19,6 +19,10 @@ class FormatRules:
         funds_whole_job: a resident who cannot fund the whole job is refused, a refusal is final,
             and a seal lowers the reservations of absent residents.
         counts_revoked_nodes: revoked nodes raise the collusion bound.
+        counts_all_absences: a resident's record counts the queries missed offline or on an
+            unreachable node, as well as those missed on a late node.
+        floor_counts_unreachable: the participation floor is a share of all eligible residents,
+            instead of those on reachable nodes.
     """
 
     has_job_limits: bool = True
@@ -26,10 +30,14 @@ class FormatRules:
     overlaps_queries: bool = True
     funds_whole_job: bool = True
     counts_revoked_nodes: bool = False
+    counts_all_absences: bool = True
+    floor_counts_unreachable: bool = False
 
 
 _FORMAT_3 = FormatRules()
-_FORMAT_2 = replace(_FORMAT_3, shares_job_slots=False)
+_FORMAT_2 = replace(
+    _FORMAT_3, shares_job_slots=False, counts_all_absences=False, floor_counts_unreachable=True
+)
 _FORMAT_1 = replace(
     _FORMAT_2,
     has_job_limits=False,

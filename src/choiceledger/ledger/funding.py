@@ -11,9 +11,10 @@ from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
+from pyroaring import BitMap
 
 from choiceledger.ledger.cohorts import create_bitmap
-from choiceledger.ledger.consent import ConsentTable, DataUse, extend_column
+from choiceledger.ledger.consent import ConsentTable, DataUse
 from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE
 from choiceledger.ledger.jobs import Job, Refusal
 from choiceledger.ledger.nodes import NodeAvailability, NodeRegistry
@@ -116,7 +117,8 @@ class Funding:
         is_node_ready: NDArray[np.bool_] | None = None,
     ) -> CohortForecast:
         """Without is_node_ready, every node is taken to be ready."""
-        consenting, missing_column_count = self._compute_consent(use, time_ms)
+        excluded_nodes = self._registry.find_unexpected_nodes(time_ms)
+        consenting, missing_column_count, _ = self._compute_consent(use, time_ms, excluded_nodes)
         funded = consenting & (balances.unspent >= rho_units)
         node_count, unreachable_count = self._registry.counted_node_count, 0
         if is_node_ready is not None:
@@ -140,11 +142,11 @@ class Funding:
         Recomputing this at every query follows enrolments, grants and other jobs' releases. A
         resident must fund the job's unsealed queries as well as query_rho_units.
         """
-        consenting, job.missing_column_count = self._compute_consent(job.use, time_ms)
-        job.used, job.charged, job.late_query_counts, job.cohort = (
-            extend_column(column, len(consenting))
-            for column in (job.used, job.charged, job.late_query_counts, job.cohort)
+        consenting, job.missing_column_count, job.unexpected_count = self._compute_consent(
+            job.use, time_ms, job.excluded_nodes
         )
+        job.consenting_count = _count(consenting)
+        job.extend_columns(len(consenting))
         funded = consenting.copy()
         if job.rules.funds_whole_job:
             funded[np.asarray(job.refused.to_array(), np.intp)] = False  # A refusal is final.
@@ -186,15 +188,37 @@ class Funding:
                 remaining_charge = _compute_charge(job, job.remaining_rho_units, block)
                 np.minimum(reserved, remaining_charge, out=reserved)
 
-    def _compute_consent(self, use: DataUse, time_ms: int) -> tuple[NDArray[np.bool_], int]:
-        """Return who consents on a usable node, and how many consent but lack a column."""
+    def count_eligible_by_node(self, job: Job) -> NDArray[np.intp]:
+        """Count the residents who were funded when job last reserved, and who still consent."""
+        consenting, _, _ = self._compute_consent(job.use, job.updated_at_ms, job.excluded_nodes)
+        row_count = len(job.reserved)
+        eligible = consenting[:row_count] & ((job.reserved > 0) | (job.charged[:row_count] > 0))
+        eligible[np.asarray(job.refused.to_array(), np.intp)] = False
+        resident_nodes = self._consent["node_index"][:row_count]
+        return np.bincount(resident_nodes[eligible], minlength=len(self._registry.nodes))
+
+    def _compute_consent(
+        self, use: DataUse, time_ms: int, excluded_nodes: BitMap
+    ) -> tuple[NDArray[np.bool_], int, int]:
+        """Return who consents on an expected, usable node, and two counts of others who consent.
+
+        The first is of those whose node lacks a column, and the second of those on excluded_nodes.
+        """
         consenting = self._consent.compute_consent(use, time_ms)
         availability = self._registry.get_node_availability(use.column_names)
-        if (availability == NodeAvailability.USABLE).all():
-            return consenting, 0
+        is_usable = availability == NodeAvailability.USABLE
+        if is_usable.all() and not excluded_nodes:
+            return consenting, 0, 0
+        is_excluded = np.zeros_like(is_usable)
+        is_excluded[list(excluded_nodes)] = True
+        availability = availability.copy()
+        availability[is_usable & is_excluded] = NodeAvailability.NOT_EXPECTED
         availability = availability.take(self._consent["node_index"])
-        lacks_column = consenting & (availability == NodeAvailability.LACKS_COLUMN.value)
-        return consenting & (availability == NodeAvailability.USABLE.value), _count(lacks_column)
+        return (
+            consenting & (availability == NodeAvailability.USABLE.value),
+            _count(consenting & (availability == NodeAvailability.LACKS_COLUMN.value)),
+            _count(consenting & (availability == NodeAvailability.NOT_EXPECTED.value)),
+        )
 
 
 def record_refusals(job: Job, is_refused: NDArray[np.bool_], index: int) -> None:

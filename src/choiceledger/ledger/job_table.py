@@ -13,9 +13,12 @@ from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
+from pyroaring import BitMap
 
 from choiceledger.ledger import entries
+from choiceledger.ledger.absences import is_small_consortium
 from choiceledger.ledger.archive import JobArchive
+from choiceledger.ledger.cohorts import create_bitmap, decode_indices
 from choiceledger.ledger.consent import ConsentTable, DataUse
 from choiceledger.ledger.entries import (
     MAX_ACTIVE_JOB_COUNT,
@@ -210,7 +213,10 @@ class JobTable:
             ErrorCode.TOO_FEW_RESIDENTS,
             _describe_too_few_residents(entry, forecast),
         )
+        reason = describe_excess_refusals(entry, resident_count, forecast.consenting_count)
+        require(not reason, ErrorCode.TOO_FEW_RESIDENTS, reason)
         job = Job(entry, index, _create_context(entry, forecast), format_version, entry.time_ms)
+        job.outage_limits = entry.outage_limits
         if rules.has_job_limits:
             job.minimum_charge_rho_units = self.limits.minimum_charge_rho_units
             self._queue_check_ms = entry.time_ms
@@ -224,19 +230,42 @@ class JobTable:
         if isinstance(entry, entries.JobCancelledByAdministrator):
             reason = f"cancelled by administrator {entry.administrator}: {entry.reason}"
         else:
-            require(
-                entry.researcher == job.submission.researcher,
-                ErrorCode.FORBIDDEN,
-                f"job {job.job_id!r} belongs to another researcher",
-            )
+            _require_owner(job, entry.researcher)
         if job.job_id in self.active:
             self.end_job(job, JobState.CANCELLED, reason.removesuffix(": "), entry.time_ms)
 
     def pause_job(self, entry: entries.JobPaused) -> None:
         job = self.get_active_job(entry.job_id)
         require(not job.is_queued, ErrorCode.STALE, f"job {job.job_id!r} is queued")
+        missing_nodes = self._decode_nodes(entry.missing_node_indices)
         job.record_pause(entry.reason, entry.time_ms)
+        job.missing_nodes = missing_nodes
+        if missing_nodes and job.outage_started_ms is None:
+            job.outage_started_ms = entry.time_ms
         self._queue_check_ms = entry.time_ms
+
+    def set_outage_limits(self, entry: entries.OutageLimitsSet) -> None:
+        job = self.get_active_job(entry.job_id)
+        _require_owner(job, entry.researcher)
+        require(
+            job.outage_limits in (entry.replaces, entry.limits),
+            ErrorCode.VERSION_CONFLICT,
+            "the job's outage limits have changed meanwhile",
+        )
+        excluded_nodes = self._decode_nodes(entry.excluded_node_indices)
+        if excluded_nodes:
+            require(not job.is_queued, ErrorCode.STALE, f"job {job.job_id!r} is queued")
+            counts = np.delete(self.funding.count_eligible_by_node(job), list(excluded_nodes))
+            require(
+                counts.sum() >= MINIMUM_COHORT_SIZE,
+                ErrorCode.TOO_FEW_RESIDENTS,
+                f"fewer than {MINIMUM_COHORT_SIZE} eligible residents are on the other nodes, "
+                "so the job keeps waiting",
+            )
+        job.outage_limits = entry.limits
+        job.excluded_nodes |= excluded_nodes
+        if job.missing_nodes:
+            job.missing_nodes, job.reason = BitMap(), "applying the changed outage rules"
 
     def fail_job(self, entry: entries.JobFailed) -> None:
         job = self.get_active_job(entry.job_id)
@@ -283,6 +312,10 @@ class JobTable:
             self.archive.add_job(job, entry_hash)
             self.summaries[job.job_id] = job.create_summary()
             self.end_hashes[job.submitted_index] = entry_hash
+
+    def _decode_nodes(self, encoded: bytes) -> BitMap:
+        node_count = len(self._registry.nodes)
+        return create_bitmap(decode_indices(encoded, node_count)) if encoded else BitMap()
 
     def _compute_refill_delay_ms(self, job: Job, time_ms: int) -> int:
         delay_ms = self.refill_times_ms.get(job.submission.researcher, time_ms) - time_ms
@@ -366,14 +399,39 @@ class JobTable:
             job.reason = "waiting to repeat its first query"
         else:
             job.context = _create_context(job.submission, forecast)
+            job.excluded_nodes = self._registry.find_unexpected_nodes(time_ms)
             job.state, job.reason, job.paused_at_ms = JobState.RUNNING, "", None
         job.is_queued, job.has_started = False, True
         competitors = self.list_competitors(job)
         self.funding.reserve_allowances(job, time_ms, competitors, job.remaining_rho_units)
+        job.is_small_consortium = is_small_consortium(
+            self.funding.count_eligible_by_node(job),
+            self._registry.count_expected_nodes(job.excluded_nodes),
+        )
 
     def _release_job(self, job: Job) -> None:
         self.discard_queries(job)
         job.reserved = np.zeros(0, np.int64)
+
+
+def describe_excess_refusals(
+    entry: entries.JobSubmitted, funded_count: int, consenting_count: int
+) -> str:
+    """Return why the job may not start, or an empty string. It shows no exact count."""
+    if entry.allows_refusals or 2 * funded_count >= consenting_count:
+        return ""
+    return (
+        f"most consenting residents would be refused for lack of allowance at epsilon "
+        f"{entry.epsilon:g}; lower it (see `choiceledger plan`), or pass --allow-refusals"
+    )
+
+
+def _require_owner(job: Job, researcher: str) -> None:
+    require(
+        researcher == job.submission.researcher,
+        ErrorCode.FORBIDDEN,
+        f"job {job.job_id!r} belongs to another researcher",
+    )
 
 
 def _identify_request(entry: entries.JobSubmitted) -> tuple[object, ...]:

@@ -9,8 +9,17 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from choiceledger.ledger.consent import DataUse
-from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE, JobSubmitted, QueryOpened, Sample
+from choiceledger.ledger.absences import Absences, Coverage
+from choiceledger.ledger.consent import DataUse, extend_column
+from choiceledger.ledger.entries import (
+    DEFAULT_OUTAGE_TOLERANCE_PERCENT,
+    MINIMUM_COHORT_SIZE,
+    NO_OUTAGE_LIMITS,
+    JobSubmitted,
+    OutageLimits,
+    QueryOpened,
+    Sample,
+)
 from choiceledger.ledger.formats import FormatRules, get_format_rules
 from choiceledger.ledger.nodes import Session
 from choiceledger.queries.records import Estimate, JobContext
@@ -31,6 +40,8 @@ class Step(NamedTuple):
         parameters: the incumbent after the step, as little-endian float32.
         spent_rho_units: what the job had spent after the step.
         late_count: the eligible residents on nodes that the seal did not wait for.
+        offline_count, unreachable_count: those missing from a node that answered, and those on
+            the remaining nodes.
     """
 
     opened_index: int
@@ -44,6 +55,8 @@ class Step(NamedTuple):
     spent_rho_units: int
     parameters: bytes
     late_count: int = 0
+    offline_count: int = 0
+    unreachable_count: int = 0
 
     def get_parameters(self) -> list[float]:
         values: list[float] = np.frombuffer(self.parameters, "<f4").tolist()
@@ -85,13 +98,15 @@ class Refusal(msgspec.Struct, frozen=True):
 class Participation(NamedTuple):
     """What one job did to one resident.
 
-    late_query_count counts the queries that were sealed without waiting for the resident's node.
+    The counts are of the sealed queries that lacked the eligible resident, by cause.
     """
 
     job: JobSummary
     charged_rho_units: int
     refusal: Refusal | None
+    offline_query_count: int = 0
     late_query_count: int = 0
+    unreachable_query_count: int = 0
 
 
 @dataclass
@@ -102,6 +117,8 @@ class Seal:
     masked_sum: bytes
     cohort_size: int
     late_count: int = 0
+    offline_count: int = 0
+    unreachable_count: int = 0
 
 
 @dataclass
@@ -114,6 +131,7 @@ class Query:
         sessions: the node sessions at index, by node index.
         session_indices: each node's session index, or 0 for a node without a session.
         operator_keys: the keys to which those sessions are sealed.
+        outage_limit_percent: the job's limit at index.
     """
 
     index: int
@@ -124,7 +142,12 @@ class Query:
     sessions: dict[int, Session]
     session_indices: NDArray[np.int64]
     operator_keys: dict[str, bytes]
+    outage_limit_percent: int
     seal: Seal | None = None
+
+    @property
+    def max_unreachable_count(self) -> int:
+        return self.eligible_count * self.outage_limit_percent // 100
 
 
 @dataclass(eq=False)
@@ -146,12 +169,18 @@ class Job:
         reserved: what the job may still charge each resident; other jobs cannot spend it.
         used: the cost of the sealed queries that included each resident.
         charged: what the job has charged each resident: used, but at least the minimum charge.
-        late_query_counts: the seals at which each resident was eligible and on a late node.
+        absence_counts: for each field of Absences, the seals that lacked each resident.
         cohort: the members of the latest sealed cohort.
         refused: the residents whose allowance has not covered one of the job's queries.
         refusals: the same residents, by the query that first refused them.
         missing_column_count: the consenting residents whose node lacks one of the job's columns.
         void_count: sealed queries that gave no step since the latest step.
+        excluded_nodes: the nodes that the job does not expect. Their residents are ineligible.
+        consenting_count, unexpected_count: the consenting residents on the other usable nodes, and
+            on those.
+        is_small_consortium: as of the job's start.
+        missing_nodes: the nodes for which the job is paused.
+        outage_started_ms: the time of the first such pause since a seal was within the tolerance.
     """
 
     submission: JobSubmitted
@@ -174,13 +203,23 @@ class Job:
     reserved: NDArray[np.int64] = field(default_factory=lambda: np.zeros(0, np.int64))
     used: NDArray[np.int64] = field(default_factory=lambda: np.zeros(0, np.int64))
     charged: NDArray[np.int64] = field(default_factory=lambda: np.zeros(0, np.int64))
-    late_query_counts: NDArray[np.int32] = field(default_factory=lambda: np.zeros(0, np.int32))
+    absence_counts: list[NDArray[np.int32]] = field(
+        default_factory=lambda: [np.zeros(0, np.int32) for _ in Absences._fields]
+    )
     cohort: NDArray[np.bool_] = field(default_factory=lambda: np.zeros(0, np.bool_))
     cohort_checksum: int = 0
     refused: BitMap = field(default_factory=BitMap)
     refusals: list[tuple[Refusal, BitMap]] = field(default_factory=list)
     missing_column_count: int = 0
     void_count: int = 0
+    outage_limits: OutageLimits = NO_OUTAGE_LIMITS
+    excluded_nodes: BitMap = field(default_factory=BitMap)
+    consenting_count: int = 0
+    unexpected_count: int = 0
+    is_small_consortium: bool = False
+    missing_nodes: BitMap = field(default_factory=BitMap)
+    outage_started_ms: int | None = None
+    coverage: Coverage = field(default_factory=Coverage)
 
     @property
     def job_id(self) -> str:
@@ -226,8 +265,23 @@ class Job:
             self.rules.has_job_limits and self.state is JobState.PAUSED and not self.spent_rho_units
         )
 
+    @property
+    def default_outage_tolerance_percent(self) -> int:
+        return 0 if self.is_small_consortium else DEFAULT_OUTAGE_TOLERANCE_PERCENT
+
+    @property
+    def outage_tolerance_percent(self) -> int:
+        percent = self.outage_limits.tolerance_percent
+        return self.default_outage_tolerance_percent if percent is None else percent
+
+    def extend_columns(self, row_count: int) -> None:
+        self.used, self.charged, self.cohort, *self.absence_counts = (
+            extend_column(column, row_count)
+            for column in (self.used, self.charged, self.cohort, *self.absence_counts)
+        )
+
     def record_pause(self, reason: str, time_ms: int) -> None:
-        self.state, self.reason = JobState.PAUSED, reason
+        self.state, self.reason, self.missing_nodes = JobState.PAUSED, reason, BitMap()
         if self.paused_at_ms is None:
             self.paused_at_ms = time_ms
 
@@ -235,7 +289,9 @@ class Job:
         self.is_last_query_sealed &= not self.unsealed_queries
         self.queries = []
 
-    def compute_minimum_cohort_size(self, eligible_count: int) -> int:
+    def compute_minimum_cohort_size(self, eligible_count: int, unreachable_count: int) -> int:
+        if not self.rules.floor_counts_unreachable:
+            eligible_count -= unreachable_count
         participation_floor = -(-eligible_count * self.submission.participation_percent // 100)
         return max(MINIMUM_COHORT_SIZE, participation_floor)
 
@@ -243,10 +299,11 @@ class Job:
         if resident_index >= len(self.charged):
             return None
         charge = int(self.charged[resident_index])
-        late_query_count = int(self.late_query_counts[resident_index])
+        counts = [int(column[resident_index]) for column in self.absence_counts]
         refusal = next((each for each, refused in self.refusals if resident_index in refused), None)
-        outcome = charge, refusal, late_query_count
-        return Participation(self.create_summary(), *outcome) if any(outcome) else None
+        if not (charge or refusal or any(counts)):
+            return None
+        return Participation(self.create_summary(), charge, refusal, *counts)
 
     def create_summary(self) -> JobSummary:
         submission, estimate = self.submission, self.estimate or Estimate(progress=0.0)

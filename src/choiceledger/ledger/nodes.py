@@ -5,14 +5,22 @@ from enum import IntEnum
 
 import numpy as np
 from numpy.typing import NDArray
+from pyroaring import BitMap
 
+from choiceledger.ledger.cohorts import decode_indices
 from choiceledger.ledger.consent import fold_names
-from choiceledger.ledger.entries import DiariesImported, NodeSessionStarted, OperatorKeyPublished
+from choiceledger.ledger.entries import (
+    AbsentNodesListed,
+    DiariesImported,
+    NodeSessionStarted,
+    OperatorKeyPublished,
+)
 from choiceledger.ledger.outcomes import ErrorCode, require
 
 # Privacy holds while at most one in this many counted nodes reveals its noise.
 _NODES_PER_COLLUDER = 5
 _MAX_CACHED_COLUMN_SET_COUNT = 32
+_MAX_EXPECTED_ABSENCE_MS = 7 * 24 * 3_600_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,6 +46,7 @@ class NodeAvailability(IntEnum):
     USABLE = 0
     REVOKED = 1
     LACKS_COLUMN = 2
+    NOT_EXPECTED = 3
 
 
 @dataclass(eq=False, repr=False)
@@ -51,6 +60,7 @@ class NodeRegistry:
         key_version: the log index at which operator_keys last changed.
         session_revision: a counter that advances whenever sessions changes.
         counts_revoked_nodes: whether revoked nodes raise the collusion bound, as in format 1.
+        absence_times_ms: by node index, since when the ledger has listed a node as absent.
     """
 
     nodes: list[Node] = field(default_factory=list)
@@ -59,6 +69,7 @@ class NodeRegistry:
     key_version: int = 0
     session_revision: int = 0
     counts_revoked_nodes: bool = False
+    absence_times_ms: dict[int, int] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         self.nodes_by_name = {node.name: node for node in self.nodes}
@@ -108,6 +119,21 @@ class NodeRegistry:
                     availability[node.index] = NodeAvailability.LACKS_COLUMN
             self._availability[column_names] = availability
         return self._availability[column_names]
+
+    def find_unexpected_nodes(self, time_ms: int) -> BitMap:
+        """Return the nodes that have been absent for too long for a new job to expect them."""
+        oldest_ms = time_ms - _MAX_EXPECTED_ABSENCE_MS
+        times_ms = self.absence_times_ms.items()
+        return BitMap([index for index, absent_ms in times_ms if absent_ms < oldest_ms])
+
+    def count_expected_nodes(self, excluded_nodes: BitMap) -> int:
+        return sum(not (node.is_revoked or node.index in excluded_nodes) for node in self.nodes)
+
+    def record_absences(self, entry: AbsentNodesListed) -> None:
+        self.absence_times_ms = {
+            index: self.absence_times_ms.get(index, entry.time_ms)
+            for index in decode_indices(entry.node_indices, len(self.nodes)).tolist()
+        }
 
     def copy_sessions(self) -> tuple[dict[int, Session], NDArray[np.int64]]:
         """Return sessions, and each node's session index or 0. Callers must not modify them.

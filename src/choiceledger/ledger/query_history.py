@@ -1,7 +1,6 @@
 """One job's sealed queries, read from the replay of an export."""
 
 import msgspec
-import numpy as np
 
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
@@ -16,6 +15,7 @@ class QueryRecord(msgspec.Struct):
     Attributes:
         offline_count: the eligible residents who are absent from a node that answered.
         late_count: the eligible residents on nodes that the seal did not wait for.
+        unreachable_count: those on the remaining nodes.
         rho_units: the charge to each member of the cohort.
         move_count: the candidates that the step rule may accept. The others are probes.
         accepted: whether a candidate replaced the incumbent.
@@ -30,6 +30,7 @@ class QueryRecord(msgspec.Struct):
     node_count: int
     offline_count: int
     late_count: int
+    unreachable_count: int
     rho_units: int
     candidate_count: int
     move_count: int
@@ -92,7 +93,7 @@ def list_queries(
             continue
         match entry:
             case entries.CohortSealed() if job.query and job.query.index == entry.query_index:
-                record = records[entry.query_index] = _describe_seal(job, state)
+                record = records[entry.query_index] = _describe_seal(job, state.applied_index)
                 if finder:
                     rows = finder.find_rows().values()
                     record.included = any(row < len(job.cohort) and job.cohort[row] for row in rows)
@@ -108,19 +109,19 @@ def list_queries(
     return list(records.values())
 
 
-def _describe_seal(job: Job, state: LedgerState) -> QueryRecord:
+def _describe_seal(job: Job, sealed_index: int) -> QueryRecord:
     query = job.query
     assert query is not None and query.seal is not None
     plan = query.entry.plan
-    absent_nodes = state.consent["node_index"][np.flatnonzero(query.eligible & ~job.cohort)]
     return QueryRecord(
         opened_index=query.index,
-        sealed_index=state.applied_index,
+        sealed_index=sealed_index,
         cohort_size=query.seal.cohort_size,
         eligible_count=query.eligible_count,
         node_count=len(query.seal.node_indices),
-        offline_count=int(np.isin(absent_nodes, query.seal.node_indices).sum()),
+        offline_count=query.seal.offline_count,
         late_count=query.seal.late_count,
+        unreachable_count=query.seal.unreachable_count,
         rho_units=plan.rho_units,
         candidate_count=len(plan.get_candidates()),
         move_count=len(plan.moves),

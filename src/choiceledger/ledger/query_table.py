@@ -16,8 +16,10 @@ import math
 
 import numpy as np
 from numpy.typing import NDArray
+from pyroaring import BitMap
 
 from choiceledger.ledger import entries
+from choiceledger.ledger.absences import Absences, classify_absences
 from choiceledger.ledger.cohorts import (
     CHECK_WORD_COUNT,
     compute_cohort_checksum,
@@ -27,7 +29,12 @@ from choiceledger.ledger.cohorts import (
 from choiceledger.ledger.consent import ConsentTable, extend_column
 from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE
 from choiceledger.ledger.funding import record_refusals
-from choiceledger.ledger.job_table import SEAL_GRACE_MS, TOO_FEW_RESIDENTS_REASON, JobTable
+from choiceledger.ledger.job_table import (
+    SEAL_GRACE_MS,
+    TOO_FEW_RESIDENTS_REASON,
+    JobTable,
+    describe_excess_refusals,
+)
 from choiceledger.ledger.jobs import Job, JobState, Query, Seal, Step
 from choiceledger.ledger.nodes import NodeRegistry
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
@@ -68,8 +75,8 @@ class QueryTable:
         )
         record_refusals(job, consenting & ~eligible, index)
         eligible_count = int(np.count_nonzero(eligible))
-        if eligible_count < MINIMUM_COHORT_SIZE:
-            self._jobs.end_job(job, JobState.FAILED, TOO_FEW_RESIDENTS_REASON, entry.time_ms)
+        if reason := _find_funding_failure(job, eligible_count):
+            self._jobs.end_job(job, JobState.FAILED, reason, entry.time_ms)
             return
         for earlier_query in job.queries:
             earlier_query.eligible = extend_column(earlier_query.eligible, len(eligible))
@@ -81,6 +88,7 @@ class QueryTable:
             eligible_count,
             *self._registry.copy_sessions(),
             self._registry.operator_keys,
+            job.outage_limits.limit_percent,
         )
         job.queries.append(query)
 
@@ -102,15 +110,16 @@ class QueryTable:
         cohort = job.cohort.copy()
         cohort[changed] ^= True
         cohort_size = int(np.count_nonzero(cohort))
-        minimum_size = job.compute_minimum_cohort_size(query.eligible_count)
-        require(cohort_size >= minimum_size, ErrorCode.INVALID, f"{cohort_size=} < {minimum_size=}")
         require(
             not (cohort & ~query.eligible).any(),
             ErrorCode.INVALID,
             f"the cohort of query {query.index} includes an ineligible resident",
         )
-        node_indices = self._validate_sealed_nodes(query, entry, cohort)
-        late_rows = self._validate_late_nodes(query, entry, node_indices)
+        node_indices = _validate_sealed_nodes(query, entry)
+        absences = self._validate_absences(query, entry, cohort, node_indices)
+        offline_count, late_count, unreachable_count = map(len, absences)
+        minimum_size = job.compute_minimum_cohort_size(query.eligible_count, unreachable_count)
+        require(cohort_size >= minimum_size, ErrorCode.INVALID, f"{cohort_size=} < {minimum_size=}")
 
         has_joined = cohort[changed]
         job.cohort_checksum += compute_cohort_checksum(changed[has_joined])
@@ -119,8 +128,20 @@ class QueryTable:
         job.cohort, job.is_last_query_sealed = cohort, True
         self._jobs.funding.charge_cohort(job, plan.rho_units)
         self._jobs.refill_token(job)
-        job.late_query_counts[late_rows] += 1
-        query.seal = Seal(node_indices, entry.masked_sum, cohort_size, len(late_rows))
+        for counts, rows in zip(job.absence_counts, absences, strict=True):
+            if job.rules.counts_all_absences or rows is absences.late_rows:
+                counts[rows] += 1
+        if 100 * unreachable_count <= job.outage_tolerance_percent * query.eligible_count:
+            job.outage_started_ms = None
+        job.missing_nodes = BitMap()
+        query.seal = Seal(
+            node_indices.tolist(),
+            entry.masked_sum,
+            cohort_size,
+            late_count,
+            offline_count,
+            unreachable_count,
+        )
 
     def abandon_query(self, entry: entries.QueryAbandoned) -> None:
         job, _ = self._get_query(entry.query_index, is_sealed=False)
@@ -163,8 +184,16 @@ class QueryTable:
                 job.spent_rho_units,
                 plan.get_candidates()[accepted_index].tobytes(),
                 query.seal.late_count,
+                query.seal.offline_count,
+                query.seal.unreachable_count,
             )
         )
+        absent_counts = (
+            query.seal.offline_count,
+            query.seal.late_count,
+            query.seal.unreachable_count,
+        )
+        job.coverage.add_step(plan.rho_units, query.eligible_count, absent_counts)
         del job.queries[0]
         job.estimate, job.void_count, job.paused_at_ms = entry.estimate, 0, None
         job.state, job.reason, job.updated_at_ms = JobState.RUNNING, "", entry.time_ms
@@ -182,47 +211,64 @@ class QueryTable:
         require(query is job.query, ErrorCode.STALE, f"query {query_index} is not its job's oldest")
         return job, query
 
-    def _validate_sealed_nodes(
-        self, query: Query, entry: entries.CohortSealed, cohort: NDArray[np.bool_]
-    ) -> list[int]:
-        node_indices = decode_indices(entry.node_indices, len(query.session_indices))
+    def _validate_absences(
+        self,
+        query: Query,
+        entry: entries.CohortSealed,
+        cohort: NDArray[np.bool_],
+        node_indices: NDArray[np.uint32],
+    ) -> Absences:
+        has_answered, is_late = np.zeros((2, len(self._registry.nodes)), np.bool_)
+        has_answered[node_indices] = True
+        if entry.late_node_indices:
+            is_late[decode_indices(entry.late_node_indices, len(query.session_indices))] = True
+        resident_nodes = self._consent["node_index"][: len(cohort)]
         require(
-            len(node_indices) >= query.entry.minimum_node_count,
+            has_answered.all() or not (cohort & ~has_answered.take(resident_nodes)).any(),
             ErrorCode.INVALID,
-            f"{len(node_indices)} nodes are fewer than {query.entry.minimum_node_count}",
+            "the cohort includes a resident whose node did not answer",
         )
-        session_indices = query.session_indices[node_indices]
-        require(
-            session_indices.all()
-            and entry.session_digest == compute_session_digest(session_indices),
-            ErrorCode.INVALID,
-            f"the seal names sessions other than those at index {query.index}",
+        require(not is_late[node_indices].any(), ErrorCode.INVALID, "a late node is in the sum")
+        absences = classify_absences(
+            query.eligible & ~cohort, resident_nodes, has_answered, is_late
         )
-        is_absent = np.ones(len(self._registry.nodes), np.bool_)
-        is_absent[node_indices] = False
-        if is_absent.any():
+        for name, rows, maximum in (
+            (
+                "late_count",
+                absences.late_rows,
+                query.entry.compute_max_late_count(query.eligible_count),
+            ),
+            ("unreachable_count", absences.unreachable_rows, query.max_unreachable_count),
+        ):
             require(
-                not (cohort & is_absent.take(self._consent["node_index"][: len(cohort)])).any(),
-                ErrorCode.INVALID,
-                "the cohort includes a resident whose node did not answer",
+                len(rows) <= maximum, ErrorCode.INVALID, f"{name}={len(rows)} exceeds {maximum=}"
             )
-        return list(node_indices.tolist())
+        return absences
 
-    def _validate_late_nodes(
-        self, query: Query, entry: entries.CohortSealed, sealed_indices: list[int]
-    ) -> NDArray[np.intp]:
-        """Return the eligible residents on the late nodes."""
-        if not entry.late_node_indices:
-            return np.zeros(0, np.intp)
-        is_late = np.zeros(len(self._registry.nodes), np.bool_)
-        is_late[decode_indices(entry.late_node_indices, len(query.session_indices))] = True
-        require(not is_late[sealed_indices].any(), ErrorCode.INVALID, "a late node is in the sum")
-        resident_nodes = self._consent["node_index"][: len(query.eligible)]
-        late_rows = np.flatnonzero(query.eligible & is_late.take(resident_nodes))
-        late_count = len(late_rows)
-        maximum = query.entry.compute_max_late_count(query.eligible_count)
-        require(late_count <= maximum, ErrorCode.INVALID, f"{late_count=} exceeds {maximum=}")
-        return late_rows
+
+def _validate_sealed_nodes(query: Query, entry: entries.CohortSealed) -> NDArray[np.uint32]:
+    node_indices = decode_indices(entry.node_indices, len(query.session_indices))
+    require(
+        len(node_indices) >= query.entry.minimum_node_count,
+        ErrorCode.INVALID,
+        f"{len(node_indices)} nodes are fewer than {query.entry.minimum_node_count}",
+    )
+    session_indices = query.session_indices[node_indices]
+    require(
+        session_indices.all() and entry.session_digest == compute_session_digest(session_indices),
+        ErrorCode.INVALID,
+        f"the seal names sessions other than those at index {query.index}",
+    )
+    return node_indices
+
+
+def _find_funding_failure(job: Job, eligible_count: int) -> str:
+    if eligible_count < MINIMUM_COHORT_SIZE:
+        return TOO_FEW_RESIDENTS_REASON
+    if job.spent_rho_units:
+        return ""
+    # Other jobs may have spent the allowances while this one was queued.
+    return describe_excess_refusals(job.submission, eligible_count, job.consenting_count)
 
 
 def validate_plan(plan: QueryPlan, job: Job) -> None:

@@ -143,6 +143,10 @@ class LedgerState:
             case entries.JobLimitsSet():
                 self.require_valid_credential(entry.administrator)
                 self.jobs.set_limits(entry)
+            case entries.OutageLimitsSet():
+                self.jobs.set_outage_limits(entry)
+            case entries.AbsentNodesListed():
+                self.registry.record_absences(entry)
             case entries.JobPaused():
                 self.jobs.pause_job(entry)
             case entries.JobFailed():

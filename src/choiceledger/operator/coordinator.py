@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import Job
 from choiceledger.operator.messages import ShareReply
+from choiceledger.operator.outages import AbsenceRecorder
 from choiceledger.operator.planners import PlannerError
 from choiceledger.operator.query_pipeline import LeaderContext, QueryPipeline
 from choiceledger.protocol import PartialSum, QueryProgress
@@ -34,6 +35,7 @@ class Coordinator:
         self._peers = context.peers
         self._runs: dict[str, _JobRun] = {}
         self._upgrade_index = 0
+        self._absences = AbsenceRecorder(context.ledger, context.fleet)
 
     def record_reply(self, relay_name: str, reply: QueryProgress | PartialSum) -> None:
         for run in self._runs.values():
@@ -45,6 +47,7 @@ class Coordinator:
 
     def tick(self) -> None:
         self._upgrade_format_if_ready()
+        self._absences.tick(self._peers.compute_time_ms)
         for job_id, run in list(self._runs.items()):
             if job_id in self._ledger.state.jobs.active:
                 run.pipeline.tick()

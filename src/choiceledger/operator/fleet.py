@@ -177,14 +177,16 @@ class Fleet:
             for _, session_index, _ in assignment.nodes
         )
 
-    def count_awaited_nodes(self, job_id: str) -> int:
-        """Count the ready nodes that the job's next query will wait for."""
-        node_count = 0
+    def find_ready_nodes(self, job_id: str = "") -> NDArray[np.bool_]:
+        """Return whether each node is ready and, given job_id, not one of that job's stragglers."""
+        registry = self._ledger.state.registry
+        is_ready = np.zeros(len(registry.nodes), np.bool_)
         for relay_name, assignment in self.get_assignments().items():
-            node_count += len(assignment.nodes)
-            if names := self._relays[relay_name].status.stragglers.get(job_id):
-                node_count -= len({name for name, _, _ in assignment.nodes}.intersection(names))
-        return node_count
+            names = set(self._relays[relay_name].status.stragglers.get(job_id, ()))
+            is_ready[assignment.node_indices] = not names or [
+                name not in names for name, _, _ in assignment.nodes
+            ]
+        return is_ready
 
     def list_node_presences(self, wall_clock_ms: int) -> list[NodePresence]:
         """Describe the missing, slow and outdated nodes. wall_clock_ms is the present time."""

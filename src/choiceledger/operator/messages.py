@@ -60,6 +60,7 @@ Command = (
     | entries.JobSubmitted
     | entries.JobCancelledByAdministrator
     | entries.JobLimitsSet
+    | entries.OutageLimitsSet
     | entries.DictionaryPublished
     | entries.ConsentFormPublished
 )

@@ -12,6 +12,8 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
+import numpy as np
+
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import Job, JobState, Query, Seal
 from choiceledger.ledger.outcomes import ErrorCode, Outcome
@@ -19,6 +21,7 @@ from choiceledger.ledger.query_table import has_valid_check_words
 from choiceledger.operator.fleet import Fleet
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.messages import PeerMessage, ShareReply
+from choiceledger.operator.outages import OutageGate
 from choiceledger.operator.peers import PeerMonitor
 from choiceledger.operator.planners import PlannerCache
 from choiceledger.operator.query_rounds import ShareCollection, SumCollection
@@ -82,8 +85,9 @@ class QueryPipeline:
         self._fleet = context.fleet
         self._runs: dict[int, _QueryRun] = {}
         self._target_depth = 1
-        # Consecutive queries that had too few nodes or residents.
-        self._undersized_query_count = 0
+        # Consecutive queries that had too few nodes or residents, and those that lacked only nodes.
+        self._undersized_query_count = self._node_shortage_count = 0
+        self._outage = OutageGate(context.ledger, context.fleet, self.propose_entry)
         self._opened_ms = 0.0
         # When the next query may open, unless more nodes become ready before.
         self._resume_ms = 0.0
@@ -139,7 +143,8 @@ class QueryPipeline:
                     run.sums.send_cutoff_if_due()
                 elif not run.is_sealing:
                     arguments = context.send_to_relay, job, query, predecessor_index
-                    run.sums = SumCollection(self._ledger, self._fleet, *arguments)
+                    count = self._outage.count_spare_residents(job, query.eligible_count, time_ms)
+                    run.sums = SumCollection(self._ledger, self._fleet, *arguments, count)
                 run.shares = run.shares or ShareCollection(
                     self._ledger, context.send_to_peer, query, context.peers.list_reachable_peers()
                 )
@@ -172,9 +177,10 @@ class QueryPipeline:
 
     def _prepare_first_query(self, job: Job, time_ms: int) -> bool:
         """Return whether a job without queries may open one. Otherwise it may be paused."""
-        if self._ledger.now_ms < self._resume_ms and self._fleet.arrival_ms <= self._opened_ms:
+        if not (self._fleet.is_settled and self._outage.admit_query(job, time_ms)):
             return False
-        if not self._fleet.is_settled:
+        changed_ms = max(self._fleet.arrival_ms, self._outage.ended_ms)
+        if self._ledger.now_ms < self._resume_ms and changed_ms <= self._opened_ms:
             return False
         if not self._fleet.summary.ready_node_count:
             self._pause_job(job, "cohort too small: no data node is reachable", time_ms)
@@ -209,9 +215,9 @@ class QueryPipeline:
 
     def _create_opening(self, job: Job, plan: QueryPlan, time_ms: int) -> entries.QueryOpened:
         state = self._ledger.state
-        awaited_count = max(1, self._fleet.count_awaited_nodes(job.job_id))
+        awaited_count = max(1, int(self._fleet.find_ready_nodes(job.job_id).sum()))
         # A margin for nodes that fail in mid-query costs noise, so it grows only when needed.
-        margin_percent = min(32, 2 * 4 ** min(self._undersized_query_count, 2))
+        margin_percent = min(32, 2 * 4 ** min(self._node_shortage_count, 2))
         quorum_percent = state.jobs.limits.search_quorum_percent if plan.is_search else 100
         margin_percent += 100 - quorum_percent
         return entries.QueryOpened(
@@ -241,19 +247,29 @@ class QueryPipeline:
 
     def _seal_query(self, job: Job, query: Query, sums: SumCollection, time_ms: int) -> bool:
         """Return False if sums are too few for a seal, and the query is abandoned instead."""
-        minimum_size = job.compute_minimum_cohort_size(query.eligible_count)
-        if sums.cohort_size < minimum_size:
+        _, late_rows, unreachable_rows = sums.classify_absences()
+        eligible_count, state = query.eligible_count, self._ledger.state
+        missing_counts = np.bincount(
+            state.consent["node_index"][unreachable_rows], minlength=len(state.registry.nodes)
+        )
+        is_outage = self._outage.require_wait(job, missing_counts, eligible_count, time_ms)
+        minimum_size = job.compute_minimum_cohort_size(eligible_count, len(unreachable_rows))
+        if is_outage or len(unreachable_rows) > query.max_unreachable_count:
+            reason = f"too many residents were unreachable: {len(unreachable_rows)}"
+        elif sums.cohort_size < minimum_size:
             reason = f"cohort too small: fewer than {minimum_size} eligible residents answered"
         elif sums.node_count < query.entry.minimum_node_count:
             reason = f"fewer than {query.entry.minimum_node_count} nodes answered"
-        elif sums.late_count > query.entry.compute_max_late_count(query.eligible_count):
-            reason = f"too many residents were late: {sums.late_count}"
+            self._node_shortage_count += 1
+        elif len(late_rows) > query.entry.compute_max_late_count(eligible_count):
+            reason = f"too many residents were late: {len(late_rows)}"
         else:
             run, seal = self._runs[query.index], sums.create_seal(job, time_ms)
             assert run.shares is not None
             self.propose_entry(seal)
             run.shares.announce_seal(seal)
-            run.is_sealing, run.sums, self._undersized_query_count = True, None, 0
+            run.is_sealing, run.sums = True, None
+            self._undersized_query_count = self._node_shortage_count = 0
             latency_ms = time_ms - query.entry.time_ms
             self._target_depth = choose_depth(run.depth, latency_ms, job.submission.timeout_ms)
             return True
@@ -261,7 +277,10 @@ class QueryPipeline:
         self._undersized_query_count += 1
         # The first is usually a failure in mid-query, which the next query no longer waits for.
         if self._undersized_query_count > 1:
-            self._pause_job(job, reason, time_ms)
+            if is_outage:
+                self._outage.report_outage(job, missing_counts, eligible_count, time_ms)
+            else:
+                self._pause_job(job, reason, time_ms)
             self._back_off(_MIN_BACKOFF_MS * 2 ** min(self._undersized_query_count - 2, 16))
         return False
 

@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection
 
 import numpy as np
 
+from choiceledger.ledger.absences import Absences, classify_absences
 from choiceledger.ledger.cohorts import (
     CHECK_WORD_COUNT,
     compute_session_digest,
@@ -66,10 +67,11 @@ class SumCollection:
         send: Callable[[str, OperatorToRelay], None],
         job: Job,
         query: Query,
-        open_predecessor_index: int = 0,
+        open_predecessor_index: int,
+        spare_count: int,
     ) -> None:
+        """spare_count is how many eligible residents the seal may leave unreachable."""
         self.view_id = fleet.view.view_id
-        self.late_count = 0
         self._has_answered = np.zeros(len(ledger.state.registry.nodes), np.bool_)
         self._is_late = np.zeros_like(self._has_answered)
         self._sent_cutoffs: dict[str, QueryCutoff] = {}
@@ -107,10 +109,15 @@ class SumCollection:
                 allows_late_nodes=query.entry.quorum_percent < 100,
             )
             send(relay_name, batch)
+        counts = {
+            name: count_residents(each.eligibility) for name, each in self._unanswered.items()
+        }
+        unqueried_count = query.eligible_count - sum(counts.values())
         self._quorum = Quorum(
             query.entry,
-            job.compute_minimum_cohort_size(query.eligible_count),
-            {name: count_residents(each.eligibility) for name, each in self._unanswered.items()},
+            job.compute_minimum_cohort_size(query.eligible_count, unqueried_count),
+            max(0, spare_count - unqueried_count),
+            counts,
             ledger.now_ms,
         )
 
@@ -125,6 +132,14 @@ class SumCollection:
     @property
     def cohort_size(self) -> int:
         return int(np.count_nonzero(self._included))
+
+    def classify_absences(self) -> Absences:
+        eligible = self._query.eligible
+        included = extend_column(self._included[:-1][: len(eligible)], len(eligible))
+        resident_nodes = self._ledger.state.consent["node_index"]
+        return classify_absences(
+            eligible & ~included, resident_nodes, self._has_answered, self._is_late
+        )
 
     def tick(self) -> None:
         now_ms = self._ledger.now_ms
@@ -154,9 +169,11 @@ class SumCollection:
         if isinstance(reply, PartialSum):
             self._add_partial_sum(relay_name, reply)
             counts = AnswerCounts(sum(reply.has_answered), count_residents(reply.included), 0)
+            self._quorum.record_counts(relay_name, counts, self._ledger.now_ms)
         else:
-            counts = reply.counts
-        self._quorum.record_counts(relay_name, counts, self._ledger.now_ms)
+            self._quorum.record_counts(
+                relay_name, reply.counts, self._ledger.now_ms, reply.silent_count
+            )
 
     def _add_partial_sum(self, relay_name: str, partial: PartialSum) -> None:
         batch, assignment = self._unanswered.pop(relay_name), self._assignments[relay_name]
@@ -175,9 +192,6 @@ class SumCollection:
         if partial.late_positions:
             is_late = np.isin(np.arange(len(batch.nodes)), partial.late_positions)
             self._is_late[assignment.node_indices] = is_late
-            is_late_byte = is_late.repeat([size for _, _, size in batch.nodes])
-            eligibility = np.frombuffer(batch.eligibility, np.uint8)
-            self.late_count += count_residents(eligibility[is_late_byte].tobytes())
 
     def create_seal(self, job: Job, time_ms: int) -> CohortSealed:
         node_indices = np.flatnonzero(self._has_answered)

@@ -14,32 +14,39 @@ class Quorum:
 
     The quorum is reached when the answers suffice for a seal, and the responsive nodes that have
     yet to answer hold at most 100 - quorum_percent of the eligible residents that were queried.
+    Silent nodes may only be busy, so they are awaited if a seal could not spare their residents.
     """
 
     def __init__(
         self,
         entry: QueryOpened,
         minimum_cohort_size: int,
+        max_silent_count: int,
         eligible_counts: dict[str, int],
         now_ms: float,
     ) -> None:
         """eligible_counts holds the number of eligible residents in each relay's batch."""
         self._minimum_node_count = entry.minimum_node_count
         self._minimum_cohort_size = minimum_cohort_size
+        self._max_silent_count = max_silent_count
+        self._silent_counts: dict[str, int] = {}
         self._total = AnswerCounts(0, 0, sum(eligible_counts.values()))
         self._max_late_count = entry.compute_max_late_count(self._total.awaited_count)
         self.counts = {name: AnswerCounts(0, 0, count) for name, count in eligible_counts.items()}
         self._started_ms = now_ms
         self.cutoff_ms = math.inf
 
-    def record_counts(self, relay_name: str, counts: AnswerCounts, now_ms: float) -> None:
+    def record_counts(
+        self, relay_name: str, counts: AnswerCounts, now_ms: float, silent_count: int = 0
+    ) -> None:
         fields = zip(self._total, counts, self.counts[relay_name], strict=True)
         total = self._total = AnswerCounts(*(value + new - old for value, new, old in fields))
-        self.counts[relay_name] = counts
+        self.counts[relay_name], self._silent_counts[relay_name] = counts, silent_count
         if (
             total.node_count >= self._minimum_node_count
             and total.included_count >= self._minimum_cohort_size
             and total.awaited_count <= self._max_late_count
+            and sum(self._silent_counts.values()) <= self._max_silent_count
         ):
             grace_ms = max(_MIN_GRACE_MS, _GRACE_FRACTION * (now_ms - self._started_ms))
             self.cutoff_ms = min(self.cutoff_ms, now_ms + (grace_ms if total.awaited_count else 0))

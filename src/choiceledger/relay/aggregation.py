@@ -10,6 +10,7 @@ from choiceledger.protocol import (
     NodeQuery,
     PartialSum,
     QueryBatch,
+    QueryProgress,
     count_residents,
 )
 
@@ -31,7 +32,7 @@ class Aggregation:
     Attributes:
         pending: the nodes whose answers can still be added.
         awaited: those of them that are not stragglers.
-        reported_counts: the latest result of take_progress.
+        reported_progress: the latest result of take_progress.
     """
 
     def __init__(
@@ -44,7 +45,7 @@ class Aggregation:
         self.batch = batch
         self.deadline_ms = deadline_ms
         self.pending: dict[str, _Part] = {}
-        self.reported_counts: AnswerCounts | None = None
+        self.reported_progress: QueryProgress | None = None
         self._late_positions: tuple[int, ...] = ()
         self._has_answered = bytearray(len(batch.nodes))
         self._included = bytearray(len(batch.eligibility))
@@ -85,10 +86,10 @@ class Aggregation:
             self.awaited.pop(name, None)
         return was_open and not self.awaited
 
-    def take_progress(self, is_silent: Callable[[str], bool]) -> AnswerCounts | None:
+    def take_progress(self, is_silent: Callable[[str], bool]) -> QueryProgress | None:
         """Return the counts, if they have changed and could decide a cutoff."""
         parts = self._iterate_responsive_parts(is_silent)
-        is_reported = self.batch.allows_late_nodes or self.reported_counts
+        is_reported = self.batch.allows_late_nodes or self.reported_progress
         if not is_reported and any(part.eligible_count for part in parts):
             return None
         counts = AnswerCounts(
@@ -96,10 +97,15 @@ class Aggregation:
             count_residents(self._included),
             sum(part.eligible_count for part in parts),
         )
-        if counts == self.reported_counts:
+        unanswered_count = sum(self.pending[name].eligible_count for name in self.awaited)
+        query = self.batch.query
+        progress = QueryProgress(
+            query.view_id, query.hash, counts, unanswered_count - counts.awaited_count
+        )
+        if progress == self.reported_progress:
             return None
-        self.reported_counts = counts
-        return counts
+        self.reported_progress = progress
+        return progress
 
     def stop_waiting(self, is_silent: Callable[[str], bool], max_late_count: int) -> None:
         """Do nothing if more residents would be late, as when a silent node has spoken again."""

@@ -22,7 +22,6 @@ from choiceledger.protocol import (
     Ping,
     QueryBatch,
     QueryCutoff,
-    QueryProgress,
     RelayStatus,
     RelayToNode,
     RelayToOperator,
@@ -211,7 +210,7 @@ class RelayCore:
                 continue
             if stragglers.admit_query(name, batch.query.hash, aggregation.deadline_ms, now_ms):
                 self._send_query(name, part.query)
-        aggregation.reported_counts = None
+        aggregation.reported_progress = None
         self._report_if(not aggregation.awaited, aggregation)
 
     def _find_busy_nodes(self, batch: QueryBatch) -> set[str]:
@@ -253,14 +252,16 @@ class RelayCore:
         return self._clock.elapsed_ms > node.heard_ms + node.timing.silence_timeout_ms
 
     def _report_progress(self, aggregation: Aggregation) -> None:
-        if counts := aggregation.take_progress(self._is_silent):
-            query = aggregation.batch.query
-            self._send_to_leader(QueryProgress(query.view_id, query.hash, counts))
+        if progress := aggregation.take_progress(self._is_silent):
+            self._send_to_leader(progress)
 
     def _handle_answer(self, name: str, answer: NodeAnswer) -> None:
         aggregation = self._aggregations.get(answer.query_hash)
         for job_id, stragglers in self._stragglers.items():
             is_open = aggregation is not None and aggregation.batch.job_id == job_id
+            if aggregation and aggregation.batch.query.open_predecessor_index:
+                # One reconnection makes a node decline all queries in flight, which counts once.
+                is_open &= bool(answer.masked_words)
             is_for_job = is_open or stragglers.is_probe(name, answer.query_hash)
             if is_for_job and stragglers.record_answer(name, answer, self._clock.elapsed_ms):
                 self._status_due_ms = 0

@@ -10,6 +10,7 @@ import numpy as np
 from choiceledger.api import jobs as api
 from choiceledger.fit.matrices import unpack_triangle
 from choiceledger.ledger.jobs import Job, JobState, JobSummary
+from choiceledger.operator.http.job_coverage import create_coverage, list_coverage_warnings
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.queries.records import CalibrationTask, Estimate, FitTask
@@ -64,6 +65,8 @@ def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
             for name, value, error in zip(names, values, standard_errors, strict=True)
         }
     warnings = estimate.warnings
+    if coverage := create_coverage(job):
+        warnings = (*list_coverage_warnings(job, coverage), *warnings)
     if job.missing_column_count:
         warnings += (describe_missing_columns(job.missing_column_count),)
     if job.format_version >= 2 and not job.submission.constraints:
@@ -84,6 +87,7 @@ def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
         missing_column_count=job.missing_column_count,
         usable_resident_count=api.Statistic(*usable_count) if usable_count else None,
         tables=estimate.tables,
+        coverage=coverage,
     )
 
 
@@ -113,6 +117,8 @@ def create_step_page(job: Job, first_step: int, max_step_count: int) -> api.Step
             _convert_to_epsilon(job, max(step.spent_rho_units, job.minimum_charge_rho_units)),
             step.get_parameters(),
             step.late_count,
+            step.offline_count,
+            step.unreachable_count,
         )
         for number, step in enumerate(
             job.steps[first_step - 1 : first_step - 1 + max_step_count], first_step

@@ -32,9 +32,15 @@ def create_plan(
     warnings = []
     if missing_column_count:
         warnings.append(f"up to {describe_missing_columns(missing_column_count)}")
+    if 2 * _round_down(cohort.funded_count) < consenting_count:
+        warnings.append(
+            "about half or more of the consenting residents lack the allowance; a job that would "
+            "refuse most of them needs --allow-refusals"
+        )
     if unreachable_count:
         warnings.append(
-            f"up to {unreachable_count:,} more residents are on nodes that are not ready"
+            f"up to {unreachable_count:,} more residents are on nodes that are not ready; "
+            "a job may wait for them"
         )
     if reserved_count:
         warnings.append(

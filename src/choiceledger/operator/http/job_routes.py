@@ -9,7 +9,13 @@ import msgspec
 from choiceledger.analysis.registry import forecast_precision
 from choiceledger.api import jobs as api
 from choiceledger.ledger.consent import DataUse
-from choiceledger.ledger.entries import JobCancelled, JobSubmitted
+from choiceledger.ledger.entries import (
+    DEFAULT_OUTAGE_LIMIT_PERCENT,
+    JobCancelled,
+    JobSubmitted,
+    OutageLimits,
+    OutageLimitsSet,
+)
 from choiceledger.ledger.jobs import Job
 from choiceledger.operator.http import job_documents
 from choiceledger.operator.http.admission import RequestClass
@@ -73,6 +79,7 @@ async def submit_job(call: Call) -> bytes:
     rho_units = compute_budget(request)
     task = create_task(call, request.task)
     task, description, constraints = await check_task(call, task)
+    limit_percent = min(DEFAULT_OUTAGE_LIMIT_PERCENT, 100 - request.participation_percent)
     await call.service.submit(
         JobSubmitted(
             job_id=request.job_id,
@@ -93,6 +100,8 @@ async def submit_job(call: Call) -> bytes:
             sample=request.sample,
             waits_for_reservations=request.queue,
             constraints=constraints,
+            outage_limits=_update_outage_limits(OutageLimits(limit_percent), request),
+            allows_refusals=request.allow_refusals,
         )
     )
     return _encode_status(call, get_own_job(call, request.job_id))
@@ -129,6 +138,30 @@ async def cancel_job(call: Call) -> bytes:
     return _encode_status(call, _get_addressed_job(call))
 
 
+async def set_outage_limits(call: Call) -> bytes:
+    job, request = _get_addressed_job(call), call.decode_body(api.OutageRequest)
+    await call.service.submit(
+        OutageLimitsSet(
+            job.job_id,
+            call.caller.name,
+            job.outage_limits,
+            _update_outage_limits(job.outage_limits, request),
+            job.missing_nodes.serialize() if request.exclude_missing_nodes else b"",
+        )
+    )
+    return _encode_status(call, _get_addressed_job(call))
+
+
+def _update_outage_limits(
+    limits: OutageLimits, request: api.JobRequest | api.OutageRequest
+) -> OutageLimits:
+    limit, tolerance = request.outage_limit_percent, request.outage_tolerance_percent
+    return OutageLimits(
+        limits.limit_percent if limit is None else limit,
+        limits.tolerance_percent if tolerance is None else tolerance,
+    )
+
+
 def _get_addressed_job(call: Call) -> Job:
     return get_own_job(call, call.request.match_info["job_id"])
 
@@ -148,6 +181,8 @@ def _encode_status(call: Call, job: Job) -> bytes:
         job.spent_rho_units,
         len(job.refused),
         job.missing_column_count,
+        job.consenting_count,
+        job.unexpected_count,
     )
     cached = cache.get(job.job_id)
     if cached is None or cached[0] != version:
@@ -169,4 +204,5 @@ ROUTES = (
     Route("GET", "/v1/jobs/{job_id}/details", show_details, _RESEARCHER, RequestClass.BULK),
     Route("GET", "/v1/jobs/{job_id}/steps", list_steps, _RESEARCHER, RequestClass.BULK),
     Route("POST", "/v1/jobs/{job_id}/cancel", cancel_job, _RESEARCHER, RequestClass.WRITE),
+    Route("POST", "/v1/jobs/{job_id}/outage", set_outage_limits, _RESEARCHER, RequestClass.WRITE),
 )

@@ -146,4 +146,6 @@ def _create_study(participation: Participation, allowance: int, delta: float) ->
         charged_fraction=charge / allowance if allowance else None,
         needed_fraction=needed / allowance if allowance else None,
         late_query_count=participation.late_query_count,
+        offline_query_count=participation.offline_query_count,
+        unreachable_query_count=participation.unreachable_query_count,
     )

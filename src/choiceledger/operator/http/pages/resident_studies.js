@@ -18,10 +18,18 @@ function describeOutcome(study) {
     : `Refused, at no cost to you. ${cause} at the time.`;
 }
 
-function describeLateness({ late_query_count: count }) {
-  const steps = count === 1 ? "1 search step" : `${count} search steps`;
-  const cause = "the computer that holds your diary answered late";
-  return `You were left out of ${steps}, at no cost, because ${cause}.`;
+function describeAbsences(study) {
+  const node = "the computer that holds your diary";
+  return [
+    [study.offline_query_count, "step", "you were offline"],
+    [study.late_query_count, "search step", `${node} answered late`],
+    [study.unreachable_query_count, "step", `${node} could not be reached`],
+  ]
+    .filter(([count]) => count)
+    .map(([count, unit, cause]) => {
+      const steps = `${count} ${unit}${count === 1 ? "" : "s"}`;
+      return `You were left out of ${steps}, at no cost, because ${cause}.`;
+    });
 }
 
 function createStudyItem(study, choices) {
@@ -35,7 +43,7 @@ function createStudyItem(study, choices) {
     { tabIndex: -1 },
     createElement("h3", {}, study.name || `Study ${study.job_id}`),
     createElement("p", {}, describeOutcome(study)),
-    ...(study.late_query_count ? [createElement("p", {}, describeLateness(study))] : []),
+    ...describeAbsences(study).map((text) => createElement("p", {}, text)),
     createElement(
       "p",
       { className: "hint" },

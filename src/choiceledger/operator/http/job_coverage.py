@@ -1,0 +1,59 @@
+"""Whom a job's result describes, and the warnings about those whom it lacks."""
+
+import math
+
+from choiceledger.api import jobs as api
+from choiceledger.ledger.jobs import Job, JobState
+from choiceledger.queries.records import FitTask
+
+
+def create_coverage(job: Job) -> api.Coverage | None:
+    if not job.steps:
+        return None
+    totals = job.coverage
+    offline, late, unreachable = (each / totals.rho_units for each in totals.weighted_shares)
+    consenting_count = max(1, job.consenting_count + job.unexpected_count)
+    return api.Coverage(
+        included=1 - offline - late - unreachable,
+        offline=offline,
+        late=late,
+        unreachable=unreachable,
+        refused=min(1.0, len(job.refused) / consenting_count),
+        not_expected=job.unexpected_count / consenting_count,
+    )
+
+
+def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
+    """Raising a job's tolerance shortens its waits, but does not hide an outage."""
+    tolerance = min(job.outage_tolerance_percent, job.default_outage_tolerance_percent) / 100
+    warnings = []
+    assert job.coverage.reachable_range is not None
+    fewest_count, most_count = job.coverage.reachable_range
+    # Losing sqrt(n) residents who differ by a standard deviation moves a fit by a standard error.
+    min_change = max(math.sqrt(most_count), tolerance * most_count)
+    if _is_failed_fit(job) and most_count - fewest_count > min_change:
+        warnings.append(
+            f"the cohort changed during the fit: its steps could reach between {fewest_count:,} "
+            f"and {most_count:,} eligible residents. That moves the optimum and can prevent "
+            "convergence, so repeat the fit on a stable cohort before raising epsilon"
+        )
+    if (share := job.coverage.max_unreachable_share) > tolerance:
+        warnings.append(
+            f"outage: up to {share:.1%} of the eligible residents were on unreachable nodes "
+            f"({coverage.unreachable:.1%} by budget); the result is biased if they differ from "
+            "the others"
+        )
+    if coverage.not_expected > tolerance:
+        warnings.append(
+            f"the result omits {coverage.not_expected:.1%} of the consenting residents, because "
+            "their nodes had been absent for a week or were removed by `job continue`"
+        )
+    return warnings
+
+
+def _is_failed_fit(job: Job) -> bool:
+    return (
+        isinstance(job.submission.task, FitTask)
+        and job.state in (JobState.FINISHED, JobState.FAILED)
+        and not (job.estimate and job.estimate.converged)
+    )

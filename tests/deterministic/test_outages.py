@@ -1,0 +1,148 @@
+"""When a job waits for missing nodes, and what it reports about them."""
+
+import msgspec
+import pytest
+
+from choiceledger.ledger import entries
+from choiceledger.ledger.jobs import JobState
+from choiceledger.operator.http.job_documents import create_status
+from choiceledger.operator.outages import OUTAGE_WAIT_MS
+from choiceledger.protocol import RelayStatus
+from tests.deterministic import fixtures
+from tests.deterministic.test_scenarios import start_system, wait_until_finished
+
+DEFAULT_LIMITS = entries.OutageLimits()
+
+
+@pytest.fixture
+def system(monkeypatch):
+    """Each of the 30 nodes holds 3.3% of the residents."""
+    monkeypatch.setattr(fixtures, "NODE_SIZES", (40,) * 30)
+    monkeypatch.setattr(fixtures, "get_residents", fixtures.get_residents.__wrapped__)
+    return start_system()
+
+
+def submit_job(system, step_count=5, is_pipelined=False, **fields):
+    submission = system.create_job(step_count, 20_000, is_pipelined=is_pipelined)
+    fields.setdefault("outage_limits", DEFAULT_LIMITS)
+    system.commit_command(msgspec.structs.replace(submission, **fields))
+    return system.get_job(submission.job_id)
+
+
+def list_warnings(job, prefix):
+    return [each for each in create_status(job, b"").warnings if each.startswith(prefix)]
+
+
+@pytest.mark.parametrize(("first_step", "duration_ms"), [(0, 10_000), (3, 10_000), (19, 130_000)])
+def test_regional_outage_costs_only_time(system, first_step, duration_ms):
+    job = submit_job(system, 20, is_pipelined=True)
+    system.wait_until(lambda: len(job.steps) >= first_step, "step")
+    for node in system.nodes[:10]:
+        node.pause()
+    system.wait_until(lambda: job.state is JobState.PAUSED, "pause", 5000)
+    spent_rho_units, commit_index = job.spent_rho_units, system.log.commit_index
+    system.run_for(duration_ms)
+    assert job.spent_rho_units == spent_rho_units and system.log.commit_index <= commit_index + 2
+    assert "33.3% of the eligible residents are on 10 unreachable nodes" in job.reason
+    for node in system.nodes[:10]:
+        system.run_for(300)
+        node.resume()
+    step_count = len(job.steps)
+    system.wait_until(lambda: len(job.steps) > step_count, "step", 3000)
+    wait_until_finished(system, job)
+    assert not any(step.unreachable_count for step in job.steps)
+    assert not list_warnings(job, "outage")
+
+
+def test_outage_of_7_percent_waits_once_across_a_failover_and_then_warns(system):
+    system.crash(system.nodes[:2])
+    job = submit_job(system)
+    system.run_for(OUTAGE_WAIT_MS / 2)
+    system.find_leader().crash()
+    system.run_for(OUTAGE_WAIT_MS / 2 - 1000)
+    assert "waits for up to 120 s" in job.reason and not job.spent_rho_units
+    system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 5000)
+    assert list_warnings(job, "outage: up to 6.7% of the eligible residents")
+    assert create_status(job, b"").coverage.unreachable == pytest.approx(2 / 30, abs=1e-3)
+
+
+def test_small_consortium_waits_for_one_node_only_until_it_is_listed_as_absent(system):
+    system.nodes[0].crash()
+    job = submit_job(system)
+    system.run_for(OUTAGE_WAIT_MS - 1000)
+    assert job.state is JobState.PAUSED
+    system.run_for(6000)
+    assert job.state is JobState.FINISHED
+    job = submit_job(system)
+    system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 2000)
+    assert list_warnings(job, "outage: up to 3.")
+    system.nodes[0].start()
+    system.wait_until(lambda: not system.promises.reference.registry.absence_times_ms, "return")
+
+
+def test_failed_fit_reports_that_its_cohort_changed(system):
+    job = submit_job(system, 10, outage_limits=entries.NO_OUTAGE_LIMITS)
+    system.wait_until(lambda: job.steps, "step")
+    system.crash(system.nodes[:10])
+    wait_until_finished(system, job)
+    assert not job.estimate.converged and list_warnings(job, "the cohort changed")
+    wait_until_finished(system, job := submit_job(system, outage_limits=entries.NO_OUTAGE_LIMITS))
+    assert not list_warnings(job, "the cohort changed") and list_warnings(job, "outage")
+
+
+def test_job_that_waits_for_stragglers_resumes_when_they_recover(system):
+    system.draw_scoring_time_ms = lambda node: 3000 if node.node_index < 10 else 10
+    job = submit_job(system, timeout_ms=1000)
+    system.wait_until(lambda: job.reason.startswith("outage: 33.3%"), "pause")
+    system.draw_scoring_time_ms = lambda _: 10
+    wait_until_finished(system, job)
+    assert not any(step.unreachable_count for step in job.steps)
+
+
+def test_only_a_shortage_of_nodes_widens_the_noise_margin(system):
+    submit_job(system, 1, participation_percent=100)
+    system.wait_until(lambda: len(system.list_entries(entries.QueryAbandoned)) > 3, "retries")
+    assert {each.minimum_node_count for each in system.list_entries(entries.QueryOpened)} == {30}
+
+
+@pytest.mark.parametrize("limits", [DEFAULT_LIMITS, entries.NO_OUTAGE_LIMITS])
+def test_new_leader_waits_for_a_relay_that_reports_late(system, limits):
+    system.filter_message = lambda sender, _recipient, message: (
+        sender != "relay-1" or not isinstance(message, RelayStatus)
+    )
+    system.find_leader().crash()
+    job = submit_job(system, 1, outage_limits=limits)
+    system.run_for(2000)
+    system.filter_message = lambda *_: True
+    wait_until_finished(system, job)
+    assert job.steps[0].node_count == (30 if limits == DEFAULT_LIMITS else 15)
+
+
+@pytest.mark.parametrize("limits", [DEFAULT_LIMITS, entries.NO_OUTAGE_LIMITS])
+def test_query_waits_for_briefly_silent_nodes_that_it_cannot_spare(system, limits):
+    system.run_for(3000)
+    system.nodes[0].pause()
+    system.run_for(1300)
+    job = submit_job(system, 2, outage_limits=limits)
+    system.run_for(500)
+    system.nodes[0].resume()
+    wait_until_finished(system, job)
+    assert bool(job.steps[0].unreachable_count) == (limits != DEFAULT_LIMITS)
+    assert not system.list_entries(entries.QueryAbandoned)
+
+
+def test_node_that_declines_the_queries_in_flight_is_awaited_by_the_next(system):
+    """After it has reconnected, a node declines every query that a new leader sends again."""
+    job, node = (
+        submit_job(system, 40, True, outage_limits=entries.NO_OUTAGE_LIMITS),
+        system.nodes[0],
+    )
+    limits = entries.JobLimits(search_quorum_percent=100)
+    system.commit_command(entries.JobLimitsSet(entries.JobLimits(), limits, "administrator", 0))
+    system.draw_scoring_time_ms = lambda each: 150 if each is node else 100
+    system.wait_until(lambda: len(job.unsealed_queries) > 2, "queries in flight")
+    system.run_for(20)
+    system.find_leader().crash()
+    node.core.connect_relay(node.now_ms)
+    wait_until_finished(system, job)
+    assert {step.node_count for step in job.steps} == {30}
