@@ -6,7 +6,6 @@ import math
 from collections.abc import Mapping
 
 import numpy as np
-import scipy
 from numpy.typing import NDArray
 
 from choiceledger.analysis import rows
@@ -89,7 +88,9 @@ class _ScreeningSource:
         design = build_design(candidates, diaries, np.float32)
         self._variances = design.compute_attribute_variances(build_terms(candidates))
         root = analysis.covariance_root * math.sqrt(max(analysis.cohort_size, 1))
-        self._basis = scipy.linalg.block_diag(root, np.eye(len(analysis.term_names)))
+        term_count = len(analysis.term_names)
+        self._basis = np.pad(root, (0, term_count))
+        self._basis[root.shape[0] :, root.shape[1] :] = np.eye(term_count)
         is_cached = self._basis.size <= _MAX_CACHED_ENTRY_COUNT
         all_rows = np.arange(diaries.resident_count)
         self._cache = self._expand_log_likelihoods(all_rows) if is_cached else None

@@ -5,6 +5,7 @@ standard input until end of file, forks those nodes and exits. It is a separate 
 forking is safe only without threads, and importing diaries starts some.
 """
 
+import codecs
 import gc
 import os
 import sys
@@ -19,12 +20,21 @@ from choiceledger.runtime import run_process
 from choiceledger.simulation.cluster import Cluster
 from choiceledger.simulation.link_profiles import LINK_PROFILES, choose_link_class
 from choiceledger.simulation.presence import PresenceModel
+from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 
 # Thousands of computing nodes must not delay the operators' heartbeats. Where the scheduler groups
 # processes by session, niceness has no effect across sessions; there the nodes share this
 # program's session and each operator and relay has its own, with the same result.
 _NODE_NICENESS = 10
+
+
+def _preload_transport(cluster: Cluster) -> None:
+    """Initialize OpenSSL and the codec of host names once. That saves 5 MiB in each node."""
+    credentials = Credentials.load(cluster.get_credentials_directory(Role.AUDITOR))
+    credentials.sign(b"")
+    credentials.create_client_context()
+    codecs.lookup("idna")
 
 
 def _fork_nodes(cluster: Cluster, names: list[str]) -> str | None:
@@ -62,6 +72,7 @@ def _list_relay_addresses(cluster: Cluster, node_index: int) -> list[str]:
 def _run_launcher(cluster: Cluster) -> None:
     indices = {node.name: index for index, node in enumerate(cluster.select_processes(Role.NODE))}
     preload_node()
+    _preload_transport(cluster)
     if name := _fork_nodes(cluster, sys.stdin.read().split()):
         _run_forked_node(cluster, name, _list_relay_addresses(cluster, indices[name]))
         os._exit(0)  # Finalizing the interpreter would copy every shared page.
