@@ -1,0 +1,46 @@
+# A node's memory
+
+**Problem.** A standalone node with 200 residents took 265 MiB, and 381 MiB after compiling its kernels; the target was
+180. `metro` on one machine took 75 GiB; the target was 45. The first target is met, and the second is not.
+
+## A standalone node
+
+Resident memory of a process that has imported the node and scored its warm-up sample, in MiB:
+
+| Change, cumulative | Warm | Cold |
+|---|---|---|
+| Before | 244 | |
+| Load a cached kernel without loading Numba's compiler | 230 | 361 |
+| Sobol generators in NumPy instead of `scipy.stats`, LLVM's unmodified pages unmapped, compilation in a child | | 140, peak 193 |
+| SciPy's other submodules loaded on first use | 114, peak 156 | |
+
+Unmapping LLVM lowers the resident size, but frees only page cache, which the system could have reclaimed anyway.
+Anonymous memory, the stricter measure, fell from 117 to 70 MiB. A real `node run` with 200 residents and 31,743 trips
+held 110 MiB when idle and 122 MiB after a fit, with a peak of 163 MiB, after a cold start as after a warm one. The child
+that compiles needs its own memory for half a minute.
+
+## Forked nodes
+
+These are private MiB per node, shards included, at the peak of a fit. The population had `metro`'s model and node sizes,
+with 8,000 residents on 40 nodes. The baseline of 36 to 37 predicts 72 GiB for 2,000 nodes, and 45 GiB needs about 21.
+Each figure is one run, and the number of shards varied from 11 to 16. Rows were measured on different versions of the
+search, so each has its own baseline.
+
+| Change | Before | After | Decision |
+|---|---|---|---|
+| Do not touch 10 MiB of heap at the start | 36.6 | 35.1 | Kept: an idle node fell from 30 to 19.5 |
+| Initialize OpenSSL and the `idna` codec before the fork | 35.1 | 30.5 | Kept |
+| Fill the allocators' free blocks before the fork | 30.5 | 29.7 | Too little for its `ctypes` calls |
+| `malloc` returns every array of 128 KiB at once | 32.7 | 24.8 | Rejected: system time rose from 1.4 to 11 s, beside 16 s of user time |
+| `malloc`'s default thresholds | 32.7 | 31.6 | Rejected: system time rose from 1.4 to 1.8 s |
+| One `malloc` arena, trimmed after the design is built | 32.7 | 32.0 | No gain |
+| Batches of a quarter of the size | 32.7 | 32.6 | No gain |
+| One reused scratch arena for the kernel | 29.7 | 30.5 | No gain |
+
+With the kept changes, three fits peaked at 32 to 34, which predicts about 65 GiB. I expected the design arrays to
+dominate, but they take about 100 bytes a trip, or 3 MiB. The median idle node already has 14 MiB, mostly pages that
+Python and the libraries write after the fork. A query's scratch memory adds about 5, and the shards 9. A library that a
+node first imports after the fork is paid for in every node: `scipy.linalg` cost 6 MiB each.
+
+Not built: no shards on a crowded machine, which would make the largest nodes the critical path, and several simulated
+nodes in one process, which could no longer be killed or frozen singly.
