@@ -120,6 +120,14 @@ def count_operations(model: Model, draw_count: int, hessian_draw_count: int = 0)
     return int(candidate), int(total)
 
 
+def count_probe_operations(model: Model, subsample_size: int) -> int:
+    """Return the multiply-adds per trip that one probe adds to its anchor's scores."""
+    terms, alternative_count = build_terms(model), len(model.alternatives)
+    logits = (alternative_count - 1) * terms.random_count
+    logits += alternative_count * (EXP_OPERATION_COUNT + 2)
+    return len(terms.features) + subsample_size * logits
+
+
 def measure_xlogit_seconds(python: str, model: Model, diaries: Diaries) -> float:
     """Return xlogit's time for one log-likelihood, without gradients."""
     terms, design = build_terms(model), build_design(model, diaries)
@@ -158,13 +166,19 @@ def main() -> None:
     generator = np.random.default_rng(1)
     evaluator = LikelihoodEvaluator(model, diaries, generator)
     truth = np.array([spec.truth[name] for name in model.parameter_names])
-    candidates = truth + 0.01 * generator.standard_normal((len(truth) + 1, len(truth)))
+    candidates = truth + 0.01 * generator.standard_normal((64, len(truth)))
+    axes = candidates[: len(truth) + 1]
     rows = np.arange(RESIDENT_COUNT)
+
+    def score_probes(*arguments):
+        return evaluator.score_candidates(*arguments, anchors=[0] + [1] * 63)
+
     calls = [
         (evaluator.score_candidates, candidates[:LINE_SEARCH_CANDIDATE_COUNT], (4,)),
-        *((evaluator.compute_scores, candidates, (count,)) for count in (16, 32)),
+        *((score_probes, candidates, (count,)) for count in (8, 16)),
+        *((evaluator.compute_scores, axes, (count,)) for count in (16, 32)),
         *(
-            (evaluator.expand_log_likelihoods, candidates, counts)
+            (evaluator.expand_log_likelihoods, axes, counts)
             for counts in ((16, 4), (32, 8), (16, 16))
         ),
     ]
@@ -180,6 +194,9 @@ def main() -> None:
         per_candidate, operation_count = count_operations(model, *draw_counts)
         if method == evaluator.score_candidates:
             operation_count = per_candidate * len(values)
+        elif method == score_probes:
+            per_probe = count_probe_operations(model, draw_counts[0] // 4)
+            operation_count += per_candidate + (len(values) - 2) * per_probe
         result = {
             "method": method.__name__,
             "candidate_count": len(values),

@@ -9,7 +9,7 @@ import argparse
 
 import numpy as np
 
-from tests.model.simulation_error import CASES, measure_errors
+from tests.model.simulation_error import CASES, measure_errors, measure_probe_errors
 
 
 def main() -> None:
@@ -18,8 +18,15 @@ def main() -> None:
     parser.add_argument("--draws", type=int, default=16)
     parser.add_argument("--hessian-draws", type=int, help="default: all the draws")
     parser.add_argument("--differences", action="store_true", help="use function values only")
+    parser.add_argument("--probe-length", type=float, help="print only the mean error of probes")
     parser.add_argument("--repeats", type=int, default=400)
     arguments = parser.parse_args()
+    if arguments.probe_length:
+        for name in arguments.cases:
+            if (case := CASES[name]()).point_counts is not None:
+                errors = measure_probe_errors(case, arguments.repeats, arguments.probe_length)
+                print(f"| `{name}` | {errors[0]:.1e} | {errors[1]:.1e} |", flush=True)
+        return
     draw_counts = arguments.draws, arguments.hessian_draws or arguments.draws
     print("| Case | Bias | Variance | Hessian | Hessian noise | Standard errors |")
     for name in arguments.cases:

@@ -21,7 +21,7 @@ RESIDENT_COUNT = 400_000
 # Calls alternate with a centre this many standard errors away, at RESIDENT_COUNT residents.
 MOVE_LENGTH = 30
 # Whitened lengths of the probes for first and for second differences.
-SCORE_STEP, HESSIAN_STEP = 0.002, 0.02
+SCORE_STEP, HESSIAN_STEP = 0.002, 0.005
 
 
 @dataclass(frozen=True)

@@ -74,10 +74,10 @@ class Expansion:
 class LikelihoodEvaluator:
     """Holds one node's trips for one model, and each resident's sampler state. Not thread-safe.
 
-    A resident's results depend only on that resident's diary, the committed calls (see
-    `transactions`) and `generator`.
-    They are zeros without usable trips, or if any is not finite. A simulated log-likelihood is too
-    high by about half its variance. The work depends only on the calls and the stored lengths.
+    A resident's results depend only on that resident's diary, the calls that `transactions` has
+    committed, and `generator`. They are zeros without usable trips, or if any is not finite. A
+    simulated log-likelihood is too high by about half its variance. The work depends only on the
+    calls and the stored lengths.
 
     draw_count is the number of draws for a long diary and a narrow distribution. It is rounded up
     to a power of 2, and multiplied for short diaries and wide distributions.
@@ -151,30 +151,20 @@ class LikelihoodEvaluator:
         the other candidates share their anchors' draws. By default every candidate is an anchor.
         """
         self._validate_arguments(candidates, draw_count)
-        indexes = np.arange(len(candidates))
-        owners = np.array(anchors, np.int64) if len(anchors) else indexes
-        is_index = owners.shape == indexes.shape and np.isin(owners, indexes).all()
-        if not is_index or (owners[owners] != owners).any():
-            raise ValueError(f"{anchors=} must name a self-anchored candidate for each candidate")
-        if not self._terms.expand_parameters(candidates)[1].any():
+        owners, groups = _group_candidates(len(candidates), tuple(anchors))
+        if not _has_deviations(self._terms, _encode_array(candidates)):
             draw_count = 0
-        # The first anchor moves the retained points, which makes its probes unbiased.
-        sizes = np.bincount(owners)
-        ordered = np.argsort(-sizes, kind="stable")[: np.count_nonzero(sizes)]
+        subsample_size = -(-draw_count // _SUBSAMPLE_DIVISOR)
         totals, differences = np.zeros((2, np.size(rows), len(candidates)))
-        for rank, anchor in enumerate(ordered[: max(np.count_nonzero(sizes > 1), 1)]):
-            group = [anchor] if rank else ordered
-            probes = np.flatnonzero((owners == anchor) & (indexes != anchor))
-            values, differences[:, probes] = self._evaluate_rows(
+        for group, probes in groups:
+            totals[:, group], differences[:, probes] = self._evaluate_rows(
                 candidates[group],
                 candidates[probes],
                 rows,
                 draw_count,
-                -(-draw_count // _SUBSAMPLE_DIVISOR),
+                subsample_size,
                 is_expansion=False,
             )
-            if not rank:
-                totals[:, ordered] = values
         # Subtracting the anchors' values first keeps a short probe's precision.
         log_likelihoods = totals[:, owners[0]] + differences[:, 0]
         differences += totals[:, owners] - totals[:, owners[:1]]
@@ -226,12 +216,13 @@ class LikelihoodEvaluator:
         hessian_draw_count: int = 0,
         is_expansion: bool = True,
     ) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
-        """Return `Batch.log_likelihoods` and `Batch.probe_results` for rows."""
+        """Return `Batch.log_likelihoods` and `Batch.probe_results` for rows.
+
+        draw_count is 0 if no coefficient varies.
+        """
         # Indexing checks the bounds, which the kernel does not.
         rows = np.arange(len(self.trip_counts))[np.asarray(rows, np.int64)]
         random_count = self._terms.random_count
-        if self._has_whitened_probes and is_expansion and len(probes):
-            self._mode_cache.set_axes((probes - candidates[0]) / PROBE_LENGTH)
         modes, is_kept = self._mode_cache.find_starts(candidates, rows)
         query = _build_query(self._terms, _encode_array(candidates), _encode_array(probes))
         effort = self._choose_effort(
@@ -262,6 +253,8 @@ class LikelihoodEvaluator:
             self._retained[rows], self._is_warm[rows] = retained, True
             self._mode_cache.store_modes(candidates, rows, modes)
             self._query_count = query_count + 1
+            if self._has_whitened_probes and is_expansion and len(probes):
+                self._mode_cache.set_axes((probes - candidates[0]) / PROBE_LENGTH)
 
         if draw_count:
             defer_update(update_states)
@@ -283,9 +276,8 @@ class LikelihoodEvaluator:
             # Probes take most of the time, and the control variates gain from all the added draws.
             growth = np.sqrt(factor * self._draw_factors[rows] / _MAX_FACTOR_WITHOUT_GROWTH)
             counts[1] = _round_up_to_power_of_2(max(hessian_draw_count, 2) * growth)
-        draw_counts = np.minimum(counts[0], MAX_DRAW_COUNT if random_count else 1) * (
-            draw_count > 0
-        )
+        max_draw_count = MAX_DRAW_COUNT if random_count else 1
+        draw_counts = np.minimum(counts[0], max_draw_count if draw_count else 0)
         iteration_counts = count_newton_iterations(draw_counts) * (random_count > 0)
         step_fractions = np.where(is_mode_kept, _KEPT_MODE_STEP_FRACTION, 1)
         sigmas = candidates.standard_deviations[:, self._terms.exponential_signs != 0]
@@ -317,18 +309,46 @@ def _encode_array(values: NDArray[np.floating]) -> bytes:
     return np.asarray(values, np.float64).tobytes()
 
 
+def _decode_array(terms: Terms, data: bytes) -> NDArray[np.float64]:
+    return np.frombuffer(data).reshape(-1, len(terms.parameter_positions))
+
+
 @functools.lru_cache(maxsize=4)
 @count_as_fixed_cost()
 def _build_query(
     terms: Terms, candidate_bytes: bytes, probe_bytes: bytes
 ) -> tuple[Candidates, Probes]:
     """The result is cached, because a query's rows arrive in several calls."""
-    size = len(terms.parameter_positions)
-    candidates, probes = (
-        np.frombuffer(item).reshape(-1, size) for item in (candidate_bytes, probe_bytes)
-    )
+    candidates, probes = (_decode_array(terms, item) for item in (candidate_bytes, probe_bytes))
     differences = build_probes(terms, np.vstack([candidates[:1], probes]))
     return build_candidates(terms, candidates), differences
+
+
+@functools.lru_cache(maxsize=4)
+@count_as_fixed_cost()
+def _group_candidates(
+    candidate_count: int, anchors: tuple[int, ...]
+) -> tuple[NDArray[np.int64], list[tuple[NDArray[np.int64], NDArray[np.int64]]]]:
+    """Return each candidate's anchor, and each kernel call's anchors and probes of the first.
+
+    The last call has every anchor. Its first has the most probes, and moves the retained points.
+    """
+    indexes = np.arange(candidate_count)
+    owners = np.array(anchors, np.int64) if anchors else indexes
+    is_index = owners.shape == indexes.shape and np.isin(owners, indexes).all()
+    if not is_index or (owners[owners] != owners).any():
+        raise ValueError(f"{anchors=} must name a self-anchored candidate for each candidate")
+    sizes = np.bincount(owners)
+    ordered = np.argsort(-sizes, kind="stable")[: np.count_nonzero(sizes)]
+    groups = [*ordered[1 : np.count_nonzero(sizes > 1), np.newaxis], ordered]
+    is_probe = owners != indexes
+    return owners, [(group, np.flatnonzero(is_probe & (owners == group[0]))) for group in groups]
+
+
+@functools.lru_cache(maxsize=4)
+@count_as_fixed_cost()
+def _has_deviations(terms: Terms, candidate_bytes: bytes) -> bool:
+    return bool(terms.expand_parameters(_decode_array(terms, candidate_bytes))[1].any())
 
 
 @functools.lru_cache(maxsize=4)

@@ -26,7 +26,15 @@ from choiceledger.model.kernel.packs import Pack
 from choiceledger.model.kernel.posterior import Posterior
 from choiceledger.model.kernel.probes import Probes
 from choiceledger.model.kernel.sampling import Sample, average_probabilities, subsample_draws
-from choiceledger.model.kernel.simd import Vector, clip, compile_function, exp, fill_tile, log1p
+from choiceledger.model.kernel.simd import (
+    Vector,
+    clip,
+    compile_function,
+    exp,
+    fill_tile,
+    log1p,
+    select_greater,
+)
 from choiceledger.model.kernel.small_deviations import add_cumulant_controls, add_draw_controls
 from choiceledger.model.kernel.trip_sums import sum_trips
 
@@ -97,6 +105,8 @@ def evaluate_probes(
             control += coordinates[probe, index] * errors[index]
         # The controls are for the likelihood ratio divided by exp(centre), which is less noisy.
         control *= exp(clip(centre - differences[probe], -1.0, 1.0))
+        # A control that has overflowed is left out.
+        control = select_greater(1, 0 * control, control, 0)
         control = clip(control, 1 / _MAX_CONTROL_FACTOR - 1, _MAX_CONTROL_FACTOR - 1)
         differences[probe] += log1p(control)
     return differences
