@@ -105,6 +105,30 @@ each call, about 19 from cold caches, and only 35 for the trips. Times are from 
 The budgets of a fit's queries now add up to 1.5 s on a node of 200 residents, whose work takes 0.24 s, and 2.1 s on
 a shard of 500, whose work takes 0.57 s. With 2,000 residents in one process, they are 4.6 and 2.0 s.
 
+## Queries of 64 candidates
+
+On a mean `metro` node, 18 to 20 ms of work are padded to 73 to 80 ms. Of that factor of 4, 2.2 is the minimum capacity over
+30,000 trips, and 1.5 is the margin. With 4,000 residents the factor is 1.7 to 2.0, and the worst slice uses 0.65 of its budget.
+Those nodes set a query's time.
+
+| Option | Verdict |
+|---|---|
+| Marking the preparation of anchors and scrambles as a fixed cost | Kept. It should save about 5 ms, which these timings cannot resolve |
+| A lower minimum capacity | Not built. Nodes of under 32,000 trips now reveal nothing, and would then reveal something |
+| The secret boundary itself as the capacity | Not built. It saves 9%, but tells an observer where the boundaries are |
+| Boundaries 22,000 trips apart at every size | Not built. It saves about 15% on the largest nodes, where a diary would decide the capacity 6 times as often |
+
+## Dropped queries
+
+Slices follow the diaries' lengths. A query that was dropped between two had moved the retained points and modes of some
+residents only, and advanced a shared generator. So one diary's length changed other residents' later vectors.
+
+| Option | Verdict |
+|---|---|
+| Slices by row number | Not built. Their times would differ with the lengths, and overrun the padding |
+| Finishing every query that has begun | Not built. The largest node would start each estimation query half a query late |
+| Changing state only with the last slice, and deriving random numbers from the count of completed queries | **Chosen.** The calibration sample is in the same transaction, so the rule that finished a job's first queries is gone |
+
 ## Cost of the first version
 
 Fits with and without padding, alternately on one consortium; 32 cores. These loads are too high for precise figures.
