@@ -11,6 +11,7 @@ import math
 import numpy as np
 
 from choiceledger.analysis import bounds, long_diaries, rows
+from choiceledger.analysis.family_nesting import find_family_restrictions
 from choiceledger.analysis.handlers import (
     TOO_NOISY_ESTIMATE,
     Analysis,
@@ -29,10 +30,11 @@ from choiceledger.analysis.models import (
     select_columns,
     unpack_covariance,
 )
-from choiceledger.analysis.nesting import find_restrictions, sort_alternatives
+from choiceledger.analysis.nesting import sort_alternatives
 from choiceledger.model.design import build_design
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import Column
+from choiceledger.model.families import create_likelihood
 from choiceledger.model.restrictions import impose_restrictions
 from choiceledger.model.specification import Model, ModelError, parse_model
 from choiceledger.queries.blocks import Block, compute_sum_noise
@@ -160,7 +162,7 @@ class Comparison(Analysis):
         is_determined = np.count_nonzero(np.diag(covariance) > 0) == len(values)
         if len(smaller.parameters) == len(larger.parameters) or not is_determined:
             return {}
-        if (restrictions := find_restrictions(smaller, larger, values)) is None:
+        if (restrictions := find_family_restrictions(smaller, larger, values)) is None:
             return {}
         test = impose_restrictions(larger, values, covariance, *restrictions).test
         return {"wald_statistic": (test.statistic, 0.0), "p_value": (test.p_value, 0.0)}
@@ -168,8 +170,6 @@ class Comparison(Analysis):
     def _compute_values(
         self, diaries: Diaries, generator: np.random.Generator
     ) -> dict[str, FloatArray]:
-        from choiceledger.model.likelihood import LikelihoodEvaluator  # Only nodes load Numba.
-
         # Missing values can leave the models different trips, whose likelihoods do not compare.
         first, second = (build_design(m, diaries, np.float32).is_usable for m in self._models)
         columns = select_columns(diaries, self.column_names).columns
@@ -181,14 +181,15 @@ class Comparison(Analysis):
         replicates = np.zeros((2, diaries.resident_count))
         for sign, model, fit in zip((-1, 1), self._models, self._fits, strict=True):
             model = dataclasses.replace(model, filter=Column(_SHARED_COLUMN))
-            evaluator = LikelihoodEvaluator(model, shared, np.random.default_rng(seed))
+            evaluator = create_likelihood(model, shared, np.random.default_rng(seed))
             pair = [
                 evaluator.score_candidates(np.array([fit.values]), all_rows).log_likelihoods
                 for _ in replicates
             ]
             # With a retained draw the reciprocal of the simulated likelihood is unbiased, so its
-            # logarithm is high by half its variance.
-            replicates += sign * (pair - np.square(pair[0] - pair[1]) / 4)
+            # logarithm is high by half its variance. Without one, it is low by as much.
+            bias = np.square(pair[0] - pair[1]) / (4 if model.is_standard else -4)
+            replicates += sign * (pair - bias)
         replicates *= evaluator.weights
         return {
             "difference": replicates.mean(axis=0),

@@ -19,6 +19,10 @@ class Fit(TaskHandler):
     def __init__(self, task: FitTask) -> None:
         self._task, self._model = task, parse_model(task.model_text)
         _validate_settings(task)
+        if not self._model.is_standard:
+            raise ModelError(
+                f"the proposer {task.proposer!r} cannot fit nests, nonlinear terms or correlations"
+            )
         if math.isinf(self._model.max_weight):
             raise ModelError(
                 f"the weight {self._model.weight_column!r} has no maximum in a data dictionary; "

@@ -18,6 +18,7 @@ from choiceledger.model.expressions import (
     Expression,
     LabelMatch,
     Number,
+    Operation,
     iterate_column_names,
     parse_data_expression,
 )
@@ -92,7 +93,9 @@ def select_terms(model: Model, names: Collection[str]) -> Model:
         for item in model.alternatives
     )
     coefficients = tuple(item for item in model.coefficients if item.name in names)
-    return dataclasses.replace(model, alternatives=alternatives, coefficients=coefficients)
+    return dataclasses.replace(
+        model, alternatives=alternatives, coefficients=coefficients, nests=()
+    )
 
 
 def find_choice_trips(model: Model, diaries: Diaries) -> Flags:
@@ -191,6 +194,6 @@ def iterate_leaves(
 ) -> Iterator[Column | LabelMatch | Number]:
     if isinstance(expression, Column | LabelMatch | Number):
         yield expression
-    elif expression and expression.operator not in excluded_operators:
+    elif isinstance(expression, Operation) and expression.operator not in excluded_operators:
         for operand in expression.operands:
             yield from iterate_leaves(operand, excluded_operators)

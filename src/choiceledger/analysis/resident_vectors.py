@@ -6,6 +6,7 @@ from choiceledger.analysis.handlers import VectorSource
 from choiceledger.analysis.minimum_count import MinimumCountSource
 from choiceledger.analysis.registry import describe_task
 from choiceledger.model.diaries import Diaries
+from choiceledger.model.families.likelihood import compile_interpreter
 from choiceledger.model.likelihood import compile_kernels
 from choiceledger.queries.records import Task
 
@@ -24,3 +25,4 @@ def create_vector_source(
 def warm_up() -> None:
     """Compile or load every kernel, so that no query has to."""
     compile_kernels()
+    compile_interpreter()

@@ -26,6 +26,8 @@ from choiceledger.analysis.score_tests import SCALE_STAGE, ScoreTests, select_en
 from choiceledger.model.design import build_design, build_terms
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import Expression
+from choiceledger.model.families import create_likelihood
+from choiceledger.model.families.differences import compute_central_differences
 from choiceledger.model.identification import check_identification
 from choiceledger.model.specification import ModelError
 from choiceledger.model.structure import Coefficient, Model, Parameter
@@ -38,6 +40,8 @@ MAX_TERM_COUNT = 20
 # A resident's Hessian with more entries is recomputed in each query. The limit must not depend on
 # the node's size, or its calibration sample would do less work than its diaries.
 _MAX_CACHED_ENTRY_COUNT = 2**12
+# The fraction of a probe over which a family without derivatives is differenced.
+_DIFFERENCE_STEP = 1e-3
 
 
 class Screening(ModelAnalysis):
@@ -79,9 +83,7 @@ class _ScreeningSource:
     def __init__(
         self, analysis: Screening, diaries: Diaries, generator: np.random.Generator
     ) -> None:
-        from choiceledger.model.likelihood import LikelihoodEvaluator  # Only nodes load Numba.
-
-        self._evaluator = LikelihoodEvaluator(analysis.model, diaries, generator)
+        self._evaluator = create_likelihood(analysis.model, diaries, generator)
         self._size = len(analysis.parameter_values)
         self._values = np.pad(analysis.parameter_values, (0, len(analysis.term_names)))
         candidates = select_terms(analysis.model, analysis.term_names)
@@ -91,18 +93,17 @@ class _ScreeningSource:
         term_count = len(analysis.term_names)
         self._basis = np.pad(root, (0, term_count))
         self._basis[root.shape[0] :, root.shape[1] :] = np.eye(term_count)
-        is_cached = self._basis.size <= _MAX_CACHED_ENTRY_COUNT
+        self._is_standard = analysis.model.is_standard
+        is_cached = self._is_standard and self._basis.size <= _MAX_CACHED_ENTRY_COUNT
         all_rows = np.arange(diaries.resident_count)
         self._cache = self._expand_log_likelihoods(all_rows) if is_cached else None
 
     def __call__(self, query: Query, rows: Rows) -> dict[str, FloatArray]:
         probes = np.reshape(query.arguments["probes"], (len(self._values), -1)).T
-        if self._cache:
-            scores, hessians = self._cache[0][rows], self._cache[1][rows]
-        else:
-            scores, hessians = self._expand_log_likelihoods(rows)
-        transform = np.linalg.solve(self._basis, probes.T).astype(np.float32)
-        scores, hessians = scores @ transform, transform.T @ hessians @ transform
+        differentiate = (
+            self._transform_expansion if self._is_standard else self._compute_differences
+        )
+        scores, hessians = differentiate(probes, rows)
         size, weights = self._size, self._evaluator.weights[rows, np.newaxis]
         diagonals = weights * np.diagonal(hessians, axis1=1, axis2=2)
         if query.stage == SCALE_STAGE:
@@ -118,8 +119,32 @@ class _ScreeningSource:
             "information": diagonals[:, size:],
         }
 
+    def _compute_differences(self, probes: FloatArray, rows: Rows) -> tuple[FloatArray, FloatArray]:
+        def evaluate(candidates: FloatArray) -> FloatArray:
+            return self._evaluator.score_candidates(
+                candidates, rows, anchors=[0] * len(candidates)
+            ).differences
+
+        _, scores, hessians = compute_central_differences(
+            evaluate, self._values, _DIFFERENCE_STEP * probes
+        )
+        return scores / _DIFFERENCE_STEP, hessians / _DIFFERENCE_STEP**2
+
+    def _transform_expansion(
+        self, probes: FloatArray, rows: Rows
+    ) -> tuple[FloatArray, NDArray[np.floating]]:
+        if self._cache:
+            scores, hessians = self._cache[0][rows], self._cache[1][rows]
+        else:
+            scores, hessians = self._expand_log_likelihoods(rows)
+        transform = np.linalg.solve(self._basis, probes.T).astype(np.float32)
+        return scores @ transform, transform.T @ hessians @ transform
+
     def _expand_log_likelihoods(self, rows: Rows) -> tuple[FloatArray, NDArray[np.float32]]:
         """Return scores and negative Hessians. Probes beyond one call's go in pairs of groups."""
+        from choiceledger.model.likelihood import LikelihoodEvaluator  # Only nodes load Numba.
+
+        assert isinstance(self._evaluator, LikelihoodEvaluator)
         probes = self._basis.T
         indexes, limit = np.arange(len(probes)), CANDIDATE_COUNT - 1
         groups = np.array_split(indexes, max(math.ceil(len(probes) / (limit // 2)), 2))

@@ -37,6 +37,8 @@ def format_restricted_model(model_text: str, equations: Iterable[str], source: s
         else:
             del tables[name]
             replacements[name] = _format_sum(solution)
+    for nest in document.get("nests", {}).values():
+        nest["parameter"] = replacements.get(nest["parameter"], nest["parameter"])
     for alternative in document["alternatives"].values():
         alternative["utility"] = _TOKEN.sub(
             lambda match: replacements.get(match[0].strip("`"), match[0]),
@@ -86,11 +88,20 @@ def _format_sum(terms: _LinearSum) -> str:
 def _fix_parameter(tables: dict[str, Any], name: str, value: float) -> None:
     coefficient_name, _, kind = name.partition(".")
     table = tables[coefficient_name]
-    if kind == "sd" and value == 0:
+    if other_name := kind.partition(".")[2]:
+        for owner, other in ((table, other_name), (tables[other_name], coefficient_name)):
+            listed = owner.get("correlation", [])
+            settings = listed if isinstance(listed, dict) else {key: {} for key in listed}
+            owner["correlation"] = settings | {other: {"fixed": value}}
+    elif kind == "sd" and value == 0:
         del table["distribution"]
         table.pop("sd", None)
     elif kind in ("sd", "sigma"):
         table[kind] = {"fixed": value}
     else:
-        kept = {key: table[key] for key in ("distribution", "sd", "sigma") if key in table}
+        kept = {
+            key: table[key]
+            for key in ("distribution", "sd", "sigma", "correlation")
+            if key in table
+        }
         tables[coefficient_name] = {**kept, "fixed": value}

@@ -22,7 +22,7 @@ from choiceledger.model.structure import Model
 # differ by a multiple of the square root of the Wald statistic (journal/restricted-models.md).
 MIN_ACCURATE_P_VALUE = 0.001
 
-_PARAMETER_NAME = re.compile(r"[A-Za-z_]\w*\.[A-Za-z]+")
+_PARAMETER_NAME = re.compile(r"[A-Za-z_]\w*(?:\.[A-Za-z_]\w*)+")
 
 
 def restrict_estimate(

@@ -85,6 +85,13 @@ def _compute_power(bases: Array, exponents: Array) -> Array:
     return mark_missing(powers * signs, bases, exponents)
 
 
+def _compute_box_cox(logarithms: Array, exponents: Array) -> Array:
+    """Return (x**exponents - 1) / exponents from log(x), which is the limit at an exponent of 0."""
+    nonzero = exponents + (exponents == 0) * 2.0**-100
+    arguments = clip_values(logarithms * nonzero, -_MAX_EXPONENT, _MAX_EXPONENT)
+    return mark_missing(np.expm1(arguments) / nonzero, logarithms)
+
+
 def _combine_conditions(is_true: NDArray[np.bool], is_false: NDArray[np.bool]) -> Array:
     """Return 1, 0, or NaN where neither holds: `0 and missing` is 0, and `1 or missing` is 1."""
     return is_true / (is_true | is_false)
@@ -94,6 +101,7 @@ _GUARDED_FUNCTIONS: dict[str, Callable[..., Array]] = {
     "log": _compute_logarithm,
     "exp": _compute_exponential,
     "power": _compute_power,
+    "boxcox": _compute_box_cox,
     "logical_and": lambda left, right: _combine_conditions(
         (np.abs(left) > 0) & (np.abs(right) > 0), (left == 0) | (right == 0)
     ),

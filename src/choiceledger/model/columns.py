@@ -78,6 +78,7 @@ class ColumnReader:
                 return self._condition_reader.evaluate_expression(expression)
             case Operation(operator, (operand,)):
                 return apply_operator(operator, self._evaluate_node(operand))
+        assert isinstance(expression, Operation), f"{expression=} is not data"
         return reduce(
             partial(apply_operator, expression.operator),
             map(self._evaluate_node, expression.operands),

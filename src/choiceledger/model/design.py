@@ -17,6 +17,7 @@ from choiceledger.model.arithmetic import clip_values, flush_to_zero
 from choiceledger.model.columns import ColumnReader
 from choiceledger.model.diaries import Diaries, reduce_by_resident
 from choiceledger.model.expressions import ONE, Column, Expression
+from choiceledger.model.families.nonlinear import iterate_features
 from choiceledger.model.structure import Model, normalize_label
 
 # Leaves room for products of values in float32.
@@ -31,7 +32,8 @@ class Terms:
 
     Coefficients are indexed in the order normal, lognormal, not random. The last index stands for
     the constant 1, which multiplies the part of a utility that has no parameter. Terms are sorted
-    by alternative, then by coefficient.
+    by alternative, then by coefficient. A nonlinear term lists its features under the last index;
+    `families` combines them.
 
     Attributes:
         expressions: one per feature; terms with equal expressions share a feature, but a
@@ -197,14 +199,15 @@ def build_terms(model: Model) -> Terms:
         for index, name in enumerate([*(coefficient.name for coefficient in ordered), None]):
             if name in alternative.utility:
                 is_generic = all(name in other.utility for other in model.alternatives)
-                key = alternative.utility[name], index if is_generic else -1
-                feature = feature_indexes.setdefault(key, len(feature_indexes))
-                terms.append((alternative_index, index, feature))
+                for expression in iterate_features(alternative.utility[name]):
+                    key = expression, index if is_generic else -1
+                    feature = feature_indexes.setdefault(key, len(feature_indexes))
+                    terms.append((alternative_index, index, feature))
     locations = [coefficient.location for coefficient in ordered]
     deviations = [item.standard_deviation for item in ordered if item.standard_deviation]
     fixed = [parameter for parameter in locations + deviations if parameter.is_fixed]
     extended = [*model.parameters, *fixed, None]
-    alternatives, coefficients, features = np.array(terms).T.copy()
+    alternatives, coefficients, features = np.array(terms, np.int64).reshape(-1, 3).T.copy()
     return Terms(
         tuple(expression for expression, _ in feature_indexes),
         alternatives,
@@ -321,7 +324,7 @@ class _DesignBuilder:
             index: group
             for group in groups
             for index in group
-            if len(group) == len(available) and dtype != np.float64
+            if len(group) == len(available) and dtype != np.float64 and self._model.is_standard
         }
         pending: dict[int, tuple[NDArray[np.float64], NDArray[np.bool]]] = {}
         for index, expression in enumerate(terms.expressions):

@@ -9,6 +9,7 @@ import re
 import warnings
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
+from functools import cached_property
 
 from choiceledger.model.errors import ModelError
 
@@ -35,15 +36,27 @@ class LabelMatch:
 
 
 @dataclass(frozen=True)
+class Reference:
+    """A coefficient within a term that is not linear in it."""
+
+    name: str
+
+
+@dataclass(frozen=True)
 class Operation:
-    """An elementwise function. `operator` is the name of a NumPy ufunc."""
+    """An elementwise function: a NumPy ufunc, or "boxcox" of a logarithm and an exponent."""
 
     operator: str
     operands: tuple["Expression", ...]
 
+    @cached_property
+    def has_reference(self) -> bool:
+        return any(map(has_reference, self.operands))
 
-Expression = Number | Column | LabelMatch | Operation
-# Coefficient name -> the expression that it multiplies. The key None holds the remainder.
+
+Expression = Number | Column | LabelMatch | Reference | Operation
+# Coefficient name -> the expression that it multiplies. The key None holds the remainder, which
+# alone can contain a `Reference`.
 LinearForm = dict[str | None, Expression]
 
 ONE = Number(1.0)
@@ -60,14 +73,18 @@ _OPERATORS: dict[type[ast.AST], str] = {
 CONDITION_OPERATORS = frozenset({*_OPERATORS.values(), "logical_not"})
 _UNARY_FUNCTIONS = {"abs": "absolute", "exp": "exp", "log": "log", "sqrt": "sqrt"}
 _VARIADIC_FUNCTIONS = {"max": "maximum", "min": "minimum"}
+# The functions that are smooth, so that they may contain a parameter.
+_SMOOTH_OPERATORS = frozenset({"exp", "log", "sqrt"})
 _QUOTED_TEXT = re.compile(r"""`(?P<name>[^`]+)`|"[^"]*"|'[^']*'|(?P<comment>\#.*)""")
 
 
-def parse_utility(text: str, coefficient_names: Collection[str]) -> LinearForm:
-    """Parse an expression that is linear in coefficient_names. Other names are columns."""
+def parse_utility(
+    text: str, coefficient_names: Collection[str], *, allows_nonlinear: bool = False
+) -> LinearForm:
+    """Parse an expression of coefficient_names. Other names are columns."""
     if len(text) > MAX_EXPRESSION_LENGTH:
         raise ModelError(f"the expression is longer than {MAX_EXPRESSION_LENGTH} characters")
-    translator = _Translator(coefficient_names)
+    translator = _Translator(coefficient_names, allows_nonlinear)
     source = " ".join(_QUOTED_TEXT.sub(translator.replace_quoted_name, text).split())
     try:
         with warnings.catch_warnings(action="ignore"):
@@ -92,19 +109,43 @@ def iterate_column_names(expression: Expression) -> Iterator[str]:
             yield from iterate_column_names(operand)
 
 
+def has_reference(expression: Expression) -> bool:
+    if isinstance(expression, Operation):
+        return expression.has_reference
+    return isinstance(expression, Reference)
+
+
+def iterate_references(expression: Expression | None) -> Iterator[str]:
+    if isinstance(expression, Reference):
+        yield expression.name
+    elif isinstance(expression, Operation) and expression.has_reference:
+        for operand in expression.operands:
+            yield from iterate_references(operand)
+
+
 def _is_number_literal(node: ast.expr) -> bool:
     literal = node.operand if isinstance(node, ast.UnaryOp) else node
     return isinstance(literal, ast.Constant) and type(literal.value) in (int, float)
 
 
 def _require_data(form: LinearForm, context: str) -> Expression:
-    for name in form:
-        if name is not None:
-            raise ModelError(
-                f"parameter {name!r} cannot appear in {context}: "
-                "parameters enter utilities only, and linearly"
-            )
+    for name in filter(None, (*form, *iterate_references(form.get(None)))):
+        raise ModelError(f"parameter {name!r} cannot appear in {context}")
     return form[None]
+
+
+def _is_data(form: LinearForm) -> bool:
+    return form.keys() == {None} and not has_reference(form[None])
+
+
+def _raise_to_power(base: Expression, exponent: Expression) -> Expression:
+    if has_reference(base) or not has_reference(exponent):
+        return Operation("power", (base, exponent))
+    # The logarithm is data, so a negative base makes a trip unusable under any parameters.
+    is_zero = Operation("logical_not", (base,))
+    logarithm = Operation("log", (Operation("add", (base, is_zero)),))
+    power = Operation("exp", (Operation("multiply", (exponent, logarithm)),))
+    return Operation("multiply", (power, Operation("logical_not", (is_zero,))))
 
 
 def _multiply_form(form: LinearForm, factor: Expression) -> LinearForm:
@@ -115,8 +156,8 @@ def _multiply_form(form: LinearForm, factor: Expression) -> LinearForm:
 
 
 class _Translator:
-    def __init__(self, coefficient_names: Collection[str]) -> None:
-        self._coefficient_names = coefficient_names
+    def __init__(self, coefficient_names: Collection[str], allows_nonlinear: bool) -> None:
+        self._coefficient_names, self._allows_nonlinear = coefficient_names, allows_nonlinear
         self._quoted_names: dict[str, str] = {}
 
     def replace_quoted_name(self, match: re.Match[str]) -> str:
@@ -149,15 +190,19 @@ class _Translator:
                 return self._translate_sum(node, depth)
             case ast.BinOp(op=ast.Mult()):
                 left, right = self.translate(node.left, depth), self.translate(node.right, depth)
-                if left.keys() == {None}:
+                if _is_data(left):
                     left, right = right, left
-                return _multiply_form(left, _require_data(right, "a product of parameters"))
+                if _is_data(right):
+                    return _multiply_form(left, right[None])
+                return self._combine_forms("multiply", [left, right], "a product of parameters")
             case ast.BinOp(op=ast.Div()):
-                divisor = _require_data(self.translate(node.right, depth), "a divisor")
-                dividend = self.translate(node.left, depth)
-                return {key: Operation("divide", (term, divisor)) for key, term in dividend.items()}
+                left, right = self.translate(node.left, depth), self.translate(node.right, depth)
+                if not _is_data(right):
+                    return self._combine_forms("divide", [left, right], "a quotient of parameters")
+                return {key: Operation("divide", (term, right[None])) for key, term in left.items()}
             case ast.BinOp(op=ast.Pow()):
-                return {None: self._translate_call("power", [node.left, node.right], depth)}
+                forms = (self.translate(item, depth) for item in (node.left, node.right))
+                return {None: _raise_to_power(*(self._merge_terms(x, "a power") for x in forms))}
             case ast.BinOp(op=ast.BitXor() | ast.BitAnd() | ast.BitOr()):
                 raise ModelError("write '**', 'and' and 'or' instead of '^', '&' and '|'")
             case ast.BoolOp():
@@ -216,9 +261,31 @@ class _Translator:
             if len(arguments) < 2:
                 raise ModelError(f"{name}() takes at least 2 arguments, not {len(arguments)}")
             return self._translate_call(_VARIADIC_FUNCTIONS[name], arguments, depth)
+        if name == "boxcox" and self._allows_nonlinear:
+            if len(arguments) != 2:
+                raise ModelError(f"boxcox() takes 2 arguments, not {len(arguments)}")
+            logarithm: LinearForm = {None: self._translate_call("log", arguments[:1], depth)}
+            exponent = self.translate(arguments[1], depth)
+            return self._combine_forms(name, [logarithm, exponent], repr(name))[None]
         known_names = ", ".join([*_UNARY_FUNCTIONS, *_VARIADIC_FUNCTIONS])
+        known_names += ", boxcox" * self._allows_nonlinear
         raise ModelError(f"unknown function {name!r}; the functions are {known_names}")
 
     def _translate_call(self, operator: str, arguments: list[ast.expr], depth: int) -> Expression:
         forms = [self.translate(argument, depth) for argument in arguments]
+        if operator in _SMOOTH_OPERATORS:
+            return self._combine_forms(operator, forms, repr(operator))[None]
         return Operation(operator, tuple(_require_data(form, repr(operator)) for form in forms))
+
+    def _combine_forms(self, operator: str, forms: list[LinearForm], context: str) -> LinearForm:
+        return {None: Operation(operator, tuple(self._merge_terms(x, context) for x in forms))}
+
+    def _merge_terms(self, form: LinearForm, context: str) -> Expression:
+        """Return form as one expression, for use in a function that is not linear."""
+        if not self._allows_nonlinear:
+            return _require_data(form, f"{context}: parameters must enter linearly here")
+        terms = [
+            term if name is None else _multiply_form({name: term}, Reference(name))[name]
+            for name, term in form.items()
+        ]
+        return terms[0] if len(terms) == 1 else Operation("add", tuple(terms))

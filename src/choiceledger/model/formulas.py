@@ -5,6 +5,8 @@ from numpy.typing import ArrayLike, NDArray
 
 Array = NDArray[np.float64]
 
+# Below any utility of an available alternative. It is added, because a selection would branch.
+UNAVAILABLE_UTILITY = -1e100
 # Keeps `exp` from overflow and from its slow path, and products of two results normal.
 _MAX_EXPONENT = 300.0
 
@@ -22,13 +24,20 @@ def compute_softmax(utilities: Array, axis: int = 0) -> tuple[Array, Array]:
     return probabilities, (np.log(totals) + maxima).squeeze(axis)
 
 
+def apply_to_parameters(operator: str, *operands: ArrayLike) -> Array:
+    """Apply the NumPy ufunc named operator to values that are public, unlike those of a diary."""
+    if operator == "exp":
+        operands = (np.clip(operands[0], -_MAX_EXPONENT / 3, _MAX_EXPONENT / 3),)
+    result: Array = getattr(np, operator)(*operands)
+    return result
+
+
 def transform_normals(values: ArrayLike, exponential_signs: ArrayLike) -> tuple[Array, Array]:
     """Return coefficients and their derivatives by values = location + standard_deviation * draw.
 
     exponential_signs, as `Coefficient.exponential_sign`, are broadcast against values.
     """
-    exponentials = np.exp(np.clip(values, -_MAX_EXPONENT / 3, _MAX_EXPONENT / 3))
-    exponentials = np.multiply(exponential_signs, exponentials)
+    exponentials = np.multiply(exponential_signs, apply_to_parameters("exp", values))
     is_lognormal = np.not_equal(exponential_signs, 0)
     return np.where(is_lognormal, exponentials, values), np.where(is_lognormal, exponentials, 1.0)
 

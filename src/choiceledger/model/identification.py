@@ -4,6 +4,7 @@ Each utility term is expanded into monomials. Distinct monomials are assumed to 
 so the check never rejects a model that some data would identify.
 """
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 from functools import reduce
@@ -13,12 +14,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.model.errors import ModelError
-from choiceledger.model.expressions import Column, Expression, Number, Operation
+from choiceledger.model.expressions import (
+    Column,
+    Expression,
+    Number,
+    Operation,
+    Reference,
+    iterate_references,
+)
 from choiceledger.model.formulas import Array
 from choiceledger.model.structure import Coefficient, Model, Parameter
 
 # Eigenvalues of a matrix with a unit diagonal that are below this are rounding error.
 RANK_TOLERANCE = 1e-12
+_MAX_EXPONENT = 700.0
 
 _Monomial = frozenset[tuple[Expression, int]]  # (factor, exponent) pairs
 _Polynomial = dict[_Monomial, float]
@@ -26,13 +35,18 @@ _Polynomial = dict[_Monomial, float]
 
 def check_identification(model: Model) -> None:
     """Raise ModelError, naming the parameters, if the likelihood is constant along a direction."""
+    nest_names = {item.name for item in model.coefficients if item.location.kind == "nest"}
+    linear_names = {name for alternative in model.alternatives for name in alternative.utility}
     for coefficient in model.coefficients:
-        if not any(coefficient.name in alternative.utility for alternative in model.alternatives):
+        if coefficient.name not in linear_names | model.nonlinear_names | nest_names:
             raise ModelError(f"parameter {coefficient.name!r} appears in no utility")
-    matrix = _build_difference_matrix(model)
+    derivatives, unchecked_names = _differentiate_utilities(model)
+    matrix = _build_difference_matrix(model, derivatives)
     locations: dict[bool, list[tuple[Parameter, Array]]] = {False: [], True: []}
     deviations: dict[bool, list[tuple[Parameter, Array]]] = {False: [], True: []}
     for coefficient, column in zip(model.coefficients, matrix.T, strict=True):
+        if coefficient.name in unchecked_names | nest_names:
+            continue
         # A lognormal coefficient plus a constant on the same term is a shifted lognormal, which
         # is identified, so the two families are checked separately.
         is_lognormal = bool(coefficient.exponential_sign)
@@ -81,31 +95,53 @@ def _check_rank(parameters: Sequence[Parameter], gram_matrix: Array) -> None:
         )
 
 
-def _build_difference_matrix(model: Model) -> Array:
+def _build_difference_matrix(model: Model, derivatives: dict[str, list[_Polynomial]]) -> Array:
     """Return utility differences, shape (alternative and monomial, coefficient), unit columns."""
     entries = [
         (monomial, alternative_index, coefficient_index, weight)
         for coefficient_index, coefficient in enumerate(model.coefficients)
-        for alternative_index, polynomial in enumerate(_expand_terms(model, coefficient))
+        for alternative_index, polynomial in enumerate(derivatives[coefficient.name])
         for monomial, weight in polynomial.items()
     ]
     monomial_indexes = {key: index for index, key in enumerate({entry[0] for entry in entries})}
     weights = np.zeros((len(monomial_indexes), len(model.alternatives), len(model.coefficients)))
     for monomial, alternative_index, coefficient_index, weight in entries:
         weights[monomial_indexes[monomial], alternative_index, coefficient_index] = weight
-    if not np.abs(weights).max() < 1e100:
+    if not np.abs(weights).max(initial=0) < 1e100:
         raise ModelError("a product of numbers in a utility is too large")
     matrix = (weights[:, 1:] - weights[:, :1]).reshape(-1, len(model.coefficients))
     normalized: Array = matrix / np.maximum(np.linalg.norm(matrix, axis=0), 1e-300)
     return normalized
 
 
+def _differentiate_utilities(model: Model) -> tuple[dict[str, list[_Polynomial]], set[str]]:
+    """Return each coefficient's derivatives by alternative, at arbitrary values of the others.
+
+    Also return the coefficients inside a function, for which those derivatives are incomplete.
+    """
+    derivatives = {item.name: _expand_terms(model, item) for item in model.coefficients}
+    values = {name: 1 - 1 / math.sqrt(index + math.tau) for index, name in enumerate(derivatives)}
+    unchecked_names: set[str] = set()
+    for index, alternative in enumerate(model.alternatives):
+        term = alternative.nonlinear_term
+        for monomial, weight in expand_expression(term).items() if term else ():
+            powers = {x.name: power for x, power in monomial if isinstance(x, Reference)}
+            others = frozenset(item for item in monomial if not isinstance(item[0], Reference))
+            unchecked_names.update(name for x, _ in others for name in iterate_references(x))
+            logarithm = sum(power * math.log(values[name]) for name, power in powers.items())
+            product = weight * math.exp(min(logarithm, _MAX_EXPONENT))
+            for name, power in powers.items():
+                polynomial = derivatives[name][index]
+                polynomial[others] = polynomial.get(others, 0.0) + power * product / values[name]
+    return derivatives, unchecked_names
+
+
 def _expand_terms(model: Model, coefficient: Coefficient) -> list[_Polynomial]:
     terms = [alternative.utility.get(coefficient.name) for alternative in model.alternatives]
-    return [{} if term is None else _expand_expression(term) for term in terms]
+    return [{} if term is None else expand_expression(term) for term in terms]
 
 
-def _expand_expression(expression: Expression) -> _Polynomial:
+def expand_expression(expression: Expression) -> _Polynomial:
     match expression:
         case Number(value):
             return {frozenset(): value}
@@ -114,21 +150,21 @@ def _expand_expression(expression: Expression) -> _Polynomial:
         case Operation("add", operands):
             total: _Polynomial = {}
             for operand in operands:
-                for monomial, weight in _expand_expression(operand).items():
+                for monomial, weight in expand_expression(operand).items():
                     total[monomial] = total.get(monomial, 0.0) + weight
             return total
         case Operation("multiply", operands):
-            factors = [_expand_expression(operand) for operand in operands]
+            factors = [expand_expression(operand) for operand in operands]
             # Expanding a product of sums could take exponential time.
             if min(map(len, factors)) == 1:
                 return reduce(_multiply_polynomials, factors)
         case Operation("divide", (dividend, divisor)):
-            (monomial, weight), *others = _expand_expression(divisor).items()
+            (monomial, weight), *others = expand_expression(divisor).items()
             if not others:
                 if weight == 0:
                     raise ModelError("a utility divides by zero")
                 reciprocal = frozenset((factor, -exponent) for factor, exponent in monomial)
-                return _multiply_polynomials(_expand_expression(dividend), {reciprocal: 1 / weight})
+                return _multiply_polynomials(expand_expression(dividend), {reciprocal: 1 / weight})
     return {frozenset([(expression, 1)]): 1.0}
 
 

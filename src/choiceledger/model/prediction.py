@@ -12,12 +12,15 @@ from functools import cache, reduce
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.model.arithmetic import clip_values, flush_to_zero
+from choiceledger.model.arithmetic import apply_operator, clip_values, flush_to_zero
 from choiceledger.model.columns import ColumnReader
 from choiceledger.model.design import MAX_FEATURE_MAGNITUDE, build_terms
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import ONE, Expression, iterate_column_names
-from choiceledger.model.formulas import compute_softmax, transform_normals
+from choiceledger.model.families.correlated import compute_coefficients
+from choiceledger.model.families.nested import compute_log_probabilities
+from choiceledger.model.families.nonlinear import evaluate_term
+from choiceledger.model.formulas import UNAVAILABLE_UTILITY, apply_to_parameters, compute_softmax
 from choiceledger.model.structure import Model
 
 Array = NDArray[np.float64]
@@ -26,8 +29,7 @@ Flags = NDArray[np.bool]
 Scenario = Mapping[str, Expression]
 _Evaluator = Callable[[Expression], Array]
 
-# Below any utility of an available alternative. It is added, because a selection would branch.
-_UNAVAILABLE_UTILITY = -1e200
+_MAX_UTILITY = 1e60
 # Differences of probabilities, and their squares, stay far from subnormal numbers.
 _PROBABILITY_RESOLUTION = 2.0**-80
 
@@ -86,17 +88,7 @@ class ChoicePredictor:
         self, trips: Diaries, parameters: Array, draw_count: int, generator: np.random.Generator
     ) -> TripPredictions:
         """Predict under each scenario and each row of parameters, with the same draws in all."""
-        terms = self._terms
-        locations, deviations = terms.expand_parameters(parameters)
-        normals = generator.standard_normal(
-            (terms.random_count, 1, -(-draw_count // 2), trips.trip_count)
-        )
-        random_coefficients, _ = transform_normals(
-            locations.T[: terms.random_count, :, None, None]
-            + deviations.T[:, :, None, None] * np.concatenate([normals, -normals], axis=2),
-            terms.exponential_signs[:, None, None, None],
-        )
-        coefficients = [*random_coefficients, *locations.T[terms.random_count :, :, None, None]]
+        coefficients = self._draw_coefficients(parameters, draw_count, trips.trip_count, generator)
         evaluator = _ScenarioEvaluator(trips, self._fixed_conditions)
         # An alternative is evaluated once for all the scenarios that change none of its columns.
         recorded = [
@@ -112,7 +104,7 @@ class ChoicePredictor:
                     index, evaluate, coefficients, conditions
                 )
             utilities = np.array(np.broadcast_arrays(*(item.utilities for item in alternatives)))
-            shares, logsum = compute_softmax(utilities)
+            shares, logsum = self._compute_shares(utilities, coefficients)
             probabilities.append(flush_to_zero(shares.mean(axis=2), _PROBABILITY_RESOLUTION))
             logsums.append(logsum)
             evaluators.append(evaluate)
@@ -120,30 +112,62 @@ class ChoicePredictor:
                 reduce(np.logical_or, (item.conditions != 0 for item in alternatives))
                 & reduce(np.logical_and, (item.is_defined for item in alternatives))
             )
-        named_coefficients = dict(zip(terms.coefficient_names, coefficients[:-1], strict=True))
         return TripPredictions(
-            np.array(probabilities), np.array(is_defined), logsums, named_coefficients, evaluators
+            np.array(probabilities), np.array(is_defined), logsums, coefficients, evaluators
         )
+
+    def _draw_coefficients(
+        self, parameters: Array, draw_count: int, trip_count: int, generator: np.random.Generator
+    ) -> dict[str, Array]:
+        names = self._terms.coefficient_names[: self._terms.random_count]
+        normals = generator.standard_normal((len(names), 1, -(-draw_count // 2), trip_count))
+        draws = dict(zip(names, np.concatenate([normals, -normals], axis=2), strict=True))
+        values = {
+            name: np.broadcast_to(value, (len(parameters), 1, 1))
+            for name, value in self._model.name_values(parameters.T[..., None, None]).items()
+        }
+        return compute_coefficients(apply_to_parameters, self._model, values, draws)
+
+    def _compute_shares(
+        self, utilities: Array, coefficients: Mapping[str, Array]
+    ) -> tuple[Array, Array]:
+        if not self._model.nests:
+            return compute_softmax(utilities)
+        logarithms, logsum = compute_log_probabilities(
+            apply_operator, self._model, list(utilities), coefficients
+        )
+        return apply_operator("exp", np.array(logarithms)), logsum
 
     def _evaluate_alternative(
         self,
         index: int,
         evaluate: _Evaluator,
-        coefficients: list[Array],
+        coefficients: Mapping[str, Array],
         conditions: Array | None = None,
     ) -> _AlternativeArrays:
         """Each coefficient is broadcast over the axes (parameter set, draw, trip)."""
-        terms = self._terms
+        terms = self._model.alternatives[index].utility
+        set_count = len(next(iter(coefficients.values())))
         if conditions is None:
             conditions = evaluate(self._model.alternatives[index].available or ONE)
         is_unavailable = conditions == 0
-        utilities, is_valid = _UNAVAILABLE_UTILITY * is_unavailable, ~np.isnan(conditions)
-        # Random coefficients come first in terms. Adding them last keeps the other sums small.
-        for term in np.flatnonzero(terms.alternatives == index)[::-1]:
-            values = evaluate(terms.expressions[terms.features[term]])
+        is_valid = ~np.isnan(conditions)
+
+        def read_feature(expression: Expression) -> Array:
+            values = evaluate(expression)
             features = clip_values(values, -MAX_FEATURE_MAGNITUDE, MAX_FEATURE_MAGNITUDE)
-            is_valid &= features == values
-            utilities = utilities + coefficients[terms.coefficients[term]] * features
+            is_valid[:] &= features == values
+            return features
+
+        utilities = UNAVAILABLE_UTILITY * is_unavailable + np.zeros((set_count, 1, 1))
+        if None in terms:
+            values = evaluate_term(apply_operator, terms[None], read_feature, coefficients)
+            remainder = clip_values(values, -_MAX_UTILITY, _MAX_UTILITY)
+            is_valid &= np.sum(remainder != values, axis=tuple(range(values.ndim - 1))) == 0
+            utilities = utilities + remainder
+        # Random coefficients come first in `Terms`. Adding them last keeps the other sums small.
+        for name in filter(terms.__contains__, reversed(self._terms.coefficient_names)):
+            utilities = utilities + coefficients[name] * read_feature(terms[name])
         return _AlternativeArrays(utilities, conditions, is_valid | is_unavailable)
 
 

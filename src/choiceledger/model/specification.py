@@ -5,15 +5,18 @@ import math
 import tomllib
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
 
 from choiceledger.fixed_costs import count_as_fixed_cost
+from choiceledger.model.defaults import CORRELATION_DEFAULTS, Defaults, find_defaults
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import parse_data_expression, parse_utility
 from choiceledger.model.identification import check_identification
+from choiceledger.model.nests import NestTable, resolve_nests
 from choiceledger.model.structure import (
     Alternative,
     Coefficient,
@@ -36,7 +39,7 @@ _KINDS: dict[str, tuple[ParameterKind, ParameterKind]] = {
     "lognormal": ("mu", "sigma"),
     "negative_lognormal": ("mu", "sigma"),
 }
-_DEFAULT_STARTS = {"coefficient": 0.0, "mean": 0.0, "sd": 0.5, "mu": -2.0, "sigma": 0.5}
+_DEFAULT_STARTS = {"sd": 0.5, "mu": -2.0, "sigma": 0.5}
 
 
 class _ParameterTable(msgspec.Struct):
@@ -51,6 +54,7 @@ class _CoefficientTable(_ParameterTable):
     distribution: str | None = None
     sd: dict[str, Any] | None = None
     sigma: dict[str, Any] | None = None
+    correlation: list[str] | dict[str, Any] = []
 
 
 class _AlternativeTable(msgspec.Struct):
@@ -66,6 +70,7 @@ class _ModelTable(msgspec.Struct):
     filter: str | None = None
     weight: str | None = None
     max_weight: float | None = None
+    nests: dict[str, Any] = {}
 
 
 _Table = TypeVar("_Table", bound=msgspec.Struct)
@@ -98,12 +103,18 @@ def parse_model(text: str) -> Model:
             raise ModelError(f"invalid TOML: {error}") from None
         except RecursionError:
             raise ModelError("invalid TOML: values are nested too deeply") from None
-    coefficients = tuple(_parse_coefficient(*item) for item in table.parameters.items())
+    alternatives = tuple(_parse_alternative(*item, table) for item in table.alternatives.items())
+    nests = {name: _parse_nest(name, value) for name, value in table.nests.items()}
+    defaults = find_defaults(alternatives, [nest.parameter for nest in nests.values()])
+    coefficients = tuple(
+        _parse_coefficient(name, value, defaults.get(name))
+        for name, value in table.parameters.items()
+    )
+    coefficients = _add_correlations(coefficients, table)
     _check_counts(coefficients, len(table.alternatives))
     names = table.parameters.keys()
     with _prefix_errors("filter"):
         trip_filter = None if table.filter is None else parse_data_expression(table.filter, names)
-    alternatives = tuple(_parse_alternative(*item, table) for item in table.alternatives.items())
     model = Model(
         table.choice,
         trip_filter,
@@ -111,6 +122,7 @@ def parse_model(text: str) -> Model:
         alternatives,
         table.weight,
         _parse_max_weight(table),
+        resolve_nests(nests, alternatives, coefficients),
     )
     _check_names(model)
     check_identification(model)
@@ -148,7 +160,12 @@ def _parse_max_weight(table: _ModelTable) -> float:
     return table.max_weight
 
 
-def _parse_coefficient(name: str, value: object) -> Coefficient:
+def _parse_nest(name: str, value: object) -> NestTable:
+    with _prefix_errors(f"nest {name!r}"):
+        return _convert_table(value, NestTable)
+
+
+def _parse_coefficient(name: str, value: object, defaults: Defaults | None) -> Coefficient:
     with _prefix_errors(f"parameter {name!r}"):
         if not (name.isascii() and name.isidentifier() and len(name) <= 64):
             raise ModelError("a name has up to 64 ASCII letters, digits and underscores")
@@ -157,7 +174,9 @@ def _parse_coefficient(name: str, value: object) -> Coefficient:
         if table.distribution is None:
             if table.sd is not None or table.sigma is not None:
                 raise ModelError("'sd' and 'sigma' require a distribution")
-            return Coefficient(name, None, _create_parameter(name, "coefficient", table), None)
+            kind = defaults.kind if defaults else "coefficient"
+            parameter = _create_parameter(name, kind, _apply_defaults(table, defaults))
+            return Coefficient(name, None, parameter, None)
         distribution: Any = table.distribution.casefold()
         if distribution not in _KINDS:
             raise ModelError(
@@ -172,16 +191,74 @@ def _parse_coefficient(name: str, value: object) -> Coefficient:
                 f"the standard deviation of a {distribution} coefficient "
                 f"is named {standard_deviation_kind!r}"
             )
+        location_table = _apply_defaults(table, defaults if distribution == "normal" else None)
         return Coefficient(
             name,
             distribution,
-            _create_parameter(f"{name}.{location_kind}", location_kind, table),
+            _create_parameter(f"{name}.{location_kind}", location_kind, location_table),
             _create_parameter(
                 f"{name}.{standard_deviation_kind}",
                 standard_deviation_kind,
                 standard_deviation_table,
             ),
         )
+
+
+def _add_correlations(
+    coefficients: tuple[Coefficient, ...], model_table: _ModelTable
+) -> tuple[Coefficient, ...]:
+    """Give each pair's parameter to its later coefficient, whichever of the two lists it."""
+    names = [item.name for item in coefficients if item.distribution]
+    tables: dict[str, dict[str, object]] = {item.name: {} for item in coefficients}
+    for name, value in model_table.parameters.items():
+        for other in (listed := value.get("correlation", ())):
+            if name == other or name not in names or other not in names:
+                raise ModelError(
+                    f"parameter {name!r}: a correlation with {other!r} requires two different "
+                    "parameters with a distribution"
+                )
+            earlier, later = sorted((name, other), key=names.index)
+            settings = listed[other] if isinstance(listed, dict) else {}
+            if tables[later].setdefault(earlier, settings) != settings:
+                raise ModelError(
+                    f"{earlier!r} and {later!r} describe their correlation differently"
+                )
+
+    def parse_correlations(name: str) -> Iterator[tuple[str, Parameter]]:
+        for index, other in enumerate(sorted(tables[name], key=names.index)):
+            label = "partial_correlation" if index or tables[other] else "correlation"
+            with _prefix_errors(f"correlation of {name!r} and {other!r}"):
+                table = _convert_table(tables[name][other], _ParameterTable)
+                table = _apply_defaults(table, CORRELATION_DEFAULTS)
+                parameter = _create_parameter(f"{name}.{label}.{other}", "correlation", table)
+            yield other, parameter
+
+    return tuple(replace(x, correlations=tuple(parse_correlations(x.name))) for x in coefficients)
+
+
+def _apply_defaults(table: _ParameterTable, defaults: Defaults | None) -> _ParameterTable:
+    if defaults is None:
+        return table
+    for key in ("start", "fixed", "lower", "upper") * defaults.has_strict_bounds:
+        value = getattr(table, key)
+        if value is not None and not defaults.lower <= value <= defaults.upper:
+            raise ModelError(
+                f"{key} = {value} is outside [{defaults.lower}, {defaults.upper}], "
+                f"the range of a {defaults.kind} parameter"
+            )
+    if table.fixed is not None:
+        return table
+    lower = defaults.lower if table.lower is None else table.lower
+    upper = defaults.upper if table.upper is None else table.upper
+    start = defaults.start
+    if defaults.kind == "coefficient" and (lower >= 0 > start or upper <= 0 < start):
+        start = -start
+    return _ParameterTable(
+        start=min(max(start, lower), upper) if table.start is None else table.start,
+        lower=lower if math.isfinite(defaults.lower) else table.lower,
+        upper=upper if math.isfinite(defaults.upper) else table.upper,
+        scale=defaults.scale if table.scale is None else table.scale,
+    )
 
 
 def _create_parameter(name: str, kind: ParameterKind, table: _ParameterTable) -> Parameter:
@@ -204,7 +281,7 @@ def _create_parameter(name: str, kind: ParameterKind, table: _ParameterTable) ->
     upper = settings.get("upper", math.inf)
     if lower >= upper:
         raise ModelError(f"lower = {lower} is not below upper = {upper}")
-    start = settings.get("start", min(max(_DEFAULT_STARTS[kind], lower), upper))
+    start = settings.get("start", min(max(_DEFAULT_STARTS.get(kind, 0.0), lower), upper))
     if not lower <= start <= upper:
         raise ModelError(f"start = {start} is outside the bounds [{lower}, {upper}]")
     return Parameter(name, kind, start, False, "start" in settings, lower, upper, table.scale)
@@ -215,7 +292,7 @@ def _parse_alternative(name: str, value: object, model_table: _ModelTable) -> Al
     with _prefix_errors(f"alternative {name!r}"):
         table = _convert_table(value, _AlternativeTable)
     with _prefix_errors(f"utility of {name!r}"):
-        utility = parse_utility(str(table.utility), names)
+        utility = parse_utility(str(table.utility), names, allows_nonlinear=True)
     with _prefix_errors(f"availability of {name!r}"):
         available = (
             None if table.available is None else parse_data_expression(str(table.available), names)
@@ -225,7 +302,7 @@ def _parse_alternative(name: str, value: object, model_table: _ModelTable) -> Al
 
 def _check_counts(coefficients: tuple[Coefficient, ...], alternative_count: int) -> None:
     parameters = [parameter for item in coefficients for parameter in item.parameters]
-    random_count = len(parameters) - len(coefficients)
+    random_count = sum(item.distribution is not None for item in coefficients)
     for noun, count, minimum, maximum in (
         ("alternatives", alternative_count, 2, MAX_ALTERNATIVE_COUNT),
         ("parameters", len(parameters), 1, MAX_PARAMETER_COUNT),

@@ -2,17 +2,28 @@
 
 import math
 import unicodedata
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Literal
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.model.expressions import Expression, LinearForm, iterate_column_names
+from choiceledger.model.expressions import (
+    Expression,
+    LinearForm,
+    has_reference,
+    iterate_column_names,
+    iterate_references,
+)
 
 Distribution = Literal["normal", "lognormal", "negative_lognormal"]
-ParameterKind = Literal["coefficient", "mean", "sd", "mu", "sigma"]
+ParameterKind = Literal[
+    "coefficient", "mean", "sd", "mu", "sigma", "nest", "exponent", "correlation"
+]
+
+MIN_NEST_PARAMETER = 0.05
 
 
 @dataclass(frozen=True)
@@ -43,16 +54,21 @@ class Parameter:
 
 @dataclass(frozen=True)
 class Coefficient:
-    """A name that appears in utilities. It is random if it has a distribution."""
+    """A name that appears in utilities or nests. It is random if it has a distribution.
+
+    correlations pair the names of earlier random coefficients, in their order, with a parameter.
+    """
 
     name: str
     distribution: Distribution | None
     location: Parameter
     standard_deviation: Parameter | None
+    correlations: tuple[tuple[str, Parameter], ...] = ()
 
     @property
     def parameters(self) -> tuple[Parameter, ...]:
-        return tuple(filter(None, (self.location, self.standard_deviation)))
+        correlations = (parameter for _, parameter in self.correlations)
+        return (*filter(None, (self.location, self.standard_deviation)), *correlations)
 
     @property
     def exponential_sign(self) -> int:
@@ -72,6 +88,34 @@ class Alternative:
         """The values of the choice column that select this alternative."""
         return (self.name,) if self.code is None else (self.name, self.code)
 
+    @property
+    def nonlinear_term(self) -> Expression | None:
+        """The part of the utility that is not linear in the coefficients, with any offset."""
+        term = self.utility.get(None)
+        return term if term and has_reference(term) else None
+
+
+@dataclass(frozen=True)
+class Nest:
+    """members are indexes of alternatives, or nests.
+
+    The coefficient named parameter is the nest's scale divided by the scale of its parent.
+    """
+
+    name: str
+    parameter: str
+    members: tuple["int | Nest", ...]
+
+    @property
+    def subtree(self) -> tuple["Nest", ...]:
+        """This nest and every nest within it."""
+        children = (member for member in self.members if isinstance(member, Nest))
+        return (self, *(nest for child in children for nest in child.subtree))
+
+    @property
+    def alternative_indexes(self) -> frozenset[int]:
+        return frozenset(j for nest in self.subtree for j in nest.members if isinstance(j, int))
+
 
 @dataclass(frozen=True)
 class Model:
@@ -81,6 +125,7 @@ class Model:
         weight_column: the diary column that holds each resident's weight.
         max_weight: larger weights are reduced to it. It is 1 without weight_column, and infinite
             if neither the model file nor the data dictionary gives one.
+        nests: the outermost ones.
     """
 
     choice_column: str
@@ -89,6 +134,34 @@ class Model:
     alternatives: tuple[Alternative, ...]
     weight_column: str | None = None
     max_weight: float = 1.0
+    nests: tuple[Nest, ...] = ()
+
+    @property
+    def is_standard(self) -> bool:
+        """Whether utilities are linear, coefficients independent and alternatives not nested."""
+        return not (self.nests or self.nonlinear_names or self.correlated_names)
+
+    @cached_property
+    def nonlinear_names(self) -> frozenset[str]:
+        """The coefficients that appear in a nonlinear term."""
+        terms = (alternative.nonlinear_term for alternative in self.alternatives)
+        return frozenset(name for term in terms for name in iterate_references(term))
+
+    @cached_property
+    def correlated_names(self) -> frozenset[str]:
+        pairs = ((item.name, other) for item in self.coefficients for other, _ in item.correlations)
+        return frozenset(name for pair in pairs for name in pair)
+
+    @property
+    def root_members(self) -> tuple[int | Nest, ...]:
+        """The indexes of the alternatives that are in no nest, and then the outermost nests."""
+        nested = {index for nest in self.nests for index in nest.alternative_indexes}
+        return (*(j for j in range(len(self.alternatives)) if j not in nested), *self.nests)
+
+    def name_values(self, values: Iterable[Any]) -> dict[str, Any]:
+        """Return every parameter by name: values for the free ones, and the fixed numbers."""
+        fixed = {x.name: x.value for item in self.coefficients for x in item.parameters}
+        return fixed | dict(zip(self.parameter_names, values, strict=True))
 
     @cached_property
     def parameters(self) -> tuple[Parameter, ...]:

@@ -1,4 +1,9 @@
-"""Selects the likelihood of a model's family."""
+"""The model families, and the one compiled evaluator that serves them.
+
+`nested`, `nonlinear` and `correlated` each state a family's formula once, for any kind of value.
+Predictions apply them to arrays. `programs` applies them to the symbolic values of `graph`, which
+records them as instructions for `interpreter`. `likelihood` integrates over random coefficients.
+"""
 
 import numpy as np
 
@@ -10,7 +15,11 @@ from choiceledger.model.structure import Model
 def create_likelihood(
     model: Model, diaries: Diaries, generator: np.random.Generator
 ) -> ResidentLikelihood:
-    """Numba is imported by the call, so that processes without diaries never load it."""
+    """Return the tuned kernel's evaluator for a standard model, and the generic one otherwise."""
+    # Only processes that hold diaries load Numba.
+    from choiceledger.model.families.likelihood import GenericLikelihood
     from choiceledger.model.likelihood import LikelihoodEvaluator
 
-    return LikelihoodEvaluator(model, diaries, generator)
+    if model.is_standard:
+        return LikelihoodEvaluator(model, diaries, generator)
+    return GenericLikelihood(model, diaries, generator)

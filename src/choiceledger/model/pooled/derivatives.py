@@ -40,6 +40,13 @@ class Derivatives:
     resident_scores: Array
     resident_negative_hessians: Array
 
+    @property
+    def is_finite(self) -> bool:
+        """False where a nonlinear utility is undefined."""
+        return bool(
+            np.isfinite(self.log_likelihood + self.score.sum() + self.negative_hessian.sum())
+        )
+
 
 def merge_derivatives(parts: list[Derivatives]) -> Derivatives:
     merged: dict[str, Any] = {}

@@ -11,15 +11,17 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from scipy.stats import norm
 
-from choiceledger.model.design import Terms, build_terms
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
-from choiceledger.model.formulas import Array, transform_normals
+from choiceledger.model.formulas import Array
 from choiceledger.model.pooled.capping import solve_capped_scores
 from choiceledger.model.pooled.derivatives import Derivatives
+from choiceledger.model.pooled.formulation import LOGIT_TOLERANCE, Formulation
+from choiceledger.model.pooled.generic import formulate_generic_model
 from choiceledger.model.pooled.inference import Inference, compute_inference
 from choiceledger.model.pooled.objective import Objective, ProgressCallback, Workers
 from choiceledger.model.pooled.optimizer import Optimum, SearchSpace, maximize_likelihood
+from choiceledger.model.pooled.standard import formulate_standard_model
 from choiceledger.model.structure import Model
 
 _INITIAL_RESIDENT_COUNT = 2000
@@ -31,10 +33,6 @@ _TOLERANCE = 0.1
 _MIN_EVALUATION_COUNT = 10_000_000
 # The last Newton step of a stage is taken without evaluating its result, so it may be longer.
 _STAGE_TOLERANCE = 0.5
-_LOGIT_TOLERANCE = 1e-6
-# Random coefficients start with a standard deviation that moves utilities by this much.
-_START_UTILITY = 0.3
-_START_SIGMA = 0.5
 _SIGN_TEST_LEVEL = 0.001
 _MAX_CAPPED_FRACTION = 0.5
 
@@ -111,42 +109,38 @@ def fit_pooled(
         raise ValueError(f"{capped_fraction=} is outside [0, {_MAX_CAPPED_FRACTION}]")
     thread_count = thread_count or os.cpu_count() or 1
     selected = np.arange(diaries.resident_count) if rows is None else np.asarray(rows, np.int64)
-    terms = build_terms(model)
     with ThreadPoolExecutor(thread_count) as executor:
         workers = Workers(executor, thread_count, report_progress)
         diaries = _load_columns(model, diaries, workers)
         objective = Objective(model, diaries, selected, workers)
-        variances = np.append(objective.attribute_variances, 1)
-        units = 1 / np.sqrt(np.where(variances > 0, variances, 1))
-        space = _create_space(model, terms, units)
-        stage = _fit_logit(objective, terms, space, units)
-        logit = stage.inference
+        formulate = formulate_standard_model if model.is_standard else formulate_generic_model
+        formulation = formulate(model, objective)
+        space, evaluate = formulation.space, partial(formulation.evaluate, objective)
         solve: _Solver = maximize_likelihood
         if capped_fraction:
             fraction = capped_fraction * len(selected) / len(objective.usable_rows)
             solve = partial(
                 solve_capped_scores, capped_fraction=min(fraction, _MAX_CAPPED_FRACTION)
             )
-        if terms.random_count:
+        if model.random_coefficients:
             stride = -(-len(objective.usable_rows) // _INITIAL_RESIDENT_COUNT)
             sample = Objective(model, diaries, objective.usable_rows[::stride], workers)
-            evaluate = partial(sample.evaluate, terms, _DRAW_COUNTS[0])
-            derived = space.apply_bounds(_derive_start(terms, logit.estimates, units))
-            values = space.apply_bounds(_override_start(model, terms, derived, start))
-            if not np.array_equal(values, derived):
-                values = max(values, derived, key=lambda item: evaluate(item).log_likelihood)
-            values = maximize_likelihood(evaluate, space, values, _STAGE_TOLERANCE).values
+            values = _fit_sample(model, formulation, sample, start)
             if capped_fraction and stride > 1:
-                evaluate = partial(objective.evaluate, terms, _DRAW_COUNTS[0])
-                values = maximize_likelihood(evaluate, space, values, _STAGE_TOLERANCE).values
-            stage = _refine_integration(objective, terms, space, values, solve)
-        elif capped_fraction:
-            evaluate = partial(objective.evaluate, terms, 1)
-            optimum = solve(evaluate, space, stage.optimum.values, _LOGIT_TOLERANCE)
-            stage = replace(stage, optimum=optimum, inference=compute_inference(space, optimum))
-    optimum, inference, free = stage.optimum, stage.inference, terms.parameter_positions
+                evaluate_roughly = partial(evaluate, _DRAW_COUNTS[0])
+                values = maximize_likelihood(
+                    evaluate_roughly, space, values, _STAGE_TOLERANCE
+                ).values
+            stage = _refine_integration(objective, formulation, values, solve)
+        else:
+            optimum = formulation.logit_optimum
+            if capped_fraction:
+                optimum = solve(partial(evaluate, 1), space, optimum.values, LOGIT_TOLERANCE)
+            is_unstable = np.zeros(len(optimum.values), np.bool)
+            stage = _Stage(optimum, compute_inference(space, optimum), 1, is_unstable)
+    optimum, inference, free = stage.optimum, stage.inference, formulation.parameter_positions
     unstable_names = list(compress(model.parameter_names, stage.has_unstable_error[free]))
-    warnings = _check_signs(model, terms, logit) + _check_weights(model, objective)
+    warnings = _check_signs(model, formulation) + _check_weights(model, objective)
     return PooledResult(
         parameter_names=model.parameter_names,
         estimates=inference.estimates[free],
@@ -177,59 +171,30 @@ def _load_columns(model: Model, diaries: Diaries, workers: Workers) -> Diaries:
     return replace(diaries, columns=dict(zip(names, columns, strict=True)))
 
 
-def _create_space(model: Model, terms: Terms, units: Array) -> SearchSpace:
-    """units has one entry per coefficient."""
-    indexes = np.arange(len(terms.value_indexes))
-    coefficients = indexes % terms.coefficient_count
-    is_logarithmic = terms.coefficient_signs[coefficients] != 0
-    return SearchSpace(
-        np.concatenate(terms.expand_parameters(model.lower_bounds)),
-        np.concatenate(terms.expand_parameters(model.upper_bounds)),
-        np.where(is_logarithmic, _START_SIGMA, units[coefficients]),
-        indexes >= terms.coefficient_count,
-        is_logarithmic,
-    )
-
-
-def _fit_logit(objective: Objective, terms: Terms, space: SearchSpace, units: Array) -> _Stage:
-    """Fit the model without distributions. A lognormal coefficient may then have either sign."""
-    signs = terms.coefficient_signs
-    lower, upper = space.lower_bounds[: len(signs)], space.upper_bounds[: len(signs)]
-    is_unbounded = (signs != 0) & (lower < upper)
-    space = SearchSpace(
-        np.where(is_unbounded, -np.inf, transform_normals(lower, signs)[0]),
-        np.where(is_unbounded, np.inf, transform_normals(upper, signs)[0]),
-        units,
-        is_standard_deviation=np.zeros(len(signs), np.bool),
-        is_logarithmic=np.zeros(len(signs), np.bool),
-    )
-    evaluate = partial(objective.evaluate, terms.remove_distributions(), 1)
-    optimum = maximize_likelihood(evaluate, space, space.apply_bounds(0 * units), _LOGIT_TOLERANCE)
-    return _Stage(optimum, compute_inference(space, optimum), 1, np.zeros(len(signs), np.bool))
-
-
-def _derive_start(terms: Terms, logit_estimates: Array, units: Array) -> Array:
-    signs, changes = terms.coefficient_signs, _START_UTILITY * units
-    logarithms = np.log(np.maximum(signs * logit_estimates, changes))
-    deviations = np.where(signs, _START_SIGMA, changes)[: terms.random_count]
-    return np.concatenate([np.where(signs, logarithms, logit_estimates), deviations])
-
-
-def _override_start(model: Model, terms: Terms, values: Array, start: ArrayLike | None) -> Array:
-    values, free = values.copy(), terms.parameter_positions
-    has_start = [parameter.has_start for parameter in model.parameters]
+def _fit_sample(
+    model: Model, formulation: Formulation, sample: Objective, start: ArrayLike | None
+) -> Array:
+    space, free = formulation.space, formulation.parameter_positions
+    evaluate = partial(formulation.evaluate, sample, _DRAW_COUNTS[0])
+    derived = space.apply_bounds(formulation.start)
+    values, has_start = derived.copy(), [parameter.has_start for parameter in model.parameters]
     values[free] = np.where(has_start, model.start_values, values[free]) if start is None else start
-    return values
+    values = space.apply_bounds(values)
+    if not np.array_equal(values, derived):
+        values = max(derived, values, key=lambda item: evaluate(item).log_likelihood)
+    return maximize_likelihood(evaluate, space, values, _STAGE_TOLERANCE).values
 
 
 def _refine_integration(
-    objective: Objective, terms: Terms, space: SearchSpace, values: Array, solve: _Solver
+    objective: Objective, formulation: Formulation, values: Array, solve: _Solver
 ) -> _Stage:
     """Return the first stage that changes neither the estimates nor their standard errors."""
-    previous_variances = np.full(len(values), np.nan)
+    space, previous_variances = formulation.space, np.full(len(values), np.nan)
     for draw_count in _DRAW_COUNTS:
-        evaluate = partial(objective.evaluate, terms, draw_count)
+        evaluate = partial(formulation.evaluate, objective, draw_count)
         optimum = solve(evaluate, space, values, _STAGE_TOLERANCE)
+        if not optimum.derivatives.is_finite:
+            raise ModelError("a utility is undefined at some values of the random coefficients")
         is_stable = bool(optimum.start_distance < _TOLERANCE) and draw_count > _DRAW_COUNTS[0]
         optimum = replace(optimum, converged=optimum.converged and is_stable)
         inference = compute_inference(space, optimum)
@@ -252,14 +217,13 @@ def _check_standard_errors(names: list[str]) -> tuple[str, ...]:
     return (warning,) if names else ()
 
 
-def _check_signs(model: Model, terms: Terms, logit: Inference) -> tuple[str, ...]:
+def _check_signs(model: Model, formulation: Formulation) -> tuple[str, ...]:
     """Name each lognormal coefficient that has the opposite sign without its distribution."""
-    warnings = []
-    for parameter, index in zip(model.parameters, terms.parameter_coefficients, strict=True):
+    warnings, logit = [], formulation.logit
+    signs = {item.name: item.exponential_sign for item in model.coefficients}
+    for name, index in formulation.logit_indexes.items():
         estimate, error = logit.estimates[index], np.sqrt(logit.covariance[index, index])
-        sign = terms.coefficient_signs[index]
-        if parameter.kind == "mu" and sign * estimate < norm.ppf(_SIGN_TEST_LEVEL) * error:
-            name = parameter.name.removesuffix(".mu")
+        if (sign := signs[name]) * estimate < norm.ppf(_SIGN_TEST_LEVEL) * error:
             warnings.append(
                 f"{name} should be {'negative_lognormal' if sign > 0 else 'lognormal'}: its "
                 f"distribution makes it {'positive' if sign > 0 else 'negative'} for every "

@@ -65,9 +65,13 @@ class _MovingDraws:
         random_count, coefficient_count = posteriors.random_count, len(posteriors.locations)
         scales = posteriors.standard_deviations[:, None]
         self._mode_information = posteriors.expand_log_likelihoods(rows, approximation.modes)[2]
-        mixed_derivatives = -scales * self._mode_information[:, :random_count]
+        # Beside its mode, a wide lognormal coefficient's posterior has a steep edge. This added
+        # information holds the coefficient nearly constant, so that no draw crosses that edge.
+        edges = np.eye(random_count, coefficient_count) * (posteriors.signs[:, None] * scales) ** 4
+        mixed_derivatives = -scales * (self._mode_information[:, :random_count] + edges)
+        precisions = approximation.compute_power(1) + scales**2 * edges[:, :random_count]
         self._covariance = approximation.compute_power(-1)
-        self._velocities = self._covariance @ mixed_derivatives  # (n, K, C)
+        self._velocities = np.linalg.solve(precisions, mixed_derivatives)  # (n, K, C)
         # The total derivatives of location + standard_deviation * u by the locations: (n, C, C).
         self._jacobians = np.tile(np.eye(coefficient_count), (len(rows), 1, 1))
         self._jacobians[:, :random_count] += scales * self._velocities

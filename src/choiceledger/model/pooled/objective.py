@@ -1,8 +1,7 @@
 """The log-likelihood of all diaries, evaluated in batches on a pool of threads."""
 
-import math
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, replace
 from typing import TypeVar
@@ -10,18 +9,17 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.model.design import Terms, build_design, build_terms, read_trip_weights
+from choiceledger.model.design import build_design, build_terms, read_trip_weights
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
 from choiceledger.model.formulas import Array
 from choiceledger.model.pooled.derivatives import (
     Derivatives,
+    RowDerivatives,
     merge_derivatives,
     sum_row_derivatives,
 )
-from choiceledger.model.pooled.integration import integrate_design
 from choiceledger.model.pooled.kernel import Indexes
-from choiceledger.model.pooled.proposal import create_quantiles
 from choiceledger.model.structure import Model
 
 # Called with the name of a pass over the diaries, its completed batches and its batch count.
@@ -30,10 +28,6 @@ ProgressCallback = Callable[[str, int, int], None]
 # Large batches keep the threads from waiting for the global interpreter lock.
 _BATCH_ELEMENT_COUNT = 1 << 25
 _MIN_BATCH_TRIP_COUNT = 2000
-# The information is costly, so it is evaluated at one in this many draws.
-# Beyond _HESSIAN_TRIP_COUNT trips the fraction falls, since errors average out over residents.
-_DRAWS_PER_HESSIAN_DRAW = 16
-_HESSIAN_TRIP_COUNT = 500_000
 
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
@@ -62,7 +56,7 @@ class Objective:
     Attributes:
         usable_rows: those of rows that have a usable trip.
         varying_weight_count: the residents whose trips have different weights.
-        attribute_variances: by coefficient, the mean variance of its term within a trip.
+        attribute_units: by coefficient, 1 over the standard deviation of its term within a trip.
     """
 
     def __init__(self, model: Model, diaries: Diaries, rows: Indexes, workers: Workers) -> None:
@@ -90,23 +84,22 @@ class Objective:
             design.weights[:] *= scale
         self.null_log_likelihood = float(scale * sum(item.null_log_likelihood for item in batches))
         variances = np.sum([batch.attribute_variances for batch in batches], axis=0)
-        self.attribute_variances: Array = variances / self.trip_count
+        self.attribute_units: Array = (
+            np.where(variances > 0, variances / self.trip_count, 1) ** -0.5
+        )
 
-    def evaluate(
+    def sum_derivatives(
         self,
-        terms: Terms,
-        draw_count: int,
-        values: Array,
-        is_selected: NDArray[np.bool] | None = None,
+        stage: str,
+        differentiate: Callable[..., Iterable[RowDerivatives]],
+        value_count: int,
+        is_selected: NDArray[np.bool] | None,
     ) -> Derivatives:
-        """terms are the model's, or the same without random coefficients.
+        """Call differentiate(design, shifts=shifts) for every batch, and sum the results.
 
         is_selected flags those of usable_rows whose own Hessians are returned (default: none).
         """
         self._pass_count += 1
-        stage = f"{draw_count:,} draws" if terms.random_count else "multinomial logit"
-        fraction = min(1, _HESSIAN_TRIP_COUNT / self.trip_count) / _DRAWS_PER_HESSIAN_DRAW
-        quantiles = create_quantiles(terms.random_count, draw_count)
         if is_selected is None:
             is_selected = np.zeros(len(self.usable_rows), np.bool)
         ends = np.cumsum([batch.has_usable_trip.sum() for batch in self._batches])
@@ -114,16 +107,9 @@ class Objective:
 
         def evaluate_batch(index: int) -> Derivatives:
             batch = self._batches[index]
-            chunks = integrate_design(
-                terms,
-                batch.design,
-                values,
-                quantiles=quantiles,
-                shifts=batch.shifts,
-                hessian_draw_count=math.ceil(fraction * draw_count),
-            )
+            chunks = differentiate(batch.design, shifts=batch.shifts)
             return sum_row_derivatives(
-                chunks, len(values), batch.design.weights, batch.residents, selections[index]
+                chunks, value_count, batch.design.weights, batch.residents, selections[index]
             )
 
         description = f"Pass {self._pass_count} over {len(self.usable_rows):,} residents: {stage}"

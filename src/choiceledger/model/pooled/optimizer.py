@@ -30,18 +30,18 @@ class SearchSpace:
 
     Attributes:
         units: the change in a value that changes utility differences by about 1.
-        is_logarithmic: true for the mu and sigma of a lognormal coefficient.
+        has_natural_unit: true for a value without a dimension, such as a lognormal's mu and sigma.
     """
 
     lower_bounds: Array
     upper_bounds: Array
     units: Array
     is_standard_deviation: NDArray[np.bool]
-    is_logarithmic: NDArray[np.bool]
+    has_natural_unit: NDArray[np.bool]
 
     def compute_scales(self, values: Array) -> Array:
         """Return the trust region's shape. It grows with a value whose unit was too small."""
-        return np.where(self.is_logarithmic, self.units, np.maximum(self.units, np.abs(values)))
+        return np.where(self.has_natural_unit, self.units, np.maximum(self.units, np.abs(values)))
 
     def apply_bounds(self, values: Array) -> Array:
         magnitudes = np.maximum(np.abs(values), _MIN_STANDARD_DEVIATION * self.units)
@@ -90,7 +90,9 @@ def maximize_likelihood(
         gain = trial.log_likelihood - current.log_likelihood
         # Close to the optimum, integration error can hide a gain that the score still shows.
         is_within_noise = gain > _RELATIVE_NOISE * current.log_likelihood
-        if gain > 0 or (is_within_noise and next_step.gain < full_step.gain / 2):
+        if (gain > 0 and trial.is_finite) or (
+            is_within_noise and next_step.gain < full_step.gain / 2
+        ):
             values, current, full_step = step.target, trial, next_step
             radius = min(2 * radius, _MAX_RADIUS)
         elif (radius := step.length / 4) < _MIN_RADIUS:
@@ -103,6 +105,8 @@ def compute_step(space: SearchSpace, values: Array, current: Derivatives, radius
     is_free, scales = space.lower_bounds < space.upper_bounds, space.compute_scales(values)
     if not is_free.any():
         return Step(values, 0, 0, 0)
+    if not current.is_finite:
+        return Step(values, np.inf, np.inf, 0)
     # The likelihood is even in a standard deviation, so a step may cross zero and be reflected.
     is_reflected = space.is_standard_deviation & (space.lower_bounds == 0)
     lower = np.where(is_reflected, -space.upper_bounds, space.lower_bounds)

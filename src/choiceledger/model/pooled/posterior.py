@@ -44,7 +44,7 @@ class Posteriors:
         """values are every location and then every standard deviation, as in `Terms`."""
         self.locations, self.standard_deviations = np.split(values, [terms.coefficient_count])
         self.random_count = terms.random_count
-        self._signs = terms.exponential_signs
+        self.signs = terms.exponential_signs
         self._trips = kernel.pack_trips(design, terms, self.locations[self.random_count :])
 
     def evaluate_points(self, rows: Indexes, points: Array) -> tuple[Array, Array]:
@@ -72,7 +72,7 @@ class Posteriors:
         gradients[..., : self.random_count] *= derivatives
         information[..., : self.random_count, :] *= derivatives[..., None]
         information[..., : self.random_count] *= derivatives[..., None, :]
-        information[..., random, random] -= gradients[..., random] * np.abs(self._signs)
+        information[..., random, random] -= gradients[..., random] * np.abs(self.signs)
         return log_likelihoods, gradients, information
 
     def approximate_posteriors(
@@ -84,7 +84,7 @@ class Posteriors:
         mode, since the likelihood is flat in u while the coefficient is negligible. So the search
         also starts from above.
         """
-        starts = np.unique([0 * self._signs, _MAX_MODE * np.abs(self._signs)], axis=0)
+        starts = np.unique([0 * self.signs, _MAX_MODE * np.abs(self.signs)], axis=0)
         all_rows = np.tile(rows, len(starts))
         modes, log_densities = self._find_modes(all_rows, np.repeat(starts, len(rows), axis=0))
         information = self.expand_log_likelihoods(all_rows, modes, random_only=True)[2]
@@ -117,7 +117,7 @@ class Posteriors:
         scales, random = self.standard_deviations, np.arange(self.random_count)
         # The exponential's own second derivative is kept only where it is concave, and up to its
         # size at _MAX_MODE: beyond that it would limit steps to a factor e in the coefficient.
-        own_terms = -gradients * np.abs(self._signs) * scales**2
+        own_terms = -gradients * np.abs(self.signs) * scales**2
         precisions = information * np.outer(scales, scales)
         diagonals = np.abs(precisions[:, random, random] - own_terms)
         diagonals += np.clip(own_terms, 0, _MAX_MODE * scales)
@@ -131,4 +131,4 @@ class Posteriors:
     def _transform_points(self, points: Array) -> tuple[Array, Array]:
         normals = self.standard_deviations[:, None] * points
         normals += self.locations[: self.random_count, None]
-        return transform_normals(normals, self._signs[:, None])
+        return transform_normals(normals, self.signs[:, None])

@@ -1,0 +1,75 @@
+"""Default starts, bounds and scales of the parameters that cannot start at zero."""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
+from typing import NamedTuple
+
+from choiceledger.model.expressions import Expression, Operation, Reference, iterate_references
+from choiceledger.model.identification import expand_expression
+from choiceledger.model.structure import MIN_NEST_PARAMETER, Alternative, ParameterKind
+
+
+class Defaults(NamedTuple):
+    """With has_strict_bounds, a model file may narrow the bounds but not widen them."""
+
+    kind: ParameterKind
+    start: float
+    lower: float = -math.inf
+    upper: float = math.inf
+    scale: float | None = None
+    has_strict_bounds: bool = False
+
+
+CORRELATION_DEFAULTS = Defaults("correlation", 0.0, -0.99, 0.99, 0.5, has_strict_bounds=True)
+_NEST_DEFAULTS = Defaults("nest", 0.8, MIN_NEST_PARAMETER, 1.0, 0.25, has_strict_bounds=True)
+_BOX_COX_DEFAULTS = Defaults("exponent", 1.0, -4.0, 4.0, 0.25)
+# An exponent of 0 removes the factor, whatever the unit of its base.
+_POWER_DEFAULTS = _BOX_COX_DEFAULTS._replace(start=0.0)
+_POSITIVE_DEFAULTS = Defaults("coefficient", 1.0)
+# Between the usual utilities of a cent and of a hundred francs.
+_COST_START = -0.05
+
+
+def find_defaults(
+    alternatives: Sequence[Alternative], nest_parameter_names: Collection[str]
+) -> dict[str, Defaults]:
+    """Return the defaults by coefficient name, for those whose role implies any."""
+    terms = [item.nonlinear_term for item in alternatives if item.nonlinear_term]
+    defaults = dict(pair for term in terms for pair in _find_multipliers(term))
+    defaults.update(pair for term in terms for pair in _find_arguments(term))
+    return defaults | dict.fromkeys(nest_parameter_names, _NEST_DEFAULTS)
+
+
+def _find_multipliers(term: Expression) -> Iterator[tuple[str, Defaults]]:
+    """Find b in b * (cost + w * time), and give it the sign that makes cost a disutility.
+
+    At b = 0 the likelihood does not depend on w, so a search can neither start there nor cross it.
+    A common factor without a term of its own, as in s * (a * cost + b * time), starts at 1.
+    """
+    monomials = [
+        ([factor.name for factor, _ in monomial if isinstance(factor, Reference)], weight)
+        for monomial, weight in expand_expression(term).items()
+    ]
+    products = [sorted(names) for names, _ in monomials if len(names) > 1]
+    weights = {names[0]: weight for names, weight in monomials if len(names) == 1}
+    counts = Counter(name for names in products for name in names)
+    for names in products:
+        for name in filter(weights.__contains__, names):
+            yield name, Defaults("coefficient", _COST_START * math.copysign(1, weights[name]))
+        if weights.keys().isdisjoint(names):
+            yield max(names, key=counts.__getitem__), _POSITIVE_DEFAULTS
+
+
+def _find_arguments(expression: Expression) -> Iterator[tuple[str, Defaults]]:
+    """Find exponents, and the coefficients of arguments at whose zero a term is undefined."""
+    match expression:
+        case Operation("boxcox", (_, Reference(name))):
+            yield name, _BOX_COX_DEFAULTS
+        case Operation("exp", (Operation("multiply", (Reference(name), Operation("log"))),)):
+            yield name, _POWER_DEFAULTS
+        case Operation("divide", (_, item)) | Operation("log" | "sqrt" | "power", (item, *_)):
+            yield from dict.fromkeys(iterate_references(item), _POSITIVE_DEFAULTS).items()
+    if isinstance(expression, Operation):
+        for operand in expression.operands:
+            yield from _find_arguments(operand)
