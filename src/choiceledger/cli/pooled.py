@@ -20,6 +20,9 @@ if TYPE_CHECKING:
 _INPUT_FILE = click.Path(dir_okay=False, path_type=Path)
 _PROGRESS_INTERVAL_SECONDS = 10
 
+# Covariances and correlations of random coefficients, each with its standard error.
+_Moments = dict[str, tuple[float, float]]
+
 
 @click.command("pooled")
 @click.argument("model_path", metavar="MODEL", type=_INPUT_FILE)
@@ -53,6 +56,7 @@ def pooled_command(
 ) -> None:
     """Fit a model to diary files that you hold, without privacy noise."""
     from choiceledger.fit.estimand import count_capped_residents
+    from choiceledger.model.families.correlated import summarize_covariance
     from choiceledger.model.pooled import fit_pooled
     from choiceledger.model.specification import read_model_text
     from choiceledger.node.pooled_inputs import read_pooled_inputs
@@ -80,9 +84,15 @@ def pooled_command(
         )
     dropped_counts = Counter(inputs.dropped_counts) + Counter(result.dropped_counts)
     result = replace(result, dropped_counts=dropped_counts)
+    moments = {
+        f"{kind}[{first},{second}]": pair
+        for (kind, first, second), pair in summarize_covariance(
+            inputs.model, result.estimates, result.covariance
+        ).items()
+    }
     print_result(
-        _describe_result(result) | {"capped_resident_count": capped_count},
-        _format_result(result, inputs.model.weight_column, capped_count),
+        _describe_result(result, moments) | {"capped_resident_count": capped_count},
+        _format_result(result, moments, inputs.model.weight_column, capped_count),
         as_json,
     )
 
@@ -112,7 +122,7 @@ def _display_progress() -> Iterator["ProgressCallback"]:
         yield report_progress
 
 
-def _describe_result(result: "PooledResult") -> dict[str, Any]:
+def _describe_result(result: "PooledResult", moments: _Moments) -> dict[str, Any]:
     def replace_nan(value: float) -> float | None:
         return None if math.isnan(value) else value
 
@@ -133,11 +143,17 @@ def _describe_result(result: "PooledResult") -> dict[str, Any]:
             name: dict(zip(keys, map(replace_nan, values), strict=True))
             for name, *values in zip(result.parameter_names, *columns, strict=True)
         },
+        "coefficient_moments": {
+            name: dict(zip(keys, map(replace_nan, pair), strict=False))
+            for name, pair in moments.items()
+        },
         "covariance": [list(map(replace_nan, row)) for row in result.covariance],
     }
 
 
-def _format_result(result: "PooledResult", weight_column: str | None, capped_count: int) -> str:
+def _format_result(
+    result: "PooledResult", moments: _Moments, weight_column: str | None, capped_count: int
+) -> str:
     from choiceledger.client.formatting import format_number, format_table
 
     rows = [["Parameter", "Estimate", "Std. error", "t-ratio", "Hessian s.e."]]
@@ -152,6 +168,9 @@ def _format_result(result: "PooledResult", weight_column: str | None, capped_cou
         else:
             cells = [format_number(number, error) for number in (value, error, hessian_error)]
             rows.append([name, *cells[:2], f"{value / error:.1f}", cells[2]])
+    for name, (value, error) in moments.items():
+        cells = ["-" if math.isnan(number) else format_number(number) for number in (value, error)]
+        rows.append([name, *cells, f"{value / error:.1f}" if error > 0 else "-", "-"])
     facts = [
         ["Residents", f"{result.resident_count:,}"],
         ["Trips", f"{result.trip_count:,}"],
