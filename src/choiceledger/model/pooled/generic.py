@@ -70,20 +70,26 @@ def _remove_distribution(coefficient: Coefficient) -> Coefficient:
     location = replace(coefficient.location, name=coefficient.name)
     if sign := coefficient.exponential_sign:
         median = float(transform_normals(location.value, sign)[0])
-        location = Parameter(coefficient.name, "coefficient", median, location.is_fixed)
+        location = Parameter(
+            coefficient.name, "coefficient", median, location.is_fixed, has_start=True
+        )
     return Coefficient(coefficient.name, None, location, None)
 
 
 def _fit_logit(model: Model, objective: Objective, units: Array) -> tuple[Optimum, SearchSpace]:
-    """Fit first with exponents and nest parameters at their starts, where they have little effect.
+    """Fit first with exponents, nest parameters and multipliers held at their starts.
 
+    A multiplier that moved before its co-factors could take the wrong sign, and never cross back.
     The unit of a coefficient in a nonlinear term depends on the others, so each fit measures it.
     """
     is_shape = np.array([item.kind in ("nest", "exponent") for item in model.parameters], np.bool)
     is_measured = np.isin(model.parameter_names, list(model.nonlinear_names)) & ~is_shape
     units = np.where(is_shape, [item.scale or 1.0 for item in model.parameters], units)
-    values = model.start_values
-    for is_held in (is_shape, False, False):
+    values, has_start = (
+        model.start_values,
+        np.array([x.has_start for x in model.parameters], np.bool),
+    )
+    for is_held in (is_shape | is_measured & has_start, False, False):
         derivatives = _evaluate_model(
             model, np.where(is_measured, _PROVISIONAL_UNIT, units), objective, 1, values
         )
