@@ -165,6 +165,16 @@ _TWELVE_ALTERNATIVE_MODEL = GeneratingModel(
     draw_columns=_draw_route_columns,
 )
 
+_WIDE_CONSTANT_MODEL = replace(
+    _SMALL_MODEL,
+    coefficients={
+        **_SMALL_MODEL.coefficients,
+        "asc_transit": Coefficient(-1.0, 8.0, "normal"),
+        "asc_bike": Coefficient(-2.0, 4.0, "normal"),
+        "b_time": Coefficient(-0.6),
+    },
+)
+
 CASES: dict[str, PopulationSpec] = {
     **PRESETS,
     "small": PopulationSpec(_SMALL_MODEL, 6_000, 12, 60_000, epsilon=1.0, trip_count_sigma=0.0),
@@ -184,6 +194,9 @@ CASES: dict[str, PopulationSpec] = {
     "rare_attribute": replace(
         _TOWN,
         model=_extend_town_model({("permit", "transit"): 0.8}, draw_columns=_draw_permit_columns),
+    ),
+    "wide_constants": PopulationSpec(
+        _WIDE_CONSTANT_MODEL, 40_000, 40, 100_000, 1.0, trip_count_overrides=((0.5, 2), (0.5, 3))
     ),
     "wide": replace(_TOWN, model=_WIDE_MODEL, epsilon=20.0),
     "town_logit": _TOWN,

@@ -1,5 +1,6 @@
 """Specifications on the public surveys in ../shared/data."""
 
+import json
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -257,6 +258,35 @@ def load_canada_rich() -> Survey:
     )
 
 
+def load_london(model_name: str, **distributions: str) -> Survey:
+    directory = DATA_DIRECTORY / "london"
+    trips = pd.read_csv(directory / "trips.csv.gz")
+    return Survey(
+        trips.rename(columns={"household_id": "resident_id", "travel_mode": "choice"}),
+        {
+            "walk": {"b_time_walk": "dur_walking"},
+            "cycle": {"b_asc_cycle": "1", "b_time_cycle": "dur_cycling"},
+            "transit": {
+                "b_asc_pt": "1",
+                **{f"b_time_pt_{part}": f"dur_pt_{part}" for part in ("access", "rail", "bus")},
+                "b_time_pt_interchange": "dur_pt_int_waiting + dur_pt_int_walking",
+                "b_cost": "cost_transit",
+            },
+            "drive": {
+                "b_asc_drive": "1",
+                "b_time_drive": "dur_driving",
+                "b_cost": "cost_driving_fuel",
+                "b_charge": "congestion_charge",
+                "b_traffic": "driving_traffic_percent",
+                "b_licence": "driving_license",
+                "b_cars": "car_ownership",
+            },
+        },
+        distributions,
+        json.loads((directory / "optima.json").read_text())[model_name],
+    )
+
+
 SURVEYS: dict[str, Callable[[], Survey]] = {
     "swissmetro": load_swissmetro,
     "swissmetro_piecewise": lambda: load_swissmetro().add_terms(
@@ -295,4 +325,9 @@ SURVEYS: dict[str, Callable[[], Survey]] = {
     "canada_rich": load_canada_rich,
     "mtc_small": lambda: load_mtc(is_full=False),
     "mtc": lambda: load_mtc(is_full=True),
+    "london_logit": lambda: load_london("logit"),
+    "london_normal": lambda: load_london("normal", b_asc_pt="normal", b_asc_drive="normal"),
+    "london_lognormal": lambda: load_london(
+        "lognormal", b_asc_pt="normal", b_asc_drive="normal", b_cost="negative_lognormal"
+    ),
 }
