@@ -152,7 +152,9 @@ def summarize_case(records: list[dict[str, Any]]) -> str:
 @click.option("--first-seed", default=1)
 @click.option("--epsilon", type=float, help="Default: the case's own.")
 @click.option("--iterations", "iteration_count", type=int)
-@click.option("--proposer", type=click.Choice(["surrogate", "plain"]), default="surrogate")
+@click.option(
+    "--proposer", type=click.Choice(["surrogate", "newton", "plain"]), default="surrogate"
+)
 @click.option("--processes", "process_count", default=os.cpu_count())
 @click.option(
     "--pooled", "pooled_directory", type=Path, help="Cache of pooled fits, for distances."

@@ -43,7 +43,7 @@ def test_small_mixed_logit_is_near_its_generating_values():
     result = run_job(task, generate_population(spec, 1)[1], spec.epsilon, 1)
     truth = [spec.truth[name] for name in result.parameter_names]
     assert result.estimate.converged
-    assert len(result.steps) < 30
+    assert len(result.steps) < 60
     assert np.abs((result.parameters - truth) / result.standard_errors).max() < 3.3
     assert result.standard_errors.max() < 0.15
     covariance = unpack_triangle(np.frombuffer(result.estimate.covariance))

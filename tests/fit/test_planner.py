@@ -11,7 +11,6 @@ from benchmarks.accuracy_harness import InProcessNodes, run_job
 from benchmarks.population_cases import CASES
 from choiceledger.analysis.registry import create_planner, describe_task, forecast_precision
 from choiceledger.analysis.resident_vectors import create_vector_source
-from choiceledger.fit.matrices import unpack_triangle
 from choiceledger.fit.statistics import decode_statistic
 from choiceledger.model.specification import ModelError
 from choiceledger.privacy.units import QUANTIZED_NORM
@@ -73,14 +72,17 @@ def test_fit_continues_after_a_leader_took_another_branch(job, diaries):
 
 def test_numerical_error_is_logged_and_reported(job, caplog):
     planner = create_planner(TASK, job.context)
-    planner.record_result(job.steps[0])
-    estimate = planner.record_result(replace(job.steps[1], sums=job.steps[1].sums * 1e300))
+    estimates = (
+        planner.record_result(replace(step, sums=step.sums * (1e300 if step.plan.moves else 1)))
+        for step in job.steps
+    )
+    estimate = next(item for item in estimates if item.progress == 1)
     assert estimate.progress == 1 and not estimate.converged
     assert estimate.warnings[0].startswith("stopped by a numerical error")
     assert "FloatingPointError" in caplog.text
 
 
-@pytest.mark.parametrize("iteration_count", [None, 30])
+@pytest.mark.parametrize("iteration_count", [None, 60])
 def test_search_starts_anew_after_steps_of_another_release(job, diaries, iteration_count):
     task = FitTask(TASK.model_text, iteration_count)
     statistic = msgspec.msgpack.encode({"type": "probe/1"})
@@ -118,17 +120,18 @@ def test_vectors_need_no_further_clipping(job, diaries):
 
 def test_outer_products_and_hessians_agree_for_a_correct_model(job, diaries):
     """The information identity checks the two matrices against each other."""
-    step = next(item for item in job.steps if not item.plan.is_search)
-    statistic = decode_statistic(step.plan.statistic)
-    sums = InProcessNodes(TASK, [diaries], 0).sum_vectors(step.plan, np.arange(step.cohort_size))
-    releases = decode_blocks(statistic.blocks, replace(step, sums=sums / QUANTIZED_NORM))
-    hessian, products = (
-        unpack_triangle(releases[name].sum_layers()[0]).diagonal()
-        for name in ("hessian", "score_outer_product")
-    )
-    assert np.mean(products * np.square(statistic.score_scales)) == pytest.approx(
-        hessian.mean(), abs=0.2
-    )
+    steps = [item for item in job.steps if not item.plan.is_search][:2]
+    nodes, diagonals = InProcessNodes(TASK, [diaries], 0), []
+    for step, name in zip(steps, ("score_outer_product", "hessian"), strict=True):
+        sums = nodes.sum_vectors(step.plan, np.arange(step.cohort_size)) / QUANTIZED_NORM
+        blocks = decode_statistic(step.plan.statistic).blocks
+        release = decode_blocks(blocks, replace(step, sums=sums))[name]
+        entries = release.sum_layers()[0]
+        diagonals.append(
+            entries[np.equal(*decode_statistic(step.plan.statistic).probes.stencil.pairs)]
+        )
+    scales = decode_statistic(steps[0].plan.statistic).score_scales
+    assert np.mean(diagonals[0] * np.square(scales)) == pytest.approx(diagonals[1].mean(), abs=0.2)
 
 
 @pytest.mark.parametrize("seed", range(24))

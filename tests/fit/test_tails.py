@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
+from choiceledger.fit.basis import WhiteningBasis, create_hessian_block, create_score_block
 from choiceledger.fit.matrices import compute_triangle_weights, estimate_matrix
-from choiceledger.fit.measurements import WhiteningBasis, create_hessian_block, create_score_block
 from choiceledger.fit.statistics import NORM_BIN_EDGES
 from choiceledger.fit.tails import estimate_heavy_tail_probability, estimate_mean
 from choiceledger.queries.blocks import Block, decode_blocks, encode_blocks

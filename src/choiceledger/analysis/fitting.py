@@ -8,7 +8,9 @@ import numpy as np
 from choiceledger.analysis.handlers import Flags, TaskHandler, VectorSource
 from choiceledger.analysis.models import find_choice_trips, get_weight, has_selection
 from choiceledger.fit.planner import FitPlanner
+from choiceledger.fit.resident_statistics import FitVectorSource, ResidentStatistics
 from choiceledger.model.diaries import Diaries
+from choiceledger.model.families import create_likelihood
 from choiceledger.model.specification import ModelError, parse_model
 from choiceledger.queries.records import FitTask, JobContext, Planner
 
@@ -46,9 +48,12 @@ class Fit(TaskHandler):
     def create_vector_source(
         self, diaries: Diaries, generator: np.random.Generator
     ) -> VectorSource:
-        from choiceledger.fit.resident_statistics import FitVectorSource  # Only nodes load Numba.
+        likelihood = create_likelihood(self._model, diaries, generator)
+        if self._task.proposer != "newton":
+            return FitVectorSource(likelihood, ResidentStatistics)
+        from choiceledger.fit.analytic_statistics import AnalyticStatistics  # It loads Numba.
 
-        return FitVectorSource(self._task, diaries, generator)
+        return FitVectorSource(likelihood, AnalyticStatistics)
 
 
 def _validate_settings(task: FitTask) -> None:

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-Proposer = Literal["surrogate", "plain"]
+Proposer = Literal["surrogate", "newton", "plain"]
 _TableTexts = Annotated[tuple[str, ...], msgspec.Meta(max_length=100)]
 
 

@@ -167,7 +167,7 @@ def plan_command(client: "Client", as_json: bool, **options: Any) -> None:
 @job_options
 @click.option(
     "--proposer",
-    type=click.Choice(["surrogate", "plain"]),
+    type=click.Choice(["surrogate", "newton", "plain"]),
     help="How moves are chosen; plain is far less accurate.  [default: surrogate]",
 )
 @pass_client

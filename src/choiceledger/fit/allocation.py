@@ -1,18 +1,17 @@
 """Divides an estimation round's budget between the scores and the other statistics."""
 
-import math
 from dataclasses import dataclass
 
 import numpy as np
 
-from choiceledger.fit.inference import Inference
-from choiceledger.fit.matrices import estimate_matrix
-from choiceledger.fit.measurements import (
+from choiceledger.fit.basis import (
     WhiteningBasis,
     create_hessian_block,
     create_outer_product_block,
     create_score_block,
 )
+from choiceledger.fit.inference import Inference
+from choiceledger.fit.matrices import estimate_matrix
 from choiceledger.fit.scaling import Scales
 from choiceledger.fit.statistics import NORM_BIN_EDGES
 from choiceledger.fit.tuning import TUNING
@@ -27,16 +26,14 @@ class Allocation:
     hessian: float = 0.0
     outer_product: float = 0.0
 
-    def create_blocks(
-        self, scales: Scales, basis: WhiteningBasis, share: float, repeat_count: int
-    ) -> list[Block]:
-        """The score's cost is for one of repeat_count measurements."""
+    def create_blocks(self, scales: Scales, basis: WhiteningBasis, share: float) -> list[Block]:
+        """The last block is the score's."""
         blocks = [
             Block("score_histogram", len(NORM_BIN_EDGES) + 1, 1.0, share * self.histogram),
             create_hessian_block(basis, share * self.hessian),
             create_outer_product_block(basis, share * self.outer_product),
         ]
-        score_share = (share - sum(item.cost for item in blocks)) / repeat_count
+        score_share = share - sum(item.cost for item in blocks)
         blocks.append(create_score_block(len(basis.axes), score_share, scales.active_fraction))
         return [item for item in blocks if item.cost > 0]
 
@@ -63,7 +60,7 @@ def allocate_round(
         derivatives.hessian_measurements[-1],
     )
     step = inference.point - last.centre
-    distance = math.sqrt(np.mean((last.basis.convert_step(step) / last.basis.score_scales) ** 2))
+    distance = last.basis.measure_distance(step)
     is_within_tolerance = (
         error + TUNING.third_derivative * distance < hessian_tolerance
         and all(2 * np.abs(step) < TUNING.max_drift * scales.units)

@@ -4,17 +4,18 @@ A fit has converged if the likelihood's curvature determines every parameter, an
 from the last measured point lies within the reported error.
 """
 
+import statistics
 from dataclasses import dataclass
 
 import numpy as np
-from scipy import special
+import scipy
 
 from choiceledger.fit.inference import Inference
 from choiceledger.fit.pooling import PooledDerivatives
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.fit.tuning import TUNING
 
-INTERVAL_Z = float(special.ndtri(0.975))
+INTERVAL_Z = statistics.NormalDist().inv_cdf(0.975)
 
 
 @dataclass(frozen=True)
@@ -41,7 +42,9 @@ def _find_unresolved(derivatives: PooledDerivatives) -> Mask:
     """Find the parameters along which the Hessian does not stand clear of its noise."""
     hessian = derivatives.negative_hessian
     is_unresolved = hessian.compute_relative_errors() > TUNING.max_hessian_error
-    is_unresolved |= special.ndtr(-hessian.values / hessian.resolutions) > TUNING.significance_level
+    is_unresolved |= (
+        scipy.special.ndtr(-hessian.values / hessian.resolutions) > TUNING.significance_level
+    )
     loadings = (derivatives.basis.axes @ hessian.vectors) ** 2
     is_affected: Mask = loadings @ is_unresolved > TUNING.max_hessian_error**2 * loadings.sum(1)
     return is_affected

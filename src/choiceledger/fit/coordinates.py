@@ -33,6 +33,13 @@ class Coordinates:
         parameters[..., indices] = np.sqrt(variances)
         return parameters
 
+    def convert_to_probes(self, points: FloatArray) -> FloatArray:
+        """As `convert_to_parameters`, but points that cross zero stay distinct."""
+        mirrored, indices = points.copy(), list(self.indices)
+        mirrored[..., indices] = np.abs(points[..., indices])
+        probes: FloatArray = np.copysign(self.convert_to_parameters(mirrored), points)
+        return probes
+
     def compute_derivatives(self, parameters: FloatArray) -> FloatArray:
         """Return the derivative of each parameter by its coordinate. No s may be zero."""
         derivatives, indices = np.ones(len(parameters)), list(self.indices)

@@ -5,7 +5,7 @@ from itertools import compress
 
 import msgspec
 import numpy as np
-from scipy import special
+import scipy
 
 from choiceledger.fit.convergence import INTERVAL_Z, check_convergence
 from choiceledger.fit.inference import Inference
@@ -105,7 +105,7 @@ def estimate_unusable_share(unusable: Release) -> tuple[float, float]:
 def has_unusable_trips(unusable: Release) -> bool:
     share, noise = estimate_unusable_share(unusable)
     return share > max(
-        -float(special.ndtri(TUNING.significance_level)) * noise, _MAX_UNUSABLE_SHARE
+        -float(scipy.special.ndtri(TUNING.significance_level)) * noise, _MAX_UNUSABLE_SHARE
     )
 
 
@@ -124,7 +124,13 @@ def compute_fit_statistics(
     """Return name -> (value, noise). The sample size in the BIC is the number of residents."""
     release = releases["log_likelihoods"]
     means = estimate_mean(release)
-    value, null_value = (cohort_size * means.values).tolist()
+    # Clipping scales a diary's two values alike, so their ratio needs only the layers that hold
+    # most of them, and any others that are precise. The noisier layers only add to their size.
+    fractions = np.cumsum(release.layers[:, 1]) / means.values[1]
+    precise_count = int(np.sum(release.noise < abs(means.values[1]) / 100))
+    layer_count = min(max(precise_count, 1 + int(np.argmax(fractions > 3 / 4))), means.layer_count)
+    pair, pair_noise = release.sum_layers(layer_count)
+    value, null_value = (cohort_size * pair * (pair @ means.values) / (pair @ pair)).tolist()
     noise = cohort_size * math.sqrt(means.variance)
     statistics = {
         "log_likelihood": (value, noise),
@@ -132,12 +138,9 @@ def compute_fit_statistics(
         "aic": (2 * parameter_count - 2 * value, 2 * noise),
         "bic": (parameter_count * math.log(cohort_size) - 2 * value, 2 * noise),
     }
-    # Clipping scales a diary's two values alike, so their ratio needs only the precise layers.
-    precise_count = np.count_nonzero(release.noise < abs(means.values[1]) / 100)
-    (fitted, null), noise = release.sum_layers(int(np.clip(precise_count, 1, means.layer_count)))
-    if null < -INTERVAL_Z * noise:
-        ratio = float(fitted / null)
-        statistics["rho_squared"] = (1 - ratio, math.hypot(1, ratio) * noise / -float(null))
+    if pair[1] < -INTERVAL_Z * pair_noise:
+        ratio = value / null_value
+        statistics["rho_squared"] = (1 - ratio, math.hypot(1, ratio) * pair_noise / -float(pair[1]))
     return statistics
 
 
@@ -145,7 +148,19 @@ def _diagnose_signs(
     model: Model, scales: Scales, point: FloatArray, is_failed: Mask
 ) -> tuple[Mask, list[str]]:
     """Find the lognormal coefficients that failed on their way to zero."""
-    is_negligible = point < np.log(LOGNORMAL_UTILITY_RANGE[0] / scales.attribute_stddevs)
+    # A wide distribution matters to many residents although its median is small.
+    values = dict(
+        zip(model.parameter_names, scales.coordinates.convert_to_parameters(point), strict=True)
+    )
+    for item in model.coefficients:
+        if (
+            item.exponential_sign
+            and item.location.name in values
+            and (sigma := item.standard_deviation)
+        ):
+            values[item.location.name] += values.get(sigma.name, sigma.value)
+    limits = np.log(LOGNORMAL_UTILITY_RANGE[0] / scales.attribute_stddevs)
+    is_negligible = np.array(list(values.values())) < limits
     names = set(compress(model.parameter_names, is_failed & is_negligible))
     found = [
         item for item in model.coefficients if item.exponential_sign and item.location.name in names

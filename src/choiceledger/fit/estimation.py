@@ -1,25 +1,22 @@
-"""Runs the queries from which the reported estimate, covariance and log-likelihood come."""
+"""Runs the iterations from which the reported estimate, covariance and log-likelihood come."""
 
 import math
 from dataclasses import replace
 
 import numpy as np
 
-from choiceledger.fit.allocation import allocate_first_round, allocate_round
+from choiceledger.fit.allocation import Allocation, allocate_first_round, allocate_round
+from choiceledger.fit.basis import WhiteningBasis, create_score_block
 from choiceledger.fit.diagnostics import UNCONVERGED, convert_inference, create_failed_estimate
 from choiceledger.fit.inference import Inference, infer_optimum
-from choiceledger.fit.measurements import (
-    Measurement,
-    WhiteningBasis,
-    group_axes,
-    measure_derivatives,
-)
+from choiceledger.fit.measurements import Measurement, measure_move, propose_last_move
 from choiceledger.fit.newton import compute_diagonal_ridge, compute_whitening_ridge, whiten_axes
-from choiceledger.fit.pooling import PooledDerivatives
+from choiceledger.fit.pooling import PooledDerivatives, merge_measurements
 from choiceledger.fit.scaling import SCALAR_LAYER_COUNT, Scales, create_unusable_block
-from choiceledger.fit.separation import SEPARATION_QUERY_SHARES, find_separated_parameters
-from choiceledger.fit.session import UNCONDITIONAL_MOVE, FitSession, Procedure
-from choiceledger.fit.statistics import MIN_DRAW_COUNT, FitStatistic
+from choiceledger.fit.schedule import LAST_MOVE_ATTEMPT_COUNT, EstimationSchedule
+from choiceledger.fit.separation import find_separated_parameters
+from choiceledger.fit.session import FitSession, Procedure
+from choiceledger.fit.statistics import MIN_DRAW_COUNT
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.queries.blocks import Block, Release
@@ -32,80 +29,91 @@ def estimate_optimum(
 ) -> Procedure[tuple[Inference, Estimate]]:
     """Alternate rounds of measurement with inference from all of them."""
     session.is_searching = False
-    precision, query_count = session.precision, len(group_axes(len(point)))
-    layer_count = basis.hessian_layer_count + precision.extra_layer_count
+    layer_count = basis.hessian_layer_count + session.precision.extra_layer_count
     basis = replace(basis, hessian_layer_count=layer_count)
-    # The separation test and the final query each need a step.
-    round_count = min(
-        TUNING.estimation_round_count, (session.remaining_step_count - 2) / query_count
-    )
-    # The first round is the farthest from the optimum, so it gets less.
-    weights = [1 / 2] + [1.0] * (int(round_count) - 1)
-    first_share, useful_share = session.remaining_share, math.inf
+    schedule, allocation = EstimationSchedule(session), allocate_first_round()
     measurements: list[Measurement] = []
     is_separated = np.zeros(len(point), bool)
-    allocation = allocate_first_round()
     while True:
-        budget = session.remaining_share - min(precision.final_share, session.remaining_share / 2)
-        share = min(budget, useful_share) * weights[0] / sum(weights)
-        repeat_count = _count_repeats(session, query_count, len(weights))
-        blocks = allocation.create_blocks(scales, basis, share, repeat_count)
-        draw_count = precision.draw_count if allocation.hessian else MIN_DRAW_COUNT
-        measurement = yield from measure_derivatives(
-            session, scales, point, basis, blocks, repeat_count, draw_count
+        inference = yield from _run_round(
+            session, scales, point, basis, schedule, allocation, measurements
         )
-        measurements.append(measurement)
-        inference = infer_optimum(scales, measurements, session.context.resident_count)
         estimate = convert_inference(session.model, scales, inference, is_separated)
         session.standard_errors = estimate.standard_errors
-        if round_count < 2:
-            return inference, create_failed_estimate(session.model, UNCONVERGED)
-        if not (weights := weights[1:]):
+        if schedule.is_last_round:
+            if len(measurements) == 1:
+                estimate = create_failed_estimate(session.model, UNCONVERGED)
             return inference, estimate
-
         point, basis = inference.point, _whiten_scores(scales, inference.derivatives)
-        excess = (inference.noise_ratio / precision.noise_ratio) ** 2 - 1
-        spent_share = first_share - session.remaining_share
-        useful_share = spent_share * max(excess, len(weights) / round_count)
-        final_noise_ratio = inference.noise_ratio * math.sqrt(spent_share / first_share)
-        allocation = allocate_round(scales, inference, precision.hessian_error, final_noise_ratio)
-        if len(weights) == 1:
+        allocation = allocate_round(
+            scales, inference, session.precision.hessian_error, schedule.forecast_noise(inference)
+        )
+        schedule.finish_round(inference, allocation)
+        if schedule.is_last_round:
             is_separated = yield from find_separated_parameters(
-                session, scales, inference, reserved_step_count=query_count + 1
+                session, scales, inference, schedule.reserved_step_count
             )
-        elif allocation.hessian == 0 and final_noise_ratio < 1 / 2:
-            # The noise will matter little, so a better basis is not worth the time of more rounds.
-            weights = [sum(weights[:-1]), weights[-1]]
 
 
-def measure_final_statistics(
-    session: FitSession, scales: Scales, point: FloatArray
-) -> Procedure[dict[str, Release]]:
-    """Move to point, and release the log-likelihoods and the unusable trips."""
-    while 1 < session.remaining_step_count < math.inf:
-        # Too few of the requested steps are left for a measurement of this many parameters.
-        yield from session.run_query(FitStatistic((Block("is_active", 1, 1.0, math.ulp(1)),)))
-    # A little is kept to repeat this query if it is voided.
-    total_share = min(
-        2 * session.precision.final_share, session.remaining_share * (1 - TUNING.scalar_share)
-    )
-    unusable_share = min(TUNING.min_round_share, total_share / 2)
-    share = total_share - unusable_share
-    block = Block("log_likelihoods", 2, scales.trip_count, share, SCALAR_LAYER_COUNT)
-    statistic = FitStatistic(
-        (block, create_unusable_block(unusable_share)), draw_count=session.precision.draw_count
-    )
-    candidates = session.round_parameters(scales.coordinates.convert_to_parameters(point[None]))
-    releases, _ = yield from session.run_query(statistic, candidates, (UNCONDITIONAL_MOVE,))
-    return releases
+def commit_estimate(
+    session: FitSession, scales: Scales, inference: Inference
+) -> Procedure[dict[str, Release] | None]:
+    """Propose the estimate until the step rule accepts it, or return None if it never does.
+
+    Returns:
+        The first attempt's releases, which have the log-likelihoods and the unusable trips.
+    """
+    parameters = session.round_parameters(scales.coordinates.convert_to_parameters(inference.point))
+    basis, size = inference.derivatives.basis, len(parameters)
+    # A little is kept for further attempts, and to repeat a query that is voided.
+    share = min(2 * session.precision.final_share, session.remaining_share) * 7 / 8
+    unusable_share = min(TUNING.min_round_share, share / 3)
+    score_share = min(TUNING.move_test_share, share / 16)
+    blocks = [
+        create_score_block(size, score_share),
+        create_unusable_block(unusable_share),
+        Block(
+            "log_likelihoods",
+            2,
+            scales.trip_count,
+            share - unusable_share - 2 * score_share,
+            SCALAR_LAYER_COUNT,
+        ),
+    ]
+    releases = yield from propose_last_move(session, scales, parameters, basis, blocks)
+    is_count_fixed = session.remaining_step_count < math.inf
+    count = int(session.remaining_step_count) if is_count_fixed else LAST_MOVE_ATTEMPT_COUNT - 1
+    blocks = [create_score_block(size, score_share / max(count, 1))]
+    for _ in range(count):
+        if is_count_fixed or any(session.incumbent != parameters):
+            yield from propose_last_move(session, scales, parameters, basis, blocks)
+    return releases if all(session.incumbent == parameters) else None
 
 
-def _count_repeats(session: FitSession, query_count: int, round_count: int) -> int:
-    """Return how often each of round_count rounds can repeat its query_count queries."""
-    if session.remaining_step_count == math.inf:
-        return 1
-    reserved_count = 1 + (len(SEPARATION_QUERY_SHARES) if round_count > 1 else 0)
-    return max(int(session.remaining_step_count - reserved_count) // (query_count * round_count), 1)
+def _run_round(
+    session: FitSession,
+    scales: Scales,
+    point: FloatArray,
+    basis: WhiteningBasis,
+    schedule: EstimationSchedule,
+    allocation: Allocation,
+    measurements: list[Measurement],
+) -> Procedure[Inference]:
+    """Append one measurement. Spare iterations test further moves, and their scores join it."""
+    repeat_counts = schedule.divide_iterations(allocation)
+    *blocks, score = allocation.create_blocks(scales, basis, schedule.compute_round_share())
+    score = create_score_block(score.size, score.cost / len(repeat_counts), scales.active_fraction)
+    draw_count = session.precision.draw_count if allocation.hessian else MIN_DRAW_COUNT
+    for index, count in enumerate(repeat_counts):
+        measurement = yield from measure_move(
+            session, scales, point, basis, [score, *blocks], count, draw_count
+        )
+        if index:
+            measurement = merge_measurements(measurements.pop(), measurement)
+        measurements.append(measurement)
+        inference = infer_optimum(scales, measurements, session.context.resident_count)
+        point, blocks, draw_count = inference.point, [], MIN_DRAW_COUNT
+    return inference
 
 
 def _whiten_scores(scales: Scales, derivatives: PooledDerivatives) -> WhiteningBasis:
@@ -119,11 +127,18 @@ def _whiten_scores(scales: Scales, derivatives: PooledDerivatives) -> WhiteningB
     axes, _ = whiten_axes(basis, hessian, ridge, TUNING.whitening_power)
     covariance = derivatives.score_covariance + derivatives.compute_tail_products()[0]
     # The scores of a variance have one long side, which must lie within the second knot.
-    floors, indices = np.zeros(len(axes)), list(scales.coordinates.indices)
-    floors[indices] = (TUNING.extreme_variance_score * scales.units[indices] / 2) ** 2 / len(axes)
-    covariance = covariance + compute_diagonal_ridge(scales, basis, covariance, floors)
-    variances, vectors = np.linalg.eigh(
-        compute_sandwich_covariance(basis.convert_step(axes.T), covariance)
+    floors, indices = (
+        np.full(len(axes), TUNING.x_floor**2 / len(axes)),
+        list(scales.coordinates.indices),
     )
-    # Rare choices hide from the outer products, but not from the Hessian.
-    return replace(basis, axes=axes @ vectors, score_scales=np.sqrt(np.maximum(variances, 1)))
+    floors[indices] = TUNING.extreme_variance_score**2 / len(axes)
+    covariance = covariance + compute_diagonal_ridge(scales, basis, covariance, floors)
+    covariance = compute_sandwich_covariance(basis.convert_step(axes.T), covariance)
+    # Every operator must find the same eigenvectors, so ties are broken and signs are fixed.
+    variances, vectors = np.linalg.eigh(covariance + np.diag(np.linspace(0, 1e-3, len(axes))))
+    return replace(
+        basis,
+        axes=axes @ (vectors * np.copysign(1, vectors.sum(axis=0))),
+        score_scales=np.sqrt(np.maximum(variances, 1)),
+        max_score_norm=derivatives.score.max_norm,
+    )

@@ -5,7 +5,7 @@ import math
 import msgspec
 
 from choiceledger.fit.diagnostics import advise_epsilon
-from choiceledger.fit.measurements import group_axes
+from choiceledger.fit.measurements import count_iterations
 from choiceledger.fit.optimizer import compute_budget_deficit
 from choiceledger.fit.session import FitSession
 from choiceledger.fit.tuning import TUNING
@@ -13,7 +13,8 @@ from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import FitTask, JobContext
 
 # These describe the fits in docs/estimation.md. They affect no fit.
-_TYPICAL_SEARCH_ROUND_COUNT = 6
+_TYPICAL_SEARCH_ROUND_COUNT = 3
+_TYPICAL_OTHER_ITERATION_COUNT = 10
 _TYPICAL_SCORE_SHARE = 0.6
 _TYPICAL_CLIP_NORM = 2.2
 _TYPICAL_MIN_SHARE = 0.3
@@ -50,7 +51,8 @@ class Forecast(msgspec.Struct, frozen=True):
 
 def forecast_fit(task: FitTask, context: JobContext) -> Forecast:
     model = parse_model(task.model_text)
-    session, size = FitSession(model, context, model.start_values), len(model.parameters)
+    size, has_derivatives = len(model.parameters), task.proposer == "newton"
+    session = FitSession(model, context, model.start_values, has_derivatives=has_derivatives)
     sum_noise = session.unit_noise * context.resident_count
     variance = size * (_TYPICAL_CLIP_NORM * sum_noise) ** 2
     variance /= _TYPICAL_SCORE_SHARE * context.resident_count
@@ -61,7 +63,7 @@ def forecast_fit(task: FitTask, context: JobContext) -> Forecast:
     ratios = math.sqrt(1 + variance), math.sqrt(1 + variance + sum_noise)
 
     round_count = _TYPICAL_SEARCH_ROUND_COUNT + TUNING.estimation_round_count
-    step_count = 2 + _TYPICAL_SEARCH_ROUND_COUNT // 2 + round_count * len(group_axes(size))
+    step_count = _TYPICAL_OTHER_ITERATION_COUNT + round_count * count_iterations(session, True)
     warnings = []
     # A resident's whitened Hessian has a norm from sqrt(size), with many trips, to size, with one.
     if (deficit := compute_budget_deficit(session, size, math.sqrt(size))) > 1:

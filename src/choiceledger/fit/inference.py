@@ -14,6 +14,7 @@ from choiceledger.fit.newton import (
 )
 from choiceledger.fit.pooling import PooledDerivatives, pool_measurements
 from choiceledger.fit.scaling import Mask, Scales
+from choiceledger.fit.tuning import TUNING
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.queries.radial_code import FloatArray
 
@@ -49,14 +50,18 @@ def infer_optimum(
     scales: Scales, measurements: Sequence[Measurement], resident_count: int
 ) -> Inference:
     """Return the one-step estimator on the pooled measurements, with its sandwich covariance."""
-    derivatives = pool_measurements(measurements, scales.active_fraction)
+    derivatives = pool_measurements(scales, measurements)
     basis, centre, hessian = derivatives.basis, derivatives.centre, derivatives.negative_hessian
     score, score_axes = derivatives.score, derivatives.score_axes
 
     gradient = derivatives.compute_gradient()
     # The Hessian lacks the residents whom the scores barely detect. Their curvature is between
     # zero, for an outlier, and their outer product, for a rare choice.
-    damping = derivatives.compute_tail_products()[1] / (2 * np.mean(basis.score_scales**2))
+    damping = (
+        TUNING.x_damp
+        * derivatives.compute_tail_products()[1]
+        / (2 * np.mean(basis.score_scales**2))
+    )
     damped = hessian.floor_matrix() + damping
     damped += compute_step_penalty(scales, basis, hessian, gradient)
     step = solve_newton_step(basis, damped, gradient, scales.lower - centre, scales.upper - centre)
@@ -95,13 +100,16 @@ def _compute_gradient_covariance(
     # Where the likelihood is flattening, the pooled Hessian is too large and the step too short.
     loss = derivatives.measure_curvature_loss(derivatives.basis.axes @ extrapolation)
     remainder = loss * hessian.floor_matrix() @ extrapolation
+    step_remainders = derivatives.nonlinearity.compute_remainders(step)
     covariance: FloatArray = (
         score.variance * axes @ axes.T
-        + np.outer(hidden_tail, hidden_tail)
+        + TUNING.x_hidden * np.outer(hidden_tail, hidden_tail)
         # The curvature that damping stands for is taken as uniform from zero to twice its value.
         + np.outer(withheld_gradient, withheld_gradient) / 3
         + hessian.compose_matrix(hessian.variances @ (extrapolation @ hessian.vectors) ** 2)
-        + np.outer(remainder, remainder)
+        + TUNING.x_loss * np.outer(remainder, remainder)
+        + derivatives.remainder_covariance
+        + step_remainders @ step_remainders.T
         + derivatives.absence_variance * derivatives.score_covariance
     )
     return covariance

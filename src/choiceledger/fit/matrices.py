@@ -1,10 +1,10 @@
 """Symmetric matrices: their packed form, their functions, and their estimation from a release."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
-from scipy import special
+import scipy
 
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.formulas import compute_sandwich_covariance
@@ -48,6 +48,18 @@ class MatrixEstimate:
     def floor_matrix(self, multiple: float = 1.0) -> FloatArray:
         """Return the positive definite matrix that has the floored eigenvalues."""
         return self.compose_matrix(self.floor_values(multiple))
+
+    def transform_matrix(self, transform: FloatArray) -> "MatrixEstimate":
+        """Return transform @ matrix @ transform.T, for a transform along the eigenvectors."""
+        values, rotation = np.linalg.eigh(transform * self.values @ transform.T)
+        variances = compute_sandwich_covariance((rotation.T @ transform) ** 2, self.variances)
+        return replace(
+            self,
+            values=values,
+            vectors=self.vectors @ rotation,
+            variances=variances,
+            resolutions=_compute_resolutions(values, variances),
+        )
 
     def compute_relative_errors(self) -> FloatArray:
         """Return, per eigenvector, the norm of its row of errors once the matrix is whitened."""
@@ -100,7 +112,7 @@ def estimate_scalar(release: Release) -> tuple[float, float]:
 
     The layer after the last detected one is included, so that the noise covers the clipping.
     """
-    p_values = special.chdtrc(1, (release.layers[:, 0] / release.noise) ** 2)
+    p_values = scipy.special.chdtrc(1, (release.layers[:, 0] / release.noise) ** 2)
     mean, noise = release.sum_layers(count_detected_layers(p_values) + 1)
     return float(mean[0]), noise
 
@@ -127,7 +139,7 @@ def estimate_matrix(release: Release) -> MatrixEstimate:
     """
     layers, noise = _unpack_layers(release), release.noise
     size = layers.shape[1]
-    trace_p_values = special.ndtr(-np.linalg.trace(layers) / noise / math.sqrt(size))
+    trace_p_values = scipy.special.ndtr(-np.linalg.trace(layers) / noise / math.sqrt(size))
     spike_p_values = _compute_spike_p_values(np.linalg.eigvalsh(layers) / noise[:, None])[:, -1]
     layer_count = count_detected_layers(np.minimum(trace_p_values, spike_p_values))
     values, vectors, variances = np.ones(size), np.eye(size), np.zeros((size, size))
@@ -154,10 +166,8 @@ def estimate_matrix(release: Release) -> MatrixEstimate:
         vectors = vectors @ rotation
         variances = compute_sandwich_covariance(rotation.T**2, variances)
     variances += (_RELATIVE_PRECISION * np.abs(values).mean()) ** 2
-    # Noise mixes an eigenvalue with those that are about as small.
-    mixing = 1 / (1 + values**2 / variances.sum(axis=1))
-    resolutions = np.sqrt(np.maximum(variances @ mixing, np.diag(variances)))
-    hidden_value = -special.ndtri(TUNING.significance_level) * noise[: used_count + 2][-1]
+    resolutions = _compute_resolutions(values, variances)
+    hidden_value = -scipy.special.ndtri(TUNING.significance_level) * noise[: used_count + 2][-1]
     return MatrixEstimate(
         values,
         vectors,
@@ -167,6 +177,13 @@ def estimate_matrix(release: Release) -> MatrixEstimate:
         noise[0] / release.knots[0],
         hidden_value,
     )
+
+
+def _compute_resolutions(values: FloatArray, variances: FloatArray) -> FloatArray:
+    """Noise mixes an eigenvalue with those that are about as small."""
+    mixing = 1 / (1 + values**2 / variances.sum(axis=1))
+    resolutions: FloatArray = np.sqrt(np.maximum(variances @ mixing, np.diag(variances)))
+    return resolutions
 
 
 def _search_extreme_directions(
@@ -222,6 +239,8 @@ def _denoise_layer(
         # A positive matrix without spikes deviates from its mean by less than that mean.
         level = min(level, (np.trace(layer) / total) ** 2 / (size + 1))
     gains = level * products / (level * products + noise_variances)
+    if is_first and not TUNING.x_shrink:
+        gains = np.ones_like(gains)
     return trace / total, spikes + gains * residual, np.ones_like(gains) if is_first else gains
 
 
@@ -232,7 +251,9 @@ def _compute_spike_p_values(values: FloatArray) -> FloatArray:
     """
     size = values.shape[-1]
     deviations = (np.abs(values) - math.sqrt(2 * size)) * math.sqrt(2) * size ** (1 / 6)
-    p_values: FloatArray = special.gammaincc(46.446, np.maximum(deviations + 9.848, 0) / 0.18605)
+    p_values: FloatArray = scipy.special.gammaincc(
+        46.446, np.maximum(deviations + 9.848, 0) / 0.18605
+    )
     return p_values
 
 

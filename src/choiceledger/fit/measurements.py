@@ -1,66 +1,37 @@
-"""Measures scores and Hessians at a point, in as many queries as the model's width requires."""
+"""Proposes a move, and measures differences around it in as many iterations as they need.
 
-import itertools
+The first iteration tests the move. The others follow together, around the same centre whether or
+not it became the incumbent: a rejected move still informs the next proposal.
+"""
+
 import math
 import statistics
-from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
-from choiceledger.fit.matrices import MatrixEstimate, estimate_matrix
+from choiceledger.fit.basis import WhiteningBasis
+from choiceledger.fit.matrices import MatrixEstimate, estimate_matrix, transform_release
+from choiceledger.fit.parts import BlockPart, divide_block, merge_parts
 from choiceledger.fit.scaling import Scales
-from choiceledger.fit.session import UNCONDITIONAL_MOVE, FitSession, Procedure
-from choiceledger.fit.statistics import MIN_DRAW_COUNT, PROBE_LENGTH, FitStatistic, decode_statistic
+from choiceledger.fit.session import FitSession, Procedure
+from choiceledger.fit.statistics import MIN_DRAW_COUNT, FitStatistic, Probes
+from choiceledger.fit.stencils import StencilKind, create_stencils
 from choiceledger.fit.tuning import TUNING
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import CANDIDATE_COUNT, QueryPlan
+from choiceledger.queries.records import CANDIDATE_COUNT, Move, QueryPlan
 
-Indices = NDArray[np.int64]
-
-# The other candidates are the incumbent, the centre and a probe for each of 12 standard deviations.
-MAX_AXIS_COUNT = CANDIDATE_COUNT - 14
-# Two matrices of that size with this many layers, and the scores, fit into MAX_WORD_COUNT.
-_MAX_MATRIX_LAYER_COUNT = 6
-# The noise for this many words takes a node 3 ms.
-_NEGLIGIBLE_WORD_COUNT = 256
-# Scores of up to 1,000 times the root mean square: 1 resident in a million can have no more.
-_SCORE_LAYER_COUNT = 11
-_MATRIX_NAMES = ("hessian", "score_outer_product")
-
-
-@dataclass(frozen=True)
-class WhiteningBasis:
-    """The axes of a measurement, and the sizes that it expects.
-
-    Attributes:
-        axes: as columns; the mean negative Hessian along them is near the identity.
-        score_scales: near the standard deviation of the residents' scores along each axis.
-        hessian_norm: near the mean Frobenius norm of the residents' Hessians.
-        hessian_layer_count: the layers that a matrix needs to reach the largest residents.
-    """
-
-    axes: FloatArray
-    score_scales: FloatArray
-    hessian_norm: float
-    hessian_layer_count: int = 4
-
-    def convert_step(self, step: FloatArray) -> FloatArray:
-        """Return the components along the axes of a change of the point."""
-        norms = np.linalg.norm(self.axes, axis=1)
-        components: FloatArray = np.linalg.solve(self.axes / norms[:, None], (step / norms).T).T
-        return components
-
-    def compute_diagonal(self, matrix: FloatArray) -> FloatArray:
-        """Return the diagonal, in the fit's coordinates, of second derivatives along the axes."""
-        unit_steps = self.convert_step(np.eye(len(matrix)))
-        diagonal: FloatArray = np.vecdot(unit_steps @ matrix, unit_steps)
-        return diagonal
+# The longest probe along one axis, in whitened units. Truncation error grows with the length, and
+# the rounding error of a second difference with its inverse.
+_PROBE_LENGTHS = {"first_differences": 1e-3, "second_differences": 5e-3, "derivatives": 1e-3}
+# Up to this whitened distance, a move shares its draws with the incumbent.
+_MAX_ANCHOR_DISTANCE = 0.05
+# Rounding to float32 may change an axis by this fraction before the probes are lengthened.
+_MAX_ROUNDING_ERROR = 1 / 16
 
 
 @dataclass(frozen=True)
@@ -69,51 +40,40 @@ class Measurement:
 
     Attributes:
         absence_variance: what offline residents add to the variance of a mean of unit variance.
+        loss: the released mean log-likelihood of the incumbent minus that of centre, if the step
+            rule rejected the move to centre, and otherwise 0.
+        loss_noise: the standard deviation of the error in loss.
     """
 
     centre: FloatArray
     basis: WhiteningBasis
     releases: dict[str, Release]
     absence_variance: float
+    loss: float = 0.0
+    loss_noise: float = 0.0
 
     @cached_property
     def negative_hessian(self) -> MatrixEstimate:
         return estimate_matrix(self.releases["hessian"])
 
 
-def create_score_block(size: int, share: float, active_fraction: float = 1.0) -> Block:
-    first_knot = TUNING.score_knot * math.sqrt(size / active_fraction)
-    return Block("score", size, first_knot, share, _SCORE_LAYER_COUNT)
+@dataclass(frozen=True)
+class _Iteration:
+    """The steps of the probes, as columns in the fit's coordinates, and what they measure."""
+
+    probes: Probes
+    steps: FloatArray
+    parts: Sequence[BlockPart]
 
 
-def create_hessian_block(basis: WhiteningBasis, share: float) -> Block:
-    return _create_matrix_block("hessian", basis, TUNING.hessian_knot * basis.hessian_norm, share)
-
-
-def create_outer_product_block(basis: WhiteningBasis, share: float) -> Block:
-    return _create_matrix_block("score_outer_product", basis, 2 * len(basis.axes), share)
-
-
-def _create_matrix_block(
-    name: str, basis: WhiteningBasis, first_knot: float, share: float
-) -> Block:
-    """Matrices grow with the square of the attributes, so their knots are 2**2 apart."""
-    size = math.comb(len(basis.axes) + 1, 2)
-    layer_count = max(basis.hessian_layer_count, _NEGLIGIBLE_WORD_COUNT // size)
-    return Block(name, size, first_knot, share, min(layer_count, _MAX_MATRIX_LAYER_COUNT), 4.0)
-
-
-def compute_hessian_share(session: FitSession, size: int, norm: float, error: float) -> float:
-    """Return the share at which the first layer's noise has that root mean square eigenvalue."""
-    return session.compute_share(TUNING.hessian_knot * norm * math.sqrt((size + 1) / 2), error)
-
-
-def group_axes(size: int) -> list[Indices]:
-    """Return the axes of each query of a measurement, such that every two axes meet in one."""
-    if size <= MAX_AXIS_COUNT:
-        return [np.arange(size)]
-    parts = np.array_split(np.arange(size), math.ceil(size / (MAX_AXIS_COUNT // 2)))
-    return [np.concatenate(pair) for pair in itertools.combinations(parts, 2)]
+def count_iterations(session: FitSession, has_hessian: bool) -> int:
+    """Return the most iterations that one measurement takes."""
+    kinds = [session.score_stencil_kind, session.hessian_stencil_kind][: 1 + has_hessian]
+    size = len(session.incumbent)
+    return sum(
+        max(len(create_stencils(kind, size, CANDIDATE_COUNT - count)) for count in (1, 2))
+        for kind in kinds
+    )
 
 
 def pool_releases(releases: Sequence[Release], weights: FloatArray | None = None) -> Release:
@@ -125,7 +85,7 @@ def pool_releases(releases: Sequence[Release], weights: FloatArray | None = None
     return Release(layers, np.sqrt(weights**2 @ noise**2), releases[0].knots)
 
 
-def measure_derivatives(
+def measure_move(
     session: FitSession,
     scales: Scales,
     point: FloatArray,
@@ -134,85 +94,193 @@ def measure_derivatives(
     repeat_count: int = 1,
     draw_count: int = MIN_DRAW_COUNT,
 ) -> Procedure[Measurement]:
-    """Move to point, and release blocks there: the score repeat_count times, the others once."""
-    coordinates, groups = scales.coordinates, group_axes(len(point))
+    """Propose point, and release blocks there. The score's cost is spread over repeat_count."""
     point = np.maximum(point, scales.lowest_centre)
-    centre = session.round_parameters(coordinates.convert_to_parameters(point))
-    basis = replace(basis, axes=basis.axes.copy(), score_scales=basis.score_scales.copy())
-    probe_factors = PROBE_LENGTH * coordinates.compute_derivatives(centre)
+    centre = session.round_parameters(scales.coordinates.convert_to_parameters(point))
+    builder = _PlanBuilder(session, scales, centre, basis, draw_count)
+    first = builder.arrange_scores(blocks, repeat_count)[0]
+    releases, result = yield from session.run_plan(builder.create_plan(first, is_tested=True))
 
-    def create_plan(
-        blocks: Sequence[Block], group: Indices, incumbent: FloatArray, draw_count: int
-    ) -> QueryPlan:
-        directions = basis.axes.T[group]
-        if len(groups) > 1:
-            directions = np.vstack([directions, np.eye(len(point))[list(coordinates.indices)]])
-        statistic = FitStatistic(
-            tuple(_restrict_block(block, group, len(groups)) for block in blocks),
-            draw_count=draw_count,
-            coordinates=coordinates,
-            score_scales=tuple(basis.score_scales[group].tolist()),
-        )
-        candidates = np.vstack([incumbent, centre, centre + probe_factors * directions])
-        return session.create_plan(statistic, candidates, (UNCONDITIONAL_MOVE,))
+    # The recorded query is what counts: another operator may have planned it with other rounding.
+    centre = result.plan.get_candidates()[first.probes.centre_index].astype(np.float64)
+    builder = replace(builder, centre=centre, score_steps=(first.steps, first.probes.step_length))
+    others = builder.arrange_scores(blocks, repeat_count)[1:] + builder.arrange_hessian(blocks)
+    outcomes = yield from session.run_plans([builder.create_plan(item) for item in others])
+    outcomes.insert(0, (releases, result))
 
-    parts, cohort_sizes = [], []
-    for index, group in enumerate(groups):
-        releases, result = yield from session.run_plan(
-            create_plan(blocks, group, session.incumbent, draw_count),
-            [create_plan(blocks, item, centre, draw_count) for item in groups[index + 1 :]],
-        )
-        # The recorded query is what counts: its candidates are rounded, and another operator may
-        # have planned it with other eigenvectors.
-        centre = session.incumbent
-        changes = result.plan.get_candidates()[2 : 2 + len(group)] - centre
-        basis.axes.T[group] = changes / probe_factors
-        basis.score_scales[group] = decode_statistic(result.plan.statistic).score_scales
-        parts.append(releases)
-        cohort_sizes.append(result.cohort_size)
-
-    # The simulation error of the repeats averages out.
-    score_blocks = [block for block in blocks if block.name == "score"]
-    repeats = deque(
-        [create_plan(score_blocks, item, centre, MIN_DRAW_COUNT) for item in groups]
-        * (repeat_count - 1)
-    )
-    for part in parts * (repeat_count - 1):
-        releases, result = yield from session.run_plan(repeats.popleft(), repeats)
-        part["score"] = pool_releases([part["score"], releases["score"]])
-        cohort_sizes.append(result.cohort_size)
-    return Measurement(
-        coordinates.convert_to_point(centre),
+    basis = replace(basis, axes=first.steps / first.probes.step_length)
+    parts: dict[str, list[tuple[BlockPart, Release]]] = {block.name: [] for block in blocks}
+    for iteration, (released, _) in zip([first, *others], outcomes, strict=True):
+        for part in iteration.parts:
+            release = released[part.block.name]
+            if part.block.name == "score":
+                release = _correct_one_sided_differences(release, iteration.probes, basis)
+            parts[part.block.name].append((part, release))
+    merged = {block.name: merge_parts(block, parts[block.name]) for block in blocks}
+    if "hessian" in merged:
+        rotated = replace(basis, axes=others[-1].steps / others[-1].probes.step_length)
+        merged["hessian"] = transform_release(merged["hessian"], rotated.convert_step(basis.axes.T))
+    cohort_size = statistics.harmonic_mean([item.cohort_size for _, item in outcomes])
+    measurement = Measurement(
+        scales.coordinates.convert_to_point(centre),
         basis,
-        {block.name: _merge_releases(block, groups, parts) for block in blocks},
-        max(1 / statistics.harmonic_mean(cohort_sizes) - 1 / session.context.resident_count, 0),
+        merged,
+        max(1 / cohort_size - 1 / session.context.resident_count, 0),
     )
+    if result.accepted_index == first.probes.centre_index:
+        return measurement
+    noise = result.plan.temperature / (TUNING.temperature_ratio * result.cohort_size)
+    return replace(measurement, loss=-float(releases["gains"].layers[0, 0]), loss_noise=noise)
 
 
-def _select_entries(block: Block, group: Indices) -> Indices:
-    """Return the entries of block that a query with the axes in group measures."""
-    if block.name in _MATRIX_NAMES:
-        rows, columns = (group[indices] for indices in np.tril_indices(len(group)))
-        return rows * (rows + 1) // 2 + columns
-    return group if block.name == "score" else np.arange(block.size)
+def propose_last_move(
+    session: FitSession,
+    scales: Scales,
+    parameters: FloatArray,
+    basis: WhiteningBasis,
+    blocks: Sequence[Block],
+) -> Procedure[dict[str, Release]]:
+    """Test a move in one iteration. It may end at a bound, where the probes measure no score."""
+    builder = _PlanBuilder(session, scales, parameters, basis, session.precision.draw_count)
+    iteration = builder.arrange_scores(blocks[:1], 1)[0]
+    others = [BlockPart(block, np.arange(block.size), 1.0) for block in blocks[1:]]
+    plan = builder.create_plan(replace(iteration, parts=[*iteration.parts, *others]), True)
+    releases, _ = yield from session.run_plan(plan)
+    return releases
 
 
-def _restrict_block(block: Block, group: Indices, group_count: int) -> Block:
-    size = len(_select_entries(block, group))
-    first_knot = block.first_knot * math.sqrt(size / block.size)
-    return msgspec.structs.replace(
-        block, size=size, first_knot=first_knot, cost=block.cost / group_count
-    )
-
-
-def _merge_releases(
-    block: Block, groups: Sequence[Indices], parts: Sequence[dict[str, Release]]
+def _correct_one_sided_differences(
+    release: Release, probes: Probes, basis: WhiteningBasis
 ) -> Release:
-    totals, counts = np.zeros((block.layer_count, block.size)), np.zeros(block.size)
-    for group, releases in zip(groups, parts, strict=True):
-        entries = _select_entries(block, group)
-        totals[:, entries] += releases[block.name].layers
-        counts[entries] += 1
-    variances = np.mean([releases[block.name].noise ** 2 for releases in parts], axis=0)
-    noise = np.sqrt(variances * np.mean(1 / counts))
-    return Release(totals / counts, noise, block.first_knot * block.code.knots)
+    """Add back what a Hessian near the identity takes from the differences along an axis."""
+    if probes.kind == "derivatives":
+        return release
+    stencil, layers = probes.stencil, release.layers.copy()
+    losses = probes.step_length * np.sum(stencil.offsets**2, axis=1) / 2
+    layers[0] += losses @ stencil.first_difference_weights / basis.score_scales[stencil.axes]
+    return replace(release, layers=layers)
+
+
+@dataclass(frozen=True)
+class _PlanBuilder:
+    """Builds the iterations around centre, which is in reported units, for the session's incumbent.
+
+    score_steps, if given, are the steps and their length from the measurement's first iteration.
+    """
+
+    session: FitSession
+    scales: Scales
+    centre: FloatArray
+    basis: WhiteningBasis
+    draw_count: int
+    score_steps: tuple[FloatArray, float] | None = None
+
+    def arrange_scores(self, blocks: Sequence[Block], repeat_count: int) -> list[_Iteration]:
+        kind, axes = self.session.score_stencil_kind, self.basis.axes
+        score = next(block for block in blocks if block.name == "score")
+        score = msgspec.structs.replace(score, cost=score.cost / repeat_count)
+        others = [item for item in blocks if item.name != "score" and not _is_hessian(item)]
+        repeats = self._arrange_blocks(kind, axes, [score], self.score_steps) * (repeat_count - 1)
+        return self._arrange_blocks(kind, axes, [score, *others], self.score_steps) + repeats
+
+    def arrange_hessian(self, blocks: Sequence[Block]) -> list[_Iteration]:
+        """The axes are rotated at random, so that all tiles clip a resident by about as much."""
+        if not (blocks := list(filter(_is_hessian, blocks))):
+            return []
+        rotation = np.linalg.qr(self.session.generator.normal(size=self.basis.axes.shape))[0]
+        axes = self.basis.axes @ rotation
+        return self._arrange_blocks(self.session.hessian_stencil_kind, axes, blocks)
+
+    def create_plan(self, iteration: _Iteration, is_tested: bool = False) -> QueryPlan:
+        session, coordinates, probes = self.session, self.scales.coordinates, iteration.probes
+        offsets = probes.stencil.offsets @ iteration.steps.T[probes.stencil.axes]
+        if probes.kind == "derivatives":
+            if len(offsets) < probes.size:
+                offsets = np.vstack([offsets, np.eye(probes.size)[list(coordinates.indices)]])
+            points = self.centre + offsets * coordinates.compute_derivatives(self.centre)
+        else:
+            points = coordinates.convert_to_probes(self._point + offsets)
+        candidates = [session.incumbent, self.centre][: 1 + probes.centre_index] + list(points)
+        blocks = [part.block for part in iteration.parts]
+        anchors, temperature = [probes.centre_index] * len(candidates), 0.0
+        moves: tuple[Move, ...] = ()
+        if probes.centre_index:
+            share = TUNING.scalar_share * sum(block.cost for block in blocks)
+            gains, noise, is_near = self._create_gain_block(share * (1 if is_tested else 1e-3))
+            blocks, anchors[0] = [gains, *blocks], int(is_near)
+            if is_tested:
+                amplitude = math.sqrt(gains.cost / sum(block.cost for block in blocks))
+                moves = (Move(1, 0, gains.first_knot / amplitude),)
+                temperature = TUNING.temperature_ratio * noise * session.cohort_size
+        statistic = FitStatistic(
+            tuple(blocks),
+            draw_count=self.draw_count,
+            anchors=tuple(anchors),
+            probes=probes,
+            coordinates=coordinates,
+            score_scales=tuple(self.basis.score_scales[probes.stencil.axes].tolist()),
+        )
+        return session.create_plan(statistic, candidates, moves, temperature)
+
+    @cached_property
+    def _point(self) -> FloatArray:
+        return self.scales.coordinates.convert_to_point(self.centre)
+
+    def _arrange_blocks(
+        self,
+        kind: StencilKind,
+        axes: FloatArray,
+        blocks: Sequence[Block],
+        rounded_steps: tuple[FloatArray, float] | None = None,
+    ) -> list[_Iteration]:
+        size, centre_index = len(axes), int(any(self.centre != self.session.incumbent))
+        stencils = create_stencils(kind, size, CANDIDATE_COUNT - 1 - centre_index)
+        multiple = math.ceil(np.abs(stencils[0].offsets).max() / 2)
+        steps, length = rounded_steps or self._round_steps(axes, _PROBE_LENGTHS[kind], multiple)
+        parts = zip(*(divide_block(block, stencils, size) for block in blocks), strict=True)
+        return [
+            _Iteration(Probes(kind, size, index, centre_index, length), steps, items)
+            for index, items in enumerate(parts)
+        ]
+
+    def _round_steps(
+        self, axes: FloatArray, probe_length: float, multiple: int
+    ) -> tuple[FloatArray, float]:
+        """Return steps whose multiples float32 adds to the centre exactly, and their length."""
+        extents, indices = 2 * np.abs(axes).max(axis=1), list(self.scales.coordinates.indices)
+        # The likelihood has a kink where the coordinate of a standard deviation crosses zero.
+        margins = np.maximum(self._point, self.scales.lowest_centre)[indices] / extents[indices]
+        probe_length = float(np.min(margins / 2, initial=probe_length))
+        magnitudes = np.abs(self._point) + probe_length * extents
+        spacings = np.spacing(magnitudes.astype(np.float32)).astype(np.float64)
+        rounding_error = float(np.linalg.norm(self.basis.convert_step(np.diag(spacings))))
+        length = max(probe_length / multiple, rounding_error / _MAX_ROUNDING_ERROR)
+        return np.round(length * axes / spacings[:, None]) * spacings[:, None], length
+
+    def _create_gain_block(self, share: float) -> tuple[Block, float, bool]:
+        """Return the block of the centre's gain, that gain's error, and whether the move is short.
+
+        The bound clips only residents whom the scores do not detect either. A tighter one would
+        test another objective than the one that the proposals climb.
+        """
+        session, basis = self.session, self.basis
+        incumbent = self.scales.coordinates.convert_to_point(session.incumbent)
+        components = basis.convert_step(self._point - incumbent)
+        length, stddev = np.linalg.norm([components, components * basis.score_scales], axis=1)
+        # However long the move, a trip can gain only about 1.
+        limit = 2 * self.scales.trip_count / self.scales.active_fraction
+        bound = float(min(basis.max_score_norm * stddev + length**2, limit))
+        share = min(share, TUNING.move_test_share)
+        noise = bound * session.unit_noise / math.sqrt(share)
+        # The cohort is a sample of the eligible residents, and differs between iterations.
+        sampling_error = bound / basis.max_score_norm / math.sqrt(session.cohort_size)
+        is_near = bool(length < _MAX_ANCHOR_DISTANCE)
+        return (
+            Block("gains", 1, bound, share, is_weighted=True),
+            math.hypot(noise, sampling_error),
+            is_near,
+        )
+
+
+def _is_hessian(block: Block) -> bool:
+    return block.name in ("hessian", "hessian_norm")

@@ -1,10 +1,10 @@
 """Newton steps on a measured quadratic model, within the bounds and a trust region."""
 
 import numpy as np
-from scipy import optimize
+import scipy
 
+from choiceledger.fit.basis import WhiteningBasis
 from choiceledger.fit.matrices import MatrixEstimate
-from choiceledger.fit.measurements import WhiteningBasis
 from choiceledger.fit.scaling import Scales
 from choiceledger.fit.tails import MeanEstimate
 from choiceledger.fit.tuning import TUNING
@@ -32,7 +32,7 @@ def solve_newton_step(
     root, norms = np.linalg.cholesky(negative_hessian), np.linalg.norm(basis.axes, axis=1)
     matrix = root.T @ basis.convert_step(np.diag(norms)).T
     bounds = lower / norms, np.maximum(upper / norms, np.nextafter(lower / norms, np.inf))
-    solution = optimize.lsq_linear(matrix, np.linalg.solve(root, gradient), bounds, "bvls")
+    solution = scipy.optimize.lsq_linear(matrix, np.linalg.solve(root, gradient), bounds, "bvls")
     return np.asarray(norms * solution.x, np.float64)
 
 

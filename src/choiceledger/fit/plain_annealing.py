@@ -24,25 +24,23 @@ _WARNING = "convergence is unknown for every parameter: the plain proposer measu
 
 
 def run_plain_annealing(session: FitSession, scales: Scales) -> Procedure[Estimate]:
-    generator = np.random.default_rng(session.context.seed % 2**64)
     step_count = int(np.nan_to_num(session.remaining_step_count, posinf=_DEFAULT_STEP_COUNT))
     point, size = scales.start, len(scales.start)
     limits = scales.start + np.outer([-1, 1], _MAX_DISTANCE * scales.units)
     for step in range(step_count):
         # Moves shrink geometrically from one resident's standard error to the cohort's.
         radius = session.context.resident_count ** (-step / step_count / 2)
-        offsets = generator.normal(0, radius / math.sqrt(size), (_MOVE_COUNT, size))
+        offsets = session.generator.normal(0, radius / math.sqrt(size), (_MOVE_COUNT, size))
         points = np.clip(point + offsets @ scales.basis.T, *limits)
         moves = scales.coordinates.convert_to_parameters(points)
         share = session.remaining_share / (step_count - step)
         block = Block("gains", _MOVE_COUNT, 2 * radius * math.sqrt(_MOVE_COUNT), share)
-        # The incumbent is not yet the starting point, so the first step accepts any move.
-        gain_scale = block.first_knot if step else 0.0
-        yield from session.run_query(
-            FitStatistic((block,), move_lengths=(1.0,), move_penalties=(0.0,)),
+        _, result = yield from session.run_query(
+            FitStatistic((block,)),
             session.round_parameters(moves),
-            tuple(Move(index + 1, index, gain_scale) for index in range(_MOVE_COUNT)),
+            tuple(Move(index + 1, index, block.first_knot) for index in range(_MOVE_COUNT)),
             block.first_knot * session.unit_noise * session.cohort_size / math.sqrt(share),
         )
-        point = scales.coordinates.convert_to_point(session.incumbent)
+        if result.accepted_index:
+            point = scales.coordinates.convert_to_point(session.incumbent)
     return create_failed_estimate(session.model, _WARNING)

@@ -9,7 +9,8 @@ import msgspec
 import numpy as np
 
 from choiceledger.fit import diagnostics
-from choiceledger.fit.estimation import estimate_optimum, measure_final_statistics
+from choiceledger.fit.estimation import commit_estimate, estimate_optimum
+from choiceledger.fit.ladders import create_null_parameters
 from choiceledger.fit.optimizer import search_optimum
 from choiceledger.fit.plain_annealing import run_plain_annealing
 from choiceledger.fit.scaling import measure_scales
@@ -17,6 +18,7 @@ from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import decode_statistic
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.specification import parse_model
+from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate, FitTask, JobContext, QueryPlan, StepResult
 
 logger = logging.getLogger(__name__)
@@ -40,8 +42,10 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
     if search.budget_deficit > 1:
         advice = diagnostics.advise_epsilon(session.context.rho_units, search.budget_deficit)
         return stop_early(f"{_TOO_NOISY} (stopped early; {advice})")
-    inference, estimate = yield from estimate_optimum(session, scales, search.point, search.basis)
-    releases = yield from measure_final_statistics(session, scales, inference.point)
+    scales, point, basis = scales.straighten_coordinates(search.point, search.basis)
+    inference, estimate = yield from estimate_optimum(session, scales, point, basis)
+    if (releases := (yield from commit_estimate(session, scales, inference))) is None:
+        return stop_early(diagnostics.UNCONVERGED)
     errors = inference.derivatives.negative_hessian.compute_relative_errors()
     if np.mean(errors > TUNING.max_hessian_error) > 1 / 2 and not any(estimate.standard_errors):
         # Collinearity would leave most directions resolved.
@@ -64,7 +68,7 @@ class FitPlanner:
     def __init__(self, task: FitTask, context: JobContext) -> None:
         self._task, self._model = task, parse_model(task.model_text)
         self._step_count, self._progress = 0, 0.0
-        self._start_fit(task, context)
+        self._start_fit(task, context, create_null_parameters(self._model))
 
     def propose_query(self, remaining_rho_units: int) -> QueryPlan:
         # A voided query is charged without a result, so less may be left than the fit knows.
@@ -102,10 +106,10 @@ class FitPlanner:
             self._progress = max(self._progress, math.sqrt(1 - self._session.remaining_share))
         return Estimate(self._progress, standard_errors=self._session.standard_errors)
 
-    def _start_fit(self, task: FitTask, context: JobContext) -> None:
-        values = [task.start_values.get(item.name, item.value) for item in self._model.parameters]
+    def _start_fit(self, task: FitTask, context: JobContext, incumbent: FloatArray) -> None:
         step_count = (task.iteration_count or math.inf) - self._step_count
-        self._session = FitSession(self._model, context, np.array(values), step_count)
+        has_derivatives = task.proposer == "newton"
+        self._session = FitSession(self._model, context, incumbent, step_count, has_derivatives)
         self._known_rho_units = context.rho_units
         self._procedure = run_fit(self._session, task)
         self._plan = next(self._procedure)
@@ -120,6 +124,7 @@ class FitPlanner:
         self._start_fit(
             msgspec.structs.replace(self._task, start_values=values, start_covariance=b""),
             replace(self._session.context, rho_units=result.remaining_rho_units),
+            np.array(incumbent),
         )
 
 

@@ -3,15 +3,20 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from itertools import compress
 
 import numpy as np
-from scipy import linalg
+import scipy
 
+from choiceledger.fit.basis import WhiteningBasis
 from choiceledger.fit.matrices import MatrixEstimate, estimate_matrix, transform_release
-from choiceledger.fit.measurements import Measurement, WhiteningBasis, pool_releases
+from choiceledger.fit.measurements import Measurement, pool_releases
+from choiceledger.fit.nonlinearity import Nonlinearity, describe_nonlinearity
+from choiceledger.fit.scaling import Scales
 from choiceledger.fit.tails import MeanEstimate, estimate_heavy_tail_probability, estimate_mean
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.formulas import compute_sandwich_covariance
+from choiceledger.queries.blocks import Release
 from choiceledger.queries.radial_code import FloatArray
 
 
@@ -25,6 +30,7 @@ class PooledDerivatives:
         score_axes: maps score, whose noise is isotropic, to the axes of basis.
         outer_products: those of the scores, as far as their own release detects them.
         score_covariance: outer_products with an allowance for undetected residents.
+        remainder_covariance: of the error from carrying the scores to centre.
         absence_variance: what offline residents add to the variance of a mean of unit variance.
     """
 
@@ -36,6 +42,8 @@ class PooledDerivatives:
     negative_hessian: MatrixEstimate
     outer_products: FloatArray
     score_covariance: FloatArray
+    nonlinearity: Nonlinearity
+    remainder_covariance: FloatArray
     absence_variance: float
     heavy_tail_probability: float
     hessian_measurements: Sequence[Measurement]
@@ -61,9 +69,7 @@ class PooledDerivatives:
         return compute_sandwich_covariance(self.score_axes, products)
 
 
-def pool_measurements(
-    measurements: Sequence[Measurement], active_fraction: float
-) -> PooledDerivatives:
+def pool_measurements(scales: Scales, measurements: Sequence[Measurement]) -> PooledDerivatives:
     """A measurement's weight falls with its noise and with its distance from the last one."""
     basis, centre = measurements[-1].basis, measurements[-1].centre
     # Each maps derivatives along one measurement's axes to derivatives along the last axes.
@@ -74,6 +80,8 @@ def pool_measurements(
     distances = np.linalg.norm(offsets / basis.score_scales, axis=1)
 
     hessian = _pool_matrices(measurements, "hessian", transforms, distances)
+    hessian = _localize_hessian(scales, hessian, measurements, offsets)
+    nonlinearity = describe_nonlinearity(scales, basis, hessian.floor_matrix())
     products = _pool_matrices(measurements, "score_outer_product", score_transforms, distances)
     outer_products = compute_sandwich_covariance(
         np.diag(basis.score_scales), products.compose_matrix(np.maximum(products.values, 0))
@@ -87,24 +95,49 @@ def pool_measurements(
         ]
     )
     heavy_tail_probability = estimate_heavy_tail_probability(
-        histogram, len(centre), active_fraction
+        histogram, len(centre), scales.active_fraction
     )
-    score, score_axes, weights = _pool_scores(
-        measurements, score_transforms, distances, heavy_tail_probability
+    variance = estimate_mean(measurements[-1].releases["score"], heavy_tail_probability).variance
+    remainders = nonlinearity.compute_remainders(offsets)
+    to_axes = basis.score_scales[:, None] * score_transforms
+    weights, remainder_covariance = _compute_weights(
+        measurements, to_axes, variance, remainders, distances
     )
+    release, score_axes = _pool_scores(measurements, weights @ to_axes)
+    score, matrix = estimate_mean(release, heavy_tail_probability), hessian.floor_matrix()
+    mean_weights = np.linalg.trace(weights) / len(centre)
     return PooledDerivatives(
         basis=basis,
         centre=centre,
-        offset=weights @ offsets,
+        offset=np.linalg.solve(matrix, np.einsum("mij,mj->i", weights, offsets @ matrix)),
         score=score,
         score_axes=score_axes,
         negative_hessian=hessian,
         outer_products=outer_products,
         score_covariance=_raise_toward(outer_products, hessian.floor_matrix(), hidden_variance),
         # The same residents may be offline throughout, so this does not average out.
-        absence_variance=float(weights @ [item.absence_variance for item in measurements]),
+        absence_variance=max(
+            float(mean_weights @ [item.absence_variance for item in measurements]), 0
+        ),
+        nonlinearity=nonlinearity,
+        remainder_covariance=remainder_covariance,
         heavy_tail_probability=heavy_tail_probability,
         hessian_measurements=[item for item in measurements if "hessian" in item.releases],
+    )
+
+
+def merge_measurements(first: Measurement, second: Measurement) -> Measurement:
+    """Add the score of second, which was measured nearby in the same basis, to first."""
+    earlier, later = first.releases["score"], second.releases["score"]
+    # Rounding makes the axes differ a little.
+    transform = second.basis.convert_step(first.basis.axes.T) * second.basis.score_scales
+    later = replace(later, layers=later.layers @ transform.T / first.basis.score_scales)
+    weight = earlier.noise[0] ** 2 / (earlier.noise[0] ** 2 + later.noise[0] ** 2)
+    return replace(
+        first,
+        centre=first.centre + weight * (second.centre - first.centre),
+        releases=first.releases | {"score": pool_releases([earlier, later])},
+        absence_variance=(1 - weight) * first.absence_variance + weight * second.absence_variance,
     )
 
 
@@ -114,7 +147,7 @@ def _raise_toward(matrix: FloatArray, target: FloatArray, max_increase: float) -
     The outer products of a rare choice or attribute lie in layers that noise hides, and by the
     information identity they make up what is missing from the Hessian.
     """
-    values, vectors = linalg.eigh(matrix, target)
+    values, vectors = scipy.linalg.eigh(matrix, target)
     raised = np.clip(
         1,
         values,
@@ -137,33 +170,81 @@ def _pool_matrices(
     return estimate_matrix(pool_releases(releases, 1 / (noise**2 + remainders**2)))
 
 
-def _pool_scores(
+def _localize_hessian(
+    scales: Scales, pooled: MatrixEstimate, measurements: Sequence[Measurement], offsets: FloatArray
+) -> MatrixEstimate:
+    """Along each parameter that has moved, use only the Hessians that were measured nearby."""
+    if not TUNING.x_local:
+        return pooled
+    basis, matrix = measurements[-1].basis, pooled.floor_matrix()
+    nonlinearity = describe_nonlinearity(scales, basis, matrix)
+    has_hessian = ["hessian" in item.releases for item in measurements]
+    expected = np.vecdot(nonlinearity.steps, nonlinearity.gradient_changes)
+    ratios, variances = [], []
+    for item in compress(measurements, has_hessian):
+        hessian = item.negative_hessian
+        steps = item.basis.convert_step(nonlinearity.steps @ basis.axes.T)
+        squares = (steps @ hessian.vectors) ** 2 / expected[:, None]
+        ratios.append(
+            squares
+            @ hessian.floor_values()
+            / np.mean(hessian.floor_values())
+            * np.mean(hessian.values)
+        )
+        variances.append(2 * np.vecdot(squares @ hessian.variances, squares))
+    changes = TUNING.x_local * TUNING.curvature_slope * offsets[has_hessian] @ nonlinearity.gauges.T
+    local, overall = (
+        np.average(np.maximum(ratios, 1 / 16), 0, 1 / (variances + squares))
+        for squares in (changes**2, 0 * changes)
+    )
+    # The directions overlap, so their factors are combined by least squares.
+    values = pooled.floor_values()
+    directions = nonlinearity.steps @ pooled.vectors * np.sqrt(values / expected[:, None])
+    overlaps = (directions @ directions.T) ** 2 + np.eye(len(values)) / 16
+    amounts = np.linalg.solve(overlaps, np.log(local / overall))
+    logarithms, vectors = np.linalg.eigh(directions.T * amounts @ directions)
+    transform = vectors * np.exp(logarithms / 2) @ vectors.T * np.sqrt(values[:, None] / values)
+    return pooled.transform_matrix(transform)
+
+
+def _compute_weights(
     measurements: Sequence[Measurement],
     transforms: FloatArray,
+    last_variance: float,
+    remainders: FloatArray,
     distances: FloatArray,
-    heavy_tail_probability: float,
-) -> tuple[MeanEstimate, FloatArray, FloatArray]:
-    """Return the mean score, the matrix that maps it to the last axes, and the pooling weights.
+) -> tuple[FloatArray, FloatArray]:
+    """Return each gradient's matrix of weights, and the covariance of their sum's remainder.
+
+    This is generalized least squares. A third derivative gives all measurements the same remainder
+    per squared offset, so it is fitted. Higher derivatives give each an error of its own.
+    """
+    size = transforms.shape[1]
+    noise = np.array([item.releases["score"].noise[0] for item in measurements])
+    variances = last_variance * (noise / noise[-1]) ** 2
+    variances += (TUNING.third_derivative * distances**2) ** 2 / size
+    variances += [item.absence_variance for item in measurements]
+    own_errors = TUNING.x_indep**2 * remainders @ remainders.mT
+    precisions = np.linalg.inv(variances[:, None, None] * transforms @ transforms.mT + own_errors)
+    designs = np.concatenate([np.broadcast_to(np.eye(size), remainders.shape), remainders], axis=2)
+    information = (designs.mT @ precisions @ designs).sum(axis=0) + np.diag(np.repeat([0, 1], size))
+    weights = np.linalg.solve(information, designs.mT @ precisions)[:, :size]
+    shared = (weights @ remainders).sum(axis=0)
+    return weights, shared @ shared.T + compute_sandwich_covariance(weights, own_errors).sum(axis=0)
+
+
+def _pool_scores(
+    measurements: Sequence[Measurement], weights: FloatArray
+) -> tuple[Release, FloatArray]:
+    """Return the weighted sum of the scores, with isotropic noise, and its map to the last axes.
 
     The layers are pooled before the tail is inferred, so that all of the budget detects it.
     """
-    size, last = transforms.shape[1], measurements[-1]
-    releases = [item.releases["score"] for item in measurements]
-    noise_ratios = np.array([item.noise[0] / releases[-1].noise[0] for item in releases]) ** 2
-    noise_covariances = noise_ratios[:, None, None] * transforms @ transforms.mT
-    noise_variances = estimate_mean(releases[-1], heavy_tail_probability).variance * np.maximum(
-        np.trace(noise_covariances, axis1=1, axis2=2) / size, noise_ratios
-    )
-    # Carrying a gradient to another point leaves a remainder that is quadratic in the distance.
-    remainders = (TUNING.third_derivative * distances**2) ** 2 / size
-    weights = 1 / (noise_variances + remainders + [item.absence_variance for item in measurements])
-    weights /= weights.sum()
-    # Along these axes, the noise of the pooled layers is isotropic again.
-    root = np.linalg.cholesky(np.tensordot(weights**2, noise_covariances, 1))
-    root /= math.sqrt(weights**2 @ noise_ratios)
-    transformed = [
-        replace(item, layers=item.layers @ transform.T)
-        for item, transform in zip(releases, np.linalg.solve(root, transforms), strict=True)
-    ]
-    score = estimate_mean(pool_releases(transformed, weights), heavy_tail_probability)
-    return score, last.basis.score_scales[:, None] * root, weights
+    releases, size = [item.releases["score"] for item in measurements], weights.shape[1]
+    noise_ratios = np.array([item.noise[0] / releases[-1].noise[0] for item in releases])
+    root = np.linalg.cholesky(np.tensordot(noise_ratios**2, weights @ weights.mT, 1))
+    scales = measurements[-1].basis.score_scales
+    factor = float(np.exp(np.log(np.diag(root) / scales).sum() / size))
+    layers = np.einsum("mij,mkj->ik", weights, [item.layers for item in releases])
+    layers = factor * np.linalg.solve(root, layers).T
+    return Release(layers, factor * releases[-1].noise, releases[-1].knots), root / factor

@@ -14,7 +14,6 @@ class Precision:
     """Shares are of the job's rho.
 
     Attributes:
-        search_tolerance: the search ends with a whitened step of this root mean square.
         min_round_share: the cost of the score in the first search round.
         noise_ratio: budget that would only bring the noise below this many sampling standard
             errors is left unspent.
@@ -24,7 +23,6 @@ class Precision:
         final_share: the cost of the log-likelihood.
     """
 
-    search_tolerance: float
     min_round_share: float
     noise_ratio: float
     hessian_error: float
@@ -36,7 +34,6 @@ class Precision:
 def choose_precision(rho_units: int) -> Precision:
     if rho_units < _AMPLE_RHO_UNITS:
         return Precision(
-            search_tolerance=TUNING.search_tolerance,
             min_round_share=TUNING.min_round_share,
             noise_ratio=0.1,
             hessian_error=0.12,
@@ -45,7 +42,6 @@ def choose_precision(rho_units: int) -> Precision:
             final_share=0.01,
         )
     return Precision(
-        search_tolerance=TUNING.search_tolerance / 100,
         min_round_share=TUNING.min_round_share**2,
         noise_ratio=1e-9,
         hessian_error=0.0,

@@ -1,168 +1,134 @@
 """Turns the log-likelihoods of a fit's candidates into one vector per resident. Runs on nodes."""
 
-import math
 from dataclasses import dataclass
-from functools import cache, cached_property, lru_cache
+from functools import cached_property, lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy import linalg
 
-from choiceledger.fit.matrices import compute_triangle_weights
 from choiceledger.fit.statistics import (
+    LADDER_RATIO,
     NORM_BIN_EDGES,
-    PROBE_LENGTH,
-    SCALE_BIN_CENTRES,
+    FitStatistic,
+    Probes,
     decode_statistic,
 )
 from choiceledger.fixed_costs import count_as_fixed_cost
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.likelihood import Expansion, LikelihoodEvaluator
-from choiceledger.model.specification import parse_model
-from choiceledger.privacy.clipping import ResidentVectors
+from choiceledger.model.boundary import LogLikelihoods, ResidentLikelihood
+from choiceledger.privacy.clipping import ResidentVectors, clear_values
 from choiceledger.queries.blocks import factorize_blocks
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import FitTask, QueryPlan
+from choiceledger.queries.records import QueryPlan
 
 Rows = NDArray[np.int64]
 
-# A line search only ranks its moves, and common random numbers cancel most of the simulation error.
-_LINE_SEARCH_DRAW_FRACTION = 1 / 4
-# A Hessian's simulation error stays far below the differences between residents' Hessians.
-_HESSIAN_DRAW_FRACTION = 1 / 4
+# One trip that a parameter affects bends its ladder by more than this, in log-likelihood.
+_MIN_BEND = 0.05
+# In float32, a larger gain has a rounding error near that bend.
+_MAX_PRECISE_GAIN = 1e5
 
 
 class FitVectorSource:
     """Each row of the result depends on that resident's diary and the query alone."""
 
-    def __init__(self, task: FitTask, diaries: Diaries, generator: np.random.Generator) -> None:
-        self._evaluator = LikelihoodEvaluator(
-            parse_model(task.model_text),
-            diaries,
-            generator,
-            has_whitened_probes=True,
-            samples_variances=True,
-        )
+    def __init__(
+        self, likelihood: ResidentLikelihood, statistics_type: "type[ResidentStatistics]"
+    ) -> None:
+        self._likelihood, self._statistics_type = likelihood, statistics_type
 
     def compute_vectors(self, plan: QueryPlan, rows: Rows) -> ResidentVectors:
         if len(rows) == 0:
             return np.zeros((0, plan.word_count))
-        query = _decode_query(plan)
-        residents, blocks = (
-            _ResidentStatistics(self._evaluator, query, rows),
-            query.statistic.blocks,
-        )
+        statistic, candidates = _decode_query(plan)
+        residents = self._statistics_type(self._likelihood, statistic, candidates, rows)
         # factorize_blocks replaces non-finite values with zeros. A warning would disclose them.
         with np.errstate(all="ignore"):
-            values = {block.name: getattr(residents, block.name) for block in blocks}
-            return factorize_blocks(blocks, values)
+            values = {block.name: getattr(residents, block.name) for block in statistic.blocks}
+            return factorize_blocks(statistic.blocks, values)
 
 
-@cache
-def _create_triangle(size: int) -> tuple[tuple[Rows, Rows], FloatArray]:
-    return np.tril_indices(size), compute_triangle_weights(size)
-
-
-class _Query:
-    """The values that depend on a plan alone, and so serve every batch of rows."""
-
-    @count_as_fixed_cost()
-    def __init__(self, plan: QueryPlan) -> None:
-        self.statistic = decode_statistic(plan.statistic)
-        self.candidates = plan.get_candidates().astype(np.float64)
-        self.triangle_indices, self.triangle_weights = _create_triangle(
-            len(self.statistic.score_scales)
-        )
-
-    @cached_property
-    @count_as_fixed_cost()
-    def axis_curvature_factors(self) -> tuple[FloatArray, FloatArray]:
-        """The scores along the probes, times both, are what curved axes add to a packed Hessian.
-
-        The probes are straight, but the axes curve where they change a standard deviation.
-        """
-        coordinates, (left, right) = self.statistic.coordinates, self.triangle_indices
-        centre, probes = self.candidates[1], self.candidates[2:] - self.candidates[1]
-        indices, norms = list(coordinates.indices), np.linalg.norm(probes, axis=0)
-        targets, cutoff = np.eye(len(norms))[:, indices], len(norms) * np.finfo(np.float64).eps
-        matrix = (probes / np.where(norms, norms, 1)).T
-        combinations = linalg.lstsq(matrix, targets, cutoff, lapack_driver="gelsy")[0]
-        combinations *= coordinates.compute_second_derivatives(centre) / norms[indices]
-        changes = (probes / coordinates.compute_derivatives(centre))[:, indices]
-        return combinations, (changes[left] * changes[right]).T
-
-
-_decode_query = lru_cache(maxsize=4)(_Query)
+@lru_cache(maxsize=4)
+@count_as_fixed_cost()
+def _decode_query(plan: QueryPlan) -> tuple[FitStatistic, FloatArray]:
+    statistic = decode_statistic(plan.statistic)
+    if statistic.probes:
+        # Computing this caches the stencil's weights, outside the time that padding multiplies.
+        _ = statistic.probes.stencil.first_difference_weights
+    return statistic, plan.get_candidates().astype(np.float64)
 
 
 @dataclass(frozen=True)
-class _ResidentStatistics:
+class ResidentStatistics:
     """One property for each block of `FitStatistic`, with one row for each of rows."""
 
-    evaluator: LikelihoodEvaluator
-    query: _Query
+    likelihood: ResidentLikelihood
+    statistic: FitStatistic
+    candidates: FloatArray
     rows: Rows
 
     @cached_property
     def weight(self) -> FloatArray:
-        return self.evaluator.weights[self.rows, None] / self.query.statistic.mean_weight
+        return self.likelihood.weights[self.rows, None] / self.statistic.mean_weight
 
     @property
     def trip_count(self) -> FloatArray:
-        return self.evaluator.trip_counts[self.rows, None].astype(np.float64)
+        return self.likelihood.trip_counts[self.rows, None].astype(np.float64)
 
     @property
     def is_active(self) -> FloatArray:
         return np.minimum(self.trip_count, 1)
 
     @property
-    def attribute_histograms(self) -> FloatArray:
-        """A unit mass is split between the two nearest bins. A variance of zero has no mass."""
-        variances = self.evaluator.sample_attribute_variances(self.rows)
-        variances = variances[:, self.query.statistic.attribute_indices]
-        positions = np.log(np.clip(variances, *np.exp(2 * SCALE_BIN_CENTRES[[0, -1]]))) / 2
-        distances = np.abs(positions[..., None] - SCALE_BIN_CENTRES) / np.diff(SCALE_BIN_CENTRES)[0]
-        masses: FloatArray = np.maximum(1 - distances, 0) * (variances > 0)[..., None]
-        return masses
-
-    @property
     def unusable(self) -> FloatArray:
         """Trips that the model's filter excludes are neither usable nor unusable."""
-        evaluator = self.evaluator
-        counts = (evaluator.skipped_trip_counts - evaluator.filtered_trip_counts)[self.rows]
-        totals = counts + evaluator.trip_counts[self.rows]
+        likelihood = self.likelihood
+        counts = (likelihood.skipped_trip_counts - likelihood.filtered_trip_counts)[self.rows]
+        totals = counts + likelihood.trip_counts[self.rows]
         shares: FloatArray = np.column_stack([counts / np.maximum(totals, 1), totals > 0])
         return shares - 1 / 2
 
-    @cached_property
+    @property
+    def unit_histograms(self) -> FloatArray:
+        """Each ladder that affects the resident gets a unit mass.
+
+        A trip's log-probability is straight in a parameter until the utilities change by about 1,
+        and straight again beyond. So the intercept of the line through two successive lengths
+        counts the trips that have bent so far, however large their attributes.
+        """
+        shape = len(self.rows), len(self.statistic.ladder_limits), -1
+        gains = self._values.differences[:, 1:].reshape(shape)
+        bends = np.abs(LADDER_RATIO * gains[..., :-1] - gains[..., 1:]) / (LADDER_RATIO - 1)
+        is_precise = np.abs(gains[..., 1:]) < _MAX_PRECISE_GAIN
+        bends = clear_values(bends, is_precise) + ~is_precise[..., :1]
+        limits = np.array(self.statistic.ladder_limits)[:, None]
+        bends = np.minimum(np.maximum.accumulate(bends, axis=2), limits)
+        masses: FloatArray = np.diff(bends, prepend=0) / np.maximum(bends[..., -1:], _MIN_BEND)
+        return masses
+
+    @property
     def gains(self) -> FloatArray:
-        statistic = self.query.statistic
-        draw_count = math.ceil(statistic.draw_count * _LINE_SEARCH_DRAW_FRACTION)
-        results = self.evaluator.score_candidates(self.query.candidates, self.rows, draw_count)
-        gains = self.weight * results.differences[:, 1:]
-        return np.asarray(gains / statistic.move_lengths - statistic.move_penalties, np.float64)
+        count = next(block.size for block in self.statistic.blocks if block.name == "gains")
+        return self.weight * self._values.differences[:, 1 : 1 + count]
 
     @property
     def positive_gains(self) -> FloatArray:
-        return np.clip(self.gains, 0, 1) - 1 / 2
+        gains, penalties = self._values.differences[:, 1:], self.statistic.gain_penalties
+        groups = np.resize(np.eye(len(penalties)), (gains.shape[1], len(penalties)))
+        means: FloatArray = self.weight * (gains @ (groups / groups.sum(axis=0)))
+        return np.clip(means - penalties, 0, 1) - 1 / 2
 
     @property
     def log_likelihoods(self) -> FloatArray:
-        centre, draw_count = self.query.candidates[1:2], self.query.statistic.draw_count
-        results = self.evaluator.score_candidates(centre, self.rows, draw_count)
-        nulls = self.evaluator.null_log_likelihoods[self.rows]
-        pairs: FloatArray = self.weight * np.column_stack([results.log_likelihoods, nulls])
+        values = self._values
+        fitted = values.log_likelihoods + values.differences[:, self._probes.centre_index]
+        nulls = self.likelihood.null_log_likelihoods[self.rows]
+        pairs: FloatArray = self.weight * np.column_stack([fitted, nulls])
         return pairs
 
     @cached_property
     def score(self) -> FloatArray:
-        statistic, candidates = self.query.statistic, self.query.candidates[1:]
-        if any(block.name == "hessian" for block in statistic.blocks):
-            scores = self._expansion.scores
-        else:
-            scores = self.evaluator.compute_scores(candidates, self.rows, statistic.draw_count)
-        scales: FloatArray = PROBE_LENGTH * np.array(statistic.score_scales)
-        return self.weight * scores[:, : len(scales)] / scales
+        scales: FloatArray = self._probes.step_length * np.array(self.statistic.score_scales)
+        return self.weight * self._compute_first_differences() / scales
 
     @property
     def score_squared_norm(self) -> FloatArray:
@@ -177,34 +143,39 @@ class _ResidentStatistics:
 
     @property
     def score_outer_product(self) -> FloatArray:
-        left, right = self.query.triangle_indices
+        left, right = self._probes.stencil.pairs
         products: FloatArray = self.score.take(left, axis=1) * self.score.take(right, axis=1)
-        products *= self.query.triangle_weights
+        products *= self._probes.stencil.entry_weights
         return products
 
     @cached_property
     def hessian(self) -> FloatArray:
-        query, expansion = self.query, self._expansion
-        matrices, (left, right) = expansion.negative_hessians, query.triangle_indices
-        triangles = matrices.reshape(len(matrices), -1).take(
-            left * len(matrices[0]) + right, axis=1
-        )
-        hessians: FloatArray = triangles.astype(np.float64)
-        if query.statistic.coordinates.indices:
-            hessians -= np.linalg.multi_dot([expansion.scores, *query.axis_curvature_factors])
-        hessians *= query.triangle_weights / PROBE_LENGTH**2
-        hessians *= self.weight
-        return hessians
+        factors = self._probes.stencil.entry_weights / self._probes.step_length**2
+        return self.weight * self._compute_second_differences() * factors
 
     @property
     def hessian_norm(self) -> FloatArray:
         norms: FloatArray = np.sqrt(np.vecdot(self.hessian, self.hessian))
         return norms
 
+    @property
+    def _probes(self) -> Probes:
+        assert self.statistic.probes, "the statistic has a block of probes, but no probes"
+        return self.statistic.probes
+
     @cached_property
-    def _expansion(self) -> Expansion:
-        draw_count = self.query.statistic.draw_count
-        hessian_draw_count = math.ceil(draw_count * _HESSIAN_DRAW_FRACTION)
-        return self.evaluator.expand_log_likelihoods(
-            self.query.candidates[1:], self.rows, draw_count, hessian_draw_count
+    def _values(self) -> LogLikelihoods:
+        return self.likelihood.score_candidates(
+            self.candidates, self.rows, self.statistic.draw_count, self.statistic.anchors
         )
+
+    @property
+    def _probe_gains(self) -> FloatArray:
+        values = self._values.differences[:, self._probes.centre_index :]
+        return values[:, 1:] - values[:, :1]
+
+    def _compute_first_differences(self) -> FloatArray:
+        return self._probe_gains @ self._probes.stencil.first_difference_weights
+
+    def _compute_second_differences(self) -> FloatArray:
+        return self._probe_gains @ self._probes.stencil.second_difference_weights

@@ -1,16 +1,21 @@
 """A fit first finds the units of the attributes, and from them its starting point and basis."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy import special
 
+from choiceledger.fit.basis import WhiteningBasis
 from choiceledger.fit.coordinates import Coordinates
+from choiceledger.fit.ladders import (
+    LONG_LADDER_LENGTH,
+    SHORT_LADDER_LENGTH,
+    compute_peak_threshold,
+    measure_ladders,
+)
 from choiceledger.fit.matrices import estimate_scalar, unpack_triangle
 from choiceledger.fit.session import FitSession, Procedure
-from choiceledger.fit.statistics import SCALE_BIN_CENTRES, FitStatistic, decode_statistic
 from choiceledger.fit.tuning import TUNING
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
@@ -62,37 +67,41 @@ class Scales:
     active_fraction: float
     unusable: Release
 
+    def straighten_coordinates(
+        self, point: FloatArray, basis: WhiteningBasis
+    ) -> "tuple[Scales, FloatArray, WhiteningBasis]":
+        """Return scales whose coordinates are linear in the standard deviations around point.
+
+        The logarithm suits the long moves of a search. But a mixed logit's ridges are straight in
+        the standard deviations, so near the optimum it would only bend them. Also returns point and
+        basis in the new coordinates.
+        """
+        old, indices = self.coordinates, list(self.coordinates.indices)
+        parameters = old.convert_to_parameters(np.maximum(point, self.lowest_centre))
+        # The map has its inflection where the variance equals the offset.
+        offsets = np.maximum(old.offsets, parameters[indices] ** 2)
+        new = Coordinates(old.indices, tuple(offsets.tolist()))
+        points = np.array([self.lower, self.lowest_centre, self.upper, self.start, point])
+        lower, lowest_centre, upper, start, point = new.convert_to_point(
+            old.convert_to_parameters(points)
+        )
+        lowest_centre[indices] = np.clip(_MIN_CENTRE_COORDINATE, lower, upper)[indices]
+        factors = old.compute_derivatives(parameters) / new.compute_derivatives(parameters)
+        scales = replace(
+            self,
+            coordinates=new,
+            lower=lower,
+            lowest_centre=lowest_centre,
+            upper=upper,
+            start=start,
+            units=self.units * factors,
+        )
+        return scales, point, replace(basis, axes=basis.axes * factors[:, None])
+
 
 def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
-    """Run one query, and a second for the attributes that noise hid in the first."""
-    model, size = session.model, len(session.incumbent)
-    # This is enough to find every attribute that is not rare.
-    share = session.compute_share(math.sqrt(size), 1 / (size * _compute_peak_threshold(1.0)))
-    share = min(max(share, TUNING.min_round_share / 2), TUNING.scale_share)
-    blocks = [
-        _create_histogram_block(size, share),
-        Block("trip_count", 1, 1.0, share * TUNING.scalar_share, SCALAR_LAYER_COUNT),
-        Block("is_active", 1, 1.0, share * TUNING.scalar_share),
-        create_unusable_block(share * TUNING.scalar_share),
-    ]
-    if model.weight_column:
-        first_knot = model.max_weight / 2 ** (SCALAR_LAYER_COUNT - 1)
-        blocks.append(Block("weight", 1, first_knot, TUNING.min_round_share, SCALAR_LAYER_COUNT))
-    statistic = FitStatistic(tuple(blocks), attribute_indices=tuple(range(size)))
-    releases, _ = yield from session.run_query(statistic)
-    stddevs, masses = _locate_peaks(releases["attribute_histograms"])
-    nonzero_fractions = np.minimum(masses / np.median(masses), 1)
-    hidden = np.flatnonzero(np.isnan(stddevs))
-    is_rare = np.isnan(stddevs) | (nonzero_fractions * size < 1)
-    if len(hidden) > 0:
-        noise = _MIN_NONZERO_FRACTION / _compute_peak_threshold(1.0)
-        share = min(session.compute_share(math.sqrt(len(hidden)), noise), TUNING.scale_share)
-        block = _create_histogram_block(len(hidden), share)
-        statistic = FitStatistic((block,), attribute_indices=tuple(hidden.tolist()))
-        second, result = yield from session.run_query(statistic)
-        indices = list(decode_statistic(result.plan.statistic).attribute_indices)
-        stddevs[indices] = _locate_peaks(second["attribute_histograms"])[0]
-
+    model = session.model
+    stddevs, nonzero_fractions, is_rare, releases = yield from _measure_attributes(session)
     active_fraction = min(sum(map(abs, estimate_scalar(releases["is_active"]))), 1.0)
     trip_count = max(*estimate_scalar(releases["trip_count"]), active_fraction)
     if model.weight_column:
@@ -136,7 +145,8 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
         is_logarithmic=is_lognormal | is_stddev,
         is_scale_known=is_scale_known,
         is_rare=is_rare,
-        basis=np.sqrt(variances)[:, None] * _decorrelate_parameters(model.parameter_names, task),
+        basis=np.sqrt(variances * TUNING.x_basis)[:, None]
+        * _decorrelate_parameters(model.parameter_names, task),
         trip_count=trip_count,
         active_fraction=active_fraction,
         unusable=releases["unusable"],
@@ -147,28 +157,51 @@ def create_unusable_block(share: float) -> Block:
     return Block("unusable", 2, math.sqrt(1 / 2), share)
 
 
-def _create_histogram_block(attribute_count: int, share: float) -> Block:
-    """A clip norm of 1 divides a resident's vector among the attributes that the resident has."""
-    return Block("attribute_histograms", attribute_count * len(SCALE_BIN_CENTRES), 1.0, share)
+def _measure_attributes(
+    session: FitSession,
+) -> Procedure[tuple[FloatArray, FloatArray, Mask, dict[str, Release]]]:
+    """Climb short ladders, and then long ones for the attributes that those did not find.
 
-
-def _locate_peaks(release: Release) -> tuple[FloatArray, FloatArray]:
-    """Return, per histogram, the geometric mean within the fullest pair of bins, and their mass.
-
-    If noise hides the peak, the mean is NaN and the mass is one that noise would hide.
+    Returns:
+        Per parameter, its attribute's standard deviation, the fraction of residents who have it,
+        and whether it is rare; and the releases that describe the diaries' lengths.
     """
-    masses, noise = release.layers.reshape(-1, len(SCALE_BIN_CENTRES)), release.noise[0]
-    pairs = (masses[:, :-1] + masses[:, 1:]).argmax(axis=1)[:, None] + np.arange(2)
-    weights = np.maximum(np.take_along_axis(masses, pairs, axis=1), noise)
-    means, totals = np.average(SCALE_BIN_CENTRES[pairs], 1, weights, returned=True)
-    threshold = _compute_peak_threshold(noise)
-    is_found = totals > threshold
-    return np.where(is_found, np.exp(means), np.nan), np.where(is_found, totals, threshold / 2)
-
-
-def _compute_peak_threshold(noise: float) -> float:
-    """Return the least significant mass in two bins that each have that noise."""
-    return -float(special.ndtri(TUNING.significance_level)) * math.sqrt(2) * noise
+    model, names = session.model, session.model.parameter_names
+    # A standard deviation has the attribute of its coefficient's location, if that is free.
+    owners = np.arange(len(names))
+    for item in model.random_coefficients:
+        indices = [names.index(each.name) for each in item.parameters if not each.is_fixed]
+        owners[indices] = indices[:1]
+    probed, positions = np.unique(owners, return_inverse=True)
+    size = len(probed)
+    # This is enough to find every attribute that is not rare.
+    share = session.compute_share(math.sqrt(size), 1 / (size * compute_peak_threshold(1.0)))
+    share = min(max(share, TUNING.min_round_share / 2), TUNING.scale_share)
+    blocks = [
+        Block("trip_count", 1, 1.0, share * TUNING.scalar_share, SCALAR_LAYER_COUNT),
+        Block("is_active", 1, 1.0, share * TUNING.scalar_share),
+        create_unusable_block(share * TUNING.scalar_share),
+    ]
+    if model.weight_column:
+        first_knot = model.max_weight / 2 ** (SCALAR_LAYER_COUNT - 1)
+        blocks.append(Block("weight", 1, first_knot, TUNING.min_round_share, SCALAR_LAYER_COUNT))
+    stddevs, masses, releases = yield from measure_ladders(
+        session, probed, SHORT_LADDER_LENGTH, share, blocks
+    )
+    nonzero_fractions = np.minimum(masses / np.median(masses), 1)
+    if (is_hidden := np.isnan(stddevs)).any():
+        noise = _MIN_NONZERO_FRACTION / compute_peak_threshold(1.0)
+        share = min(session.compute_share(math.sqrt(is_hidden.sum()), noise), TUNING.scale_share)
+        stddevs[is_hidden], masses, _ = yield from measure_ladders(
+            session, probed[is_hidden], LONG_LADDER_LENGTH, share
+        )
+        # Three ladders share a resident's vector, so each has about half of a unit mass.
+        nonzero_fractions[is_hidden] = np.minimum(2 * masses, 1)
+    is_rare = np.isnan(stddevs) | (nonzero_fractions * len(names) < 1)
+    # All trips of a diary share a draw, so they bend a standard deviation's ladder together.
+    is_stddev = np.array([model.parameters[index].is_standard_deviation for index in probed])
+    stddevs /= max(*estimate_scalar(releases["trip_count"]), 1) ** (is_stddev / 2)
+    return stddevs[positions], nonzero_fractions[positions], is_rare[positions], releases
 
 
 def _decorrelate_parameters(names: tuple[str, ...], task: FitTask) -> FloatArray:

@@ -8,7 +8,7 @@ dozen residents choose. So a query counts the residents who would gain by a move
 import math
 
 import numpy as np
-from scipy import special
+import scipy
 
 from choiceledger.fit.inference import Inference
 from choiceledger.fit.scaling import Mask, Scales
@@ -40,16 +40,18 @@ def find_separated_parameters(
         share = fraction * session.remaining_share
         statistic = FitStatistic(
             (Block("positive_gains", count, math.sqrt(count) / 2, share),),
-            move_lengths=(1.0,) * count,
-            move_penalties=tuple(penalties[is_unopposed]),
+            gain_penalties=tuple(penalties[is_unopposed]),
         )
-        candidates = session.round_parameters(session.incumbent + steps[is_unopposed])
+        # Each step is tried at several lengths, whose gains a node averages.
+        lengths = np.linspace(1, 7 / 8, CANDIDATE_COUNT - 1)[:, None]
+        changes = lengths * np.resize(steps[is_unopposed], (len(lengths), steps.shape[1]))
+        candidates = session.incumbent + changes
         releases, _ = yield from session.run_query(statistic, candidates)
         means, noise = releases["positive_gains"].sum_layers()
         totals[is_unopposed] += (means + 1 / 2) / noise**2
         precision += noise**-2
         level = math.sqrt(TUNING.significance_level) * fraction / SEPARATION_QUERY_SHARES[-1]
-        is_unopposed &= special.ndtr(-totals / math.sqrt(precision)) > level
+        is_unopposed &= scipy.special.ndtr(-totals / math.sqrt(precision)) > level
         is_unopposed[is_joint] = is_unopposed[is_joint].all()
     # A parameter that is separated on its own explains the joint steps.
     is_single = is_unopposed & ~is_joint

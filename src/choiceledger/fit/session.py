@@ -14,6 +14,7 @@ import numpy as np
 
 from choiceledger.fit.precision import Precision, choose_precision
 from choiceledger.fit.statistics import FitStatistic, decode_statistic
+from choiceledger.fit.stencils import StencilKind
 from choiceledger.model.structure import Model
 from choiceledger.queries.blocks import Release, compute_sum_noise, count_words, decode_blocks
 from choiceledger.queries.radial_code import FloatArray
@@ -21,9 +22,7 @@ from choiceledger.queries.records import JobContext, Move, QueryPlan, StepResult
 
 _Result = TypeVar("_Result")
 Procedure = Generator[QueryPlan, StepResult, _Result]
-
-# A gain scale of zero makes the step rule accept.
-UNCONDITIONAL_MOVE = Move(candidate_index=1, word_index=0, gain_scale=0.0)
+Outcome = tuple[dict[str, Release], StepResult]
 
 
 @dataclass
@@ -33,6 +32,7 @@ class FitSession:
     Attributes:
         incumbent: in reported units.
         remaining_step_count: how many more queries the job must make, if the researcher chose.
+        has_derivatives: whether nodes differentiate, instead of evaluating the probes.
         is_searching: whether queries only steer, and so need not wait for slow nodes.
         standard_errors: the latest that are known, for reads of a running job.
         independent_plans: the queries that will follow the current one, whatever its result.
@@ -42,22 +42,37 @@ class FitSession:
     context: JobContext
     incumbent: FloatArray
     remaining_step_count: float = math.inf
+    has_derivatives: bool = False
     remaining_share: float = 1.0
     mean_weight: float = 1.0
     is_searching: bool = True
     standard_errors: tuple[float | None, ...] = ()
     independent_plans: Sequence[QueryPlan] = ()
     cohort_size: int = field(init=False)
+    generator: np.random.Generator = field(init=False)
     _sum_noise: float = field(init=False)
 
     def __post_init__(self) -> None:
         self.incumbent = self.round_parameters(self.incumbent)
         self.cohort_size = self.context.resident_count
+        self.generator = np.random.default_rng(self.context.seed % 2**64)
         self._sum_noise = compute_sum_noise(self.context, self.context.rho_units)
 
     @property
     def precision(self) -> Precision:
         return choose_precision(self.context.rho_units)
+
+    @property
+    def spent_share(self) -> float:
+        return 1 - self.remaining_share
+
+    @property
+    def score_stencil_kind(self) -> StencilKind:
+        return "derivatives" if self.has_derivatives else "first_differences"
+
+    @property
+    def hessian_stencil_kind(self) -> StencilKind:
+        return "derivatives" if self.has_derivatives else "second_differences"
 
     @property
     def unit_noise(self) -> float:
@@ -104,14 +119,21 @@ class FitSession:
         candidates: Iterable[FloatArray] = (),
         moves: tuple[Move, ...] = (),
         temperature: float = 0.0,
-    ) -> Procedure[tuple[dict[str, Release], StepResult]]:
+    ) -> Procedure[Outcome]:
         """Run one query, in which candidates follow the incumbent."""
         plan = self.create_plan(statistic, [self.incumbent, *candidates], moves, temperature)
         return (yield from self.run_plan(plan))
 
+    def run_plans(self, plans: Sequence[QueryPlan]) -> Procedure[list[Outcome]]:
+        """Run queries without moves, which may be in flight together."""
+        outcomes = []
+        for index, plan in enumerate(plans):
+            outcomes.append((yield from self.run_plan(plan, plans[index + 1 :])))
+        return outcomes
+
     def run_plan(
         self, plan: QueryPlan, independent_plans: Sequence[QueryPlan] = ()
-    ) -> Procedure[tuple[dict[str, Release], StepResult]]:
+    ) -> Procedure[Outcome]:
         self.independent_plans = independent_plans
         result = yield plan
         self.incumbent = result.plan.get_candidates()[result.accepted_index].astype(np.float64)

@@ -1,55 +1,79 @@
 """What a fit asks of each resident: the contents of `QueryPlan.statistic`."""
 
+import math
+
 import msgspec
 import numpy as np
 
 from choiceledger.fit.coordinates import Coordinates
+from choiceledger.fit.stencils import Stencil, StencilKind, create_stencils
 from choiceledger.queries.blocks import Block
+from choiceledger.queries.records import CANDIDATE_COUNT
 
-# Natural logarithms of an attribute's standard deviation, from 1e-9 to 1e9.
-SCALE_BIN_CENTRES = np.linspace(-21, 21, 29)
+# The ratio of successive lengths in a ladder. Nine lengths span six orders of magnitude.
+LADDER_RATIO = math.exp(1.75)
 # Norms of a whitened score, relative to their expected root mean square.
 NORM_BIN_EDGES = np.geomspace(1 / 2, 4, 4)
-# The distance of a probe from the centre, in whitened units.
-PROBE_LENGTH = 0.05
 MIN_DRAW_COUNT = 16
 
 
-class FitStatistic(msgspec.Struct, frozen=True, tag="fit/3", omit_defaults=True):
-    """The blocks of one query.
+class Probes(msgspec.Struct, frozen=True, array_like=True):
+    """Describes candidates that are a centre and one stencil around it.
 
-    The candidates are the incumbent and then either the moves of a line search, or one move (the
-    centre) and a probe around it for each axis.
+    Attributes:
+        size: the number of axes in the whole measurement.
+        centre_index: 0 if the centre is the incumbent, and 1 if it follows the incumbent.
+        step_length: of the stencil, in whitened units.
+    """
+
+    kind: StencilKind
+    size: int
+    stencil_index: int
+    centre_index: int
+    step_length: float
+
+    @property
+    def stencil(self) -> Stencil:
+        probe_count = CANDIDATE_COUNT - 1 - self.centre_index
+        return create_stencils(self.kind, self.size, probe_count)[self.stencil_index]
+
+
+class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True):
+    """The blocks of one query. A candidate's *gain* is its log-likelihood minus the incumbent's.
 
     Blocks that use no candidate:
-        attribute_histograms: for each of attribute_indices, the bin of the standard deviation of
-            that parameter's attribute across alternatives.
         trip_count, weight, is_active: the resident's usable trips, weight, and whether any trip is
             usable.
         unusable: the share of the trips that the model cannot use, and whether the filter leaves
             any trip, each minus a half.
-    Blocks of a line search:
-        gains: each move's gain over the incumbent, divided by its length, minus its penalty.
-        positive_gains: the same, clipped to [0, 1], minus a half.
-    Blocks at the centre:
-        hessian: the negative Hessian along the axes.
-        score: the score along the axes, divided by score_scales.
-        score_outer_product, score_histogram: its outer product, and the bin of its norm.
+    Blocks of distant candidates:
+        unit_histograms: the candidates are ladders, each of which changes one parameter by growing
+            lengths. For each ladder, the lengths at which the log-likelihood bends.
+        gains: those of the first candidates after the incumbent.
+        positive_gains: for each penalty, the mean gain of every len(gain_penalties)-th candidate
+            minus that penalty, clipped to [0, 1], minus a half.
+    Blocks of probes:
+        hessian: the negated second differences along the axes.
+        score: the first differences along the axes, divided by score_scales.
+        score_outer_product, score_histogram: their outer product, and the bin of their norm.
         hessian_norm, score_squared_norm: the Frobenius norms of the two matrices.
         log_likelihoods: at the centre, and with equal shares for the available alternatives.
 
     Attributes:
         mean_weight: divides the residents' weights.
+        anchors: as in `ResidentLikelihood.score_candidates`.
+        ladder_limits: per ladder, the bend beyond which further lengths do not count.
     """
 
     blocks: tuple[Block, ...]
     mean_weight: float = 1.0
     draw_count: int = MIN_DRAW_COUNT
+    anchors: tuple[int, ...] = ()
+    probes: Probes | None = None
     coordinates: Coordinates = Coordinates()
-    attribute_indices: tuple[int, ...] = ()
     score_scales: tuple[float, ...] = ()
-    move_lengths: tuple[float, ...] = ()
-    move_penalties: tuple[float, ...] = ()
+    ladder_limits: tuple[float, ...] = ()
+    gain_penalties: tuple[float, ...] = ()
 
 
 def decode_statistic(data: bytes) -> FitStatistic:

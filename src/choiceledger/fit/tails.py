@@ -15,7 +15,7 @@ import math
 from dataclasses import dataclass
 
 import numpy as np
-from scipy import special
+import scipy
 
 from choiceledger.fit.matrices import count_detected_layers
 from choiceledger.fit.statistics import NORM_BIN_EDGES
@@ -47,6 +47,11 @@ class MeanEstimate:
     hidden_tail: FloatArray
     release: Release
     layer_count: int
+
+    @property
+    def max_norm(self) -> float:
+        """The knot of the last layer in which residents were detected."""
+        return float(self.release.knots[self.layer_count - 1])
 
     def measure_opposing_norm(self, direction: FloatArray) -> float:
         """Return the knot of the farthest detected layer that opposes direction, or the bulk's."""
@@ -90,13 +95,15 @@ def estimate_heavy_tail_probability(
     A wide bulk predicts a long tail, and is visible at a hundredth of the tail's privacy cost.
     """
     ratios = nonzero_fraction * (NORM_BIN_EDGES / _SCALES[:, None, None]) ** 2
-    expected = np.diff(special.fdtr(size, _TAIL_INDICES[:, None], ratios), prepend=0, append=1)
+    expected = np.diff(
+        scipy.special.fdtr(size, _TAIL_INDICES[:, None], ratios), prepend=0, append=1
+    )
     expected *= nonzero_fraction
     expected[..., 0] += 1 - nonzero_fraction
     masses, noise = histogram.sum_layers()
     # Real norms follow that family only to within about a tenth.
     squares = (expected - masses) ** 2 / (noise**2 + (masses / 10) ** 2)
-    posterior = special.softmax(-squares.sum(axis=2) / 2)
+    posterior = scipy.special.softmax(-squares.sum(axis=2) / 2)
     return float(posterior[:, _TAIL_INDICES.round() <= 3].sum())
 
 
@@ -105,11 +112,11 @@ def estimate_mean(release: Release, heavy_tail_probability: float = 0.0) -> Mean
     layers, noise_variances = release.layers, release.noise**2
     size, correlation = layers.shape[1], TUNING.layer_correlation
     mean_squares = np.mean(layers**2, axis=1)
-    p_values = special.chdtrc(size, size * mean_squares / noise_variances)
+    p_values = scipy.special.chdtrc(size, size * mean_squares / noise_variances)
     layer_count = max(count_detected_layers(p_values), _BULK_LAYER_COUNT)
     typical_decays = np.array([[TUNING.heavy_tail_decay], [TUNING.light_tail_decay]])
     deviations = np.log(_DECAYS / typical_decays) / TUNING.decay_log_stddev
-    decay_priors = special.softmax(-(deviations**2) / 2, axis=1)
+    decay_priors = scipy.special.softmax(-(deviations**2) / 2, axis=1)
     class_weights = np.array([heavy_tail_probability, 1 - heavy_tail_probability])
     class_weights = class_weights + math.sqrt(TUNING.significance_level)
 
@@ -138,7 +145,7 @@ def estimate_mean(release: Release, heavy_tail_probability: float = 0.0) -> Mean
         states += gains * innovations[:, None]
         covariances -= gains * covariances[:, :1]
         deviances = np.sum(innovations**2, axis=1) / variances + size * np.log(variances)
-        posterior = priors * special.softmax(-deviances / 2)
+        posterior = priors * scipy.special.softmax(-deviances / 2)
         posterior /= posterior.sum()
         weights = posterior.sum(axis=0)
         heavy_weight = posterior[0].sum() * math.exp(-(2**index) / TUNING.tail_end_norm)

@@ -32,7 +32,16 @@ class Tuning:
     min_holder_ratio: float = 15.0
     # The search ends below this condition number (before noise) and root mean square whitened step.
     max_condition_number: float = 2.0
-    search_tolerance: float = 0.07
+    search_tolerance: float = 0.2
+
+    # The moves between two Hessians: their most, and their gradient's noise over their length.
+    max_round_move_count: int = 4
+    move_noise_ratio: float = 0.15
+    # The chance that noise passes for a gradient, or for a move's loss.
+    drift_level: float = 0.01
+    # The most for the gain of a move, and the temperature over that gain's standard deviation.
+    move_test_share: float = 0.0005
+    temperature_ratio: float = 2.0
 
     # Estimation rounds. The Hessian's shares are of a round's cost, and double if it is unresolved.
     estimation_round_count: int = 5
@@ -44,6 +53,17 @@ class Tuning:
     whitening_power: float = 0.5
     # A typical third derivative of the whitened log-likelihood.
     third_derivative: float = 1.0
+    # The change in the logarithm of the Hessian along a parameter, per unit that it moves.
+    curvature_slope: float = 2.0
+    x_shrink: int = 1
+    x_local: float = 1.0
+    x_heavy: float = 0.0
+    x_basis: float = 1.0
+    x_indep: float = 0.5
+    x_floor: float = 0.0
+    x_damp: float = 1.0
+    x_hidden: float = 1.0
+    x_loss: float = 1.0
     # The score for a log variance of one of the residents who inform it most.
     extreme_variance_score: float = 1.7
 

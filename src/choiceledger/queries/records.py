@@ -28,7 +28,7 @@ class FitTask(msgspec.Struct, frozen=True, tag="fit", omit_defaults=True):
 
     model_text: str
     iteration_count: int | None = None
-    proposer: Literal["surrogate", "plain"] = "surrogate"
+    proposer: Literal["surrogate", "newton", "plain"] = "surrogate"
     start_values: dict[str, float] = {}
     start_covariance: bytes = b""
 

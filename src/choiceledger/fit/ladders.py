@@ -1,0 +1,107 @@
+"""Finds each parameter's unit from log-likelihoods along a ladder of growing values."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+import scipy
+
+from choiceledger.fit.session import FitSession, Procedure
+from choiceledger.fit.statistics import LADDER_RATIO, FitStatistic
+from choiceledger.fit.stencils import Indices
+from choiceledger.fit.tuning import TUNING
+from choiceledger.model.structure import Model
+from choiceledger.queries.blocks import Block, Release
+from choiceledger.queries.radial_code import FloatArray
+from choiceledger.queries.records import CANDIDATE_COUNT, QueryPlan
+
+# Both divide the 63 candidates after the incumbent. They reach attributes of 1e±3 and 1e±7.
+SHORT_LADDER_LENGTH, LONG_LADDER_LENGTH = 9, 21
+# A lognormal coefficient with this mu changes no utility.
+_NEGLIGIBLE_MU = -24.0
+# A trip bends a ladder where the standard deviation of its utilities reaches this.
+_BEND_UTILITY = 1.25
+
+
+def create_null_parameters(model: Model) -> FloatArray:
+    """Return a fit's first incumbent, at which no free coefficient affects a utility."""
+    return np.array([_NEGLIGIBLE_MU if item.kind == "mu" else 0.0 for item in model.parameters])
+
+
+def compute_peak_threshold(noise: float) -> float:
+    """Return the least significant mass in two bins that each have that noise."""
+    return -float(scipy.special.ndtri(TUNING.significance_level)) * math.sqrt(2) * noise
+
+
+def measure_ladders(
+    session: FitSession,
+    indices: Indices,
+    ladder_length: int,
+    share: float,
+    other_blocks: Sequence[Block] = (),
+) -> Procedure[tuple[FloatArray, FloatArray, dict[str, Release]]]:
+    """Climb a ladder for each of the parameters at indices.
+
+    Returns:
+        For each, the typical standard deviation of its attribute across a trip's alternatives, or
+        NaN if noise hides it; the mass of residents with that value; and other_blocks' releases.
+    """
+    ladder_count = (CANDIDATE_COUNT - 1) // ladder_length
+    shape = math.ceil(len(indices) / ladder_count), ladder_count
+    slots = np.resize(np.arange(len(indices)), shape)
+    lengths = np.power(LADDER_RATIO, np.arange(ladder_length) - ladder_length // 2)
+    # A clip norm of 1 divides a resident's vector among the attributes that the resident has.
+    block = Block("unit_histograms", ladder_count * (ladder_length - 1), 0.7, share / len(slots))
+    plans = [
+        _create_plan(session, indices[row], lengths, (block, *(() if index else other_blocks)))
+        for index, row in enumerate(slots)
+    ]
+    outcomes = yield from session.run_plans(plans)
+    releases = [item["unit_histograms"] for item, _ in outcomes]
+    masses, counts = np.zeros((len(indices), ladder_length - 1)), np.bincount(slots.ravel())
+    np.add.at(masses, slots, [item.layers.reshape(ladder_count, -1) for item in releases])
+    noise = max(item.noise[0] for item in releases) / np.sqrt(counts)
+    return *_locate_peaks(masses / counts[:, None], noise, lengths), outcomes[0][0]
+
+
+def _create_plan(
+    session: FitSession, indices: Indices, lengths: FloatArray, blocks: tuple[Block, ...]
+) -> QueryPlan:
+    parameters = [session.model.parameters[index] for index in indices]
+    candidates = np.tile(session.incumbent, (len(indices), len(lengths), 1))
+    for slot, (index, parameter) in enumerate(zip(indices, parameters, strict=True)):
+        # A parameter that has several ladders in one iteration still has distinct candidates.
+        changes, value = lengths * (1 + slot / CANDIDATE_COUNT), session.incumbent[index]
+        if parameter.kind == "mu":
+            candidates[slot, :, index] = np.logaddexp(value, np.log(changes))
+        else:
+            # A negative coefficient loses nothing on a huge time that stands for a missing path.
+            sign = 1 if parameter.lower >= 0 else -1
+            candidates[slot, :, index] = value + sign * changes
+    # The log-likelihood never straightens in a standard deviation, so only its first bend counts.
+    limits = tuple(1.0 if item.is_standard_deviation else math.inf for item in parameters)
+    return session.create_plan(
+        FitStatistic(blocks, ladder_limits=limits),
+        [session.incumbent, *candidates.reshape(-1, len(session.incumbent))],
+    )
+
+
+def _locate_peaks(
+    masses: FloatArray, noise: FloatArray, lengths: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return, per histogram, the inverse length within the fullest pair of bins, and their mass.
+
+    If noise hides the peak, the first is NaN and the mass is one that noise would hide.
+    """
+    pairs = (masses[:, :-1] + masses[:, 1:]).argmax(axis=1)[:, None] + np.arange(2)
+    weights = np.maximum(np.take_along_axis(masses, pairs, axis=1), noise[:, None])
+    positions, totals = np.average(pairs, 1, weights, returned=True)
+    thresholds = compute_peak_threshold(1.0) * noise
+    is_found = totals > thresholds
+    totals = np.where(is_found, totals, thresholds / 2)
+    if len(lengths) == SHORT_LADDER_LENGTH:
+        # The end bins also hold whatever lies beyond them.
+        is_found &= (positions > 1 / 2) & (positions < masses.shape[1] - 3 / 2)
+    return np.where(
+        is_found, _BEND_UTILITY / (lengths[0] * LADDER_RATIO**positions), np.nan
+    ), totals

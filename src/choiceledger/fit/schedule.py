@@ -1,0 +1,77 @@
+"""Divides the estimation's budget, and a requested number of iterations, among its rounds."""
+
+import math
+
+import numpy as np
+
+from choiceledger.fit.allocation import Allocation
+from choiceledger.fit.inference import Inference
+from choiceledger.fit.measurements import count_iterations
+from choiceledger.fit.separation import SEPARATION_QUERY_SHARES
+from choiceledger.fit.session import FitSession
+from choiceledger.fit.tuning import TUNING
+from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
+
+# Noise alone rejects a short move 15% of the time, and this many times once in 4 million fits.
+LAST_MOVE_ATTEMPT_COUNT = 8
+
+
+class EstimationSchedule:
+    def __init__(self, session: FitSession) -> None:
+        self._session, self._first_share = session, session.remaining_share
+        self._useful_share = math.inf
+        # The separation test and the last move each need an iteration.
+        affordable_count = (session.remaining_step_count - 2) / count_iterations(session, True)
+        self._round_count = max(int(min(TUNING.estimation_round_count, affordable_count)), 1)
+        # The first round is the farthest from the optimum, so it gets less.
+        self._weights = [1 / 2] + [1.0] * (self._round_count - 1)
+
+    @property
+    def is_last_round(self) -> bool:
+        return len(self._weights) == 1
+
+    @property
+    def reserved_step_count(self) -> int:
+        """The iterations that the remaining rounds and the last move need."""
+        return len(self._weights) * count_iterations(self._session, True) + 1
+
+    def compute_round_share(self) -> float:
+        session = self._session
+        budget = session.remaining_share - min(
+            session.precision.final_share, session.remaining_share / 2
+        )
+        return min(budget, self._useful_share) * self._weights[0] / sum(self._weights)
+
+    def divide_iterations(self, allocation: Allocation) -> list[int]:
+        """Return, for each move of this round, how often its first differences are measured."""
+        session = self._session
+        if session.remaining_step_count == math.inf:
+            return [1]
+        spare_count = session.remaining_step_count - self.reserved_step_count
+        spare_count += count_iterations(session, True)
+        spare_count -= count_iterations(session, allocation.hessian > 0)
+        spare_count -= LAST_MOVE_ATTEMPT_COUNT - 1
+        spare_count -= 0 if self.is_last_round else len(SEPARATION_QUERY_SHARES)
+        divisor = count_iterations(session, False) * len(self._weights)
+        count = 1 + max(int(spare_count) // divisor, 0)
+        batches = np.array_split(range(count), math.ceil(count / MAX_QUERIES_IN_FLIGHT))
+        return [len(batch) for batch in batches]
+
+    def forecast_noise(self, inference: Inference) -> float:
+        """Return what `Inference.noise_ratio` will be once the whole budget is spent."""
+        spent_fraction = 1 - self._session.remaining_share / self._first_share
+        return inference.noise_ratio * math.sqrt(spent_fraction)
+
+    def finish_round(self, inference: Inference, next_allocation: Allocation) -> None:
+        weights = self._weights[1:]
+        excess = (inference.noise_ratio / self._session.precision.noise_ratio) ** 2 - 1
+        spent_share = self._first_share - self._session.remaining_share
+        self._useful_share = spent_share * max(excess, len(weights) / self._round_count)
+        if (
+            len(weights) > 1
+            and not next_allocation.hessian
+            and self.forecast_noise(inference) < 0.5
+        ):
+            # The noise will matter little, so a better basis is not worth the time of more rounds.
+            weights = [sum(weights[:-1]), weights[-1]]
+        self._weights = weights
