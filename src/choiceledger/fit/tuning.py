@@ -44,7 +44,7 @@ class Tuning:
     temperature_ratio: float = 2.0
 
     # Estimation rounds. The Hessian's shares are of a round's cost, and double if it is unresolved.
-    estimation_round_count: int = 5
+    estimation_round_count: int = 8
     min_hessian_share: float = 0.06
     max_hessian_share: float = 0.3
     # Of the Hessian's cost; or of the round's, if tails are heavy and sampling error dominates.
@@ -55,7 +55,7 @@ class Tuning:
     third_derivative: float = 1.0
     # The change in the logarithm of the Hessian along a parameter, per unit that it moves.
     curvature_slope: float = 2.0
-    x_shrink: int = 1
+    x_shrink: int = 0
     x_local: float = 1.0
     x_heavy: float = 0.0
     x_basis: float = 1.0
