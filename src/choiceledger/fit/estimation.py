@@ -44,7 +44,8 @@ def estimate_optimum(
             if len(measurements) == 1:
                 estimate = create_failed_estimate(session.model, UNCONVERGED)
             return inference, estimate
-        point, basis = inference.point, _whiten_scores(scales, inference.derivatives)
+        point = np.maximum(inference.point, scales.compute_lowest_move(measurements[-1].centre))
+        basis = _whiten_scores(scales, inference.derivatives)
         allocation = allocate_round(
             scales, inference, session.precision.hessian_error, schedule.forecast_noise(inference)
         )
@@ -128,7 +129,7 @@ def _whiten_scores(scales: Scales, derivatives: PooledDerivatives) -> WhiteningB
     covariance = derivatives.score_covariance + derivatives.compute_tail_products()[0]
     # The scores of a variance have one long side, which must lie within the second knot.
     floors, indices = (
-        np.full(len(axes), TUNING.x_floor**2 / len(axes)),
+        np.zeros(len(axes)),
         list(scales.coordinates.indices),
     )
     floors[indices] = TUNING.extreme_variance_score**2 / len(axes)

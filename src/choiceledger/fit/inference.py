@@ -14,7 +14,6 @@ from choiceledger.fit.newton import (
 )
 from choiceledger.fit.pooling import PooledDerivatives, pool_measurements
 from choiceledger.fit.scaling import Mask, Scales
-from choiceledger.fit.tuning import TUNING
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.queries.radial_code import FloatArray
 
@@ -57,11 +56,7 @@ def infer_optimum(
     gradient = derivatives.compute_gradient()
     # The Hessian lacks the residents whom the scores barely detect. Their curvature is between
     # zero, for an outlier, and their outer product, for a rare choice.
-    damping = (
-        TUNING.x_damp
-        * derivatives.compute_tail_products()[1]
-        / (2 * np.mean(basis.score_scales**2))
-    )
+    damping = derivatives.compute_tail_products()[1] / (2 * np.mean(basis.score_scales**2))
     damped = hessian.floor_matrix() + damping
     damped += compute_step_penalty(scales, basis, hessian, gradient)
     step = solve_newton_step(basis, damped, gradient, scales.lower - centre, scales.upper - centre)
@@ -103,11 +98,11 @@ def _compute_gradient_covariance(
     step_remainders = derivatives.nonlinearity.compute_remainders(step)
     covariance: FloatArray = (
         score.variance * axes @ axes.T
-        + TUNING.x_hidden * np.outer(hidden_tail, hidden_tail)
+        + np.outer(hidden_tail, hidden_tail)
         # The curvature that damping stands for is taken as uniform from zero to twice its value.
         + np.outer(withheld_gradient, withheld_gradient) / 3
         + hessian.compose_matrix(hessian.variances @ (extrapolation @ hessian.vectors) ** 2)
-        + TUNING.x_loss * np.outer(remainder, remainder)
+        + np.outer(remainder, remainder)
         + derivatives.remainder_covariance
         + step_remainders @ step_remainders.T
         + derivatives.absence_variance * derivatives.score_covariance

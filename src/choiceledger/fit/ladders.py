@@ -89,13 +89,14 @@ def _create_plan(
 def _locate_peaks(
     masses: FloatArray, noise: FloatArray, lengths: FloatArray
 ) -> tuple[FloatArray, FloatArray]:
-    """Return, per histogram, the inverse length within the fullest pair of bins, and their mass.
+    """Return, per histogram, the mean around its peak, and the mass of its fullest two bins.
 
     If noise hides the peak, the first is NaN and the mass is one that noise would hide.
     """
-    pairs = (masses[:, :-1] + masses[:, 1:]).argmax(axis=1)[:, None] + np.arange(2)
-    weights = np.maximum(np.take_along_axis(masses, pairs, axis=1), noise[:, None])
-    positions, totals = np.average(pairs, 1, weights, returned=True)
+    totals = (masses[:, :-1] + masses[:, 1:]).max(axis=1)
+    bins = masses.argmax(axis=1)[:, None] + np.arange(3)
+    weights = np.take_along_axis(np.pad(masses, [(0, 0), (1, 1)]), bins, axis=1)
+    positions = np.average(bins - 1, 1, np.maximum(weights, noise[:, None]))
     thresholds = compute_peak_threshold(1.0) * noise
     is_found = totals > thresholds
     totals = np.where(is_found, totals, thresholds / 2)

@@ -134,25 +134,26 @@ def _unpack_layers(release: Release) -> FloatArray:
 def estimate_matrix(release: Release) -> MatrixEstimate:
     """Return the mean of one matrix per resident, packed by `compute_triangle_weights`.
 
-    A layer counts if its trace or its largest eigenvalue is significant. Each is denoised toward a
-    multiple of the sum of the earlier layers, and the first toward a multiple of the identity.
+    A layer counts if its trace or its largest eigenvalue is significant. The first is taken as it
+    is, and each later one is denoised toward a multiple of the sum of the earlier ones.
     """
     layers, noise = _unpack_layers(release), release.noise
     size = layers.shape[1]
     trace_p_values = scipy.special.ndtr(-np.linalg.trace(layers) / noise / math.sqrt(size))
     spike_p_values = _compute_spike_p_values(np.linalg.eigvalsh(layers) / noise[:, None])[:, -1]
     layer_count = count_detected_layers(np.minimum(trace_p_values, spike_p_values))
-    values, vectors, variances = np.ones(size), np.eye(size), np.zeros((size, size))
+    values, vectors = np.linalg.eigh(layers[0])
+    variances = noise[0] ** 2 * (1 + np.eye(size)) / 2
     used_count = layer_count
-    for index in range(len(layers)):
+    for index in range(1, len(layers)):
         layer = vectors.T @ layers[index] @ vectors
         level = _compute_test_level(index - layer_count)
         rest = _search_extreme_directions(layer, noise[index], values, level)
-        gains, growth = np.not_equal(rest, 0).astype(np.float64), np.full(size, float(index > 0))
+        gains, growth = np.not_equal(rest, 0).astype(np.float64), np.ones(size)
         if index < layer_count:
             is_target = (values > 0) & (np.diag(rest) == 0)
             multiple, denoised, denoised_gains = _denoise_layer(
-                layer - rest, noise[index], values * is_target, is_first=index == 0
+                layer - rest, noise[index], values * is_target
             )
             rest, gains = rest + denoised, np.maximum(gains, denoised_gains)
             growth += multiple * is_target
@@ -207,7 +208,7 @@ def _search_extreme_directions(
 
 
 def _denoise_layer(
-    layer: FloatArray, noise: float, target: FloatArray, is_first: bool
+    layer: FloatArray, noise: float, target: FloatArray
 ) -> tuple[float, FloatArray, FloatArray]:
     """Split layer into a multiple of diag(target), the rest, and noise.
 
@@ -235,13 +236,10 @@ def _denoise_layer(
         np.sum((residual**2 - noise_variances) * products) / np.sum(products**2),
         noise**2 / np.linalg.norm(products) / 2,
     )
-    if not is_first:
-        # A positive matrix without spikes deviates from its mean by less than that mean.
-        level = min(level, (np.trace(layer) / total) ** 2 / (size + 1))
+    # A positive matrix without spikes deviates from its mean by less than that mean.
+    level = min(level, (np.trace(layer) / total) ** 2 / (size + 1))
     gains = level * products / (level * products + noise_variances)
-    if is_first and not TUNING.x_shrink:
-        gains = np.ones_like(gains)
-    return trace / total, spikes + gains * residual, np.ones_like(gains) if is_first else gains
+    return trace / total, spikes + gains * residual, gains
 
 
 def _compute_spike_p_values(values: FloatArray) -> FloatArray:

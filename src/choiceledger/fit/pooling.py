@@ -174,8 +174,6 @@ def _localize_hessian(
     scales: Scales, pooled: MatrixEstimate, measurements: Sequence[Measurement], offsets: FloatArray
 ) -> MatrixEstimate:
     """Along each parameter that has moved, use only the Hessians that were measured nearby."""
-    if not TUNING.x_local:
-        return pooled
     basis, matrix = measurements[-1].basis, pooled.floor_matrix()
     nonlinearity = describe_nonlinearity(scales, basis, matrix)
     has_hessian = ["hessian" in item.releases for item in measurements]
@@ -185,14 +183,9 @@ def _localize_hessian(
         hessian = item.negative_hessian
         steps = item.basis.convert_step(nonlinearity.steps @ basis.axes.T)
         squares = (steps @ hessian.vectors) ** 2 / expected[:, None]
-        ratios.append(
-            squares
-            @ hessian.floor_values()
-            / np.mean(hessian.floor_values())
-            * np.mean(hessian.values)
-        )
+        ratios.append(squares @ hessian.floor_values())
         variances.append(2 * np.vecdot(squares @ hessian.variances, squares))
-    changes = TUNING.x_local * TUNING.curvature_slope * offsets[has_hessian] @ nonlinearity.gauges.T
+    changes = TUNING.curvature_slope * offsets[has_hessian] @ nonlinearity.gauges.T
     local, overall = (
         np.average(np.maximum(ratios, 1 / 16), 0, 1 / (variances + squares))
         for squares in (changes**2, 0 * changes)
@@ -224,7 +217,7 @@ def _compute_weights(
     variances = last_variance * (noise / noise[-1]) ** 2
     variances += (TUNING.third_derivative * distances**2) ** 2 / size
     variances += [item.absence_variance for item in measurements]
-    own_errors = TUNING.x_indep**2 * remainders @ remainders.mT
+    own_errors = remainders @ remainders.mT / 2**2
     precisions = np.linalg.inv(variances[:, None, None] * transforms @ transforms.mT + own_errors)
     designs = np.concatenate([np.broadcast_to(np.eye(size), remainders.shape), remainders], axis=2)
     information = (designs.mT @ precisions @ designs).sum(axis=0) + np.diag(np.repeat([0, 1], size))

@@ -67,6 +67,13 @@ class Scales:
     active_fraction: float
     unusable: Release
 
+    def compute_lowest_move(self, centre: FloatArray) -> FloatArray:
+        """Return the lower bounds of a move from centre. Differences are noisy near a variance of
+        zero, so noise alone must not take one there."""
+        lowest, indices = self.lowest_centre.copy(), list(self.coordinates.indices)
+        lowest[indices] = np.maximum(lowest, centre / 3)[indices]
+        return lowest
+
     def straighten_coordinates(
         self, point: FloatArray, basis: WhiteningBasis
     ) -> "tuple[Scales, FloatArray, WhiteningBasis]":
@@ -132,6 +139,8 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
     variances = own_variances + np.isin(model.parameter_names, random_names) * start_stddevs**2
     # One normal observation estimates the logarithm of its variance with a variance of 2.
     variances = np.where(is_stddev, 2, variances) / (active_fraction * nonzero_fractions)
+    # At the start all alternatives are equally likely, so the Hessian is at its largest.
+    variances /= 2
     lower, upper = coordinates.convert_to_point(np.array([model.lower_bounds, model.upper_bounds]))
     lowest_centre = np.where(is_stddev, np.clip(_MIN_CENTRE_COORDINATE, lower, upper), lower)
     return Scales(
@@ -145,8 +154,7 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
         is_logarithmic=is_lognormal | is_stddev,
         is_scale_known=is_scale_known,
         is_rare=is_rare,
-        basis=np.sqrt(variances * TUNING.x_basis)[:, None]
-        * _decorrelate_parameters(model.parameter_names, task),
+        basis=np.sqrt(variances)[:, None] * _decorrelate_parameters(model.parameter_names, task),
         trip_count=trip_count,
         active_fraction=active_fraction,
         unusable=releases["unusable"],

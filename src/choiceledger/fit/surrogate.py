@@ -82,7 +82,7 @@ class Surrogate:
         """Return the model's maximum, within the bounds and the trust region."""
         scales, basis, gradient = self._scales, self._hessian_basis, self._shrink_gradient()
         matrix = self._matrix + compute_step_penalty(scales, basis, self._hessian, gradient)
-        bounds = scales.lowest_centre - self.centre, scales.upper - self.centre
+        bounds = scales.compute_lowest_move(self.centre) - self.centre, scales.upper - self.centre
         step = solve_newton_step(basis, matrix, gradient, *bounds)
         basis, score = self._gradient.measurement.basis, self._gradient.score
         fraction = compute_trusted_fraction(scales, basis, score, np.diag(basis.score_scales), step)
@@ -119,7 +119,7 @@ class Surrogate:
     def _estimate_gradient(self, measurement: Measurement) -> _Gradient:
         basis, score = (
             measurement.basis,
-            estimate_mean(measurement.releases["score"], TUNING.x_heavy),
+            estimate_mean(measurement.releases["score"], 1 / 2),
         )
         directions = self._hessian_basis.axes @ self._hessian.vectors
         transform = basis.convert_step(directions.T) * basis.score_scales

@@ -16,13 +16,13 @@ class Tuning:
     scalar_share: float = 0.06
 
     # The most for each of the two scale queries.
-    scale_share: float = 0.02
+    scale_share: float = 0.01
     # A starting standard deviation or lognormal coefficient moves a typical utility by this much.
     start_utility: float = 0.5
 
     # Search rounds: the cost of the score, and the most for the score or the Hessian.
     min_round_share: float = 0.005
-    max_round_share: float = 0.025
+    max_round_share: float = 0.02
     round_share_growth: float = 1.25
     # The root mean square eigenvalue of the noise in the first layer of the whitened Hessian.
     search_hessian_error: float = 0.2
@@ -55,15 +55,6 @@ class Tuning:
     third_derivative: float = 1.0
     # The change in the logarithm of the Hessian along a parameter, per unit that it moves.
     curvature_slope: float = 2.0
-    x_shrink: int = 0
-    x_local: float = 1.0
-    x_heavy: float = 0.0
-    x_basis: float = 1.0
-    x_indep: float = 0.5
-    x_floor: float = 0.0
-    x_damp: float = 1.0
-    x_hidden: float = 1.0
-    x_loss: float = 1.0
     # The score for a log variance of one of the residents who inform it most.
     extreme_variance_score: float = 1.7
 
