@@ -1,4 +1,5 @@
 import re
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -31,9 +32,16 @@ def test_invalid_model_is_refused(name, old, new, message):
         parse_model(FAMILIES[name].model_text.replace(old, new))
 
 
-@pytest.mark.parametrize(("factor", "sign"), [("b_cost * (", -1), ("-b_cost * (", 1)])
-def test_willingness_to_pay_starts_with_cost_as_a_disutility(factor, sign):
-    model = parse_model(FAMILIES["willingness_to_pay"].model_text.replace("b_cost * (", factor))
+@pytest.mark.parametrize(
+    ("utility", "sign"),
+    [
+        ("b_cost * (cost_{0} + b_time * time_{0})", -1),
+        ("-b_cost * (cost_{0} + b_time * time_{0})", 1),
+        ("b_cost * cost_{0} + b_cost * b_time * time_{0}", -1),
+    ],
+)
+def test_willingness_to_pay_starts_with_cost_as_a_disutility(utility, sign):
+    model = replace(FAMILIES["willingness_to_pay"], utility=utility).model
     assert np.sign(model.name_values(model.start_values)["b_cost"]) == sign
 
 

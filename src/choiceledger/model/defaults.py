@@ -36,19 +36,21 @@ def find_defaults(
 ) -> dict[str, Defaults]:
     """Return the defaults by coefficient name, for those whose role implies any."""
     terms = [item.nonlinear_term for item in alternatives if item.nonlinear_term]
-    defaults = dict(pair for term in terms for pair in _find_multipliers(term))
+    defaults = dict(_find_multipliers(alternatives)) if terms else {}
     defaults.update(pair for term in terms for pair in _find_arguments(term))
     return defaults | dict.fromkeys(nest_parameter_names, _NEST_DEFAULTS)
 
 
-def _find_multipliers(term: Expression) -> Iterator[tuple[str, Defaults]]:
+def _find_multipliers(alternatives: Sequence[Alternative]) -> Iterator[tuple[str, Defaults]]:
     """Find b in b * (cost + w * time), and give it the sign that makes cost a disutility.
 
     At b = 0 the likelihood does not depend on w, so a search can neither start there nor cross it.
     A common factor without a term of its own, as in s * (a * cost + b * time), starts at 1.
     """
     monomials = [
-        ([factor.name for factor, _ in monomial if isinstance(factor, Reference)], weight)
+        ([name] if name else [x.name for x, _ in monomial if isinstance(x, Reference)], weight)
+        for alternative in alternatives
+        for name, term in alternative.utility.items()
         for monomial, weight in expand_expression(term).items()
     ]
     products = [sorted(names) for names, _ in monomials if len(names) > 1]
