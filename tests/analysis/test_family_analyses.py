@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
+from benchmarks.family_cases import FAMILIES
 from choiceledger.analysis.family_nesting import find_family_restrictions
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import ComparisonTask, ScreeningTask
 from tests.analysis.support import compute_rows, create_fit, run_analysis
-from tests.model.family_oracle import FAMILIES
 
 
 def fit_text(text, diaries):

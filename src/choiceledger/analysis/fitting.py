@@ -21,7 +21,7 @@ class Fit(TaskHandler):
     def __init__(self, task: FitTask) -> None:
         self._task, self._model = task, parse_model(task.model_text)
         _validate_settings(task)
-        if not self._model.is_standard:
+        if task.proposer == "newton" and not self._model.is_standard:
             raise ModelError(
                 f"the proposer {task.proposer!r} cannot fit nests, nonlinear terms or correlations"
             )

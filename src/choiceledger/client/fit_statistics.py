@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from choiceledger.api.jobs import JobStatus
 from choiceledger.client.formatting import NORMAL_QUANTILE_95, Table, format_number
+from choiceledger.queries.results import ResultTable
 
 
 class _Definition(NamedTuple):
@@ -62,4 +63,13 @@ def create_fit_tables(job: JobStatus) -> list[Table]:
         rows.append((name, text, format_number(noise, max(noise, abs(value) / 1000))))
         if meaning:
             notes.append(f"{name} is {meaning}.")
-    return [Table("Statistics", rows, notes=notes)] if job.statistics else []
+    tables = list(map(_format_moments, job.tables))
+    return [*tables, Table("Statistics", rows, notes=notes)] if job.statistics else tables
+
+
+def _format_moments(table: ResultTable) -> Table:
+    rows = [[*table.key_names, "Estimate", "Std. error", "95% lower", "95% upper"]]
+    for row in table.rows:
+        numbers = row.value, row.standard_error, row.lower, row.upper
+        rows.append([*row.keys, *(format_number(x or 0.0, row.standard_error) for x in numbers)])
+    return Table(table.title, rows, len(table.key_names))

@@ -10,7 +10,7 @@ from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import LADDER_RATIO, FitStatistic
 from choiceledger.fit.stencils import Indices
 from choiceledger.fit.tuning import TUNING
-from choiceledger.model.structure import Model
+from choiceledger.model.structure import Model, Parameter
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CANDIDATE_COUNT, QueryPlan
@@ -24,8 +24,18 @@ _BEND_UTILITY = 1.25
 
 
 def create_null_parameters(model: Model) -> FloatArray:
-    """Return a fit's first incumbent, at which no free coefficient affects a utility."""
-    return np.array([_NEGLIGIBLE_MU if item.kind == "mu" else 0.0 for item in model.parameters])
+    """Return a fit's first incumbent, at which no free linear coefficient affects a utility.
+
+    Nests and nonlinear terms keep their starts, since at zero they are undefined or constant.
+    """
+
+    def get_value(item: Parameter) -> float:
+        is_nonlinear = item.name.partition(".")[0] in model.nonlinear_names
+        if item.is_dimensionless or (is_nonlinear and not item.is_standard_deviation):
+            return item.value
+        return _NEGLIGIBLE_MU if item.kind == "mu" else 0.0
+
+    return np.array([get_value(item) for item in model.parameters])
 
 
 def compute_peak_threshold(noise: float) -> float:

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from choiceledger.fit import diagnostics
+from choiceledger.fit.correlations import add_correlation_table
 from choiceledger.fit.estimation import commit_estimate, estimate_optimum
 from choiceledger.fit.ladders import create_null_parameters
 from choiceledger.fit.optimizer import search_optimum
@@ -57,6 +58,7 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
     if estimate.converged:
         statistics["log_likelihood_shortfall"] = inference.optimality_gap
     estimate = msgspec.structs.replace(estimate, statistics=statistics)
+    estimate = add_correlation_table(model, session.incumbent, estimate)
     return diagnostics.report_unusable_trips(estimate, releases["unusable"])
 
 

@@ -180,6 +180,8 @@ def _measure_attributes(
     for item in model.random_coefficients:
         indices = [names.index(each.name) for each in item.parameters if not each.is_fixed]
         owners[indices] = indices[:1]
+    has_attribute = np.array([not item.is_dimensionless for item in model.parameters])
+    owners[~has_attribute] = has_attribute.argmax()
     probed, positions = np.unique(owners, return_inverse=True)
     size = len(probed)
     # This is enough to find every attribute that is not rare.
@@ -209,7 +211,12 @@ def _measure_attributes(
     # All trips of a diary share a draw, so they bend a standard deviation's ladder together.
     is_stddev = np.array([model.parameters[index].is_standard_deviation for index in probed])
     stddevs /= max(*estimate_scalar(releases["trip_count"]), 1) ** (is_stddev / 2)
-    return stddevs[positions], nonzero_fractions[positions], is_rare[positions], releases
+    return (
+        np.where(has_attribute, stddevs[positions], np.nan),
+        np.where(has_attribute, nonzero_fractions[positions], 1.0),
+        has_attribute & is_rare[positions],
+        releases,
+    )
 
 
 def _decorrelate_parameters(names: tuple[str, ...], task: FitTask) -> FloatArray:

@@ -51,6 +51,11 @@ class Parameter:
         """Whether this is a standard deviation, in which the likelihood is even."""
         return self.kind in ("sd", "sigma")
 
+    @property
+    def is_dimensionless(self) -> bool:
+        """Whether this multiplies no attribute, so that its scale is known without diaries."""
+        return self.kind in ("nest", "exponent", "correlation")
+
 
 @dataclass(frozen=True)
 class Coefficient:

@@ -82,7 +82,7 @@ def _fit_logit(model: Model, objective: Objective, units: Array) -> tuple[Optimu
     A multiplier that moved before its co-factors could take the wrong sign, and never cross back.
     The unit of a coefficient in a nonlinear term depends on the others, so each fit measures it.
     """
-    is_shape = np.array([item.kind in ("nest", "exponent") for item in model.parameters], np.bool)
+    is_shape = np.array([item.is_dimensionless for item in model.parameters], np.bool)
     is_measured = np.isin(model.parameter_names, list(model.nonlinear_names)) & ~is_shape
     units = np.where(is_shape, [item.scale or 1.0 for item in model.parameters], units)
     values, has_start = (

@@ -1,0 +1,34 @@
+"""Private fits of models with nests, nonlinear terms or correlations."""
+
+import numpy as np
+import pytest
+
+from benchmarks.accuracy_harness import run_job
+from benchmarks.family_cases import FAMILIES
+from choiceledger.analysis.registry import describe_task
+from choiceledger.fit.correlations import add_correlation_table
+from choiceledger.model.errors import ModelError
+from choiceledger.queries.records import Estimate, FitTask
+
+
+@pytest.mark.parametrize("name", ["nested", "box_cox", "willingness_to_pay"])
+def test_fit_recovers_the_generating_values(name):
+    family = FAMILIES[name]
+    result = run_job(FitTask(family.model_text), family.generate_diaries([5] * 8000), 4.0, 0)
+    assert result.estimate.converged
+    assert (np.abs(result.parameters - family.truth) < 4 * result.standard_errors).all()
+
+
+def test_newton_proposer_refuses_a_nested_model():
+    with pytest.raises(ModelError, match="'newton' cannot fit nests"):
+        describe_task(FitTask(FAMILIES["nested"].model_text, proposer="newton"))
+
+
+def test_result_lists_the_covariance_and_the_correlation():
+    family = FAMILIES["correlated"]
+    covariance = 0.25 * np.eye(len(family.truth))[np.tril_indices(len(family.truth))]
+    estimate = Estimate(1.0, converged=True, covariance=covariance.tobytes())
+    [table] = add_correlation_table(family.model, family.truth, estimate).tables
+    rows = {row.name: (row.value, row.lower, row.upper) for row in table.rows}
+    assert rows["covariance[b_cost,b_time]"][0] == pytest.approx(-0.5 * 0.6 * 0.03)
+    assert rows["correlation[b_cost,b_time]"] == pytest.approx((-0.5, -1, 0.48), abs=1e-3)
