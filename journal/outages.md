@@ -1,0 +1,51 @@
+# Outages
+
+## Problem
+
+Release 564bd18 ran a job on whoever answered, down to half of the eligible residents. With a third of the nodes paused, a fit
+reported convergence 34 standard errors from everyone's estimate, with no warning.
+
+## Why running nodes were missing from estimation steps
+
+`tests/deterministic/test_outages.py` reproduces three mechanisms. The original fault histories were not available, so which
+of them caused each recorded omission is unknown.
+
+| Mechanism | Nodes in the step, of 30 | Change |
+|---|---|---|
+| A new leader opens queries after 500 ms without arrivals, although a relay has yet to report | 15 | The outage limit holds the query |
+| A node that is silent for about a second is cut off without a late mark | 29 | Relays report the silent nodes' residents, and the quorum waits for those that the job cannot spare |
+| A node that reconnects declines all queries in flight, and two declines made it a straggler | 29 | Only a decline of the oldest open query counts |
+
+An omission within the job's tolerance can still happen, and is counted as unreachable.
+
+## Decisions
+
+These were reasoned, and the alternatives were not built.
+
+- **The limit covers search queries**, because a search without a region ends at the wrong point.
+- **A node past the job's timeout is unreachable**, because its absence causes the same bias.
+- **The leader waits up to 1.5 s while nodes are still returning.** Otherwise the next query would lack 5% of the residents,
+  or 10% after two minutes, all from one region.
+- **`job continue` removes nodes for good.** With a raised limit alone, their return moves the optimum in mid-fit.
+- **A small consortium waits for any missing node, unless the ledger lists it as absent for two minutes.** Without that exception,
+  one dead node would add two minutes to every job for a week. The same list gives the expected nodes.
+- **The participation floor stays**, for residents who are offline on reachable nodes, which the outage limit does not see.
+
+Wrong guess: that offline counts could be derived for old jobs too. That added a study to a resident's record in the released
+consortium's test, so it is a rule of format 3.
+
+## Measurements
+
+One run on a shared machine: a local cluster of one operator, 15 nodes and 24,000 residents, with release 564bd18's search, at
+epsilon 2. Five nodes, whose residents prefer transit, were stopped with SIGSTOP for 60 s. The observed share is 0.2972.
+No job's spending changed between 8 s into an outage and its end.
+
+| Outage | Steps before it: fit, table, forecast | Seconds from the return to a step | `asc_transit` (s.e. 0.009) | Tabulated share (0.0013 to 0.0017) | Predicted share (0.0011) |
+|---|---|---|---|---|---|
+| None | | | -0.020 | 0.2971 | 0.2972 |
+| A third | 0, 0, 0 | 0.57, 0.44, 0.74 | -0.026 | 0.2965 | 0.2974 |
+| A third | 1, 1, 0 | 0.75, 0.80, 0.73 | -0.022 | 0.2973 | 0.2972 |
+| A third | 6, 2, 0 | 0.17, 1.05, 0.69 | -0.027 | 0.2984 | 0.2975 |
+| 6.7%, for good | 0, 0, 0 | Ended after 125 s, with a warning | -0.076 | 0.2886 | 0.2971 |
+
+The last row is six standard errors off. Below the limit, the warning is a small consortium's only protection.
