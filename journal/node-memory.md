@@ -16,7 +16,7 @@ Resident memory of a process that has imported the node and scored its warm-up s
 
 Unmapping LLVM lowers the resident size, but frees only page cache, which the system could have reclaimed anyway.
 Anonymous memory, the stricter measure, fell from 117 to 70 MiB. A real `node run` with 200 residents and 31,743 trips
-held 110 MiB when idle and 122 MiB after a fit, with a peak of 163 MiB, after a cold start as after a warm one. The child
+held 119 MiB when idle and 130 MiB after a fit, with a peak of 171 MiB, after a cold start as after a warm one. The child
 that compiles needs its own memory for half a minute.
 
 ## Forked nodes
@@ -37,7 +37,8 @@ search, so each has its own baseline.
 | Batches of a quarter of the size | 32.7 | 32.6 | No gain |
 | One reused scratch arena for the kernel | 29.7 | 30.5 | No gain |
 
-With the kept changes, three fits peaked at 32 to 34, which predicts about 65 GiB. I expected the design arrays to
+With the kept changes, three Newton fits peaked at 32 to 34, and one annealing fit of 24 steps at 29. That predicts 57 to
+66 GiB for the nodes of `metro`. I expected the design arrays to
 dominate, but they take about 100 bytes a trip, or 3 MiB. The median idle node already has 14 MiB, mostly pages that
 Python and the libraries write after the fork. A query's scratch memory adds about 5, and the shards 9. A library that a
 node first imports after the fork is paid for in every node: `scipy.linalg` cost 6 MiB each.

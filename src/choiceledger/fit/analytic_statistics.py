@@ -9,7 +9,6 @@ journal/derivative-free-search.md.
 from functools import cached_property, lru_cache
 
 import numpy as np
-import scipy
 
 from choiceledger.fit.resident_statistics import ResidentStatistics
 from choiceledger.fit.statistics import FitStatistic
@@ -71,7 +70,7 @@ def _compute_axis_curvature_factors(
     indices, norms = list(coordinates.indices), np.linalg.norm(probes, axis=0)
     targets, cutoff = np.eye(len(norms))[:, indices], len(norms) * np.finfo(np.float64).eps
     matrix = (probes / np.where(norms, norms, 1)).T
-    combinations = scipy.linalg.lstsq(matrix, targets, cutoff, lapack_driver="gelsy")[0]
+    combinations = np.linalg.lstsq(matrix, targets, cutoff)[0]
     combinations *= coordinates.compute_second_derivatives(centre) / norms[indices]
     changes = (probes / coordinates.compute_derivatives(centre))[:, indices]
     return combinations, (changes[left] * changes[right]).T
