@@ -8,6 +8,7 @@ from choiceledger.model.specification import parse_model
 
 NORMAL = '{ distribution = "normal" }'
 LOGNORMAL = '{ distribution = "negative_lognormal" }'
+CORRELATED_MOMENTS = [-0.9, -0.4], [[0.64, 0.24], [0.24, 0.25]]
 
 
 def create_model_text(b_time="{}", b_cost="{}"):
@@ -67,3 +68,9 @@ def create_details(model_text, estimates, standard_errors, correlations=None, **
 def create_result(estimates, standard_errors, b_time="{}", b_cost="{}", **options):
     text = create_model_text(b_time, b_cost)
     return FitResult(create_details(text, estimates, standard_errors, **options))
+
+
+def create_correlated_result():
+    """Two lognormal coefficients whose logarithms have CORRELATED_MOMENTS."""
+    b_cost = LOGNORMAL.replace(" }", ', correlation = ["b_time"] }')
+    return create_result([-0.3, -0.9, 0.8, -0.4, 0.5, 0.6], [0.02] * 6, LOGNORMAL, b_cost)

@@ -1,5 +1,7 @@
 import csv
 import io
+import json
+from types import SimpleNamespace
 
 import numpy as np
 import pandas as pd
@@ -8,7 +10,15 @@ import pytest
 from choiceledger.client.errors import JobError
 from choiceledger.client.model_tables import ModelTable
 from choiceledger.client.output_files import OutputError
-from tests.client.documents import LOGNORMAL, NORMAL, create_result
+from choiceledger.client.results import FitResult
+from tests.client.documents import (
+    CORRELATED_MOMENTS,
+    LOGNORMAL,
+    NORMAL,
+    create_correlated_result,
+    create_details,
+    create_result,
+)
 
 
 def read_coefficients(path):
@@ -25,7 +35,7 @@ def create_table(label="plain"):
 def test_coefficient_file_summarizes_random_coefficients_and_marks_fixed_ones(tmp_path):
     path = tmp_path / "coefficients.csv"
     fit = create_result([0.1, -1, 0.5], [0.1] * 3, b_time=LOGNORMAL, b_cost="{ fixed = -2 }")
-    fit.export_coefficients(path)
+    fit.export_coefficients(path, statistic="mean")
     table = read_coefficients(path)
     assert list(table.index) == ["asc", "b_time", "b_time_mu", "b_time_sigma", "b_cost"]
     assert list(table.value) == pytest.approx([0.1, -np.exp(-0.875), -1, 0.5, -2])
@@ -34,6 +44,39 @@ def test_coefficient_file_summarizes_random_coefficients_and_marks_fixed_ones(tm
     table = read_coefficients(path)
     assert list(table.loc["asc"]) == [0, "T"]
     assert table.value["b_time"] == pytest.approx(-np.exp(-1))
+
+
+def test_random_coefficients_are_drawn_for_each_person_and_have_no_single_value(tmp_path):
+    path, annotation_path = create_correlated_result().export_coefficients(tmp_path / "modes.csv")
+    assert not {"b_time", "b_cost"} & set(read_coefficients(path).index)
+    generator = np.random.default_rng(0)
+    scope = {
+        "np": np,
+        "df": 200_000,
+        "rng": SimpleNamespace(normal_for_df=generator.standard_normal),
+    }
+    for row in pd.read_csv(annotation_path, comment="#").itertuples():
+        scope[row.Target] = eval(row.Expression, scope)
+    normals = np.log([-scope["b_time"], -scope["b_cost"]])
+    assert normals.mean(axis=1) == pytest.approx(CORRELATED_MOMENTS[0], abs=0.01)
+    assert np.cov(normals) == pytest.approx(np.array(CORRELATED_MOMENTS[1]), abs=0.01)
+
+
+def test_nests_are_exported_as_activitysim_settings(tmp_path):
+    text = """
+        choice = "choice"
+        parameters = { b_time = {}, theta = {} }
+        alternatives.drive.utility = "b_time * time_drive"
+        alternatives.bus.utility = "b_time * time_bus"
+        alternatives.rail.utility = "b_time * time_rail"
+        nests.transit = { parameter = "theta", alternatives = ["bus", "rail"] }
+    """
+    fit = FitResult(create_details(text, [-1, 0.6], [0.1, 0.1]))
+    path, nest_path = fit.export_coefficients(tmp_path / "modes.csv")
+    assert read_coefficients(path).value["theta"] == 0.6
+    nest = {"name": "transit", "coefficient": "theta", "alternatives": ["bus", "rail"]}
+    expected = {"name": "root", "coefficient": 1, "alternatives": ["drive", nest]}
+    assert json.loads(nest_path.read_text().partition("NESTS:")[2]) == expected
 
 
 def test_coefficient_file_needs_every_value(tmp_path):

@@ -6,7 +6,9 @@ import pytest
 
 from choiceledger.api.jobs import StepSummary
 from choiceledger.client.output_files import OutputError
-from choiceledger.client.report import render_report, write_report
+from choiceledger.client.report import Section, render_report, write_report
+from choiceledger.client.values_of_time import create_ratio_tables
+from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.queries.results import ResultRow, ResultTable
 from tests.client.documents import create_details, create_model_text
 from tests.residents.conftest import browser as browser
@@ -49,7 +51,7 @@ def test_report_is_self_contained_and_keeps_markup_as_text():
         purpose=MARKUP,
         warnings=(MARKUP,),
     )
-    page = ParsedPage(render_report(details, create_steps(3)))
+    page = ParsedPage(render_report([Section(details, create_steps(3))]))
     assert not {"script", "link"} & set(page.tags)
     assert all("Step" in list_plot_texts(uri) for uri in page.uris)
     assert sum(MARKUP in text for text in page.texts) == 6
@@ -61,12 +63,12 @@ def test_report_of_a_job_without_steps_has_no_plots():
     details = create_details(
         create_model_text(), [0] * 3, [1] * 3, state="running", step=0, parameters={}
     )
-    assert "img" not in ParsedPage(render_report(details, create_steps(2))).tags
+    assert "img" not in ParsedPage(render_report([Section(details, create_steps(2))])).tags
 
 
 def test_long_fit_has_logarithmic_axes_with_titles():
     details = create_details(create_model_text(), [0.5, -2, 0], [0.1, 0.1, 0.001], step=5000)
-    page = ParsedPage(render_report(details, create_steps(5000)))
+    page = ParsedPage(render_report([Section(details, create_steps(5000))]))
     texts = list_plot_texts(page.uris[-1])
     assert {"Step (logarithmic)", "Standard errors"} <= set(texts)
     assert [texts.count(tick) for tick in ("1", "10", "100")] == [2, 2, 2]
@@ -80,7 +82,7 @@ def test_analysis_report_names_its_fits_and_keeps_plot_labels_as_text():
     options = {"kind": "compare", "parameters": {}, "tables": (ResultTable("T", ("mode",), rows),)}
     details = create_details(create_model_text(), [0] * 3, [1] * 3, **options)
     task = {"fits": [{"job_id": "small"}, {"job_id": "large"}]}
-    page = ParsedPage(render_report(msgspec.structs.replace(details, task=task), []))
+    page = ParsedPage(render_report([Section(msgspec.structs.replace(details, task=task))]))
     assert {"small", "large", "withheld"} <= set(page.texts)
     [uri] = page.uris
     assert {*labels, "rare (withheld)", "mode", "Value, with its 95% interval"} <= set(
@@ -91,11 +93,11 @@ def test_analysis_report_names_its_fits_and_keeps_plot_labels_as_text():
 def test_report_replaces_only_a_report(tmp_path):
     details = create_details(create_model_text(), [0] * 3, [1] * 3, step=0, parameters={})
     for _ in range(2):
-        write_report(tmp_path / "report.html", details, [])
+        write_report(tmp_path / "report.html", [Section(details)])
     for content in (create_model_text(), "<!doctype html><title>Home</title>"):
         (tmp_path / "other").write_text(content)
         with pytest.raises(OutputError, match="other exists and is not a report"):
-            write_report(tmp_path / "other", details, [])
+            write_report(tmp_path / "other", [Section(details)])
         assert (tmp_path / "other").read_text() == content
 
 
@@ -106,9 +108,24 @@ def test_longest_name_leaves_every_column_in_view(browser, media, width):
     details = create_details(text, [-12345.6, -2, -0.00012], [100.0, None, 0.00001])
     with browser.new_page(viewport={"width": width, "height": 700}) as page:
         page.emulate_media(media=media)
-        page.set_content(render_report(details, create_steps(3)))
+        page.set_content(render_report([Section(details, create_steps(3))]))
         edges = page.locator("th, td, img").evaluate_all(
             "cells => cells.map(cell => cell.getBoundingClientRect().left + cell.scrollWidth)"
         )
         assert max(edges) <= width + 1
         assert page.evaluate("[...document.images].every(image => image.naturalWidth > 0)")
+
+
+def test_study_report_gives_values_of_time_in_the_dictionarys_units():
+    units = {"time_drive": "Minutes", "time_bus": "min", "cost_drive": "pence", "cost_bus": "pence"}
+    dictionary = Dictionary((), tuple(ColumnDefinition(key, unit=units[key]) for key in units))
+    text = create_model_text().replace("cost_drive", "cost_drive / 100")
+    fit = create_details(text.replace("time_bus", "log(time_bus)"), [0.5, -0.2, -1], [1e-4] * 3)
+    failed = create_details(text, [0] * 3, [1] * 3, state="failed", job_id="second")
+    tables = create_ratio_tables([failed, fit], dictionary, {"Bus bonus": ("-asc", "b_cost")})
+    assert [row[:3] for row in tables[1][0].rows[1:]] == [
+        ("Value of time_drive, in pence per hour", "(6000 * b_time) / b_cost", "1,200.00"),
+        ("Bus bonus", "(-asc) / b_cost", "0.500000"),
+    ]
+    page = ParsedPage(render_report([Section(failed), Section(fit, (), tables[1])]))
+    assert {"Fit: second", "Fit: job", "Bus bonus"} <= set(page.texts)

@@ -4,7 +4,13 @@ import pytest
 from choiceledger.api.jobs import Statistic
 from choiceledger.client.errors import JobError
 from choiceledger.client.ratios import RatioError
-from tests.client.documents import LOGNORMAL, NORMAL, create_result
+from tests.client.documents import (
+    CORRELATED_MOMENTS,
+    LOGNORMAL,
+    NORMAL,
+    create_correlated_result,
+    create_result,
+)
 
 
 def test_dataframe_and_covariance_are_labelled():
@@ -89,6 +95,7 @@ def test_interval_of_a_plain_ratio_is_fiellers():
         (LOGNORMAL, LOGNORMAL, "median"),
         (NORMAL, LOGNORMAL, "mean"),
         (NORMAL, "{}", "median"),
+        (NORMAL, LOGNORMAL, "median"),
         ("{}", LOGNORMAL, "mean"),
     ],
 )
@@ -107,6 +114,29 @@ def test_ratio_matches_simulated_residents(b_time, b_cost, statistic):
     assert ratio.lower < ratio.estimate < ratio.upper
 
 
+def test_default_ratio_is_that_of_the_median_resident():
+    result = create_result([0, -1, 1.3, -2, 1.4], [0.02] * 5, LOGNORMAL, LOGNORMAL)
+    assert result.compute_ratio("b_time", "b_cost").estimate == pytest.approx(np.e)
+
+
+def test_ratio_of_sums_uses_their_covariance():
+    correlations = np.array([[1, -0.5, 0], [-0.5, 1, 0], [0, 0, 1]])
+    result = create_result([-0.5, -2, -1], [0.1, 0.2, 1e-9], correlations=correlations)
+    ratio = result.compute_ratio("b_time + 2 * asc", "b_cost / 10")
+    assert [ratio.estimate, ratio.lower, ratio.upper] == pytest.approx([30, 26.08, 33.92], 1e-3)
+
+
+@pytest.mark.parametrize("statistic", ["mean", "median"])
+@pytest.mark.parametrize("factor", [0, 1])
+def test_ratio_of_sums_of_correlated_coefficients_matches_simulation(statistic, factor):
+    result = create_correlated_result()
+    normals = np.random.default_rng(1).multivariate_normal(*CORRELATED_MOMENTS, 1_000_000)
+    times, costs = -np.exp(normals.T)
+    expected = getattr(np, statistic)((times - 0.3) / (costs - 0.3 * factor))
+    ratio = result.compute_ratio("b_time + asc", f"b_cost + {factor} * asc", statistic=statistic)
+    assert ratio.estimate == pytest.approx(expected, rel=0.005)
+
+
 def test_ratio_uses_a_fixed_coefficient():
     result = create_result([0.0, -3.0], [1.0, 0.1], b_cost="{ fixed = -2 }")
     ratio = result.compute_ratio("b_time", "b_cost")
@@ -118,6 +148,7 @@ def test_ratio_uses_a_fixed_coefficient():
     [
         (("b_time", "b_cost"), "divide by b_cost.mean"),
         (("b_time", "asc"), "interval of asc includes 0"),
+        (("b_time * asc", "1"), "not a sum of coefficients"),
         (("b_tim", "asc"), "unknown coefficient 'b_tim'"),
         (("b_time", "b_time"), "both the numerator and the denominator"),
     ],

@@ -127,3 +127,42 @@ def test_invalid_analyses_are_refused_without_charge(cluster, fit):
     with pytest.raises(ApiError, match="holds labels"):
         cluster.client.predict(fit.job_id, weight="zone", **BUDGET)
     assert len(cluster.client.list_jobs()) == job_count
+
+
+def test_calibrated_model_works_wherever_a_fit_does(cluster, tmp_path):
+    client = cluster.client
+    base = client.fit(MODEL_TEXT, **BUDGET)
+    targets = "drive = 50,5%, transit=0.495;"
+    job = cluster.run_json("calibrate", base.job_id, "--target", targets, *BUDGET_ARGUMENTS)
+    calibrated = client.get_result(job["job_id"])
+    assert calibrated.estimates["b_cost"] == base.estimates["b_cost"]
+    forecast = cluster.run_json(
+        *("predict", job["job_id"], "--set", "cost_drive = cost_drive + 2", "--by", "zone"),
+        *("--surplus", "b_cost", "--revenue", "drive: cost_drive", "--distance", "30 * time_drive"),
+        *BUDGET_ARGUMENTS,
+    )
+    values = {name: item["value"] for name, item in forecast["statistics"].items()}
+    before, after = values["share.drive"], values["scenario_share.drive"]
+    assert before == pytest.approx(0.505, abs=0.003)
+    assert values["surcharge.drive"] == pytest.approx(2 * after, abs=0.01)
+    assert -2 * before < values["surplus_change"] < -2 * after
+    assert values["distance_change.drive[zone=east]"] < 0
+    assert not any("island" in name for name in values)
+
+    restored = client.calibrate(calibrated, **BUDGET)
+    difference = client.validate(restored, **BUDGET).statistics["difference.drive"]
+    assert difference.value == pytest.approx(0, abs=0.003)
+    assert client.compare(calibrated, base, **BUDGET).statistics["vuong_z"].value > 0
+    assert client.estimate_elasticities(calibrated, "cost_drive", **BUDGET).converged
+    assert client.screen(restored, {"b": {"transit": "zone == 'east'"}}, **BUDGET).converged
+    assert client.fit(MODEL_TEXT, start_from=calibrated, **BUDGET).converged
+    assert job["job_id"] in client.create_table([base, calibrated]).to_text()
+    cluster.run_json("job", "export", job["job_id"], tmp_path / "coefficients.csv")
+    cluster.run_json(
+        *("job", "report", job["job_id"], forecast["job_id"], tmp_path / "study.html"),
+        *("--ratio", "Sum", "b_time + b_cost", "b_cost"),
+    )
+    report = (tmp_path / "study.html").read_text()
+    assert "in dollars per hour" in report
+    assert "(b_time + b_cost) / b_cost" in report
+    assert "Change in consumer surplus per trip under the scenario by zone" in report

@@ -110,11 +110,7 @@ _search_options = _combine_options(
 _job_argument = click.argument("job_id", metavar="JOB")
 _estimates_argument = click.argument("reference", metavar="JOB[:EQUATION,...]")
 _output_path = click.Path(dir_okay=False, path_type=Path)
-_statistic_option = click.option(
-    "--statistic",
-    type=click.Choice(["mean", "median"]),
-    help="How to summarize what varies between residents.  [default: mean]",
-)
+_statistic_choice = click.Choice(["mean", "median"])
 
 
 def print_document(document: object, text: str, as_json: bool) -> None:
@@ -242,10 +238,17 @@ def list_jobs(client: "Client", as_json: bool) -> None:
 @click.argument("numerator")
 @click.argument("denominator")
 @click.option("--scale", default=1.0, help="A factor, such as 60 for minutes to hours.")
-@_statistic_option
+@click.option(
+    "--statistic",
+    type=_statistic_choice,
+    help="Of a ratio that varies between residents.  [default: median]",
+)
 @pass_client
 def print_ratio(client: "Client", reference: str, as_json: bool, **options: Any) -> None:
-    """Print a ratio of coefficients, such as the value of time."""
+    """Print a ratio of coefficients, such as the value of time.
+
+    Each side may be a sum, such as 'b_time + b_time_work'.
+    """
     ratio = client.get_estimates(reference).compute_ratio(**options)
     text = (
         f"{ratio.statistic} of {ratio.scale:g} * {ratio.numerator} / {ratio.denominator}: "
@@ -274,7 +277,7 @@ def restrict_fit(
     as_json: bool,
     path: Path | None = None,
 ) -> None:
-    """Derive a nested model from a fit, with Wald tests."""
+    """Derive a restricted model from a fit, with Wald tests."""
     result = client.get_result(job_id).restrict(*equations, drop=drop)
     if path is not None:
         result.write_model(path)
@@ -319,23 +322,41 @@ def print_table(
 @job_command.command("export")
 @_estimates_argument
 @click.argument("path", metavar="FILE", type=_output_path)
-@_statistic_option
+@click.option(
+    "--statistic",
+    type=_statistic_choice,
+    help="Replace each random coefficient with one value. This changes the model's forecasts.",
+)
 @pass_client
 def export_coefficients(
     client: "Client", reference: str, path: Path, as_json: bool, **options: Any
 ) -> None:
-    """Write an ActivitySim coefficient file."""
-    client.get_estimates(reference).export_coefficients(path, **options)
-    _print_output_path(path, as_json)
+    """Write an ActivitySim coefficient file, with any nests and random coefficients beside it."""
+    paths = list(map(str, client.get_estimates(reference).export_coefficients(path, **options)))
+    print_result({"path": paths[0], "paths": paths}, f"Wrote {', '.join(paths)}.", as_json)
 
 
 @job_command.command("report")
-@_job_argument
+@click.argument("job_ids", nargs=-1, required=True, metavar="JOB...")
 @click.argument("path", metavar="FILE", type=_output_path)
+@click.option(
+    "--ratio",
+    "ratios",
+    nargs=3,
+    multiple=True,
+    metavar="TITLE NUMERATOR DENOMINATOR",
+    help="A ratio of the first fit's coefficients to show with its values of time. Repeatable.",
+)
 @pass_client
-def write_report(client: "Client", job_id: str, path: Path, as_json: bool) -> None:
-    """Write a self-contained HTML report."""
-    client.write_report(job_id, path)
+def write_report(
+    client: "Client",
+    job_ids: tuple[str, ...],
+    path: Path,
+    ratios: tuple[tuple[str, str, str], ...],
+    as_json: bool,
+) -> None:
+    """Write one job, or a whole study, as a self-contained HTML report."""
+    client.write_report(job_ids, path, ratios={ratio[0]: ratio[1:] for ratio in ratios})
     _print_output_path(path, as_json)
 
 

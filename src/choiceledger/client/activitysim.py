@@ -1,68 +1,99 @@
-"""Coefficients in the format that ActivitySim's `read_model_coefficients` reads.
+"""The files with which ActivitySim reproduces a fitted model.
 
-That function takes a CSV file with `#` comments, unique values in `coefficient_name` and a number
-in every `value`. Estimation mode holds a coefficient fixed if `constrain` is T. Specifications
-evaluate the names as Python variables, so a name cannot contain a period.
+`read_model_coefficients` takes a CSV file with `#` comments, unique values in `coefficient_name`
+and a number in every `value`. Estimation mode holds a coefficient fixed if `constrain` is T.
+Specifications evaluate the names as Python variables, so a name cannot contain a period.
+
+No single value of a random coefficient gives the model's forecasts. So it has no row of its own in
+that file, and a second file of annotation expressions draws it for each person. A third holds the
+nests, whose coefficients ActivitySim multiplies along a branch, as the model file does.
 """
 
+import json
 from collections.abc import Mapping
 
 import numpy as np
 
 from choiceledger.client.errors import JobError
-from choiceledger.client.ratios import RatioStatistic, compute_power_mean
-from choiceledger.model.structure import Coefficient, Model
+from choiceledger.client.ratios import RatioStatistic, summarize_coefficients
+from choiceledger.model.families.correlated import compute_covariance_factor
+from choiceledger.model.formulas import apply_to_parameters
+from choiceledger.model.structure import Model, Nest
 
 SIGNATURE = "# Coefficients exported by choiceledger"
 
+_ANNOTATION_SUFFIX, _NEST_SUFFIX = "_annotate_persons.csv", "_nests.yaml"
 
-def format_coefficient_file(
+
+def format_files(
     model: Model,
     estimates: Mapping[str, float],
     standard_errors: Mapping[str, float],
-    statistic: RatioStatistic,
+    statistic: RatioStatistic | None,
     source: str,
-) -> str:
-    """Return the file. A random coefficient becomes its statistic over residents.
+) -> dict[str, str]:
+    """Return each file by what its name adds to the stem of the coefficient file, which is first.
 
-    Its own parameters follow, as NAME_mean and NAME_sd or NAME_mu and NAME_sigma.
+    statistic, if given, replaces each random coefficient with that statistic over residents.
     """
-    if statistic not in ("mean", "median"):
+    if statistic not in ("mean", "median", None):
         raise JobError(f"{statistic=} must be 'mean' or 'median'")
-    lines = [f"{SIGNATURE} from job {' '.join(source.split())}"]
-    rows = []
-    for coefficient in model.coefficients:
-        rows += _list_rows(coefficient, estimates, standard_errors, statistic)
-        if coefficient.standard_deviation:
-            lines.append(
-                f"# {coefficient.name} is the {statistic} over residents of a "
-                f"{coefficient.distribution} coefficient"
-            )
-    names = [name for name, _, _ in rows]
-    for name, value, _ in rows:
-        if names.count(name) > 1:
-            raise JobError(f"two coefficients would both be exported as {name}; rename one")
+    for name, value in estimates.items():
         if not np.isfinite(value):
             raise JobError(f"{name} is undetermined, and ActivitySim needs every coefficient")
-    lines.append("coefficient_name,value,constrain")
-    lines += [f"{name},{value:.8g},{'T' if is_fixed else 'F'}" for name, value, is_fixed in rows]
-    return "\n".join(lines) + "\n"
-
-
-def _list_rows(
-    coefficient: Coefficient,
-    estimates: Mapping[str, float],
-    standard_errors: Mapping[str, float],
-    statistic: RatioStatistic,
-) -> list[tuple[str, float, bool]]:
-    """Return the name, the value and whether it is fixed."""
-    values = {item.name: estimates.get(item.name, item.value) for item in coefficient.parameters}
-    rows = [
-        (name.replace(".", "_"), value, standard_errors.get(name, 0) == 0)
-        for name, value in values.items()
+    parameters = model.name_values(estimates.values())
+    drawn_names = [
+        item.name
+        for item in model.coefficients
+        if not statistic and item.standard_deviation and parameters[item.standard_deviation.name]
     ]
-    if coefficient.standard_deviation is None:
-        return rows
-    arrays = {name: np.array(value) for name, value in values.items()}
-    summary = compute_power_mean(coefficient, arrays, 1 if statistic == "mean" else 0)
-    return [(coefficient.name, float(summary), all(is_fixed for _, _, is_fixed in rows)), *rows]
+    comments = [
+        f"# {item.name} is drawn for each person by the file that ends with {_ANNOTATION_SUFFIX}"
+        if item.name in drawn_names
+        else f"# {item.name} is the {statistic or 'median'} of a {item.distribution} coefficient"
+        for item in model.random_coefficients
+    ]
+    values, rows = summarize_coefficients(model, parameters, statistic or "median"), {}
+    for item in model.coefficients:
+        is_fixed = {x.name: standard_errors.get(x.name, 0) == 0 for x in item.parameters}
+        summary = {} if item.name in drawn_names else {item.name: all(is_fixed.values())}
+        for name, flag in (summary | is_fixed).items():
+            if (key := name.replace(".", "_")) in rows:
+                raise JobError(f"two coefficients would both be exported as {key}; rename one")
+            rows[key] = f"{key},{float(values[name]):.8g},{'T' if flag else 'F'}"
+    files = {"": [*comments, "coefficient_name,value,constrain", *rows.values()]}
+    if drawn_names:
+        files[_ANNOTATION_SUFFIX] = _list_annotations(model, parameters, drawn_names)
+    if model.nests:
+        root = _describe_nest(model, Nest("root", "", model.root_members))
+        files[_NEST_SUFFIX] = [
+            "NESTS:",
+            *(f"  {x}" for x in json.dumps(root, indent=2).split("\n")),
+        ]
+    header = f"{SIGNATURE} from job {' '.join(source.split())}"
+    return {suffix: "\n".join([header, *lines, ""]) for suffix, lines in files.items()}
+
+
+def _list_annotations(
+    model: Model, parameters: Mapping[str, float], drawn_names: list[str]
+) -> list[str]:
+    """A target that starts with an underscore is temporary, and a scalar if it is in upper case."""
+    factor = compute_covariance_factor(apply_to_parameters, model, parameters)
+    lines = ["Description,Target,Expression"]
+    lines += [f"standard normal,_normal_{name},rng.normal_for_df(df)" for name in factor]
+    for item in model.random_coefficients:
+        terms = (f" + {float(x):.8g} * _normal_{name}" for name, x in factor[item.name].items())
+        text = f"{parameters[item.location.name]:.8g}{''.join(terms)}"
+        if item.exponential_sign:
+            text = f"{item.exponential_sign} * np.exp({text})"
+        if item.name in drawn_names:
+            lines.append(f"{item.distribution} coefficient,{item.name},{text}")
+    return lines
+
+
+def _describe_nest(model: Model, nest: Nest) -> dict[str, object]:
+    members = [
+        _describe_nest(model, item) if isinstance(item, Nest) else model.alternatives[item].name
+        for item in nest.members
+    ]
+    return {"name": nest.name, "coefficient": nest.parameter or 1.0, "alternatives": members}

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Unpack
 from choiceledger.api import jobs as api
 from choiceledger.api import tasks
 from choiceledger.client.analysis import AnalysisClient, FitReference, get_fit_id
+from choiceledger.client.errors import JobError
 from choiceledger.client.jobs import JobOptions, ModelSource, read_model_source
 from choiceledger.privacy.accounting import DEFAULT_DELTA
 
@@ -124,12 +125,30 @@ class Client(AnalysisClient):
         results = map(resolve_model, [models] if isinstance(models, str) else models)
         return ModelTable(assign_labels(results))
 
-    def write_report(self, job_id: str, path: str | os.PathLike[str]) -> None:
-        """Write the job's tables and plots as one HTML file. It replaces only another report."""
-        from choiceledger.client.report import write_report
+    def write_report(
+        self,
+        job_id: str | Iterable[str],
+        path: str | os.PathLike[str],
+        *,
+        ratios: Mapping[str, tuple[str, str]] | None = None,
+    ) -> None:
+        """Write one job, or a study's jobs, as one HTML file. It replaces only another report.
 
-        details = self.get_details(job_id)
-        write_report(path, details, self.get_steps(job_id) if details.job.kind == "fit" else [])
+        ratios maps a title to a numerator and a denominator for the first fit's `compute_ratio`.
+        """
+        from choiceledger.client.dictionary import fetch_dictionary
+        from choiceledger.client.report import Section, write_report
+        from choiceledger.client.values_of_time import create_ratio_tables
+
+        jobs = list(map(self.get_details, [job_id] if isinstance(job_id, str) else job_id))
+        if not jobs:
+            raise JobError("a report needs at least one job")
+        dictionary = fetch_dictionary(self._connection).dictionary
+        ratio_tables = create_ratio_tables(jobs, dictionary, ratios or {})
+        is_single_fit = [details.job.kind for details in jobs] == ["fit"]
+        steps = self.get_steps(jobs[0].job.job_id) if is_single_fit else []
+        sections = [Section(job, steps, item) for job, item in zip(jobs, ratio_tables, strict=True)]
+        write_report(path, sections)
 
 
 def _create_fit_request(

@@ -1,16 +1,17 @@
-"""A job as one HTML file that loads nothing and runs no script."""
+"""One or more jobs as one HTML file that loads nothing and runs no script."""
 
 import itertools
 import math
 import os
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 import jinja2
 
 from choiceledger.api.jobs import JobDetails, JobStatus, StepSummary
 from choiceledger.client import plots, tables
 from choiceledger.client.analysis_tables import describe_task
-from choiceledger.client.formatting import Row
+from choiceledger.client.formatting import Row, Table
 from choiceledger.client.output_files import write_output_file
 from choiceledger.client.plots import Plot
 from choiceledger.queries.results import ResultRow, ResultTable
@@ -26,6 +27,14 @@ _MAX_INTERVAL_COUNT = 24
 _MAX_LABEL_LENGTH = 44
 # The characters of numbers that fit on one line of a phone.
 _MAX_NARROW_LINE_LENGTH = 40
+_HEADINGS = {
+    "tabulate": "Tables",
+    "screen": "Screening",
+    "compare": "Comparison",
+    "validate": "Validation",
+    "calibrate": "Calibration",
+    "predict": "Forecast",
+}
 
 _environment = jinja2.Environment(
     loader=jinja2.PackageLoader("choiceledger.client"),
@@ -36,28 +45,41 @@ _environment = jinja2.Environment(
 )
 
 
-def write_report(
-    path: str | os.PathLike[str], details: JobDetails, steps: Sequence[StepSummary]
-) -> None:
-    write_output_file(path, render_report(details, steps), "a report", _SIGNATURE)
+@dataclass(frozen=True)
+class Section:
+    """One job of a report, with the steps to plot and the tables of its coefficients' ratios."""
+
+    details: JobDetails
+    steps: Sequence[StepSummary] = ()
+    ratio_tables: Sequence[Table] = ()
 
 
-def render_report(details: JobDetails, steps: Sequence[StepSummary]) -> str:
-    job = details.job
-    steps = steps[: job.step]  # A running job may have advanced between the two reads.
+def write_report(path: str | os.PathLike[str], sections: Sequence[Section]) -> None:
+    write_output_file(path, render_report(sections), "a report", _SIGNATURE)
+
+
+def render_report(sections: Sequence[Section]) -> str:
     return _environment.get_template("report.html").render(
-        job=job,
-        is_wide_table=_is_wide_table,
-        model=details.model,
-        status=tables.describe_status(job),
-        is_reliable=job.state == "finished" and job.converged,
-        facts=_list_facts(details),
-        parameter_rows=tables.tabulate_estimates(job.parameters, job.state == "finished"),
-        result_tables=tables.create_result_tables(job),
-        result_plots={table.title: _plot_table(table) for table in job.tables},
-        search_plots=_plot_search(steps),
-        trajectory_plots=_plot_trajectories(job, steps),
+        sections=list(map(_describe_section, sections)), is_wide_table=_is_wide_table
     )
+
+
+def _describe_section(section: Section) -> dict[str, object]:
+    details, job = section.details, section.details.job
+    steps = section.steps[: job.step]  # A running job may have advanced between the two reads.
+    return {
+        "job": job,
+        "heading": f"{_HEADINGS.get(job.kind, job.kind.capitalize())}: {job.name or job.job_id}",
+        "model": details.model,
+        "status": tables.describe_status(job),
+        "is_reliable": job.state == "finished" and job.converged,
+        "facts": _list_facts(details),
+        "parameter_rows": tables.tabulate_estimates(job.parameters, job.state == "finished"),
+        "result_tables": [*section.ratio_tables, *tables.create_result_tables(job)],
+        "result_plots": {table.title: _plot_table(table) for table in job.tables},
+        "search_plots": _plot_search(steps),
+        "trajectory_plots": _plot_trajectories(job, steps) if steps else [],
+    }
 
 
 def _list_facts(details: JobDetails) -> list[Row]:

@@ -3,6 +3,7 @@
 import math
 import os
 from collections.abc import Iterable
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -118,13 +119,14 @@ class ModelEstimates:
         denominator: str,
         *,
         scale: float = 1.0,
-        statistic: RatioStatistic = "mean",
+        statistic: RatioStatistic = "median",
         confidence: float = 0.95,
     ) -> Ratio:
-        """Return the mean or median over residents of scale * numerator / denominator.
+        """Return the median or mean over residents of scale * numerator / denominator.
 
         With times in minutes, `compute_ratio("b_time", "b_cost", scale=60)` is the value of an
-        hour. Name a random coefficient as utilities do, without .mu or .mean.
+        hour. Each side may be a sum, such as "b_time + b_time_work". Name a random coefficient as
+        utilities do, without .mu or .mean.
         """
         self._require_usable()
         return compute_ratio(
@@ -138,18 +140,26 @@ class ModelEstimates:
         )
 
     def export_coefficients(
-        self, path: str | os.PathLike[str], *, statistic: RatioStatistic = "mean"
-    ) -> None:
-        """Write an ActivitySim coefficient file. A random coefficient becomes its statistic."""
+        self, path: str | os.PathLike[str], *, statistic: RatioStatistic | None = None
+    ) -> list[Path]:
+        """Write an ActivitySim coefficient file, and return the paths of all the files written.
+
+        Files beside it hold the nests, and the expressions that draw each person's random
+        coefficients. statistic replaces those coefficients with one value, which changes forecasts.
+        """
         self._require_usable()
-        text = activitysim.format_coefficient_file(
+        texts = activitysim.format_files(
             parse_model(self.model_text),
             self.estimates,
             self.standard_errors,
             statistic,
             self.reference,
         )
-        write_output_file(path, text, "a coefficient file", activitysim.SIGNATURE)
+        main = Path(path)
+        paths = [main.parent / f"{main.stem}{suffix}" if suffix else main for suffix in texts]
+        for output_path, text in zip(paths, texts.values(), strict=True):
+            write_output_file(output_path, text, "a coefficient file", activitysim.SIGNATURE)
+        return paths
 
     def _require_usable(self) -> None:
         if not (self.job.converged or self.job.partly_converged):
