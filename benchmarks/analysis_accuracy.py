@@ -5,7 +5,8 @@
 Each seed draws a population, tabulates it, fits its model privately, and applies that fit. The
 validation runs on the next seed's population, as on a hold-out sample. The truth of a table is its
 exact mean over the other seeds, and that of a forecast its exact value at the generating
-parameters. That of a screened term, and of a validation's difference, is 0.
+parameters. That of a screened term, and of a validation's difference, is 0. The calibration must
+undo shifts of the fit's constants.
 """
 
 import argparse
@@ -15,6 +16,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from benchmarks.accuracy_harness import InProcessNodes, run_job
 from benchmarks.population_cases import CASES
@@ -45,6 +47,7 @@ TERMS = {
     "b_cost_drive": {"drive": "cost_drive"},
     "b_long_bike": {"bike": "distance_km > 5"},
 }
+CONSTANT_SHIFTS = {"asc_transit": 0.6, "asc_bike": -0.3, "asc_walk": 0.0}
 NOISELESS_EPSILON = 1e9
 
 Rows = dict[str, ResultRow]
@@ -73,6 +76,14 @@ def fit_privately(
 def create_forecasts(fit: records.FittedModel) -> dict[str, records.Task]:
     return {
         "predict": records.PredictionTask((fit,), {}, SCENARIOS),
+        "appraisal": records.PredictionTask(
+            (fit,),
+            SCENARIOS["toll"],
+            segmentations=(parse_segmentation("income(-0.5, 0.5)"),),
+            surplus="b_cost",
+            revenue={"drive": "cost_drive", "transit": "cost_transit"},
+            distance="distance_km",
+        ),
         "elasticities": records.ElasticityTask((fit,), ("cost_transit", "time_drive")),
     }
 
@@ -101,6 +112,12 @@ def run_study(case: str, epsilon: float, seed: int) -> Study:
     ):
         rows = compute_rows(task, sample, epsilon, next(job_seeds))
         results[kind] = rows, {name: 0.0 for name in rows if name.startswith(prefix)}
+    shifted_values = np.add(
+        fit.values, [CONSTANT_SHIFTS.get(name.partition(".")[0], 0) for name in names]
+    )
+    calibration = records.CalibrationTask((replace(fit, values=tuple(shifted_values)),))
+    adjustments = {name.replace("asc_", "adjustment."): -x for name, x in CONSTANT_SHIFTS.items()}
+    results["calibrate"] = compute_rows(calibration, diaries, epsilon, next(job_seeds)), adjustments
     return results
 
 

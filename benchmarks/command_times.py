@@ -4,7 +4,7 @@ python -m benchmarks.command_times CLUSTER/client.toml POPULATION/model.toml
 
 The cluster holds the preset town, city or metro. The interfaces alternate. The Python client stays
 open, so only its first call of a method includes imports. The fit spends rho 0.02, and each
-repeat 0.017.
+repeat 0.025. The second `predict` is an appraisal by segment.
 """
 
 import os
@@ -24,6 +24,13 @@ BUDGET_ARGUMENTS = [f"--{name}={value}" for name, value in BUDGET.items()]
 TABLES = ["count by rain", "share choice by rain", "mean time_drive by choice"]
 TERMS = {"b_high_income": ("bike", "income > 1"), "b_long_wait": ("transit", "wait_transit > 10")}
 SCENARIOS = {"fare": "cost_transit", "wait": "wait_transit", "road": "time_drive"}
+APPRAISAL = {
+    "by": "rain",
+    "surplus": "b_cost",
+    "revenue": "cost_transit",
+    "distance": "distance_km",
+}
+RATIO = "b_time + b_wait", "b_cost"
 
 
 def list_operations(client, model_path, fit, directory):
@@ -36,6 +43,7 @@ def list_operations(client, model_path, fit, directory):
     scenario_options = [
         f"--scenario={name}: {column} = 0.8 * {column}" for name, column in SCENARIOS.items()
     ]
+    appraisal_options = [f"--{name}={value}" for name, value in APPRAISAL.items()]
     export_path, report_path = directory / "coefficients.csv", directory / "report.html"
     return [
         (["columns"], client.get_columns),
@@ -53,6 +61,12 @@ def list_operations(client, model_path, fit, directory):
             ["predict", fit, *scenario_options, *BUDGET_ARGUMENTS],
             lambda: client.predict(fit, scenarios=scenarios, **BUDGET),
         ),
+        (
+            ["predict", fit, *scenario_options, *appraisal_options, *BUDGET_ARGUMENTS],
+            lambda: client.predict(fit, scenarios=scenarios, **APPRAISAL, **BUDGET),
+        ),
+        (["calibrate", fit, *BUDGET_ARGUMENTS], lambda: client.calibrate(fit, **BUDGET)),
+        (["job", "ratio", fit, *RATIO], lambda: client.get_result(fit).compute_ratio(*RATIO)),
         (
             ["job", "restrict", fit, "--drop", names[-1]],
             lambda: client.get_result(fit).restrict(drop=names[-1]),

@@ -8,7 +8,6 @@ are from independent populations, and those of the forecasts are for the study's
 """
 
 import contextlib
-import dataclasses
 import io
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -60,31 +59,44 @@ def compute_true_forecasts(seed):
     trip_counts = np.diff(diaries.offsets)
     weights = diaries.columns["weight"] * np.repeat(is_member, trip_counts)
 
-    def simulate_shares(changes):
-        """Every scenario uses the same random numbers."""
-        columns = {
+    weights /= weights.sum()
+    fares = study.APPRAISAL["revenue"]
+
+    def simulate_scenario(changes):
+        """Return the means by statistic. Every scenario uses the same random numbers."""
+        columns = diaries.columns | {
             name: pd.eval(text, resolvers=[diaries.columns]) for name, text in changes.items()
         }
-        columns = {
-            name: values for name, values in (diaries.columns | columns).items() if name != "choice"
+        generator, utility = np.random.default_rng([seed, 99]), 0
+        shares = np.zeros((len(MODES), len(weights)))
+        for _ in range(REPLICATION_COUNT):
+            utilities = SPEC.model.simulate_utilities(generator, trip_counts, columns)
+            maxima = utilities.max(axis=0)
+            shares += utilities == maxima
+            utility += weights @ maxima / REPLICATION_COUNT
+        shares = dict(zip(MODES, shares * weights / REPLICATION_COUNT, strict=True))
+        amounts = {
+            "share": dict.fromkeys(MODES, 1),
+            "distance": dict.fromkeys(MODES, columns["distance_km"]),
+            "revenue": {mode: columns[name] for mode, name in fares.items()},
+            "surcharge": {mode: columns[key] - diaries.columns[key] for mode, key in fares.items()},
         }
-        model = dataclasses.replace(SPEC.model, draw_columns=lambda *_: columns)
-        generator = np.random.default_rng([seed, 99])
-        totals = sum(
-            np.bincount(model.simulate_trips(generator, trip_counts)["choice"].astype(int), weights)
-            for _ in range(REPLICATION_COUNT)
-        )
-        return totals / totals.sum()
+        return {
+            name: pd.Series({f".{mode}": np.sum(shares[mode] * values[mode]) for mode in values})
+            for name, values in amounts.items()
+        } | {"surplus": pd.Series({"": utility / -SPEC.truth["b_cost"]})}
 
-    shares = {"share": simulate_shares({})}
+    recorded = simulate_scenario({})
+    means = {name: recorded[name] for name in ("share", "revenue", "distance")}
     for name, changes in study.SCENARIOS.items():
-        shares[f"scenario_share.{name}"] = simulate_shares(changes)
-        shares[f"change.{name}"] = shares[f"scenario_share.{name}"] - shares["share"]
-    return {
-        f"{prefix}.{mode}": value
-        for prefix, values in shares.items()
-        for mode, value in zip(MODES, values, strict=True)
-    }
+        changed = simulate_scenario(changes)
+        means[f"scenario_share.{name}"] = changed["share"]
+        means[f"change.{name}"] = changed["share"] - recorded["share"]
+        for measure in study.APPRAISAL:
+            means[f"{measure}_change.{name}"] = changed[measure] - recorded[measure]
+        if changed["surcharge"].any():
+            means[f"surcharge.{name}"] = changed["surcharge"]
+    return {key + mode: value for key, values in means.items() for mode, value in values.items()}
 
 
 def run_seed(seed):
@@ -115,15 +127,18 @@ def list_intervals(jobs, derived, true_table_values, true_forecasts):
     rows = [row for table in jobs["describe"].tables for row in table.rows]
     for row, truth in zip(rows, true_table_values, strict=True):
         scale = jobs["describe"].cohort_size if row.name.startswith(("residents", "trips")) else 1
-        yield check_interval("tables", row.name, row, scale * truth)
+        if row.value is not None:
+            yield check_interval("tables", row.name, row, scale * truth)
     for name, truth in true_forecasts.items():
-        yield check_interval("forecasts", name, jobs["forecast"].statistics[name], truth)
+        if statistic := jobs["forecast"].statistics.get(name):
+            yield check_interval(f"forecast {name.partition('.')[0]}", name, statistic, truth)
     for name, statistic in jobs["validate"].statistics.items():
         if name.startswith("difference"):
             yield check_interval("validation", name, statistic, 0)
     for name, statistic in jobs["screen"].statistics.items():
         yield check_interval("screening", name, statistic, 0)
-    for group, model in {"final fit": jobs["final"], "restricted model": derived}.items():
+    models = {"final fit": jobs["final"], "restricted": derived, "calibrated": jobs["calibrated"]}
+    for group, model in models.items():
         for name in SPEC.truth.keys() & model.parameters:
             parameter = model.parameters[name]
             error = (parameter.estimate - SPEC.truth[name]) / parameter.standard_error

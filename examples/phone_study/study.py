@@ -1,4 +1,4 @@
-"""A whole study on phone diaries, from description to forecast, within epsilon 3.
+"""A whole study on phone diaries, from description to appraisal, within epsilon 3.
 
     choiceledger synth --preset phone --output phone
     choiceledger local up cluster --population phone
@@ -18,12 +18,13 @@ from choiceledger import Client
 GENERAL_MODEL = Path(__file__).with_name("general.toml")
 # By job. Their rho adds up to less than 0.157, which is epsilon 3.
 EPSILONS = {
-    "describe": 1.2,
+    "describe": 1.0,
     "general": 1.2,
-    "final": 1.5,
-    "screen": 0.7,
-    "validate": 1.2,
-    "forecast": 0.9,
+    "final": 1.4,
+    "screen": 0.65,
+    "validate": 1.0,
+    "calibrated": 0.7,
+    "forecast": 1.25,
 }
 TABLES = (
     "count by income_group",
@@ -50,6 +51,11 @@ SCENARIOS = {
     "frequent_service": {"wait_transit": "wait_transit / 2"},
     "road_toll": {"cost_drive": "cost_drive + 2", "time_drive": "0.9 * time_drive"},
 }
+APPRAISAL = {
+    "surplus": "b_cost",
+    "revenue": {"drive": "cost_drive", "transit": "cost_transit"},
+    "distance": "distance_km",
+}
 
 
 def run_study(client, output_directory, epsilons=EPSILONS):
@@ -68,17 +74,18 @@ def run_study(client, output_directory, epsilons=EPSILONS):
 
     # Models see only the estimation half, so that the other half can validate them.
     general = client.fit(GENERAL_MODEL, sample="estimation", **get_options("general"))
-    nested = {
+    restricted = {
         "+".join(names): general.restrict(*(RESTRICTIONS[name] for name in names))
         for count in (1, 2, 3)
         for names in itertools.combinations(RESTRICTIONS, count)
     }
-    table = client.create_table({"general": general, **nested})
+    table = client.create_table({"general": general, **restricted})
     table.write_file(output_directory / "specifications.csv")
     table.write_file(output_directory / "specifications.tex")
     print_section("Eight specifications", table)
 
-    best, model_path = min(nested.values(), key=lambda model: model.bic_difference), GENERAL_MODEL
+    best = min(restricted.values(), key=lambda model: model.bic_difference)
+    model_path = GENERAL_MODEL
     if best.bic_difference < 0:
         model_path = output_directory / "final.toml"
         best.write_model(model_path)
@@ -94,12 +101,15 @@ def run_study(client, output_directory, epsilons=EPSILONS):
     segments = ["purpose", "income_group"]
     validation = client.validate("final", segments, sample="holdout", **get_options("validate"))
     print_section("Validation", validation)
-    forecast = client.predict("final", scenarios=SCENARIOS, **get_options("forecast"))
-    print_section("Forecast", forecast)
+    calibrated = client.calibrate("final", **get_options("calibrated"))
+    print_section("Calibration to everyone's observed shares", calibrated)
+    forecast = client.predict(
+        calibrated, scenarios=SCENARIOS, **APPRAISAL, **get_options("forecast")
+    )
+    print_section("Appraisal", forecast)
 
-    final.export_coefficients(output_directory / "mode_choice_coefficients.csv")
-    for job_id in epsilons:
-        client.write_report(job_id, output_directory / f"{job_id}.html")
+    calibrated.export_coefficients(output_directory / "mode_choice_coefficients.csv")
+    client.write_report(list(epsilons), output_directory / "study.html")
     rho = sum(client.get_job(job_id).rho_spent for job_id in epsilons)
     print_section("Cost", f"rho {rho:.4f}; a resident pays less, being in only one half")
 

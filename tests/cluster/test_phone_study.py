@@ -51,10 +51,13 @@ def test_study_finds_the_generating_model(start_cluster, tmp_path):
         assert final.estimates[name] == pytest.approx(value, abs=5 * final.standard_errors[name])
     forecast = client.get_job("forecast").statistics
     assert all(forecast[f"change.{name}.transit"].lower > 0 for name in study.SCENARIOS)
+    assert (
+        forecast["surplus_change.road_toll"].upper < 0 < forecast["surplus_change.fare_cut"].lower
+    )
     assert pd.read_csv(results / "specifications.csv").shape[1] == 1 + 2 * 8
     coefficients = pd.read_csv(results / "mode_choice_coefficients.csv", comment="#", index_col=0)
     assert coefficients.value["b_cost"] == pytest.approx(final.estimates["b_cost"])
-    assert "cost_transit = 0.8 * cost_transit" in (results / "forecast.html").read_text()
+    assert "cost_transit = 0.8 * cost_transit" in (results / "study.html").read_text()
 
     jobs = client.list_jobs()
     study.run_study(client, results, epsilons)

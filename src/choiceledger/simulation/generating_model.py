@@ -114,8 +114,19 @@ class GeneratingModel:
 
         deviations holds each resident's standardized value of some of the random coefficients.
         """
-        count, deviations = len(trip_counts), deviations or {}
         columns = self.draw_columns(generator, trip_counts)
+        utilities = self.simulate_utilities(generator, trip_counts, columns, deviations)
+        return {CHOICE_COLUMN: utilities.argmax(axis=0).astype(np.float64), **columns}
+
+    def simulate_utilities(
+        self,
+        generator: np.random.Generator,
+        trip_counts: NDArray[np.int64],
+        columns: Columns,
+        deviations: Columns | None = None,
+    ) -> NDArray[np.float64]:
+        """Return shape (alternative_count, trip_count), with the random terms included."""
+        count, deviations = len(trip_counts), deviations or {}
         values: dict[str, float | NDArray[np.float64]] = {
             name: np.repeat(
                 coefficient.draw_values(generator, count, deviations.get(name)), trip_counts
@@ -133,4 +144,4 @@ class GeneratingModel:
                 utility += values[term.coefficient] / term.divisor * factor
             if alternative.availability_column:
                 utility[columns[alternative.availability_column] == 0] = -np.inf
-        return {CHOICE_COLUMN: utilities.argmax(axis=0).astype(np.float64), **columns}
+        return utilities
