@@ -113,7 +113,7 @@ def run_study(case: str, epsilon: float, seed: int) -> Study:
         rows = compute_rows(task, sample, epsilon, next(job_seeds))
         results[kind] = rows, {name: 0.0 for name in rows if name.startswith(prefix)}
     shifted_values = np.add(
-        fit.values, [CONSTANT_SHIFTS.get(name.partition(".")[0], 0) for name in names]
+        fit.values, [CONSTANT_SHIFTS.get(name.removesuffix(".mean"), 0) for name in names]
     )
     calibration = records.CalibrationTask((replace(fit, values=tuple(shifted_values)),))
     adjustments = {name.replace("asc_", "adjustment."): -x for name, x in CONSTANT_SHIFTS.items()}

@@ -77,7 +77,7 @@ def compute_true_forecasts(seed):
         shares = dict(zip(MODES, shares * weights / REPLICATION_COUNT, strict=True))
         amounts = {
             "share": dict.fromkeys(MODES, 1),
-            "distance": dict.fromkeys(MODES, columns["distance_km"]),
+            "distance": dict.fromkeys(MODES, columns["distance_drive"]),
             "revenue": {mode: columns[name] for mode, name in fares.items()},
             "surcharge": {mode: columns[key] - diaries.columns[key] for mode, key in fares.items()},
         }

@@ -178,8 +178,47 @@ seeds, with nearly all misses below the lower limit. The price is a high upper l
 design fixes the lengths. A public maximum length would remove it, and is not built.
 
 Adding that word's noise to shares as well would dominate their errors, so they use only the lower 95% limit of
-the excess. Outlying *values* have no such word: a mean of 8,000 residents at epsilon 1 covers with 160
-outliers, and mostly misses with 40 or 80.
+the excess.
+
+## Values that the norms cannot show
+
+With 0.1% of trips between 100 and 1,200 km, 44 of 100 intervals missed a mean distance. Now one more word, shared by a
+job's means and changes, sums each resident's residual beyond the bound as a fraction of the largest that the range allows. Its
+upper confidence limit widens the interval. It takes a fifth of the main query. Coverage is over 100 seeds, with 6,000
+residents at epsilon 1, and the number after it is the median standard error.
+
+| Case | Before | With the word |
+|---|---|---|
+| A mean of 1 in a range up to 2,000, no outliers | 99%, 0.010 | 100%, 8.0 |
+| 10 residents at 2,000 | 0%, 0.010 | 99%, 9.7 |
+| 30 | 1%, 0.011 | 99%, 13 |
+| 80 | 63%, 12 | 98%, 21 |
+| 200 | 91%, 12 | 100%, 22 |
+| A tiny charge for everyone | 98%, 0.000003 | 100%, 0.003 |
+| And a prohibitive one for 30 | 0%, 0.000003 | 97%, 0.004 |
+| For 100 | 28%, 0.000003 | 97%, 0.006 |
+| For 200 | 94%, 0.008 | 99%, 0.011 |
+| For 60, and no charge for the others | 11%, 0.001 | 95%, 0.004 |
+
+The price is a wide interval where there are no outliers, which this budget cannot tell from 10 of them. In `town`, a
+change's standard error rose from 0.0003 to 0.0017, and a mean's from 0.03 to 0.26 km in a range of 100 km. The means' errors
+in the table are from a version that widened both sides. The short side of a range now gets
+little or no margin. Dividing a long diary's word by its length covered only 87% for the group of 100, so the length now
+only raises the threshold. Never clipping below the range was not built: by calculation, it would give the *value* of a
+change in `town` 15 times its noise.
+
+## Weights that vary within a diary
+
+A flag in the dictionary could refuse such a fit at no charge, but existing and hand-written dictionaries lack it, and would
+go on averaging. A second word in the count of 500 needs no flag. Such a resident moves from the first word to the second, so
+the count has no more noise than before.
+
+## Calibration
+
+Repeating a whole three-query measurement for each Newton step would divide a small budget among several pilots. Only the cheap query of
+centres is repeated, while its gap exceeds four times its noise. The step is taken in the logarithms of the shares. With
+given targets, the predicted shares' sampling error was first included; it gave a calibrated forecast of 600 residents a standard
+error of up to 0.011 about a share that equals its target, and was removed.
 
 ## A node's work
 

@@ -54,7 +54,7 @@ SCENARIOS = {
 APPRAISAL = {
     "surplus": "b_cost",
     "revenue": {"drive": "cost_drive", "transit": "cost_transit"},
-    "distance": "distance_km",
+    "distance": "distance_drive",
 }
 
 

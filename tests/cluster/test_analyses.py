@@ -163,6 +163,5 @@ def test_calibrated_model_works_wherever_a_fit_does(cluster, tmp_path):
         *("--ratio", "Sum", "b_time + b_cost", "b_cost"),
     )
     report = (tmp_path / "study.html").read_text()
-    assert "in dollars per hour" in report
     assert "(b_time + b_cost) / b_cost" in report
     assert "Change in consumer surplus per trip under the scenario by zone" in report

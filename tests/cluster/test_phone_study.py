@@ -58,6 +58,7 @@ def test_study_finds_the_generating_model(start_cluster, tmp_path):
     coefficients = pd.read_csv(results / "mode_choice_coefficients.csv", comment="#", index_col=0)
     assert coefficients.value["b_cost"] == pytest.approx(final.estimates["b_cost"])
     assert "cost_transit = 0.8 * cost_transit" in (results / "study.html").read_text()
+    assert "in dollars per hour" in (results / "study.html").read_text()
 
     jobs = client.list_jobs()
     study.run_study(client, results, epsilons)

@@ -59,7 +59,7 @@ _CITY_COLUMNS = _TOWN_COLUMNS | {
     "children": _define_indicator("The household has children"),
 }
 _PHONE_COLUMNS = {
-    "distance_km": _define_quantity("Length of the trip", "km", 30, (0.5, 15)),
+    "distance_drive": _define_quantity("Distance by road", "km", 30, (0.5, 15)),
     **_define_modes({"drive": 120, "transit": 150, "bike": 150, "walk": 120}),
     "cost_drive": _define_quantity("Fuel and parking", "dollars", 15, (0.2, 10)),
     "cost_transit": _define_quantity("Fare", "dollars", 5, (1, 5)),

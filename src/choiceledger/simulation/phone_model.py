@@ -49,7 +49,7 @@ def create_skims() -> dict[str, Columns]:
         skims[period] = round_columns(
             {
                 **times,
-                "distance_km": distances,
+                "distance_drive": distances,
                 "time_drive": times["time_drive"] * (1 + 0.4 * is_peak),
                 "cost_drive": 0.25 * distances + parking_fees * (0.5 + 0.5 * is_peak),
                 "cost_transit": 1.5 + 0.08 * distances + 0.75 * is_peak,
