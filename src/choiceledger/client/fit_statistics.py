@@ -56,7 +56,10 @@ def is_resolved(name: str, job: JobStatus) -> bool:
 
 def create_fit_tables(job: JobStatus) -> list[Table]:
     rows, notes = [("Statistic", "Value", "Noise")], [_NOISE_NOTE]
+    tabulated_names = {row.name for table in job.tables for row in table.rows}
     for name, statistic in job.statistics.items():
+        if name in tabulated_names:
+            continue
         meaning, lower, upper = _DEFINITIONS.get(name, _UNBOUNDED)
         value, noise = min(max(statistic.value, lower), upper), statistic.noise
         text = format_number(value, noise) if is_resolved(name, job) else "unresolved"

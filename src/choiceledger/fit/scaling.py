@@ -151,7 +151,7 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
         start=np.clip(coordinates.convert_to_point(start), lowest_centre, upper),
         units=np.select([is_stddev, is_lognormal], [2, 1], 1 / stddevs),
         attribute_stddevs=stddevs,
-        is_logarithmic=is_lognormal | is_stddev,
+        is_logarithmic=is_lognormal | is_stddev | (kinds == "exponent"),
         is_scale_known=is_scale_known,
         is_rare=is_rare,
         basis=np.sqrt(variances)[:, None] * _decorrelate_parameters(model.parameter_names, task),

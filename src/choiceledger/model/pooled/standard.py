@@ -26,6 +26,7 @@ from choiceledger.model.structure import Model
 # Beyond _HESSIAN_TRIP_COUNT trips the fraction falls, since errors average out over residents.
 _DRAWS_PER_HESSIAN_DRAW = 16
 _HESSIAN_TRIP_COUNT = 500_000
+_MAX_HESSIAN_DRAW_COUNT = 64
 
 
 def formulate_standard_model(model: Model, objective: Objective) -> Formulation:
@@ -62,7 +63,7 @@ def _evaluate_terms(
         terms,
         values=values,
         quantiles=create_quantiles(terms.random_count, draw_count),
-        hessian_draw_count=math.ceil(fraction * draw_count),
+        hessian_draw_count=min(math.ceil(fraction * draw_count), _MAX_HESSIAN_DRAW_COUNT),
     )
     stage = f"{draw_count:,} draws" if terms.random_count else "multinomial logit"
     return objective.sum_derivatives(stage, differentiate, len(values), is_selected)
