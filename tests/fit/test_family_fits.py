@@ -1,5 +1,7 @@
 """Private fits of models with nests, nonlinear terms or correlations."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -8,6 +10,7 @@ from benchmarks.family_cases import FAMILIES
 from choiceledger.analysis.registry import describe_task
 from choiceledger.fit.correlations import add_correlation_table
 from choiceledger.model.errors import ModelError
+from choiceledger.model.pooled import fit_pooled
 from choiceledger.queries.records import Estimate, FitTask
 
 
@@ -17,6 +20,18 @@ def test_fit_recovers_the_generating_values(name):
     result = run_job(FitTask(family.model_text), family.generate_diaries([5] * 8000), 4.0, 0)
     assert result.estimate.converged
     assert (np.abs(result.parameters - family.truth) < 4 * result.standard_errors).all()
+
+
+def test_weak_cost_coefficient_leaves_willingness_to_pay_its_full_uncertainty():
+    family = replace(
+        FAMILIES["willingness_to_pay"], generating_values={"b_cost": -0.02, "b_time": 5}
+    )
+    diaries = family.generate_diaries([5] * 8000)
+    result = run_job(FitTask(family.model_text), diaries, 4.0, 0)
+    expected = fit_pooled(family.model, diaries, thread_count=1)
+    assert result.estimate.converged
+    assert (np.abs(result.parameters - expected.estimates) < 2 * result.standard_errors).all()
+    np.testing.assert_allclose(result.standard_errors, expected.standard_errors, rtol=0.5)
 
 
 def test_newton_proposer_refuses_a_nested_model():

@@ -14,6 +14,7 @@ from choiceledger.fit.estimation import commit_estimate, estimate_optimum
 from choiceledger.fit.ladders import create_null_parameters
 from choiceledger.fit.optimizer import search_optimum
 from choiceledger.fit.plain_annealing import run_plain_annealing
+from choiceledger.fit.products import ProductCoordinates
 from choiceledger.fit.scaling import measure_scales
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import decode_statistic
@@ -111,9 +112,15 @@ class FitPlanner:
     def _start_fit(self, task: FitTask, context: JobContext, incumbent: FloatArray) -> None:
         step_count = (task.iteration_count or math.inf) - self._step_count
         has_derivatives = task.proposer == "newton"
-        self._session = FitSession(self._model, context, incumbent, step_count, has_derivatives)
+        products = ProductCoordinates(self._model)
+        start = products.convert_to_products(incumbent)
+        self._session = FitSession(self._model, context, start, step_count, has_derivatives)
         self._known_rho_units = context.rho_units
-        self._procedure = run_fit(self._session, task)
+        if products.is_product.any():
+            procedure = run_fit(self._session, products.convert_task(task))
+            self._procedure = products.run_procedure(procedure, self._session, incumbent)
+        else:
+            self._procedure = run_fit(self._session, task)
         self._plan = next(self._procedure)
 
     def _restart_fit(self, result: StepResult) -> None:

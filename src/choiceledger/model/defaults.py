@@ -41,18 +41,23 @@ def find_defaults(
     return defaults | dict.fromkeys(nest_parameter_names, _NEST_DEFAULTS)
 
 
+def list_monomials(alternatives: Sequence[Alternative]) -> list[tuple[list[str], float]]:
+    """Return, for each monomial of the utilities, its coefficients' names and its number."""
+    return [
+        ([name] if name else [x.name for x, _ in monomial if isinstance(x, Reference)], weight)
+        for alternative in alternatives
+        for name, term in alternative.utility.items()
+        for monomial, weight in expand_expression(term).items()
+    ]
+
+
 def _find_multipliers(alternatives: Sequence[Alternative]) -> Iterator[tuple[str, Defaults]]:
     """Find b in b * (cost + w * time), and give it the sign that makes cost a disutility.
 
     At b = 0 the likelihood does not depend on w, so a search can neither start there nor cross it.
     A common factor without a term of its own, as in s * (a * cost + b * time), starts at 1.
     """
-    monomials = [
-        ([name] if name else [x.name for x, _ in monomial if isinstance(x, Reference)], weight)
-        for alternative in alternatives
-        for name, term in alternative.utility.items()
-        for monomial, weight in expand_expression(term).items()
-    ]
+    monomials = list_monomials(alternatives)
     products = [sorted(names) for names, _ in monomials if len(names) > 1]
     weights = {names[0]: weight for names, weight in monomials if len(names) == 1}
     counts = Counter(name for names in products for name in names)
