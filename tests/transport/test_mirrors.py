@@ -73,6 +73,13 @@ async def test_frames_arrive_once_and_in_order_while_either_connection_stalls(ne
 
 
 @with_network
+async def test_reordered_copies_arrive_while_the_primary_stalls(network):
+    pair = await MirroredPair().start(network)
+    pair.is_flowing[0].clear()
+    await pair.exchange_frames([bytes([index]) * (10_000, 1)[index % 2] for index in range(12)])
+
+
+@with_network
 async def test_lost_mirror_is_replaced_without_closing_the_link(network):
     pair = await MirroredPair().start(network)
     pair.writers[1].close()

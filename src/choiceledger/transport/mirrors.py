@@ -16,10 +16,11 @@ from typing import NoReturn
 
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Identity
-from choiceledger.transport.links import Link, LinkHandler, maintain_link
+from choiceledger.transport.links import MAX_WRITE_BUFFER_BYTES, Link, LinkHandler, maintain_link
 
 _TOKEN_PREFIX = b"\xc1"
 _INDEX_SIZE = 8
+_MAX_EARLY_FRAME_COUNT = 4096
 # A copy waits until a 2 Mbit/s link has sent the original, so that the two do not compete.
 _SLOW_LINK_BYTES_PER_SECOND = 250_000
 
@@ -31,6 +32,9 @@ class _MirroredLink:
         self.token = b""
         self._handler = handler
         self._sent_count = self._primary_count = self._delivered_count = 0
+        # By index. A short frame's copy overtakes a long one's, and a new mirror starts mid-stream.
+        self._early_frames: dict[int, bytes] = {}
+        self._early_byte_count = 0
 
     def send(self, frame: bytes) -> None:
         self.primary.send(frame)
@@ -42,6 +46,7 @@ class _MirroredLink:
 
     def close(self) -> None:
         self.primary.close()
+        self._early_frames.clear()
         self.set_mirror(None)
 
     def set_mirror(self, mirror: Link | None) -> None:
@@ -56,8 +61,20 @@ class _MirroredLink:
         else:
             index, frame = int.from_bytes(frame[:_INDEX_SIZE]), frame[_INDEX_SIZE:]
         if index == self._delivered_count:
-            self._delivered_count += 1
-            self._handler.handle_frame(self, frame)
+            self._deliver_frame(frame)
+            while (early_frame := self._early_frames.pop(self._delivered_count, None)) is not None:
+                self._early_byte_count -= len(early_frame)
+                self._deliver_frame(early_frame)
+        elif (
+            0 < index - self._delivered_count <= _MAX_EARLY_FRAME_COUNT
+            and self._early_byte_count + len(frame) <= MAX_WRITE_BUFFER_BYTES
+        ):
+            self._early_frames[index] = bytes(frame)
+            self._early_byte_count += len(frame)
+
+    def _deliver_frame(self, frame: memoryview | bytes) -> None:
+        self._delivered_count += 1
+        self._handler.handle_frame(self, frame)
 
 
 class MirrorServer:
