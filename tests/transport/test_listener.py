@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import socket
-import ssl
 import sys
 import time
 from unittest import mock
@@ -12,6 +11,8 @@ import pytest
 
 from choiceledger.operator.http.server import close_surplus_connections
 from choiceledger.transport import listener
+from choiceledger.transport.identity import Role
+from tests.cluster.handshake_flood import create_client_hello
 from tests.transport.test_links import wait_until, with_network
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs several loopback addresses")
@@ -36,7 +37,11 @@ def count_closed(connections):
 
 def set_limits(network, **limits):
     patch = network.enter_context(pytest.MonkeyPatch.context())
-    timeouts = {"HANDSHAKE_TIMEOUT_SECONDS": 600, "QUEUE_TIMEOUT_SECONDS": 600}
+    timeouts = {
+        "HANDSHAKE_TIMEOUT_SECONDS": 600,
+        "QUEUE_TIMEOUT_SECONDS": 600,
+        "DEDICATED_QUEUE_TIMEOUT_SECONDS": 600,
+    }
     for name, value in (timeouts | limits).items():
         patch.setattr(listener, name, value)
 
@@ -123,13 +128,18 @@ def test_surplus_connections_are_the_oldest_of_the_largest_source():
     assert [index for index, each in enumerate(transports) if each.abort.called] == [1, 2]
 
 
-async def start_dedicated_listeners(network, count):
+async def start_dedicated_listeners(network, count, lagging_index=None):
     [shared] = await listener.bind_sockets("127.0.0.1:0")
-    arguments = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), asyncio.Protocol
+    credentials = network.factory.issue_credentials(Role.RELAY, "relay-1")
+    arguments = credentials.create_server_context(), asyncio.Protocol
     with shared:
         servers = [
             listener.TlsListener(
-                [shared.dup()], *arguments, listener.DedicatedProcess(index, count)
+                [shared.dup()],
+                *arguments,
+                listener.DedicatedProcess(
+                    index, count, mock.Mock(return_value=index == lagging_index)
+                ),
             )
             for index in range(count)
         ]
@@ -140,7 +150,7 @@ async def start_dedicated_listeners(network, count):
 
 @with_network
 async def test_dedicated_listener_needs_no_interval_and_does_not_spin_at_the_limit(network):
-    set_limits(network, HANDSHAKE_INTERVAL_SECONDS=600, MAX_HANDSHAKE_COUNT_PER_SOURCE=5)
+    set_limits(network, HANDSHAKE_INTERVAL_SECONDS=600, MAX_HANDSHAKE_COUNT_PER_SOURCE=20)
     [server] = await start_dedicated_listeners(network, 1)
     open_silent_connections(network, server, ["127.0.0.2"] * 30)
     await wait_until(lambda: (len(server._handshakes), server._queued_count) == (20, 10))
@@ -148,6 +158,43 @@ async def test_dedicated_listener_needs_no_interval_and_does_not_spin_at_the_lim
     timer = server._timer
     await asyncio.sleep(0.05)
     assert server._timer is timer
+
+
+@with_network
+async def test_slow_and_silent_clients_do_not_block_another_of_their_address(network):
+    set_limits(network, QUEUE_TIMEOUT_SECONDS=0)
+    [server] = await start_dedicated_listeners(network, 1)
+    hello = create_client_hello()
+    connections = open_silent_connections(network, server, ["127.0.0.1"] * 300)
+    for connection in connections[::2]:
+        connection.sendall(hello)
+    context = network.node.create_client_context(check_hostname=False)
+    connecting = asyncio.create_task(asyncio.open_connection("127.0.0.1", server.port, ssl=context))
+    await wait_until(connecting.done)
+    connecting.result()[1].close()
+    assert count_closed(connections) == 0
+
+
+@with_network
+async def test_abandoned_connections_get_no_handshake(network):
+    [server] = await start_dedicated_listeners(network, 1)
+    server._create_protocol = mock.Mock(side_effect=asyncio.Protocol)
+    for connection in open_silent_connections(network, server, ["127.0.0.2"] * 10)[:-1]:
+        connection.sendall(create_client_hello())
+        connection.close()
+    await wait_until(lambda: server._create_protocol.called and not server._queued_count)
+    assert server._create_protocol.call_count == 1
+
+
+@with_network
+async def test_lagging_process_accepts_only_what_the_other_leaves(network):
+    set_limits(network, time=mock.Mock(**{"monotonic.return_value": 0}))
+    lagging, current = await start_dedicated_listeners(network, 2, lagging_index=0)
+    open_silent_connections(network, current, ["127.0.0.2"] * 5)
+    await wait_until(lambda: len(current._handshakes) == 5)
+    current.close()
+    open_silent_connections(network, lagging, ["127.0.0.2"])
+    await wait_until(lambda: len(lagging._handshakes) == 1)
 
 
 @with_network

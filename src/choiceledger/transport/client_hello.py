@@ -1,4 +1,4 @@
-"""Reads the server name of a TLS connection before its handshake starts.
+"""Inspects the ClientHello of a TLS connection before its handshake starts.
 
 Replacing the context in `sni_callback` changes the server's certificate but not its verify mode,
 so a host name that must not ask for a client certificate needs its own context from the start.
@@ -8,6 +8,7 @@ import asyncio
 import socket
 import ssl
 
+_HEADER_BYTES = 5
 _MAX_HELLO_BYTES = 32 * 1024
 # Peeked bytes keep the socket readable, so the rest of a partial ClientHello is polled for.
 _POLL_INTERVAL_SECONDS = 0.02
@@ -38,6 +39,16 @@ class ServerNameReader:
     def _record_name(self, _connection: object, server_name: str | None, _context: object) -> int:
         self._server_name = server_name
         return ssl.ALERT_DESCRIPTION_HANDSHAKE_FAILURE
+
+
+def has_first_record(connection: socket.socket) -> bool:
+    """Return whether the first TLS record, which holds the ClientHello, has arrived whole."""
+    try:
+        content = connection.recv(_MAX_HELLO_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    except OSError:
+        return False
+    # The header ends with the record's length in two bytes (RFC 8446, section 5.1).
+    return len(content) >= _HEADER_BYTES + int.from_bytes(content[:_HEADER_BYTES][-2:])
 
 
 async def _wait_until_readable(connection: socket.socket) -> None:

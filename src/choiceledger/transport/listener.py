@@ -9,7 +9,10 @@ source. It starts one handshake per interval, taking the sources in round-robin 
 connection that has waited for QUEUE_TIMEOUT_SECONDS is closed, so that its client tries elsewhere.
 
 A process that does nothing but serve its clients needs no interval. Its listener starts a few
-handshakes in every loop iteration, so they take the CPU time that open connections leave.
+handshakes in every loop iteration, so they take the CPU time that open connections leave. Many of
+its clients may share one address, so a burst is queued for as long as a client waits, and clients
+that are slow to finish their handshakes do not block the others of their source.
+
 Several such processes can share the sockets. They take turns at accepting, because the kernel wakes
 them in a fixed order, and the first would otherwise get most connections.
 """
@@ -19,6 +22,7 @@ import collections
 import contextlib
 import errno
 import ipaddress
+import select
 import socket
 import ssl
 import time
@@ -26,22 +30,24 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from choiceledger.transport.addresses import AddressError, parse_address
-from choiceledger.transport.client_hello import ServerNameReader
+from choiceledger.transport.client_hello import ServerNameReader, has_first_record
 
 HANDSHAKE_INTERVAL_SECONDS = 0.005
 # When other work delays the timer, one handshake starts for each such interval that has elapsed.
 # It is over twice the cost of a handshake, so that a batch does not make the next one larger.
 BUSY_HANDSHAKE_INTERVAL_SECONDS = 0.01
 MAX_HANDSHAKE_BATCH_SIZE = 16
-# Together with the operator's COMMAND_TIMEOUT_MS, this is below a revocation's deadline of 10 s.
 QUEUE_TIMEOUT_SECONDS = 1.5
 MAX_QUEUED_CONNECTION_COUNT = 1024
 # Unfinished handshakes can all resume in one loop iteration, so this bounds the longest stall.
 MAX_HANDSHAKE_COUNT = 128
 MAX_HANDSHAKE_COUNT_PER_SOURCE = 32
-# At those limits, connections from an address with slow clients would expire in the queue of an
-# idle process.
-DEDICATED_CAPACITY_FACTOR = 4
+# A dedicated process raises both limits for connections whose ClientHello has arrived. Their
+# key exchange, which is most of the cost, is not left for later.
+DEDICATED_CAPACITY_FACTOR = 16
+DEDICATED_QUEUE_FACTOR = 4
+# A revocation's deadline. A client that gives up earlier leaves the queue without a handshake.
+DEDICATED_QUEUE_TIMEOUT_SECONDS = 10.0
 DEDICATED_BATCH_SIZE = 3
 # Long enough for a busy relay that all of its nodes dial at once.
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
@@ -49,9 +55,12 @@ SHUTDOWN_TIMEOUT_SECONDS = 1.0
 # Outside its turn, a process accepts after a delay, in case the other is busy or stalled.
 ACCEPT_TURN_SECONDS = 0.001
 ACCEPT_DELAY_SECONDS = 0.002
+# A lagging process accepts only what the others leave for this long.
+LAGGING_ACCEPT_DELAY_SECONDS = 0.25
 
 _LISTEN_BACKLOG = 4096
 _ACCEPT_BATCH_SIZE = 256
+_SCAN_BATCH_SIZE = 16
 _ACCEPT_RETRY_SECONDS = 0.1
 _RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
 
@@ -64,16 +73,26 @@ def get_source(host: str) -> str:
     return ipaddress.IPv6Address(host).packed[:8].hex() if ":" in host else host
 
 
+def _is_abandoned(connection: socket.socket) -> bool:
+    """Return whether the client has closed connection. Outside Linux, only a reset shows."""
+    poller = select.poll()
+    poller.register(connection, getattr(select, "POLLRDHUP", 0))
+    return bool(poller.poll(0))
+
+
 class DedicatedProcess(NamedTuple):
     """One of the processes that only serve the clients of the same sockets."""
 
     process_index: int
     process_count: int
+    is_lagging: Callable[[], bool] = lambda: False
 
-    def has_turn(self) -> bool:
+    def get_accept_delay_seconds(self) -> float:
         """All processes of a machine read the same monotonic clock."""
+        if self.process_count > 1 and self.is_lagging():
+            return LAGGING_ACCEPT_DELAY_SECONDS
         turn_index = int(time.monotonic() / ACCEPT_TURN_SECONDS)
-        return turn_index % self.process_count == self.process_index
+        return 0 if turn_index % self.process_count == self.process_index else ACCEPT_DELAY_SECONDS
 
 
 class _QueuedConnection(NamedTuple):
@@ -93,6 +112,10 @@ class TlsListener:
     ) -> None:
         self._dedicated_process = dedicated_process
         self._capacity_factor = DEDICATED_CAPACITY_FACTOR if dedicated_process else 1
+        self._queue_factor = DEDICATED_QUEUE_FACTOR if dedicated_process else 1
+        self._queue_timeout_seconds = (
+            DEDICATED_QUEUE_TIMEOUT_SECONDS if dedicated_process else QUEUE_TIMEOUT_SECONDS
+        )
         self.sockets = tuple(sockets)
         self._context = context
         self._name_reader = ServerNameReader()
@@ -128,11 +151,12 @@ class TlsListener:
             self._loop.add_reader(listening_socket, self._accept_in_turn, listening_socket)
 
     def _accept_in_turn(self, listening_socket: socket.socket) -> None:
-        if self._dedicated_process is None or self._dedicated_process.has_turn():
-            self._accept_connections(listening_socket)
-        else:
+        process = self._dedicated_process
+        if process and (delay_seconds := process.get_accept_delay_seconds()):
             self._loop.remove_reader(listening_socket)
-            self._loop.call_later(ACCEPT_DELAY_SECONDS, self._resume_accepting, listening_socket)
+            self._loop.call_later(delay_seconds, self._resume_accepting, listening_socket)
+        else:
+            self._accept_connections(listening_socket)
 
     def _resume_accepting(self, listening_socket: socket.socket) -> None:
         self._start_accepting(listening_socket)
@@ -155,13 +179,13 @@ class TlsListener:
             self._serve_queues(self._loop.time())
 
     def _queue_connection(self, source: str, connection: socket.socket) -> None:
-        if self._queued_count >= MAX_QUEUED_CONNECTION_COUNT:
+        if self._queued_count >= self._queue_factor * MAX_QUEUED_CONNECTION_COUNT:
             if len(self._queues.get(source, ())) * len(self._queues) >= self._queued_count:
                 connection.close()  # This source has at least an equal share of the queue.
                 return
             longest_source = max(self._queues, key=lambda each: len(self._queues[each]))
             self._take_connection(longest_source).close()
-        queued = _QueuedConnection(connection, self._loop.time() + QUEUE_TIMEOUT_SECONDS)
+        queued = _QueuedConnection(connection, self._loop.time() + self._queue_timeout_seconds)
         self._queues.setdefault(source, collections.deque()).append(queued)
         self._queued_count += 1
 
@@ -196,19 +220,36 @@ class TlsListener:
     def _start_next_handshake(self) -> bool:
         """Return False if no source may start one."""
         counts = collections.Counter(self._handshakes.values())
-        source_limit = self._capacity_factor * MAX_HANDSHAKE_COUNT_PER_SOURCE
-        sources = (each for each in self._queues if counts[each] < source_limit)
+        sources = (each for each in self._queues if self._select_connection(each, counts[each]))
         if (source := next(sources, None)) is None:
             return False
+        connection = self._take_connection(source)
+        if _is_abandoned(connection):
+            connection.close()
+            return True
         if len(self._handshakes) >= self._capacity_factor * MAX_HANDSHAKE_COUNT:
             # Waiting for a timeout instead would let silent connections block all others.
             oldest_task = next(iter(self._handshakes))
             del self._handshakes[oldest_task]
             oldest_task.cancel()
-        task = self._loop.create_task(self._perform_handshake(self._take_connection(source)))
+        task = self._loop.create_task(self._perform_handshake(connection))
         self._handshakes[task] = source
         task.add_done_callback(lambda _: self._handshakes.pop(task, None))
         return True
+
+    def _select_connection(self, source: str, handshake_count: int) -> bool:
+        """Rotate the queue of source to a connection that may start, or return False."""
+        if handshake_count < MAX_HANDSHAKE_COUNT_PER_SOURCE:
+            return True
+        # A source may take half of a dedicated process's capacity.
+        source_limit = self._capacity_factor * MAX_HANDSHAKE_COUNT // 2
+        if self._dedicated_process and handshake_count < source_limit:
+            queue = self._queues[source]
+            for _ in range(min(len(queue), _SCAN_BATCH_SIZE)):
+                if has_first_record(queue[0].connection):
+                    return True
+                queue.rotate(-1)
+        return False
 
     async def _select_context(self, connection: socket.socket) -> ssl.SSLContext:
         if isinstance(self._context, ssl.SSLContext):

@@ -87,7 +87,7 @@ async def serve_http(service: HttpService, settings: HttpSettings) -> None:
     else:
         calls = [(PROBE_INTERVAL_SECONDS, monitor.probe_readiness)]
     sockets = [socket.socket(fileno=descriptor) for descriptor in settings.descriptors]
-    process = DedicatedProcess(settings.process_index, settings.process_count)
+    process = DedicatedProcess(settings.process_index, settings.process_count, service.is_lagging)
     listener = TlsListener(sockets, context, create_protocol, process)
     try:
         with contextlib.closing(listener):

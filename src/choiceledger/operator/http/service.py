@@ -37,6 +37,7 @@ from choiceledger.transport.identity import Role
 
 # The consensus process's own timeouts expire first, because its answer is more specific.
 _TIMEOUT_MARGIN_MS = 250
+_LAG_ENTRY_COUNT = 256
 
 _Result = TypeVar("_Result")
 
@@ -74,6 +75,10 @@ class HttpService:
     @property
     def state(self) -> LedgerState:
         return self._replica.state
+
+    def is_lagging(self) -> bool:
+        """Return whether a request would wait for a replay, and not just for the latest entries."""
+        return self._replica.position.applied_index - self.state.applied_index > _LAG_ENTRY_COUNT
 
     async def confirm_read(self) -> None:
         """Wait until state includes everything that was committed before this call."""
