@@ -36,7 +36,7 @@ def read_histories(cluster, operator_name):
 
 
 def wait_for_histories(cluster, operator_name):
-    """Each HTTP process replays the log by itself, so one may refuse after another has answered."""
+    """Read from an operator that is restarting itself, once it answers."""
 
     def try_read():
         with contextlib.suppress(UnavailableError):
@@ -65,14 +65,14 @@ def test_ended_jobs_read_the_same_after_a_transfer_a_restart_damage_and_a_replay
         assert (
             f"snapshot of {source_name} ended: complete" in cluster.get_log_path(name).read_text()
         )
-        expected = wait_for_histories(cluster, source_name)
+        expected = read_histories(cluster, source_name)
         studies = [study for studies in expected[0] for study in studies]
         assert {study.refused_index is None for study in studies} == {True, False}
-        assert wait_for_histories(cluster, name) == expected
+        assert read_histories(cluster, name) == expected
 
         operators.kill_operator(source_name)
         operators.measure_start("restart", source_name)
-        assert wait_for_histories(cluster, source_name) == expected
+        assert read_histories(cluster, source_name) == expected
         assert "Ignoring" not in cluster.get_log_path(source_name).read_text()
 
         with sqlite3.connect(cluster.get_data_directory(name) / ARCHIVE_FILE_NAME) as connection:
@@ -92,4 +92,4 @@ def test_ended_jobs_read_the_same_after_a_transfer_a_restart_damage_and_a_replay
             for path in operators.kill_operator(each).glob("*.cache*"):
                 path.unlink()
         operators.measure_start("replay", name, source_name)
-        assert wait_for_histories(cluster, name) == expected
+        assert read_histories(cluster, name) == expected

@@ -1,13 +1,16 @@
 """Revocations must succeed while an operator is saturated with other requests."""
 
 import asyncio
-import contextlib
+import base64
 import functools
+import json
 import sys
+import uuid
 from collections import Counter
 
 import aiohttp
 import pytest
+from nacl.signing import SigningKey
 
 from choiceledger.node.importer import import_diaries
 from choiceledger.node.residents import ResidentRow
@@ -20,6 +23,7 @@ from tests.cluster.population import PURPOSE, RESIDENT_COUNT
 READER_COUNT = 128
 NEW_RESIDENT_COUNT = 40_000
 MIN_REVOCATION_COUNT = 50
+BURST_READ_COUNT = 600
 
 
 async def run_during_read_flood(cluster, url, function):
@@ -32,11 +36,9 @@ async def run_during_read_flood(cluster, url, function):
 
         async def read_repeatedly():
             while not work.done():
-                # An operator closes a connection that has waited 1.5 s for its handshake.
-                with contextlib.suppress(aiohttp.ClientConnectorError):
-                    async with http.get(url) as response:
-                        await response.read()
-                        status_counts[response.status] += 1
+                async with http.get(url) as response:
+                    await response.read()
+                    status_counts[response.status] += 1
 
         await asyncio.gather(work, *(read_repeatedly() for _ in range(READER_COUNT)))
     return status_counts
@@ -67,6 +69,44 @@ def test_floods_of_reads_and_enrolments_do_not_fail_revocations(start_cluster):
     )
     assert status_counts[200] >= READER_COUNT
     assert commit_indices == sorted(set(commit_indices))
+
+
+def sign_revocation(cluster, resident_id):
+    key = SigningKey(derive_resident_seed(cluster.layout.resident_secret, resident_id))
+    signed = key.sign(json.dumps({"action": "revoke", "request_id": uuid.uuid4().hex}).encode())
+    fields = {
+        "public_key": bytes(key.verify_key),
+        "message": signed.message,
+        "signature": signed.signature,
+    }
+    return {name: base64.b64encode(value).decode() for name, value in fields.items()}
+
+
+def test_burst_from_one_address_gets_no_connection_error(shared_cluster):
+    """Every request opens its own connection to one operator, and none is repeated."""
+    layout = shared_cluster.layout
+    url = f"https://{layout.processes[shared_cluster.wait_for_leader()].address}/v1"
+    context = Credentials.load(
+        layout.get_credentials_directory("researcher")
+    ).create_client_context()
+    requests = [("GET", "jobs/unknown", None)] * BURST_READ_COUNT + [
+        ("POST", "resident/revoke", sign_revocation(shared_cluster, f"r{index}"))
+        for index in range(10)
+    ]
+
+    async def send_request(http, method, path, document):
+        async with http.request(method, f"{url}/{path}", json=document) as response:
+            return response.status
+
+    async def send_burst():
+        connector = aiohttp.TCPConnector(ssl=context, limit=0, force_close=True)
+        async with (
+            asyncio.timeout(TIMEOUT_SECONDS),
+            aiohttp.ClientSession(connector=connector) as http,
+        ):
+            return await asyncio.gather(*(send_request(http, *request) for request in requests))
+
+    assert Counter(asyncio.run(send_burst())) == {404: BURST_READ_COUNT, 200: 10}
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs several loopback addresses")

@@ -26,6 +26,8 @@ class Request:
     revocation_id: str | None = None
     job_count: int | None = None
     earlier_job_count: int | None = None
+    # The part of end - start in which the sender's own event loop lagged. No check subtracts it.
+    recorder_lag_seconds: float = 0.0
 
     @property
     def is_answered(self) -> bool:
@@ -52,7 +54,7 @@ class History:
     def load(cls, directory: Path) -> Self:
         header, requests, stop_time, lags = {}, [], float("inf"), [0.0]
         for path in directory.glob("requests*.jsonl"):
-            bodies = []
+            bodies, lag_intervals, first_index = [], [], len(requests)
             for line in _read_lines(path):
                 match line:
                     case {"kind": "header", "format_version": 1}:
@@ -65,8 +67,13 @@ class History:
                         stop_time = line["time"]
                     case {"kind": "lag"}:
                         lags.append(line["seconds"])
+                        lag_intervals.append((line["start"], line["start"] + line["seconds"]))
                     case _:
                         requests.append(Request(body=bodies[line.pop("body_id")], **line))
+            lag_intervals.sort()
+            for request in requests[first_index:]:
+                if request.kind == "revoke":
+                    request.recorder_lag_seconds = _measure_overlap(request, lag_intervals)
         faults_path = directory / "faults.jsonl"
         return cls(
             header["ledger_id"],
@@ -100,6 +107,15 @@ class Violations(collections.defaultdict[str, list[str]]):
         if not condition:
             self[code].append(message)
         return bool(condition)
+
+
+def _measure_overlap(request: Request, intervals: list[tuple[float, float]]) -> float:
+    """Return the seconds of request that lie in the union of the sorted intervals."""
+    total_seconds, position = 0.0, request.start
+    for start, end in intervals:
+        total_seconds += max(0, min(end, request.end) - max(start, position))
+        position = max(position, end)
+    return total_seconds
 
 
 def _read_lines(path: Path) -> list[dict[str, Any]]:

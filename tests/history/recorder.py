@@ -21,10 +21,6 @@ from tests.history.export import decode_payload, write_export
 from tests.history.residents import run_residents
 from tests.history.session import EMPTY_FILTER_JOB_NAME, OK, Response, Session
 
-# P3 does not cover a flood of connections from the residents' own address, which is 127.0.0.1.
-_RESEARCHER_SOURCE = "127.0.0.2"
-# Without a limit, each delayed read opens a connection whose handshake delays further reads.
-_RESEARCHER_CONNECTION_LIMIT = 100
 _RECOVERY_TIMEOUT_SECONDS = 120.0
 _RETRY_DELAY_SECONDS = 0.25
 _ACTIVE_STATES = ("running", "paused")
@@ -64,10 +60,7 @@ async def record_history(
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     output_directory.mkdir(parents=True, exist_ok=True)
     clock_offset = time.time() - time.monotonic()
-    log_path = output_directory / "requests.jsonl"
-    async with Session(
-        config_path, log_path, clock_offset, _RESEARCHER_SOURCE, _RESEARCHER_CONNECTION_LIMIT
-    ) as session:
+    async with Session(config_path, output_directory / "requests.jsonl", clock_offset) as session:
         session.write_line(
             kind="header",
             format_version=1,

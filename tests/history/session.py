@@ -21,7 +21,6 @@ from msgspec import msgpack
 # Above the 10 s of P3, so that a late answer is recorded as late.
 REQUEST_TIMEOUT_SECONDS = 13.0
 _LOGGED_LAG_SECONDS = 0.1
-_LOOPBACK_HOST = "127.0.0.1"
 OK, NOT_SENT, NO_ANSWER = "ok", "not_sent", "no_answer"
 EMPTY_FILTER_JOB_NAME = "empty filter"
 
@@ -37,19 +36,8 @@ class Response:
 class Session(contextlib.AsyncExitStack):
     """The log has one JSON line per request, and one per distinct response body."""
 
-    def __init__(
-        self,
-        config_path: Path,
-        log_path: Path,
-        clock_offset: float,
-        loopback_source: str = _LOOPBACK_HOST,
-        connection_limit: int = 0,
-    ) -> None:
-        """clock_offset converts the machine's monotonic clock to Unix time.
-
-        For a local cluster only, loopback_source is the connections' source address, and
-        connection_limit applies to each role and operator, unless it is 0.
-        """
+    def __init__(self, config_path: Path, log_path: Path, clock_offset: float) -> None:
+        """clock_offset converts the machine's monotonic clock to Unix time."""
         super().__init__()
         config = tomllib.loads(config_path.read_text())
         self.resident_secret = bytes.fromhex(config["resident_secret"])
@@ -60,9 +48,6 @@ class Session(contextlib.AsyncExitStack):
         profile = json.loads((self._directories["auditor"] / "consortium.json").read_text())
         self.ledger_id = profile["genesis_hash"]
         self.addresses = {name: address for name, _, address in profile["operators"]}
-        is_local = all(each.startswith(f"{_LOOPBACK_HOST}:") for each in self.addresses.values())
-        self._source_address = (loopback_source, 0) if is_local else None
-        self._connection_limit = connection_limit if is_local else 0
         self._log = self.enter_context(log_path.open("x", buffering=1))
         self._body_ids: dict[str, int] = {}
         self.clock_offset = clock_offset
@@ -94,7 +79,7 @@ class Session(contextlib.AsyncExitStack):
         async with asyncio.TaskGroup() as requests:
             while not stop_event.is_set():
                 if (lag_seconds := self.read_clock() - due_time) > _LOGGED_LAG_SECONDS:
-                    self.write_line(kind="lag", seconds=lag_seconds)
+                    self.write_line(kind="lag", start=due_time, seconds=lag_seconds)
                 while self.read_clock() >= due_time:
                     due_time += interval_seconds
                     for _ in range(count):
@@ -160,13 +145,7 @@ class Session(contextlib.AsyncExitStack):
         if role:
             context.load_cert_chain(self._directories[role] / "identity.pem")
         client = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(
-                ssl=context,
-                limit=0,
-                limit_per_host=self._connection_limit,
-                force_close=force_close,
-                local_addr=self._source_address,
-            ),
+            connector=aiohttp.TCPConnector(ssl=context, limit=0, force_close=force_close),
             timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_SECONDS),
         )
         self.push_async_callback(client.close)

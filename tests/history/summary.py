@@ -49,6 +49,9 @@ def summarize_history(history: History, replay: Replay) -> dict[str, Any]:
         "trajectory_sha256": hashlib.sha256(trajectory).hexdigest(),
         "step_seconds": _summarize_durations(step_seconds),
         "revocation_seconds": _summarize_durations([s for s in answer_seconds if s is not None]),
+        "recorder_lag_seconds_per_revocation": _summarize_durations(
+            [request.recorder_lag_seconds for request in history.select_requests("revoke")]
+        ),
         "revocations_without_any_operator": answer_seconds.count(None),
         "failovers": _measure_failovers(history),
     }
