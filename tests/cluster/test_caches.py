@@ -36,7 +36,7 @@ def read_histories(cluster, operator_name):
 
 
 def wait_for_histories(cluster, operator_name):
-    """Read from an operator that is restarting itself, once it answers."""
+    """Read from an operator that is still starting, once it answers."""
 
     def try_read():
         with contextlib.suppress(UnavailableError):
@@ -65,7 +65,8 @@ def test_ended_jobs_read_the_same_after_a_transfer_a_restart_damage_and_a_replay
         assert (
             f"snapshot of {source_name} ended: complete" in cluster.get_log_path(name).read_text()
         )
-        expected = read_histories(cluster, source_name)
+        expected = wait_for_histories(cluster, source_name)
+        assert read_histories(cluster, source_name) == expected
         studies = [study for studies in expected[0] for study in studies]
         assert {study.refused_index is None for study in studies} == {True, False}
         assert read_histories(cluster, name) == expected

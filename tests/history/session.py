@@ -18,7 +18,8 @@ from typing import Any
 import aiohttp
 from msgspec import msgpack
 
-# Above the 10 s of P3, so that a late answer is recorded as late.
+# Above the 10 s of P3, so that a late answer is recorded as late. The recorder's own lag does not
+# count: dropping connections for it would cause more handshakes, and so more lag, without end.
 REQUEST_TIMEOUT_SECONDS = 13.0
 _LOGGED_LAG_SECONDS = 0.1
 OK, NOT_SENT, NO_ANSWER = "ok", "not_sent", "no_answer"
@@ -57,6 +58,21 @@ class Session(contextlib.AsyncExitStack):
             # A new connection each time tells a request that was not sent from one that was lost.
             "revoker": self._create_client(None, force_close=True),
         }
+        self._timeouts: set[asyncio.Timeout] = set()
+        self._measure_lag(self.read_clock())
+        self.callback(lambda: self._lag_timer.cancel())
+
+    def _measure_lag(self, due_time: float) -> None:
+        """Lag of this event loop inflates every recorded latency, so it is logged too."""
+        now, interval_seconds = self.read_clock(), _LOGGED_LAG_SECONDS / 2
+        if (lag_seconds := now - due_time) > _LOGGED_LAG_SECONDS:
+            self.write_line(kind="lag", start=due_time, seconds=lag_seconds)
+            for timeout in self._timeouts:
+                if not timeout.expired():
+                    timeout.reschedule(timeout.when() + lag_seconds)
+        self._lag_timer = asyncio.get_running_loop().call_later(
+            interval_seconds, self._measure_lag, now + interval_seconds
+        )
 
     def read_clock(self) -> float:
         return time.monotonic() + self.clock_offset
@@ -71,15 +87,10 @@ class Session(contextlib.AsyncExitStack):
         count: int,
         stop_event: asyncio.Event,
     ) -> None:
-        """Start count requests per interval, however slowly they are answered.
-
-        Lag of this event loop inflates every recorded latency, so it is logged too.
-        """
+        """Start count requests per interval, however slowly they are answered."""
         due_time = self.read_clock()
         async with asyncio.TaskGroup() as requests:
             while not stop_event.is_set():
-                if (lag_seconds := self.read_clock() - due_time) > _LOGGED_LAG_SECONDS:
-                    self.write_line(kind="lag", start=due_time, seconds=lag_seconds)
                 while self.read_clock() >= due_time:
                     due_time += interval_seconds
                     for _ in range(count):
@@ -137,8 +148,13 @@ class Session(contextlib.AsyncExitStack):
 
     async def _fetch(self, role: str, operator: str, path: str, document: Any) -> tuple[int, bytes]:
         method, url = "POST" if document else "GET", f"https://{self.addresses[operator]}{path}"
-        async with self._clients[role].request(method, url, json=document) as response:
-            return response.status, await response.read()
+        async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS) as timeout:
+            self._timeouts.add(timeout)
+            try:
+                async with self._clients[role].request(method, url, json=document) as response:
+                    return response.status, await response.read()
+            finally:
+                self._timeouts.remove(timeout)
 
     def _create_client(self, role: str | None, force_close: bool = False) -> aiohttp.ClientSession:
         context = ssl.create_default_context(cafile=self._directories["auditor"] / "authority.pem")
@@ -146,7 +162,7 @@ class Session(contextlib.AsyncExitStack):
             context.load_cert_chain(self._directories[role] / "identity.pem")
         client = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=context, limit=0, force_close=force_close),
-            timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_SECONDS),
+            timeout=aiohttp.ClientTimeout(),
         )
         self.push_async_callback(client.close)
         return client
