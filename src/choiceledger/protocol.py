@@ -12,18 +12,28 @@ A field is added at the end of a message, with a default. An earlier release ign
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from choiceledger.consensus.entries import Member
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.ledger.checkpoints import Checkpoint
-from choiceledger.ledger.entries import NodeRegistered, NodeSigned
+from choiceledger.ledger.entries import (
+    NodeRegistered,
+    NodeSigned,
+    QueryOpened,
+    decode_entry,
+    encode_entry,
+)
 from choiceledger.ledger.outcomes import Outcome
 from choiceledger.privacy.word_packing import UNPACKED_FORMAT, WordFormat
+from choiceledger.queries.candidate_packing import pack_candidates, unpack_candidates
 
 # A node answers queries only if it, its relay and the leader have the same version. It advances
 # whenever an earlier release's node would reject or misread a job or a query.
 QUERY_VERSION = 3
 HEARTBEAT_INTERVAL_MS = 500
+# A shorter query fits into one TCP segment as it is.
+_MAX_UNPACKED_PAYLOAD_BYTES = 1000
 PRESENCE_INTERVAL_MS = 5000
 # By default, no job proceeds while a larger share of the residents is unreachable.
 _OUTAGE_SHARE = 0.1
@@ -112,6 +122,7 @@ class RelayStatus(WireMessage, frozen=True):
         outdated_nodes: the connected nodes whose query_version is below the leader's.
         stragglers: by job identifier, the nodes that the job's queries do not wait for.
         lagging_nodes: the nodes that an open query has been waiting for unusually long.
+        has_regained_nodes: whether every node that was ready in an earlier view is ready or silent.
     """
 
     view_id: bytes
@@ -121,6 +132,7 @@ class RelayStatus(WireMessage, frozen=True):
     outdated_nodes: tuple[str, ...] = ()
     stragglers: dict[str, tuple[str, ...]] = {}
     lagging_nodes: tuple[str, ...] = ()
+    has_regained_nodes: bool = False
 
 
 class SyncRequest(WireMessage, frozen=True):
@@ -183,7 +195,7 @@ class RelayedSyncRequest(WireMessage, frozen=True):
 
 
 class CommittedQuery(msgspec.Struct, frozen=True, array_like=True):
-    """A committed QueryOpened entry and its JobSubmitted entry, which relays do not decode.
+    """A committed QueryOpened entry and its JobSubmitted entry.
 
     job_payload is empty for a node that holds the entry with job_hash. open_predecessor_index is
     that of the job's oldest open query if it precedes this one, and otherwise 0. Answers and
@@ -204,6 +216,16 @@ class CommittedQuery(msgspec.Struct, frozen=True, array_like=True):
         """The job's queries below this index need no more answers."""
         return self.open_predecessor_index or self.index
 
+    def split_candidates(self) -> tuple["CommittedQuery", bytes]:
+        """Return the query and the packed_candidates of a NodeQuery."""
+        if len(self.payload) > _MAX_UNPACKED_PAYLOAD_BYTES:
+            entry = decode_entry(self.payload)
+            assert isinstance(entry, QueryOpened)
+            if entry.plan.candidates:
+                payload = encode_entry(replace(entry, plan=replace(entry.plan, candidates=b"")))
+                return replace(self, payload=payload), pack_candidates(entry.plan.get_candidates())
+        return self, b""
+
 
 class QueryBatch(WireMessage, frozen=True):
     """A query for one relay's nodes, each given as (name, session index, eligibility bytes).
@@ -222,9 +244,20 @@ class QueryBatch(WireMessage, frozen=True):
 
 
 class NodeQuery(WireMessage, frozen=True):
+    """packed_candidates, unless it is empty, replaces the candidates in the query's payload."""
+
     query: CommittedQuery
     session_index: int
     eligibility: bytes
+    packed_candidates: bytes = b""
+
+    def decode_entry(self) -> QueryOpened:
+        entry = decode_entry(self.query.payload)
+        assert isinstance(entry, QueryOpened)
+        if not self.packed_candidates:
+            return entry
+        candidates = unpack_candidates(self.packed_candidates, entry.plan.parameter_count)
+        return replace(entry, plan=replace(entry.plan, candidates=candidates))
 
 
 class NodeAnswer(WireMessage, frozen=True):

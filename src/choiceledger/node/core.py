@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.cohorts import compute_cohort_checksum
-from choiceledger.ledger.entries import QueryOpened, decode_entry
+from choiceledger.ledger.entries import QueryOpened
 from choiceledger.node.presence import PresenceHistory, PresenceRecord
 from choiceledger.node.scoring import ScoringTask
 from choiceledger.node.store import StoreSnapshot
@@ -193,8 +193,7 @@ class NodeCore:
 
     def _accept_query(self, message: NodeQuery) -> None:
         committed, readiness = message.query, self.sync.readiness
-        entry = decode_entry(committed.payload)
-        assert isinstance(entry, QueryOpened)
+        entry = message.decode_entry()
         queries = self._queries.get(entry.job_id, {})
         if (known := queries.get(committed.index)) and _is_same_query(known.message, message):
             if known.answer:

@@ -95,7 +95,14 @@ class Fleet:
             50 * ready_count >= 49 * self._ledger.state.registry.counted_node_count
             or (ready_count > 0 and now_ms >= self.arrival_ms + _ARRIVAL_PAUSE_MS)
             or now_ms >= self.view_started_ms + _MAX_ARRIVAL_WAIT_MS
+            or (ready_count > 0 and self._has_regained_nodes())
         )
+
+    def _has_regained_nodes(self) -> bool:
+        """Return whether only nodes that the previous view also lacked are missing."""
+        return self._connected_names - self._ledger.state.revoked_names <= {
+            name for name, relay in self._relays.items() if relay.status.has_regained_nodes
+        }
 
     def is_relay_alive(self, relay_name: str) -> bool:
         return relay_name in self._relays

@@ -51,11 +51,12 @@ class Aggregation:
         self._included = bytearray(len(batch.eligibility))
         self._masked_vectors: list[bytes] = []
         self._answer_size = batch.query.word_format.compute_size(batch.masked_word_count)
+        committed, packed_candidates = batch.query.split_candidates()
         offset = 0
         for position, (name, session_index, size) in enumerate(batch.nodes):
             if sessions.get(name) == session_index < batch.query.index:
                 eligibility = batch.eligibility[offset : offset + size]
-                query = NodeQuery(batch.query, session_index, eligibility)
+                query = NodeQuery(committed, session_index, eligibility, packed_candidates)
                 self.pending[name] = _Part(position, offset, count_residents(eligibility), query)
             offset += size
         self.awaited = dict.fromkeys(name for name in self.pending if name not in stragglers)

@@ -77,6 +77,9 @@ class RelayCore:
         self._nodes: dict[str, _Node] = {}
         self._disconnected_heard_ms: dict[str, float] = {}
         self._view = _NO_VIEW
+        # The nodes that were ready in an earlier view, and have yet to become ready in this one.
+        self._returning_names: set[str] = set()
+        self._has_regained_nodes = False
         self._leader_name: str | None = None
         self._leader_heard_ms = 0.0
         self._status_due_ms = 0.0
@@ -169,8 +172,19 @@ class RelayCore:
                 self._report_progress(aggregation)
         self._sync_window.expire_requests(elapsed_ms)
         self._forward_sync_requests()
+        if self._returning_names:
+            self._update_returning_nodes()
         if elapsed_ms >= self._status_due_ms:
             self._send_status()
+
+    def _update_returning_nodes(self) -> None:
+        self._returning_names = {
+            name
+            for name in self._returning_names & self._nodes.keys()
+            if not self._nodes[name].session_index and not self._is_silent(name)
+        }
+        if not self._returning_names:
+            self._has_regained_nodes, self._status_due_ms = True, 0
 
     def _follow_leader(self, leader_name: str | None, view: View) -> None:
         self._leader_name, self._leader_heard_ms = leader_name, self._clock.elapsed_ms
@@ -179,7 +193,10 @@ class RelayCore:
         if view.view_id != self._view.view_id:
             self._aggregations, self._sync_window, self._status_due_ms = {}, SyncWindow(), 0
             self._oldest_open_indices = {}
-            for node in self._nodes.values():
+            self._has_regained_nodes = False
+            for name, node in self._nodes.items():
+                if node.session_index:
+                    self._returning_names.add(name)
                 node.session_index = 0
         if view.view_id:
             for job_id in self._stragglers.keys() - view.active_job_ids:
@@ -303,6 +320,7 @@ class RelayCore:
             tuple(name for name, node in nodes if node.query_version < self._view.query_version),
             {job_id: (*each.probes,) for job_id, each in self._stragglers.items() if each.probes},
             tuple(name for each in aggregations for name in each.list_lagging_nodes(now_ms)),
+            self._has_regained_nodes,
         )
         self._send_to_leader(status)
 

@@ -1,0 +1,64 @@
+"""Compresses a query's candidates without loss, for the links to nodes. See journal/query-size.md.
+
+Most candidates are probes, which lie on a lattice around candidate 0 or 1. Each is predicted as
+`first + second - origin` from earlier candidates, and stored as the difference between its bit
+pattern and the prediction's. IEEE 754 makes a prediction the same on every machine, provided that
+the candidates are finite, which the ledger requires.
+"""
+
+import zlib
+
+import numpy as np
+from numpy.typing import NDArray
+
+_ORIGIN_COUNT = 2
+_REFERENCE_COUNT = 3
+_VALUE_BYTES = 4
+
+
+def pack_candidates(candidates: NDArray[np.float32]) -> bytes:
+    """candidates has shape (candidate_count, parameter_count), with at most 256 rows."""
+    references = _choose_references(candidates)
+    residuals = candidates.view("<u4") - _predict_bits(candidates, references.T)
+    residuals[0] = candidates[0].view("<u4")
+    byte_planes = residuals.astype("<u4").view(np.uint8).reshape(-1, _VALUE_BYTES).T
+    return zlib.compress(references.tobytes() + byte_planes.tobytes())
+
+
+def unpack_candidates(packed: bytes, parameter_count: int) -> bytes:
+    """Return the candidates as in a QueryPlan."""
+    content = np.frombuffer(zlib.decompress(packed), np.uint8)
+    row_count = len(content) // (_REFERENCE_COUNT + _VALUE_BYTES * parameter_count)
+    references, byte_planes = np.split(content, [_REFERENCE_COUNT * row_count])
+    bits = byte_planes.reshape(_VALUE_BYTES, -1).T.copy().view("<u4").reshape(row_count, -1)
+    candidates = bits.view("<f4")
+    for row, row_references in zip(bits[1:], references.reshape(row_count, -1)[1:], strict=True):
+        row += _predict_bits(candidates, row_references)
+    return candidates.tobytes()
+
+
+def _predict_bits(
+    candidates: NDArray[np.float32], references: NDArray[np.uint8]
+) -> NDArray[np.uint32]:
+    first, second, origin = candidates[references].astype(np.float64)
+    with np.errstate(over="ignore"):
+        bits: NDArray[np.uint32] = (first + (second - origin)).astype("<f4").view("<u4")
+    return bits
+
+
+def _choose_references(candidates: NDArray[np.float32]) -> NDArray[np.uint8]:
+    """Return (first, second, origin) for each row. One projection stands in for a whole row."""
+    offsets = candidates.astype(np.float64) - candidates[0]
+    projections = offsets @ np.cos(np.arange(candidates.shape[1]))
+    predictions = np.subtract.outer(
+        np.add.outer(projections, projections), projections[:_ORIGIN_COUNT]
+    )
+    references = np.zeros((len(candidates), _REFERENCE_COUNT), np.uint8)
+    for index in range(1, len(candidates)):
+        errors = np.abs(predictions[:index, :index, :index] - projections[index])
+        references[index] = np.unravel_index(errors.argmin(), errors.shape)
+    # A row off the lattice matches a projection only by chance, and is closer to candidate 0.
+    first, second, origin = offsets[references.T]
+    distances = np.abs(first + second - origin - offsets).sum(axis=1)
+    references[distances > np.abs(offsets).sum(axis=1)] = 0
+    return references
