@@ -39,12 +39,13 @@ from choiceledger.protocol import (
     View,
 )
 from choiceledger.queries.absence import REPLICATE_COUNT
+from choiceledger.transport.silence import SilenceTimeout
 
 logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_MS = HEARTBEAT_INTERVAL_MS
 # These count ticks, so that a node that was itself paused does not blame its relay.
-_RELAY_TIMEOUT_TICKS = 10
+_MIN_RELAY_TIMEOUT_MS, _MAX_RELAY_TIMEOUT_MS = 3 * TICK_INTERVAL_MS, 10 * TICK_INTERVAL_MS
 _LEADERLESS_TIMEOUT_TICKS = 40
 
 # Given the number of residents in the store, returns which of them are online.
@@ -87,17 +88,21 @@ class NodeCore:
         self._queries: dict[str, dict[int, _Query]] = {}
         self._heartbeat = NodeHeartbeat(b"", 0)
         self._leader_version = QUERY_VERSION
+        self._silence = SilenceTimeout(_MIN_RELAY_TIMEOUT_MS, _MAX_RELAY_TIMEOUT_MS)
         self._silent_tick_count = self._leaderless_tick_count = 0
 
     @property
     def should_change_relay(self) -> bool:
+        """A relay's keepalives are frequent only while a job is active."""
+        timeout_ms = self._silence.timeout_ms if self.active_job_ids else _MAX_RELAY_TIMEOUT_MS
         return (
-            self._silent_tick_count >= _RELAY_TIMEOUT_TICKS
+            self._silent_tick_count * TICK_INTERVAL_MS >= timeout_ms
             or self._leaderless_tick_count >= _LEADERLESS_TIMEOUT_TICKS
         )
 
     def connect_relay(self, now_ms: float) -> None:
         """Start afresh on a new link. Queries that another relay delivered are never answered."""
+        self._silence.timeout_ms = _MAX_RELAY_TIMEOUT_MS
         self._silent_tick_count = self._leaderless_tick_count = 0
         self._queries = {}
         self.sync.set_view(b"", now_ms)
@@ -110,6 +115,8 @@ class NodeCore:
         self._send_heartbeat_if_changed()
 
     def receive(self, message: RelayToNode, now_ms: float) -> None:
+        gap_ms = self._silent_tick_count * TICK_INTERVAL_MS
+        self._silence.record_gap(gap_ms, is_scheduled=not self.active_job_ids)
         self._silent_tick_count = 0
         match message:
             case NodeQuery():

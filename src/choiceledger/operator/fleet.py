@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,9 +18,10 @@ from choiceledger.protocol import (
     RelayStatus,
     View,
 )
+from choiceledger.transport.silence import SilenceTimeout
 
 _VIEW_INTERVAL_MS = 250
-_RELAY_TIMEOUT_MS = 2500
+_MIN_RELAY_TIMEOUT_MS, _MAX_RELAY_TIMEOUT_MS = 1250, 2500
 # In a new view, queries wait while nodes are still arriving, so that cohorts stay large. A node
 # needs two round trips to arrive, so those on the longest links follow the others after a pause.
 _ARRIVAL_PAUSE_MS = 500
@@ -55,6 +56,9 @@ class _Relay:
     status: RelayStatus
     assignment: Assignment | None = None
     revision: tuple[int, int] = (0, 0)
+    silence: SilenceTimeout = field(
+        default_factory=lambda: SilenceTimeout(_MIN_RELAY_TIMEOUT_MS, _MAX_RELAY_TIMEOUT_MS)
+    )
 
 
 class Fleet:
@@ -120,6 +124,7 @@ class Fleet:
             self._assigned_revision = relay.assignment = None
         if _count_stragglers(status) < _count_stragglers(relay.status):
             self.arrival_ms = now_ms
+        relay.silence.record_gap(now_ms - relay.heard_ms)
         relay.heard_ms, relay.status = now_ms, status
         for name, silence_ms in status.unready_nodes:
             self._record_heard_time(name, now_ms - silence_ms)
@@ -135,7 +140,7 @@ class Fleet:
     def tick(self) -> None:
         now_ms = self._ledger.now_ms
         for name, relay in list(self._relays.items()):
-            if now_ms > relay.heard_ms + _RELAY_TIMEOUT_MS:
+            if now_ms > relay.heard_ms + relay.silence.timeout_ms:
                 self.remove_relay(name)
         if now_ms >= self._view_sent_ms + _VIEW_INTERVAL_MS:
             self._broadcast_view()

@@ -39,6 +39,8 @@ NODE_TIMEOUT_MS = 3000
 _LEADER_TIMEOUT_MS = 2500
 _STATUS_INTERVAL_MS = 500
 _KEEPALIVE_INTERVAL_MS = 1500
+# Below a node's tick, so that during a job it notices a frozen relay within three ticks.
+_ACTIVE_KEEPALIVE_INTERVAL_MS = 350
 _MAX_DISCONNECTED_NODE_COUNT = 256
 _NO_VIEW = View(0, b"", ())
 
@@ -158,10 +160,13 @@ class RelayCore:
         elapsed_ms = self._clock.elapsed_ms
         if self._leader_name and elapsed_ms > self._leader_heard_ms + _LEADER_TIMEOUT_MS:
             self._follow_leader(None, _NO_VIEW)
+        # Without a leader, nodes keep the jobs of the last view.
+        is_active = self._view.active_job_ids or not self._leader_name
+        keepalive_ms = _ACTIVE_KEEPALIVE_INTERVAL_MS if is_active else _KEEPALIVE_INTERVAL_MS
         for name, node in self._nodes.items():
             if node.session_index and elapsed_ms > node.heard_ms + NODE_TIMEOUT_MS:
                 self._set_session(name, 0)
-            if elapsed_ms > node.sent_ms + _KEEPALIVE_INTERVAL_MS:
+            if elapsed_ms > node.sent_ms + keepalive_ms:
                 self._send_to_node(name, self._view)
         for aggregation in self._aggregations.values():
             if aggregation.awaited and elapsed_ms >= aggregation.deadline_ms:
