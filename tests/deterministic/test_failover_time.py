@@ -23,6 +23,7 @@ def start_job_beside_frozen_nodes(monkeypatch):
 def kill_leader(system):
     leader = system.find_leader()
     leader.crash()
+    system.run_for(system.network.conditions.latency_ms)  # Its last frames precede the closure.
     system.close_links(leader, system.get_followers(leader))
 
 
