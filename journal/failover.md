@@ -69,3 +69,24 @@ No fault was found in these sequences:
 | A vouch for disks that lack the seal | The vouched epoch is the leader's first entry, and ends the query before the coordinator starts |
 | A node changes relays, imports diaries or restarts between the two leaders | Its session's record of accepted queries, or its new session, makes it decline |
 | A resident revokes between the two leaders | The query started at its index, before the revocation, as with one leader; the 15 s limit is within the job's timeout |
+
+## Waiting for nodes in a new view, and frozen relays
+
+Failover had slowed from 0.3 to 1.1 s to 1.1 to 1.5 s, although elections took 0.3 s. A new leader sent no query until 98% of
+all registered nodes were ready, or none had arrived for 500 ms. So it waited two round trips of the longest links, and with 3%
+of the nodes frozen, the 500 ms as well. Now each relay reports when every node that was ready before is ready or silent, which
+ends the wait. The round trips remain, because a node checks each new leader's ledger against its checkpoint.
+
+A frozen relay cost its nodes' timeout of 5 s. During a job, relays now send keepalives every 350 ms, and a node's timeout is 2.5
+times its link's worst recent gap, from 1.5 to 5 s. The leader's timeout for a relay follows the same rule, from 1.25 to 2.5 s.
+A fixed short timeout was rejected on paper, since lossy links and overloaded machines would keep changing relays. The cost: a
+relay's first stall of over a second loses its nodes and the queries in flight.
+
+Time added to a job in `tests/deterministic/test_failover_time.py` (simulated, 20 ms round trips, one of 7 nodes frozen, one seed).
+The first two rows are the first change alone. These were not measured on separate machines.
+
+| Fault | Before, ms | After, ms |
+|---|---|---|
+| Leader killed | 760 | 260 |
+| Leader cut off | 1,360 | 860 |
+| Relay frozen | 4,720 | 1,220 |

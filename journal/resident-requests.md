@@ -81,3 +81,15 @@ takes 1.5 s from the time allowed for the commit. It was removed. A connection t
 handshake carried no request, so repeating it keeps `refused` true. The wait itself remains: an operator
 cannot tell a revocation from a read before the handshake, so only more handshake capacity shortens it.
 [operator-processes.md](operator-processes.md) continues from here, and `benchmarks.operator_load` has replaced that script.
+
+Reconnecting hid the fault only from our own clients. With the history test's connections unlimited again, on 2 shared cores,
+a revocation had its connection closed and no operator answered it. The HTTPS port now differs in three ways, measured only together:
+
+- A connection waits for up to 10 s, in a queue of 4,096.
+- One whose client has gone gets no handshake, which sheds the backlog after a pause.
+- A source may have 1,024 unfinished handshakes if their ClientHellos have arrived. At 128, one slow client blocked its neighbours.
+
+In the 90 s after the last operator was killed, 1,114 revocation attempts had failed to connect before, and 28 did afterwards (one
+run each; both include the restart of a wiped operator). That second run never ended, for a reason in the recorder: its loop lagged by
+8 to 17 s, so its own 13 s timeout dropped every new connection before it could be reused. Its timeout now leaves out its own lag,
+while the checker's 10 s still includes it.
