@@ -208,6 +208,7 @@ def test_released_noise_covers_the_charge(start_cluster, tmp_path, has_dropouts)
     cluster = start_cluster("--offline-fraction", offline_fraction, population=population)
     # The diaries add at most 900**2 * rho / 2 = 28 to the sum of squares, which is at least 3000.
     options = ["--purpose", PURPOSE, "--epsilon", 0.05, "--proposer", "plain", "--iterations", 300]
+    options += ["--outage-limit", 40, "--outage-tolerance", 40]
     job_id = cluster.run_json("fit", cluster.model_path, *options, "--detach")["job_id"]
     if has_dropouts:
         cluster.wait_for_step(job_id, 1)
