@@ -209,3 +209,17 @@ The larger run is at `3b566f5`, with compiled kernels and files that had just be
 estimates 0.93 standard errors from the generating values (root mean square; the largest is 2.55). Reading, checking and the
 multinomial logit took 86 s, the passes over a sample 11 s, and the three passes over all residents 36, 32 and 65 s. It used 12 of
 the 32 cores on average, and 1.6 times the smaller run's CPU time per trip. Neither was profiled.
+
+## London's lognormal model
+
+It took 135 s of user CPU time, because the standard error of `b_cost.mu` kept changing up to 16,384 draws. I blamed the
+Hessian's noise, but 16 and 64 Hessian draws give the same errors, and lattice points instead of Sobol points changed
+nothing. Holding a wide lognormal coefficient constant as the draws move made the errors stable at the last stage, and
+saved no time. The cause was the ridge: each stage took one Newton step along it, and the error grows along it. Cheap
+passes now iterate to 0.04 standard errors, and the fit ends at 1,024 draws after 25 s of user CPU time. It gives
+-2.887 ± 0.272, where 16,384 draws give -2.929 ± 0.298.
+
+## Capped influence
+
+`capped_fraction` is solved by reweighted Newton steps. With 0.5% capped, it converged on all 14 surveys of the corpus
+and London's three models. Its bound is an order statistic, not an interpolation, so copies of a survey share its estimate.

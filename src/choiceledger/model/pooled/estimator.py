@@ -33,6 +33,9 @@ _TOLERANCE = 0.1
 _MIN_EVALUATION_COUNT = 10_000_000
 # The last Newton step of a stage is taken without evaluating its result, so it may be longer.
 _STAGE_TOLERANCE = 0.5
+# Passes of fewer trip-draws follow a curved ridge to its end, which spares passes with more draws.
+_MAX_CHEAP_EVALUATION_COUNT = 30_000_000
+_CHEAP_TOLERANCE = 0.04
 _SIGN_TEST_LEVEL = 0.001
 _MAX_CAPPED_FRACTION = 0.5
 
@@ -192,7 +195,13 @@ def _refine_integration(
     space, previous_variances = formulation.space, np.full(len(values), np.nan)
     for draw_count in _DRAW_COUNTS:
         evaluate = partial(formulation.evaluate, objective, draw_count)
-        optimum = solve(evaluate, space, values, _STAGE_TOLERANCE)
+        is_cheap = draw_count * objective.trip_count < _MAX_CHEAP_EVALUATION_COUNT
+        optimum = solve(
+            evaluate,
+            space,
+            values,
+            _CHEAP_TOLERANCE if is_cheap and solve is maximize_likelihood else _STAGE_TOLERANCE,
+        )
         if not optimum.derivatives.is_finite:
             raise ModelError("a utility is undefined at some values of the random coefficients")
         is_stable = bool(optimum.start_distance < _TOLERANCE) and draw_count > _DRAW_COUNTS[0]
