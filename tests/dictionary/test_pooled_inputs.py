@@ -79,6 +79,17 @@ def test_files_that_share_residents_count_each_trip_once(tmp_path, trips):
     assert (diaries.resident_count, diaries.trip_count) == (1500, len(trips))
 
 
+@pytest.mark.parametrize("variation", [0, 0.2])
+@pytest.mark.parametrize("node_values", [[-1.5, -0.7, 0.01, 0.8, 1.5], [12, 150, 900, 4000, 31000]])
+def test_draft_accepts_a_covariate_that_differs_by_node(tmp_path, trips, node_values, variation):
+    factors = 1 + variation * np.random.default_rng(0).random(len(trips))
+    trips["density"] = np.take(node_values, trips.resident_id % FILE_COUNT) * factors
+    inputs = read_pooled_inputs(
+        f'filter = "density < 1e9"{MODEL_TEXT}', write_files(tmp_path, trips)
+    )
+    assert np.sort(inputs.diaries.columns["density"]) == pytest.approx(np.sort(trips.density))
+
+
 def test_draft_declares_codes_and_keeps_rare_and_local_labels(tmp_path, trips):
     trips.loc[::50, "income"] = -9
     trips.loc[0, "purpose"] = "funeral"

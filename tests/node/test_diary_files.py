@@ -124,10 +124,7 @@ def test_empty_file_has_no_trips(host, content):
         ("55,0,1", "55,0,1,9", "row 2: the header has 14 fields and this row 15"),
         ("16,walk", "16,drive", "row 4, column available_drive: drive is chosen but unavailable"),
         ("16,walk", "16,taxi", "row 4, column choice: unknown mode 'taxi'"),
-        ("16,walk", "16,", "row 4, column choice: the mode is missing"),
         ("r003", "r009", "row 6, column resident_id: unknown resident 'r009'"),
-        ("19.5", "", "row 3, column time_transit: the value is missing"),
-        ("19.5", "NaN", "row 3, column time_transit: the value is missing"),
         ("12.5", "fast", "row 2, column time_drive: 'fast' is text, but .* row 3"),
         ("19.5", "inf", "row 3, column time_transit: 'inf' is not a finite number"),
         ("19.5", "19.5 min", "row 3, column time_transit: '19.5 min' is not a number"),
@@ -297,12 +294,10 @@ def test_long_file_with_availability_text_and_skipped_modes(host):
     ("old", "new", "message"),
     [
         ("bus,0,21", "bus,1,21", "row 2, column chosen: exactly one"),
-        ("walk,1", "walk,0", "row 7, column chosen: exactly one"),
         ("walk,1", "walk,2", "row 8, column chosen: expected 0 or 1"),
         ("walk,0,55", "tram,0,55", "row 3, column mode: this trip has another row"),
         ("0,walk,0,55", "1,walk,0,55", "row 4, column rain: the value differs within one trip"),
         ("tram", "ferry", "row 6, column mode: unknown mode 'ferry'"),
-        ("19.5", "", "row 6, column time: the value is missing"),
     ],
 )
 def test_long_error_names_row_and_column(host, old, new, message):

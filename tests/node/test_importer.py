@@ -120,7 +120,7 @@ def test_failed_import_changes_nothing(host):
     host.import_files(HEADER + "r001,bus,10\n", residents=RESIDENTS[:1], **RANDOM_KEYS)
     content, keys = host.store.path.read_bytes(), read_link_keys(host)
     with pytest.raises(InputError, match=r"diary1\.csv, row 2"):
-        host.import_files(HEADER + "r002,bus,1\n", HEADER + "r003,bus,\n", **RANDOM_KEYS)
+        host.import_files(HEADER + "r002,bus,1\n", HEADER + "r003,bus,12 min\n", **RANDOM_KEYS)
     assert host.store.path.read_bytes() == content
     assert list(host.store.path.parent.iterdir()) == [host.store.path]
     assert read_link_keys(host) == keys

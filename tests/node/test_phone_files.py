@@ -2,6 +2,7 @@ import json
 import shutil
 
 import h5py
+import hdf5plugin
 import numpy as np
 import pandas as pd
 import pytest
@@ -91,6 +92,42 @@ def test_first_matrix_of_a_sum_decides_whether_there_is_a_path(host):
     replace_text(host, "skims.csv", "610,21,9", "610,9999,9")
     run_import()
     assert host.read_column("available_transit") == [0]
+
+
+@pytest.mark.parametrize("times", ["-999,-999", "-1,9", "21,9999", "21,-1", "1e20,0"])
+def test_code_in_any_summand_means_no_path(host, times):
+    replace_text(host, "skims.csv", "610,21,9", f"610,{times}")
+    run_import()
+    assert host.read_column("available_transit") == [0]
+
+
+@pytest.mark.parametrize("code", [1e20, 777.7])
+def test_compressed_float32_matrix_matches_its_na_attribute(host, code):
+    with h5py.File("day.omx", "w") as file:
+        file["data/time_drive"] = np.ones((205, 205))
+        values = np.full((205, 205), code, "f4")
+        file.create_dataset("data/time_bus", data=values, **hdf5plugin.Blosc()).attrs["NA"] = code
+    run_import(skims="day.omx")
+    assert host.read_column("available_bus") == [0]
+
+
+def test_trips_without_a_departure_or_a_skim_value_are_counted(host):
+    replace_text(host, "skims.csv", "610", "")
+    trips = [TRIP, TRIP.replace("2026-03-02 08:00", ""), TRIP.replace("-104.95", "-105.05")]
+    host.write_file(HEADER + "".join(trips), "own.csv")
+    expected = {"missing cost_drive in the skims": 1, "missing departure_time": 1}
+    assert (run_import()["skipped_trips"], host.read_column("period")) == (expected, ["peak"])
+
+
+@pytest.mark.parametrize(
+    ("old", "new"), [("bus,work", "not_a_trip,work"), ('1810.5,"(-105', '1810.5,"(-5')]
+)
+def test_later_export_removes_a_trip_that_is_now_skipped(host, old, new):
+    run_import(diary="openpath.csv", mapping="openpath")
+    replace_text(host, "openpath.csv", old, new)
+    summary = run_import(diary="openpath.csv", mapping="openpath")
+    assert [summary[f"{kind}_trip_count"] for kind in ("new", "duplicate", "removed")] == [0, 2, 1]
+    assert host.read_column("choice") == ["drive", "walk"]
 
 
 def test_omx_rows_follow_its_lookup(host):

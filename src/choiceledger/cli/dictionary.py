@@ -1,5 +1,6 @@
 """`choiceledger dictionary`: draft, edit, publish and show the data dictionary."""
 
+from collections import Counter
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -46,17 +47,25 @@ def draft_command(
     from choiceledger.dictionary.errors import DictionaryError
     from choiceledger.dictionary.files import format_dictionary
     from choiceledger.node.inputs.drafting import draft_dictionary
+    from choiceledger.node.inputs.errors import InputProblems
     from choiceledger.node.inputs.settings import read_settings
     from choiceledger.node.tables import profile_file
 
     if output_path.exists():
         raise DictionaryError(f"{output_path} already exists; name another file with --output")
     settings = read_settings(mapping_path)
-    profiles = [profile_file(settings, path) for path in diary_paths]
+    profiles, problems = [], InputProblems()
+    for path in diary_paths:
+        with problems.collect_error(str(path)):
+            profiles.append(profile_file(settings, path))
+    problems.raise_errors()
+    skipped_counts = sum((profile.skipped_counts for profile in profiles), Counter[str]())
     dictionary = draft_dictionary(profiles, settings.mapping.modes)
     output_path.write_text(format_dictionary(dictionary), "utf-8")
     advice = "Add meanings and units, review ranges and codes, then publish it."
-    _print_summary(output_path, dictionary, advice, as_json)
+    for cause, count in skipped_counts.items():
+        advice += f"\nTrips skipped ({cause}): {count:,}"
+    _print_summary(output_path, dictionary, advice, as_json, skipped_trips=dict(skipped_counts))
 
 
 @dictionary_command.command("edit")
@@ -126,10 +135,12 @@ def _fetch_published(
     return document.version, document.dictionary
 
 
-def _print_summary(path: Path, dictionary: "Dictionary", advice: str, as_json: bool) -> None:
+def _print_summary(
+    path: Path, dictionary: "Dictionary", advice: str, as_json: bool, **fields: object
+) -> None:
     mode_count, column_count = len(dictionary.modes), len(dictionary.columns)
     print_result(
-        {"path": str(path), "mode_count": mode_count, "column_count": column_count},
+        {"path": str(path), "mode_count": mode_count, "column_count": column_count, **fields},
         f"{path} has {mode_count} modes and {column_count} columns. {advice}",
         as_json,
     )

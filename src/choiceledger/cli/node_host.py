@@ -143,6 +143,7 @@ def _select_residents(path: Path, node_name: str | None) -> list["ResidentRow"]:
 def _format_summary(summary: "ImportSummary") -> str:
     details = {
         "Trips already stored": summary.duplicate_trip_count,
+        "Stored trips removed (their new version is skipped)": summary.removed_trip_count,
         **{f"Trips skipped ({cause})": count for cause, count in summary.skipped_trips.items()},
         "Trips of erased diaries left out": summary.erased_trip_count,
         "Changed rules (the ledger keeps the rule of anyone enrolled)": summary.changed_rule_count,

@@ -13,7 +13,7 @@ from choiceledger.node.enrolment import LinkFile, count_changed_rules, merge_res
 from choiceledger.node.erasure import erase_in_place
 from choiceledger.node.exports import find_resident_row
 from choiceledger.node.inputs.diary_files import ERASED_ROW
-from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.errors import InputError, InputProblems
 from choiceledger.node.inputs.mapping import DiaryMapping
 from choiceledger.node.inputs.merger import TripMerger
 from choiceledger.node.inputs.plausibility import check_plausibility
@@ -29,7 +29,8 @@ class ImportSummary(msgspec.Struct, frozen=True):
         changed_rule_count: stored residents whose rule differs in the residents file. The ledger
             keeps the rule of a resident who is enrolled already.
         duplicate_trip_count: trips that the store or an earlier file already held.
-        skipped_trip_count: trips left out for their mode or location.
+        removed_trip_count: stored trips that were deleted, because their new version is skipped.
+        skipped_trip_count: trips left out for their mode, their location or a missing value.
         skipped_trips: the same trips, by cause.
         erased_trip_count: trips left out because their resident's diary is erased.
         links_path: the file with the new residents' private links, if any were issued.
@@ -43,6 +44,7 @@ class ImportSummary(msgspec.Struct, frozen=True):
     trip_count: int
     new_trip_count: int
     duplicate_trip_count: int
+    removed_trip_count: int
     skipped_trip_count: int
     skipped_trips: dict[str, int]
     erased_trip_count: int
@@ -95,8 +97,11 @@ def import_diaries(
                 previous, _list_erased_rows(merged), settings.mapping.index_missing_codes()
             )
         retained_trip_count = merger.input_trip_count
+        problems = InputProblems()
         for path in diary_paths:
-            check_plausibility(merger.add_file(path, settings, find_row))
+            with problems.collect_error(str(path)):
+                merger.add_file(path, settings, find_row, check_plausibility)
+        problems.raise_errors()
         if replace_trips and previous.diaries.trip_count and not merger.input_trip_count:
             raise InputError("the files hold no trips, so --replace would discard every diary")
         trip_count = _write_store(writer, merger, merged, load_fixed_capacity(directory))
@@ -108,8 +113,9 @@ def import_diaries(
         new_resident_count=len(merged) - len(previous.residents),
         changed_rule_count=count_changed_rules(previous.residents, merged),
         trip_count=trip_count,
-        new_trip_count=trip_count - retained_trip_count,
-        duplicate_trip_count=merger.input_trip_count - trip_count,
+        new_trip_count=trip_count - retained_trip_count + merger.removed_trip_count,
+        duplicate_trip_count=merger.input_trip_count - trip_count - merger.removed_trip_count,
+        removed_trip_count=merger.removed_trip_count,
         skipped_trip_count=merger.skipped_counts.total(),
         skipped_trips=dict(merger.skipped_counts),
         erased_trip_count=merger.erased_trip_count,

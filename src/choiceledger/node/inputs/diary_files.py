@@ -4,7 +4,7 @@ import collections
 import hashlib
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import TypeVar
 
@@ -20,12 +20,12 @@ from choiceledger.dictionary.naming import (
 )
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.model.structure import normalize_label
-from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.errors import InputError, InputProblems
 from choiceledger.node.inputs.mapping import list_names
 from choiceledger.node.inputs.modes import invert_labels
 from choiceledger.node.inputs.settings import ImportSettings
 from choiceledger.node.inputs.sorter import TripBlock
-from choiceledger.node.inputs.table_files import Batch, Cells, TableFile
+from choiceledger.node.inputs.table_files import Batch, Cells, TableFile, format_location
 from choiceledger.node.inputs.units import compute_unit_factor
 from choiceledger.node.inputs.values import ColumnEncoder, ValueParser
 from choiceledger.node.store import TRIP_ID_COLUMN
@@ -33,6 +33,10 @@ from choiceledger.node.store import TRIP_ID_COLUMN
 CHOICE_COLUMN = "choice"
 ERASED_ROW = -1
 UNKNOWN_MODE_CAUSE = "unknown or missing mode"
+
+# More incomplete trips than both limits have a systematic cause, and skipping them biases a sample.
+_MAX_INCOMPLETE_SHARE = 0.1
+_MAX_INCOMPLETE_COUNT = 10
 
 _SERIAL_NUMBER = re.compile("0|[1-9][0-9]{0,14}")
 # The words of a column name that announce a date, and a spreadsheet's numbers for 1954 to 2091.
@@ -123,6 +127,8 @@ class DiaryFile:
         source_paths: stored key -> the file of a column that is joined to this one.
         resident_ids: resident row -> identifier, for the rows read so far.
         skipped_counts: cause -> the number of trips left out.
+        skipped_blocks: the residents and trip identifiers of those trips.
+        problems: the errors after which reading went on. The blocks are invalid if there are any.
     """
 
     def __init__(self, path: Path, context: ImportContext, special_names: Iterable[str]) -> None:
@@ -132,6 +138,9 @@ class DiaryFile:
         self.resident_ids: dict[int, str] = {}
         self.erased_trip_count = 0
         self.skipped_counts = collections.Counter[str]()
+        self.skipped_blocks: list[TripBlock] = []
+        self.problems = InputProblems()
+        self._incomplete_examples: dict[str, str] = {}
         resident_names = list_names(mapping.resident_id)
         self.table = TableFile(path, resident_names[0], mapping.encoding)
         self.parser = ValueParser(
@@ -226,6 +235,16 @@ class DiaryFile:
     def read_batches(self) -> Iterator[tuple[Batch, NDArray[np.int64]]]:
         """Yield batches with each row's resident."""
         for batch in self.table.read_batches():
+            # In a long file, the trip would remain, with one mode fewer.
+            for key in () if self.mapping.long else (*self._resident_keys, *self.trip_id_keys):
+                cells = batch.get_cells(key)
+                is_missing = cells.values.is_null(nan_is_null=True).to_numpy(zero_copy_only=False)
+                if is_missing.any():
+                    cause = f"missing {cells.column_name}"
+                    self.skipped_counts[cause] += int(is_missing.sum())
+                    example = f"{cells.locate_cell(is_missing.argmax())}: the value is missing"
+                    self._incomplete_examples.setdefault(cause, example)
+                    batch = batch.select_rows(~is_missing)
             rows = self._parse_identifiers(batch, self._resident_keys, self._find_resident_row)
             yield batch, rows.astype(np.int64)
 
@@ -238,6 +257,12 @@ class DiaryFile:
         return self._parse_identifiers(batch, self.trip_id_keys, _encode_trip_id)
 
     def encode_column(self, batch: Batch, key: str, encoder: ColumnEncoder) -> NDArray[np.float64]:
+        """Return the stored values, or NaN after adding the column to problems."""
+        with self.problems.collect_error(key):
+            return self._encode_cells(batch, key, encoder)
+        return np.full(len(batch.row_numbers), np.nan)
+
+    def _encode_cells(self, batch: Batch, key: str, encoder: ColumnEncoder) -> NDArray[np.float64]:
         source_key = self.source_keys[key]
         cells = batch.get_cells(source_key)
         if labels := self._stored_labels.get(source_key):
@@ -256,14 +281,53 @@ class DiaryFile:
             values = np.where(match_codes(values, codes), np.nan, values)
         return _convert_unit(cells, values, self._units.get(source_key), definition)
 
-    def check_present(self, batch: Batch, key: str, is_missing: NDArray[np.bool_]) -> None:
-        source_key, definition = self.source_keys[key], self.find_definition(key)
-        is_optional = definition and (definition.optional or definition.missing_values)
-        if is_missing.any() and not is_optional and source_key not in self._optional_keys:
-            raise InputError(
-                f"{batch.get_cells(source_key).locate_cell(is_missing.argmax())}: the value is "
-                "missing; fill it in, or list the column under optional in the mapping file"
-            )
+    def requires_value(self, key: str, default: bool = False) -> bool:
+        """Return whether a blank cell makes a trip incomplete; default if key is undefined."""
+        if key in self.problems or self.source_keys.get(key) in self._optional_keys:
+            return False
+        definition = self.find_definition(key)
+        return not (definition.optional or definition.missing_values) if definition else default
+
+    def skip_trips(
+        self, block: TripBlock, is_skipped: NDArray[np.bool_], cause: str, example: str = ""
+    ) -> None:
+        """Record trips that the caller leaves out. example describes an incomplete one."""
+        if not is_skipped.any():
+            return
+        self.skipped_counts[cause] += int(is_skipped.sum())
+        if example:
+            self._incomplete_examples.setdefault(cause, example)
+        if self.trip_id_keys:
+            identifiers = replace(block, columns={TRIP_ID_COLUMN: block.columns[TRIP_ID_COLUMN]})
+            self.skipped_blocks.append(identifiers.select_rows(is_skipped))
+
+    def skip_incomplete_trips(
+        self, block: TripBlock, missing_cells: Mapping[str, NDArray[np.bool_]]
+    ) -> NDArray[np.bool_]:
+        """Record the trips with missing_cells, given by stored key, and return the others' mask."""
+        is_complete = np.ones(len(block), np.bool_)
+        for key, is_missing in missing_cells.items():
+            if (is_skipped := is_missing & is_complete).any():
+                name = self.get_source_name(key)
+                row_number = block.get_row_numbers(key)[is_skipped.argmax()]
+                example = (
+                    f"{format_location(self.table.path, row_number, name)}: the value is missing; "
+                    "fill it in, or list the column under optional in the mapping file"
+                )
+                self.skip_trips(block, is_skipped, f"missing {name}", example)
+                is_complete &= ~is_skipped
+        return is_complete
+
+    def check_incomplete_trips(self, kept_count: int) -> None:
+        """Add the incomplete trips to problems if they are many, or if no trip was kept."""
+        count = sum(self.skipped_counts[cause] for cause in self._incomplete_examples)
+        limit = max(_MAX_INCOMPLETE_COUNT, _MAX_INCOMPLETE_SHARE * (count + kept_count))
+        if count > limit or not (kept_count or self.problems):
+            for cause, example in self._incomplete_examples.items():
+                self.problems[cause] = (
+                    f"{example} (trips: {self.skipped_counts[cause]:,}; {count:,} incomplete "
+                    f"trips of {count + kept_count:,} are too many to skip)"
+                )
 
     def _find_resident_row(self, resident_id: str) -> int:
         row = self.context.find_resident_row(resident_id)

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import decimal
+import math
 import statistics
 from collections.abc import Collection, Iterator, Sequence
 from typing import Any
@@ -20,6 +21,9 @@ from choiceledger.node.inputs.profiles import BIN_RATIO, CANDIDATE_CODES, Column
 
 # Medians may differ by this factor. The common mix-ups of units are factors of 60 or more.
 _MEDIAN_TOLERANCE = 10
+# Where most files differ, one is ordinary within this many median absolute deviations of their
+# medians: five standard deviations of a normal distribution.
+_MAX_DEVIATION_RATIO = 5 / statistics.NormalDist().inv_cdf(0.75)
 # A range extends this far beyond the observed values.
 _RANGE_MARGIN = 1.5
 # A text column with more distinct values is free text.
@@ -161,10 +165,24 @@ def _draft_median_range(columns: Sequence[ColumnProfile]) -> tuple[float, float]
     if not quantiles or columns[0].is_verified:
         return None
     low, median, high = map(statistics.median_low, zip(*quantiles, strict=True))
-    if low <= 0:
+    medians = [each[1] for each in quantiles]
+    # A neighbourhood's attribute is constant in each file, so its values say nothing about a unit.
+    is_constant = all(each[0] == each[2] for each in quantiles)
+    if low <= 0 or (is_constant and 2 * medians.count(median) <= len(medians)):
         return None
-    lower = min(low, median / _MEDIAN_TOLERANCE)
-    upper = _round_outward(max(high, median * _MEDIAN_TOLERANCE))
+    deviation = statistics.median_low(abs(each - median) for each in medians)
+    if any(median - _MAX_DEVIATION_RATIO * deviation <= each[0] < 0 for each in quantiles):
+        return None
+    log_deviation = statistics.median_low(
+        abs(math.log(each / median)) for each in medians if each > 0
+    )
+    agreed_medians = [
+        each
+        for each in medians
+        if each > 0 and abs(math.log(each / median)) <= _MAX_DEVIATION_RATIO * log_deviation
+    ]
+    lower = min(low, median / _MEDIAN_TOLERANCE, *agreed_medians)
+    upper = _round_outward(max(high, median * _MEDIAN_TOLERANCE, BIN_RATIO * max(agreed_medians)))
     return float(decimal.Context(1, decimal.ROUND_DOWN).create_decimal(lower)), upper
 
 

@@ -42,14 +42,14 @@ class FileInspector:
             )
             if settings.dictionary and not definition:
                 suggestion = suggest_name(name, (each.name for each in settings.dictionary.columns))
-                raise InputError(
+                file.problems[key] = (
                     f"{file.table.path}, column {profile.describe_source()}: the data dictionary "
                     f"has no column {name!r}{suggestion}; rename it under [columns], or list it "
                     "under ignore, in the mapping file"
                 )
 
     def inspect_block(self, block: TripBlock) -> TripBlock:
-        """Return block, or raise InputError for its first cell that the dictionary excludes."""
+        """Return block, and add the cells that the dictionary excludes to the file's problems."""
         if not len(block):
             return block
         used_cells = self._mode_columns.find_used_cells(block.columns)
@@ -61,9 +61,10 @@ class FileInspector:
             is_data = is_used & ~is_missing
             if definition := profile.definition:
                 is_data &= ~match_codes(values, definition.missing_values)
-                self._check_cells(block, key, definition, is_data)
-                if definition.unavailable_values:
-                    self._check_unavailable_codes(block, key, definition)
+                with self._file.problems.collect_error(key):
+                    self._check_cells(block, key, definition, is_data)
+                    if definition.unavailable_values:
+                        self._check_unavailable_codes(block, key, definition)
             if profile.kind == "text" or key == CHOICE_COLUMN:
                 distinct, counts = np.unique(values[is_data], return_counts=True)
                 self._value_counts[key].update(
@@ -82,8 +83,14 @@ class FileInspector:
             if key == CHOICE_COLUMN:
                 mode_labels = labels
         file, names = self._file, tuple(self._file.column_names.values())
+        profiles = {key: each for key, each in self._profiles.items() if key not in file.problems}
         return FileProfile(
-            file.table.path, len(file.resident_ids), names, self._profiles, mode_labels
+            file.table.path,
+            len(file.resident_ids),
+            names,
+            profiles,
+            mode_labels,
+            file.skipped_counts,
         )
 
     def _check_cells(

@@ -26,6 +26,7 @@ from choiceledger.node.store import TRIP_ID_COLUMN
 
 # Keys of a long block's own columns. No column of a file has a key with a space.
 _MODE_INDEX, _IS_CHOSEN, _IS_AVAILABLE = "mode index", "is chosen", "is available"
+_ONE_CHOICE_RULE = "exactly one of this trip's rows must be chosen"
 
 
 class LongDiaryFile(DiaryFile):
@@ -89,7 +90,7 @@ class LongDiaryFile(DiaryFile):
                 yield self._pivot_group(group)
 
     def _encode_batch(self, batch: Batch, resident_rows: NDArray[np.int64]) -> TripBlock:
-        is_chosen = self._parse_flags(batch, self._layout.chosen)
+        is_chosen = np.nan_to_num(self._parse_flags(batch, self._layout.chosen))
         is_included = resident_rows != ERASED_ROW
         self.erased_trip_count += int(is_chosen[~is_included].sum())
         batch, is_chosen = batch.select_rows(is_included), is_chosen[is_included]
@@ -109,14 +110,14 @@ class LongDiaryFile(DiaryFile):
             _IS_CHOSEN: is_chosen,
             _IS_AVAILABLE: is_available,
         }
-        is_required = (is_available == 1) & (mode_indices >= 0)
         for key in self.source_keys:
             columns[key] = self.encode_column(batch, key, self._encoders[key])
-            self.check_present(batch, key, np.isnan(columns[key]) & is_required)
         return TripBlock(resident_rows[is_included], batch.row_numbers, columns)
 
     def _parse_flags(self, batch: Batch, name: str) -> NDArray[np.float64]:
-        return batch.get_cells(compute_column_key(name)).parse_numbers(self.parser.parse_flag)
+        return batch.get_cells(compute_column_key(name)).parse_numbers(
+            lambda text: np.nan if self.parser.is_missing(text) else self.parser.parse_flag(text)
+        )
 
     def _find_mode_index(self, text: str) -> int:
         mode = self._resolver.resolve_label(self.parser.parse_text(text))
@@ -127,12 +128,16 @@ class LongDiaryFile(DiaryFile):
     def _pivot_group(self, group: TripBlock) -> TripBlock:
         """Return one row per trip, from the rows of whole residents."""
         trip_indices, first_rows = _number_trips(group)
+        is_usable = self._find_usable_rows(group, trip_indices, first_rows)
+        if not is_usable.all():
+            group = group.select_rows(is_usable)
+            trip_indices, first_rows = _number_trips(group)
         is_chosen = group.columns[_IS_CHOSEN] == 1
         chosen_counts = np.bincount(trip_indices[is_chosen], minlength=len(first_rows))
         self._check_rows(
             group.row_numbers[first_rows][chosen_counts != 1],
             self._layout.chosen,
-            "exactly one of this trip's rows must be chosen",
+            _ONE_CHOICE_RULE,
         )
         mode_indices = group.columns[_MODE_INDEX].astype(np.int64)
         chosen_rows = np.empty(len(first_rows), np.int64)
@@ -149,7 +154,7 @@ class LongDiaryFile(DiaryFile):
         )
 
         is_included = mode_indices[chosen_rows] >= 0
-        self.skipped_counts[UNKNOWN_MODE_CAUSE] += int((~is_included).sum())
+        self.skip_trips(group.select_rows(chosen_rows), ~is_included, UNKNOWN_MODE_CAUSE)
         for key in self.source_keys.keys() - self._wide_keys.keys():
             values = group.columns[key]
             self._check_rows(
@@ -171,6 +176,40 @@ class LongDiaryFile(DiaryFile):
         }
         return TripBlock(trips.resident_rows, trips.row_numbers, columns, cell_row_numbers)
 
+    def _find_usable_rows(
+        self, group: TripBlock, trip_indices: NDArray[np.intp], first_rows: NDArray[np.intp]
+    ) -> NDArray[np.bool_]:
+        """Return a mask without the rows of incomplete trips, and without exact copies of a row."""
+
+        def find_trips(row_mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
+            return np.bincount(trip_indices[row_mask], minlength=len(first_rows)) > 0
+
+        trips, columns = group.select_rows(first_rows), group.columns
+        is_required = (columns[_IS_AVAILABLE] == 1) & (columns[_MODE_INDEX] >= 0)
+        missing_cells = {
+            key: find_trips(np.isnan(columns[key]) & is_required)
+            for key in filter(self.requires_value, self.source_keys)
+        }
+        is_complete = self.skip_incomplete_trips(trips, missing_cells)
+        for name, is_missing, problem in (
+            (self._layout.chosen, ~find_trips(columns[_IS_CHOSEN] == 1), _ONE_CHOICE_RULE),
+            (
+                self._layout.available,
+                find_trips(np.isnan(columns[_IS_AVAILABLE])),
+                "a value of this trip is missing",
+            ),
+        ):
+            for row_number in trips.row_numbers[is_missing & is_complete][:1]:
+                example = f"{format_location(self.table.path, row_number, str(name))}: {problem}"
+                self.skip_trips(trips, is_missing & is_complete, f"missing {name}", example)
+            is_complete &= ~is_missing
+        is_usable = is_complete[trip_indices]
+        cells = trip_indices * (len(self._modes) + 1) + columns[_MODE_INDEX].astype(np.intp) + 1
+        repeated_rows = np.flatnonzero(np.bincount(cells)[cells] > 1)
+        contents = group.select_rows(repeated_rows).pack_rows(columns)
+        is_usable[np.delete(repeated_rows, np.unique(contents, return_index=True)[1])] = False
+        return is_usable
+
     def _spread_attributes(
         self, group: TripBlock, row_table: NDArray[np.int64]
     ) -> dict[str, NDArray[np.float64]]:
@@ -190,7 +229,7 @@ class LongDiaryFile(DiaryFile):
     def _check_rows(self, invalid_row_numbers: NDArray[np.int64], name: str, problem: str) -> None:
         if len(invalid_row_numbers):
             location = format_location(self.table.path, invalid_row_numbers.min(), name)
-            raise InputError(f"{location}: {problem}")
+            self.problems.setdefault(f"{name}: {problem}", f"{location}: {problem}")
 
 
 def _number_trips(group: TripBlock) -> tuple[NDArray[np.intp], NDArray[np.intp]]:

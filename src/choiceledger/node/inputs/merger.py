@@ -1,8 +1,9 @@
 """Merges stored trips and diary files, so that no trip is counted twice.
 
-With trip identifiers, a trip is its (resident, identifier), and its latest version wins. Without,
-a trip is its resident, its values and its ordinal among the equal rows of its source: two equal
-rows in one file are two trips, and importing that file again adds none.
+With trip identifiers, a trip is its (resident, identifier), and its latest version wins: if a
+later file's version is skipped, the trip is removed. Without, a trip is its resident, its values
+and its ordinal among the equal rows of its source: two equal rows in one file are two trips, and
+importing that file again adds none.
 """
 
 import collections
@@ -31,6 +32,7 @@ from choiceledger.node.store import TRIP_ID_COLUMN, StoredColumn, StoreSnapshot
 # No column of a file has a key with a space.
 _SOURCE_INDEX = "source index"
 _STORE_SOURCE = "the store"
+_SKIPPED_SOURCE = "skipped trips of a file"
 
 
 class TripMerger(ResidentSorter):
@@ -38,12 +40,14 @@ class TripMerger(ResidentSorter):
 
     Attributes:
         input_trip_count: the trips that all sources supplied, duplicates included.
+        removed_trip_count: the stored trips whose latest version is skipped; set by read_groups.
     """
 
     def __init__(self, spill_directory: Path | None = None) -> None:
         super().__init__(spill_directory)
         self.input_trip_count = 0
         self.erased_trip_count = 0
+        self.removed_trip_count = 0
         self.skipped_counts = collections.Counter[str]()
         self._spill_directory = spill_directory
         self._encoders: dict[str, ColumnEncoder] = collections.defaultdict(ColumnEncoder)
@@ -78,9 +82,13 @@ class TripMerger(ResidentSorter):
         self._add_source(_STORE_SOURCE, names, read_blocks())
 
     def add_file(
-        self, path: Path, settings: ImportSettings, find_resident_row: Callable[[str], int]
+        self,
+        path: Path,
+        settings: ImportSettings,
+        find_resident_row: Callable[[str], int],
+        check_profile: Callable[[FileProfile], None] = lambda profile: None,
     ) -> FileProfile:
-        """Add a file's trips, which must conform to the dictionary, and return their profile."""
+        """Add a file's trips and return their profile, or raise one InputError for all problems."""
         context = ImportContext(settings, find_resident_row, self._encoders, self._spill_directory)
         file = _open_diary_file(path, context)
         blocks = map(file.select_stored_columns, file.read_blocks())
@@ -88,8 +96,21 @@ class TripMerger(ResidentSorter):
             joiner = AttributeJoiner(settings.mapping.resident_attributes, file)
             blocks = map(joiner.join_attributes, blocks)
         inspector = FileInspector(file)
-        if file.table.column_names:
-            self._add_source(str(path), file.column_names, map(inspector.inspect_block, blocks))
+        earlier_trip_count = self.input_trip_count
+        # Skipped trips precede the file's other trips, so a usable version in the same file wins.
+        skipped_source_index = len(self._sources)
+        self._sources.append(_SKIPPED_SOURCE)
+        with file.problems.collect_error("the rows"):
+            if file.table.column_names:
+                self._add_source(str(path), file.column_names, map(inspector.inspect_block, blocks))
+            file.check_incomplete_trips(self.input_trip_count - earlier_trip_count)
+            check_profile(inspector.create_profile())
+        file.problems.raise_errors()
+        if earlier_trip_count and TRIP_ID_COLUMN in self._column_names:
+            for block in file.skipped_blocks:
+                columns = dict.fromkeys(self._column_names, np.full(len(block), np.nan))
+                columns[_SOURCE_INDEX] = np.full(len(block), skipped_source_index, np.float64)
+                self.add_block(replace(block, columns=columns | block.columns))
         self.erased_trip_count += file.erased_trip_count
         self.skipped_counts += file.skipped_counts
         return inspector.create_profile()
@@ -136,17 +157,27 @@ class TripMerger(ResidentSorter):
 
     def _find_superseded_trips(self, group: TripBlock) -> NDArray[np.bool_]:
         trip_ids, sources = group.columns[TRIP_ID_COLUMN], group.columns[_SOURCE_INDEX]
-        order = np.lexsort((trip_ids, group.resident_rows))
+        order = np.lexsort((sources, trip_ids, group.resident_rows))
         is_same = (np.diff(trip_ids[order]) == 0) & (np.diff(group.resident_rows[order]) == 0)
         earlier, later = order[:-1][is_same], order[1:][is_same]
-        for pair in np.flatnonzero(sources[earlier] == sources[later])[:1]:
+        source_names, source_indices = np.array(self._sources), sources.astype(np.intp)
+        is_skipped = (source_names == _SKIPPED_SOURCE)[source_indices]
+        pairs = np.flatnonzero((sources[earlier] == sources[later]) & ~is_skipped[later])
+        first, second = (
+            group.select_rows(rows[pairs]).pack_rows(self._column_names)
+            for rows in (earlier, later)
+        )
+        for pair in pairs[first != second][:1]:
             raise InputError(
                 f"{self._sources[int(sources[later[pair]])]}, row {group.row_numbers[later[pair]]}"
                 f", column trip_id: row {group.row_numbers[earlier[pair]]} has the same resident "
-                "and trip_id; if several columns identify a trip, list them all under trip_id in "
-                "the mapping file"
+                "and trip_id, but other values; if several columns identify a trip, list them all "
+                "under trip_id in the mapping file"
             )
-        is_superseded = np.zeros(len(group), bool)
+        oldest, latest = order[np.append(True, ~is_same)], order[np.append(~is_same, True)]
+        is_stored = (source_names == _STORE_SOURCE)[source_indices[oldest]]
+        self.removed_trip_count += int((is_stored & is_skipped[latest]).sum())
+        is_superseded: NDArray[np.bool_] = is_skipped.copy()
         is_superseded[earlier] = True
         return is_superseded
 

@@ -15,12 +15,16 @@ from choiceledger.dictionary.naming import compute_column_key, format_label
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.mapping import NameList, Unit, list_names, read_settings_file
+from choiceledger.node.inputs.profiles import CANDIDATE_CODES
 from choiceledger.node.inputs.skim_files import Matrix, read_matrices
 from choiceledger.node.inputs.units import compute_unit_factor
 from choiceledger.node.inputs.values import widen_floats
 from choiceledger.node.inputs.zones import Zones
 
 _TIME_ATTRIBUTE = "time"
+# Network models write infinity as 1e20, or as the limit of int32 or float32.
+_MIN_INFINITE_VALUE = 999_999_999
+_NEGATIVE_CODES = CANDIDATE_CODES[CANDIDATE_CODES <= -99]
 
 
 class _Period(msgspec.Struct, forbid_unknown_fields=True):
@@ -35,7 +39,7 @@ class _SkimsFile(msgspec.Struct, forbid_unknown_fields=True):
 
     Attributes:
         modes: mode -> attribute -> the matrix, or matrices to add; {period} is the period's name.
-        no_path: the values of a mode's first time matrix at which it is unavailable.
+        no_path: the values of a mode's time matrices at which it is unavailable.
         units: attribute or stored column -> its unit in the matrices.
     """
 
@@ -101,7 +105,7 @@ class Network:
         origins: NDArray[np.int64],
         destinations: NDArray[np.int64],
     ) -> dict[str, NDArray[np.float64]]:
-        """Return each mode's attributes and availability by column key; NaN where unavailable."""
+        """Return each mode's attributes and availability by column key; NaN where unknown."""
         cells = origins * len(self.zones.indices) + destinations
         period_rows = [np.flatnonzero(periods == index) for index in range(len(self._matrices))]
         columns = {name: np.zeros(len(cells)) for name in self._factors}
@@ -109,26 +113,31 @@ class Network:
         for rows, matrices in zip(period_rows, self._matrices, strict=True):
             for name, summands in matrices.items():
                 parts = [widen_floats(matrix.take(cells[rows])) for matrix in summands]
-                if name in time_names:
-                    parts[0][match_codes(parts[0], self._no_path_values)] = np.nan
+                for index, part in enumerate(parts):
+                    part[self._find_codes(part, name in time_names, is_first=index == 0)] = np.nan
                 columns[name][rows] = sum(parts)
         for mode, names in self.mode_columns.items():
             is_available = np.isfinite(columns[names[_TIME_ATTRIBUTE]])
             for name in names.values():
                 numerator, denominator = map(float, self._factors[name].as_integer_ratio())
                 values = columns[name] * numerator / denominator
-                for cell in cells[is_available & ~np.isfinite(values)][:1]:
-                    raise InputError(
-                        f"{self.path}: {name} is missing {self._describe_cell(cell)}, where {mode} "
-                        "has a path"
-                    )
                 columns[name] = np.where(is_available, values, np.nan)
             columns[f"available_{mode}"] = is_available.astype(np.float64)
         return {compute_column_key(name): values for name, values in columns.items()}
 
-    def _describe_cell(self, cell: int) -> str:
+    def _find_codes(
+        self, values: NDArray[np.float64], is_time: bool, is_first: bool
+    ) -> NDArray[np.bool_]:
+        """Return where one matrix holds no quantity. A sum or a unit would disguise its codes."""
+        is_code: NDArray[np.bool_] = np.abs(values) >= _MIN_INFINITE_VALUE
+        if not is_time:
+            return is_code | np.isin(values, _NEGATIVE_CODES)
+        # A later summand, such as a transfer time, may be zero on a path.
+        codes = [code for code in self._no_path_values if code or is_first]
+        return is_code | (values < 0) | match_codes(values, codes)
+
+    def describe_pair(self, origin: int, destination: int) -> str:
         zone_ids = list(map(format_label, self.zones.indices))
-        origin, destination = divmod(cell, len(zone_ids))
         return f"from zone {zone_ids[origin]} to zone {zone_ids[destination]}"
 
     def _find_time_zone(self, file: _SkimsFile) -> datetime.tzinfo:

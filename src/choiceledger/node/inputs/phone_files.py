@@ -70,25 +70,51 @@ class PhoneDiaryFile(WideDiaryFile):
                 for names in (self._locations.origin, self._locations.destination)
             )
             is_located = (origins >= 0) & (destinations >= 0)
-            self.skipped_counts[OUTSIDE_ZONES_CAUSE] += int((~is_located).sum())
+            self.skip_trips(block, ~is_located, OUTSIDE_ZONES_CAUSE)
+            origins, destinations = origins[is_located], destinations[is_located]
             batch, block = batch.select_rows(is_located), block.select_rows(is_located)
             located_count += len(block)
             periods = np.zeros(len(block), np.int64)
+            is_complete = np.ones(len(block), np.bool_)
             if self._has_periods:
-                periods = network.find_periods(self._parse_local_seconds(batch))
+                cells = batch.get_cells(compute_column_key(self._locations.departure))
+                seconds = self._parse_local_seconds(cells)
+                is_complete = ~np.isnan(seconds)
+                for index in np.flatnonzero(~is_complete)[:1]:
+                    example = f"{cells.locate_cell(index)}: the time is missing"
+                    self.skip_trips(block, ~is_complete, f"missing {cells.column_name}", example)
+                periods = network.find_periods(seconds)
                 block.columns[PERIOD_COLUMN] = self.context.encoders[PERIOD_COLUMN].recode_values(
                     periods.astype(np.float64), "text", network.period_names, str(network.path)
                 )
-            columns = network.look_up_trips(periods, origins[is_located], destinations[is_located])
+            columns = network.look_up_trips(periods, origins, destinations)
             for key, values in columns.items():
                 encoder = self.context.encoders[key]
                 block.columns[key] = encoder.recode_values(values, "number", (), str(network.path))
+            for mode, names in network.mode_columns.items():
+                for key in map(compute_column_key, names.values()):
+                    is_available = columns[compute_column_key(f"available_{mode}")] == 1
+                    is_missing = np.isnan(columns[key]) & is_available & is_complete
+                    if is_missing.any() and self._requires_skim(key):
+                        index = is_missing.argmax()
+                        pair = network.describe_pair(origins[index], destinations[index])
+                        example = (
+                            f"{network.path}: {key} is missing {pair}, where {mode} has a path"
+                        )
+                        self.skip_trips(block, is_missing, f"missing {key} in the skims", example)
+                        is_complete &= ~is_missing
+            if not is_complete.all():
+                batch, block = batch.select_rows(is_complete), block.select_rows(is_complete)
             yield block.select_rows(self._find_feasible_trips(batch, block))
         if self.skipped_counts[OUTSIDE_ZONES_CAUSE] and not located_count:
             raise InputError(
                 f"{self.table.path}: no trip lies within the zones of {network.zones.path}; under "
                 "[locations] in the mapping file, longitude comes before latitude"
             )
+
+    def _requires_skim(self, key: str) -> bool:
+        is_stored = key in self.column_names and self.context.settings.is_checked(key)
+        return is_stored and self.requires_value(key, default=True)
 
     def _find_feasible_trips(self, batch: Batch, block: TripBlock) -> NDArray[np.bool_]:
         """Return where the chosen mode has a path, and count the other trips."""
@@ -100,9 +126,9 @@ class PhoneDiaryFile(WideDiaryFile):
             is_chosen, key = choices == choice, compute_column_key(f"available_{mode}")
             if key in block.columns:
                 is_feasible |= is_chosen & (block.columns[key] == 1)
-                self.skipped_counts[NO_PATH_CAUSE] += int((is_chosen & ~is_feasible).sum())
+                self.skip_trips(block, is_chosen & ~is_feasible, NO_PATH_CAUSE)
             elif self.mapping.unknown_modes == "skip":
-                self.skipped_counts[UNKNOWN_MODE_CAUSE] += int(is_chosen.sum())
+                self.skip_trips(block, is_chosen, UNKNOWN_MODE_CAUSE)
             else:
                 cells = batch.get_cells(self.source_keys[CHOICE_COLUMN])
                 raise InputError(
@@ -142,21 +168,24 @@ class PhoneDiaryFile(WideDiaryFile):
                 raise InputError(f"{cells.locate_cell(index)}: expected (longitude, latitude)")
         return [dataclasses.replace(cells, values=values) for values in pairs.flatten()]
 
-    def _parse_local_seconds(self, batch: Batch) -> NDArray[np.float64]:
-        """Return each departure's seconds since midnight in the network's time zone."""
+    def _parse_local_seconds(self, cells: Cells) -> NDArray[np.float64]:
+        """Return each departure's seconds since midnight in the network's time zone, or NaN."""
         import pandas as pd
 
-        cells = batch.get_cells(compute_column_key(self._locations.departure))
         times = _cast_timestamps(cells.values)
         if times is None:
-            seconds = cells.parse_numbers(self._parse_timestamp).astype(np.int64)
-            times = pa.array(seconds, pa.timestamp("s", "UTC"))
+            seconds = cells.parse_numbers(self._parse_timestamp)
+            times = pa.array(
+                np.nan_to_num(seconds).astype(np.int64), pa.timestamp("s", "UTC"), np.isnan(seconds)
+            )
         index = pd.DatetimeIndex(times.to_pandas())
         if index.tz:
             index = index.tz_convert(self._network.time_zone).tz_localize(None)
-        return np.asarray(index.as_unit("s").asi8 % _SECONDS_PER_DAY, np.float64)
+        return np.where(index.isna(), np.nan, index.as_unit("s").asi8 % _SECONDS_PER_DAY)
 
     def _parse_timestamp(self, text: str) -> float:
+        if self.parser.is_missing(text):
+            return np.nan
         number = self.parser.parse_number(text)
         if number is None and ":" in text:
             return parse_time(text, self._network.time_zone).timestamp()

@@ -69,6 +69,11 @@ def check_plausibility(profile: FileProfile) -> None:
         f"{location}: {first.description}"
         + (f" (other columns with questionable values: {other_count})" if other_count else "")
         + f"; {first.remedy}, or add to the mapping file: {_format_mapping_lines(findings)}"
+        + "".join(
+            f"\n{format_location(profile.path, each.row_number, each.column.describe_source())}: "
+            f"{each.description}"
+            for each in findings[1:]
+        )
     )
 
 

@@ -133,6 +133,7 @@ class FileProfile:
     Attributes:
         columns: by stored key, for those of column_names that were inspected.
         mode_labels: stored choice -> its label.
+        skipped_counts: cause -> the number of trips left out.
     """
 
     path: Path
@@ -140,3 +141,4 @@ class FileProfile:
     column_names: tuple[str, ...]
     columns: dict[str, ColumnProfile]
     mode_labels: dict[float, str]
+    skipped_counts: collections.Counter[str]

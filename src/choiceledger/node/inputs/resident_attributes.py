@@ -4,12 +4,11 @@ import collections
 from pathlib import Path
 
 import numpy as np
-from numpy.typing import NDArray
 
 from choiceledger.node.inputs.diary_files import DiaryFile, ImportContext
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.settings import ImportSettings
-from choiceledger.node.inputs.sorter import TripBlock
+from choiceledger.node.inputs.sorter import ResidentSorter, TripBlock
 from choiceledger.node.inputs.values import ColumnEncoder
 
 
@@ -24,19 +23,19 @@ class AttributeJoiner:
         self._encoders = collections.defaultdict[str, ColumnEncoder](ColumnEncoder)
         context = ImportContext(settings, self._assign_row, self._encoders, None)
         self._table = table = DiaryFile(path, context, ())
-        parts: dict[str, list[NDArray[np.float64]]] = {key: [] for key in table.source_keys}
-        row_count = 0
-        for batch, rows in table.read_batches():
-            for index in np.flatnonzero(rows != row_count + np.arange(len(rows)))[:1]:
-                raise InputError(
-                    f"{path}, row {batch.row_numbers[index]}: resident "
-                    f"{table.resident_ids[rows[index]]!r} is listed twice"
-                )
-            row_count += len(rows)
-            for key, arrays in parts.items():
-                arrays.append(table.encode_column(batch, key, self._encoders[key]))
-                table.check_present(batch, key, np.isnan(arrays[-1]))
-        self._columns = {key: np.concatenate([[], *arrays]) for key, arrays in parts.items()}
+        with ResidentSorter(None) as sorter:
+            for batch, rows in table.read_batches():
+                columns = {
+                    key: table.encode_column(batch, key, self._encoders[key])
+                    for key in table.source_keys
+                }
+                sorter.add_block(TripBlock(rows, batch.row_numbers, columns))
+            table.problems.raise_errors()
+            groups = list(map(self._remove_repeated_rows, sorter.read_groups()))
+        self._columns = {
+            key: np.concatenate([[], *(group.columns[key] for group in groups)])
+            for key in table.source_keys
+        }
         for key in self._columns:
             diary_file.add_column(table.column_names[key], path)
 
@@ -44,16 +43,34 @@ class AttributeJoiner:
         resident_rows, indices = np.unique(block.resident_rows, return_inverse=True)
         resident_ids = [self._diary_file.resident_ids[row] for row in resident_rows.tolist()]
         path = self._table.table.path
-        for resident_id in resident_ids:
-            if resident_id not in self._rows:
-                raise InputError(f"{path} has no row for resident {resident_id!r}")
-        rows = np.array([self._rows[resident_id] for resident_id in resident_ids], np.intp)
+        rows = np.array([self._rows.get(resident_id, -1) for resident_id in resident_ids], np.intp)
+        if (is_unlisted := rows[indices] < 0).any():
+            example = f"{path} has no row for resident {resident_ids[rows.argmin()]!r}"
+            self._diary_file.skip_trips(block, is_unlisted, f"no row in {path.name}", example)
+            return self.join_attributes(block.select_rows(~is_unlisted))
         for key, values in self._columns.items():
             column = self._encoders[key].describe_column(key)
             block.columns[key] = self._diary_file.context.encoders[key].recode_values(
                 values[rows], column.kind, column.labels, f"{path}, column {key}"
             )[indices]
-        return block
+        required_keys = filter(self._table.requires_value, self._columns)
+        missing_cells = {
+            key: np.isnan(block.columns[key])
+            for key in filter(self._diary_file.context.settings.is_checked, required_keys)
+        }
+        is_complete = self._diary_file.skip_incomplete_trips(block, missing_cells)
+        return block if is_complete.all() else block.select_rows(is_complete)
+
+    def _remove_repeated_rows(self, group: TripBlock) -> TripBlock:
+        """Return one row per resident of group, which is sorted by resident."""
+        _, first_rows = np.unique(group.pack_rows(group.columns), return_index=True)
+        group = group.select_rows(np.sort(first_rows))
+        for index in np.flatnonzero(np.diff(group.resident_rows) == 0)[:1] + 1:
+            raise InputError(
+                f"{self._table.table.path}, row {group.row_numbers[index]}: resident "
+                f"{self._table.resident_ids[group.resident_rows[index]]!r} is listed twice"
+            )
+        return group
 
     def _assign_row(self, resident_id: str) -> int:
         return self._rows.setdefault(resident_id, len(self._rows))

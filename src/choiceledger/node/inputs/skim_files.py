@@ -1,9 +1,11 @@
 """Reads zone-to-zone matrices from an OMX file, or from a table with one row per pair of zones."""
 
+import contextlib
 from collections.abc import Collection
 from pathlib import Path
 
 import h5py
+import hdf5plugin  # noqa: F401  (Registers Blosc and the other filters that OMX writers use.)
 import numpy as np
 from numpy.typing import NDArray
 
@@ -61,7 +63,10 @@ def _read_omx(
             raise InputError(f"{path} has no matrix {name!r}{suggest_name(name, datasets)}")
         dtype = np.promote_types(dataset.dtype, np.float32)
         matrices[name] = matrix = dataset[:][np.ix_(order, order)].astype(dtype, copy=False)
-        matrix[np.isin(matrix, dataset.attrs.get("NA", ()))] = np.nan
+        # Either the matrix or its NA attribute may have been rounded to float32.
+        with np.errstate(over="ignore"), contextlib.suppress(ValueError, TypeError):
+            codes = np.asarray(dataset.attrs.get("NA", ())).astype(np.float32)
+            matrix[np.isin(matrix.astype(np.float32, copy=False), codes)] = np.nan
     return matrices
 
 

@@ -38,7 +38,10 @@ class TripBlock:
 
     def select_rows(self, selection: NDArray[np.bool_] | NDArray[np.intp]) -> "TripBlock":
         columns = {key: values[selection] for key, values in self.columns.items()}
-        return TripBlock(self.resident_rows[selection], self.row_numbers[selection], columns)
+        cell_row_numbers = {key: rows[selection] for key, rows in self.cell_row_numbers.items()}
+        return TripBlock(
+            self.resident_rows[selection], self.row_numbers[selection], columns, cell_row_numbers
+        )
 
     def pack_rows(self, keys: Iterable[str]) -> NDArray[np.void]:
         """Return byte strings that are equal for rows with the same resident and values at keys."""

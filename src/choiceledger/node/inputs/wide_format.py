@@ -1,6 +1,5 @@
 """Reads a diary file with one row per trip."""
 
-import collections
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -52,43 +51,64 @@ class WideDiaryFile(DiaryFile):
             is_included = resident_rows != ERASED_ROW
             self.erased_trip_count += int((~is_included).sum())
             batch, resident_rows = batch.select_rows(is_included), resident_rows[is_included]
-            columns = {}
+            columns = {TRIP_ID_COLUMN: self.encode_trip_ids(batch)} if self.trip_id_keys else {}
+            block = TripBlock(resident_rows, batch.row_numbers, columns)
             if CHOICE_COLUMN in self.source_keys:
                 cells = batch.get_cells(self.source_keys[CHOICE_COLUMN])
-                modes, mode_indices = cells.parse_distinct(
-                    lambda text: self._modes.resolve_label(self.parser.parse_text(text))
-                )
+                modes, mode_indices = self._resolve_modes(cells, block)
                 encoder = self.context.encoders[CHOICE_COLUMN]
-                choices = encoder.encode_values(cells, modes, mode_indices)
-                is_included = ~np.isnan(choices)
-                if not is_included.all():
-                    self._count_skipped_labels(cells, ~is_included)
-                batch, resident_rows = batch.select_rows(is_included), resident_rows[is_included]
-                columns[CHOICE_COLUMN] = choices[is_included]
+                columns[CHOICE_COLUMN] = encoder.encode_values(cells, modes, mode_indices)
+                is_included = ~np.isnan(columns[CHOICE_COLUMN])
+                batch, block = batch.select_rows(is_included), block.select_rows(is_included)
             for key in self.source_keys:
                 if key != CHOICE_COLUMN:
-                    columns[key] = self.encode_column(batch, key, self.context.encoders[key])
-            self._check_missing_values(batch, columns)
-            if CHOICE_COLUMN in self.source_keys:
-                self._check_availability(batch, columns, modes, mode_indices[is_included])
-            if self.trip_id_keys:
-                columns[TRIP_ID_COLUMN] = self.encode_trip_ids(batch)
-            yield batch, TripBlock(resident_rows, batch.row_numbers, columns)
+                    block.columns[key] = self.encode_column(batch, key, self.context.encoders[key])
+            if CHOICE_COLUMN in self.source_keys and len(block):
+                self._check_availability(batch, block.columns, modes, mode_indices[is_included])
+            is_complete = self.skip_incomplete_trips(block, self._find_missing_cells(block))
+            if not is_complete.all():
+                batch, block = batch.select_rows(is_complete), block.select_rows(is_complete)
+            yield batch, block
 
-    def _count_skipped_labels(self, cells: Cells, is_skipped: NDArray[np.bool_]) -> None:
-        """Name the commonest labels, among which a host may recognize a mode that is not mapped."""
+    def _resolve_modes(
+        self, cells: Cells, block: TripBlock
+    ) -> tuple[list[str | float | None], NDArray[np.int32]]:
+        """Return the distinct modes, with None for a skipped one, and each trip's index in them.
+
+        The commonest skipped labels are named, since a host may recognize an unmapped mode.
+        """
         labels, indices = cells.parse_distinct(self.parser.parse_text)
-        for index, count in collections.Counter(indices[is_skipped].tolist()).most_common():
-            cause = f"unknown mode {labels[index]!r}" if labels[index] else UNKNOWN_MODE_CAUSE
-            if cause not in self.skipped_counts and len(self.skipped_counts) >= _MAX_CAUSE_COUNT:
-                cause = UNKNOWN_MODE_CAUSE
-            self.skipped_counts[cause] += count
+        modes: list[str | float | None] = [None] * len(labels)
+        _, first_rows, counts = np.unique(indices, return_index=True, return_counts=True)
+        unnamed_indices = []
+        for index in np.argsort(-counts, kind="stable").tolist():
+            label, example = labels[index], ""
+            cause = f"unknown mode {label!r}" if label else UNKNOWN_MODE_CAUSE
+            try:
+                modes[index] = self._modes.resolve_label(label)
+            except ValueError as error:
+                example = f"{cells.locate_cell(first_rows[index])}: {error}"
+            if modes[index] is not None:
+                continue
+            is_named = cause in self.skipped_counts or len(self.skipped_counts) < _MAX_CAUSE_COUNT
+            if label and example:
+                self.problems.setdefault(cause, example)
+            elif is_named or example:
+                self.skip_trips(block, indices == index, cause, example)
+            else:
+                unnamed_indices.append(index)
+        self.skip_trips(block, np.isin(indices, unnamed_indices), UNKNOWN_MODE_CAUSE)
+        return modes, indices
 
-    def _check_missing_values(self, batch: Batch, columns: dict[str, NDArray[np.float64]]) -> None:
-        """Only the attributes of an unavailable mode may be missing."""
-        is_used = self._mode_columns.find_used_cells(columns)
-        for key, values in columns.items():
-            self.check_present(batch, key, np.isnan(values) & is_used.get(key, True))
+    def _find_missing_cells(self, block: TripBlock) -> dict[str, NDArray[np.bool_]]:
+        """Without a dictionary, only availabilities and available modes' columns need a value."""
+        is_used = self._mode_columns.find_used_cells(block.columns)
+        mode_keys = {*is_used, *self._mode_columns.availability_keys.values()}
+        return {
+            key: np.isnan(block.columns[key]) & is_used.get(key, True)
+            for key in filter(self.context.settings.is_checked, self.source_keys)
+            if self.requires_value(key, default=key in mode_keys)
+        }
 
     def _check_availability(
         self,
@@ -104,7 +124,9 @@ class WideDiaryFile(DiaryFile):
                 continue
             cells = batch.get_cells(self.source_keys[key])
             if self.context.encoders[key].kind == "text":
-                raise InputError(f"{cells.locate_cell(0)}: an availability must be 0 or 1")
-            if (is_invalid := (mode_indices == index) & (columns[key] == 0)).any():
+                self.problems.setdefault(
+                    key, f"{cells.locate_cell(0)}: an availability must be 0 or 1"
+                )
+            elif (is_invalid := (mode_indices == index) & (columns[key] == 0)).any():
                 location = cells.locate_cell(is_invalid.argmax())
-                raise InputError(f"{location}: {label} is chosen but unavailable")
+                self.problems.setdefault(key, f"{location}: {label} is chosen but unavailable")

@@ -1,0 +1,60 @@
+import pytest
+
+from choiceledger.node.inputs.errors import InputError
+from tests.node.hosts import Host
+
+HEADER = "resident_id,trip_id,choice,time_bus,available_bus,income\n"
+TRIP = "r001,1,bus,10,1,30\n"
+
+
+@pytest.fixture
+def host(tmp_path):
+    return Host(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("row", "cause", "message"),
+    [
+        ("r001,2,,10,1,30", "unknown or missing mode", "choice: the mode is missing"),
+        ("r001,2,bus,,1,30", "missing time_bus", "time_bus: the value is missing"),
+        ("r001,2,bus,NaN,1,30", "missing time_bus", "time_bus: the value is missing"),
+        ("r001,2,bus,10,,30", "missing available_bus", "available_bus: the value is missing"),
+        (",2,bus,10,1,30", "missing resident_id", "resident_id: the value is missing"),
+    ],
+)
+def test_few_incomplete_trips_are_skipped_and_many_are_refused(host, row, cause, message):
+    summary = host.import_files(f"{HEADER}{TRIP}{row}\n")
+    assert (summary.trip_count, summary.skipped_trips) == (1, {cause: 1})
+    with pytest.raises(InputError, match=f"row 3, column {message}.*11 incomplete trips of 12"):
+        host.import_files(HEADER + TRIP + f"{row}\n" * 11)
+
+
+def test_blank_covariate_is_stored_as_missing(host):
+    host.import_files(HEADER + TRIP + "r001,2,bus,10,1,\n")
+    assert host.read_column("income") == [30, None]
+
+
+def test_repeated_row_is_one_trip_and_outranks_an_unlabelled_copy(host):
+    for _ in range(2):
+        assert host.import_files(HEADER + TRIP * 2 + TRIP.replace("bus", "")).trip_count == 1
+
+
+def test_long_file_drops_repeated_rows_and_trips_without_a_choice(host):
+    rows = "r001,1,a,1,5\nr001,1,b,,\n" * 2 + "r001,2,a,0,5\nr001,2,b,0,6\n"
+    mapping = 'modes = {a = [], b = []}\nlong = {mode = "mode", chosen = "chosen"}'
+    summary = host.import_files("resident_id,trip_id,mode,chosen,cost\n" + rows, mapping=mapping)
+    assert summary.skipped_trips == {"missing chosen": 1}
+    assert (host.read_column("cost_a"), host.read_column("cost_b")) == ([5], [None])
+
+
+def test_one_error_lists_the_problems_of_every_column_and_file(host):
+    first = HEADER + TRIP + "r001,2,bus,12 min,1,30\nr001,3,bus,10,0,$30\n"
+    with pytest.raises(InputError) as caught:
+        host.import_files(first, HEADER + TRIP.replace("r001", "r009"))
+    lines = str(caught.value).replace(f"{host.directory}/", "").splitlines()
+    assert [line.partition(":")[0] for line in lines] == [
+        "diary0.csv, row 3, column time_bus",
+        "diary0.csv, row 4, column income",
+        "diary0.csv, row 4, column available_bus",
+        "diary1.csv, row 2, column resident_id",
+    ]
