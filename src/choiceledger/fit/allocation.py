@@ -67,7 +67,7 @@ def allocate_round(
         and hessian.values[-1] < TUNING.max_condition_number * hessian.values[0]
     )
     # Outer products are shrunk toward their basis, and a heavy tail hides part of them.
-    values = estimate_matrix(last.releases["score_outer_product"]).values
+    values = estimate_matrix(last.releases["score_outer_product"], trusts_basis=True).values
     product_doubt = max(probability, float(values[-1] > TUNING.max_condition_number * values[0]))
     if is_within_tolerance and product_doubt < 1 / 2:
         return Allocation(histogram)

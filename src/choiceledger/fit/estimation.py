@@ -45,11 +45,11 @@ def estimate_optimum(
                 estimate = create_failed_estimate(session.model, UNCONVERGED)
             return inference, estimate
         point = np.maximum(inference.point, scales.compute_lowest_move(measurements[-1].centre))
-        basis = _whiten_scores(scales, inference.derivatives)
         allocation = allocate_round(
             scales, inference, session.precision.hessian_error, schedule.forecast_noise(inference)
         )
         schedule.finish_round(inference, allocation)
+        basis = _whiten_scores(scales, inference.derivatives, schedule.whitening_power)
         if schedule.is_last_round:
             is_separated = yield from find_separated_parameters(
                 session, scales, inference, schedule.reserved_step_count
@@ -117,7 +117,7 @@ def _run_round(
     return inference
 
 
-def _whiten_scores(scales: Scales, derivatives: PooledDerivatives) -> WhiteningBasis:
+def _whiten_scores(scales: Scales, derivatives: PooledDerivatives, power: float) -> WhiteningBasis:
     """Return a basis in which the scores are uncorrelated and the Hessian is nearer the identity.
 
     A longer axis moves residents into layers that noise hides, and a shorter one reveals them, so
@@ -125,7 +125,7 @@ def _whiten_scores(scales: Scales, derivatives: PooledDerivatives) -> WhiteningB
     """
     basis, hessian = derivatives.basis, derivatives.negative_hessian
     ridge = compute_whitening_ridge(scales, basis, hessian)
-    axes, _ = whiten_axes(basis, hessian, ridge, TUNING.whitening_power)
+    axes, _ = whiten_axes(basis, hessian, ridge, power)
     covariance = derivatives.score_covariance + derivatives.compute_tail_products()[0]
     # The scores of a variance have one long side, which must lie within the second knot.
     floors, indices = (

@@ -106,7 +106,7 @@ def _locate_peaks(
     totals = (masses[:, :-1] + masses[:, 1:]).max(axis=1)
     bins = masses.argmax(axis=1)[:, None] + np.arange(3)
     weights = np.take_along_axis(np.pad(masses, [(0, 0), (1, 1)]), bins, axis=1)
-    positions = np.average(bins - 1, 1, np.maximum(weights, noise[:, None]))
+    positions = np.average(bins - 1, 1, np.maximum(weights, noise[:, None] / 8))
     thresholds = compute_peak_threshold(1.0) * noise
     is_found = totals > thresholds
     totals = np.where(is_found, totals, thresholds / 2)

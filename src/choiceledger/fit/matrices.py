@@ -131,17 +131,22 @@ def _unpack_layers(release: Release) -> FloatArray:
     return np.array([unpack_triangle(row) for row in release.layers / weights])
 
 
-def estimate_matrix(release: Release) -> MatrixEstimate:
+def estimate_matrix(release: Release, trusts_basis: bool = False) -> MatrixEstimate:
     """Return the mean of one matrix per resident, packed by `compute_triangle_weights`.
 
     A layer counts if its trace or its largest eigenvalue is significant. The first is taken as it
-    is, and each later one is denoised toward a multiple of the sum of the earlier ones.
+    is, and each later one is denoised toward a multiple of the sum of the earlier ones. With
+    trusts_basis, the first is also denoised, toward a multiple of the identity. That is a prior,
+    so the Hessian behind an interval must not use it.
     """
     layers, noise = _unpack_layers(release), release.noise
     size = layers.shape[1]
     trace_p_values = scipy.special.ndtr(-np.linalg.trace(layers) / noise / math.sqrt(size))
     spike_p_values = _compute_spike_p_values(np.linalg.eigvalsh(layers) / noise[:, None])[:, -1]
     layer_count = count_detected_layers(np.minimum(trace_p_values, spike_p_values))
+    if trusts_basis:
+        multiple, rest, _ = _denoise_layer(layers[0], noise[0], np.ones(size), is_first=True)
+        layers[0] = multiple * np.eye(size) + rest
     values, vectors = np.linalg.eigh(layers[0])
     variances = noise[0] ** 2 * (1 + np.eye(size)) / 2
     used_count = layer_count
@@ -208,7 +213,7 @@ def _search_extreme_directions(
 
 
 def _denoise_layer(
-    layer: FloatArray, noise: float, target: FloatArray
+    layer: FloatArray, noise: float, target: FloatArray, is_first: bool = False
 ) -> tuple[float, FloatArray, FloatArray]:
     """Split layer into a multiple of diag(target), the rest, and noise.
 
@@ -236,8 +241,9 @@ def _denoise_layer(
         np.sum((residual**2 - noise_variances) * products) / np.sum(products**2),
         noise**2 / np.linalg.norm(products) / 2,
     )
-    # A positive matrix without spikes deviates from its mean by less than that mean.
-    level = min(level, (np.trace(layer) / total) ** 2 / (size + 1))
+    if not is_first:
+        # A positive matrix without spikes deviates from its mean by less than that mean.
+        level = min(level, (np.trace(layer) / total) ** 2 / (size + 1))
     gains = level * products / (level * products + noise_variances)
     return trace / total, spikes + gains * residual, gains
 

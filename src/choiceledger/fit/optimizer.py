@@ -25,6 +25,8 @@ from choiceledger.queries.radial_code import FloatArray
 _MAX_UNDERFUNDED_SHARE = 1 / 4
 # Most of the budget must be left for the estimate.
 _MAX_SEARCH_SHARE = 1 / 3
+# The simulation error of so few draws is still far below a search iteration's noise.
+_DRAW_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -44,7 +46,8 @@ def search_optimum(session: FitSession, scales: Scales) -> Procedure[SearchResul
     basis = WhiteningBasis(scales.basis, np.ones(size), hessian_norm)
     budget = _SearchBudget(session, scales, hessian_norm)
     while True:
-        start = yield from measure_move(session, scales, point, basis, budget.start_round(basis))
+        blocks = budget.start_round(basis)
+        start = yield from measure_move(session, scales, point, basis, blocks, 1, _DRAW_COUNT)
         surrogate = Surrogate(scales, start)
         yield from _anneal(session, scales, surrogate, budget)
         point, basis = surrogate.propose_point(), surrogate.basis
@@ -65,7 +68,8 @@ def _anneal(
         if not is_moving or budget.is_exhausted(has_hessian=False):
             return
         blocks = [budget.create_move_block(distance)]
-        surrogate.add_measurement((yield from measure_move(session, scales, point, basis, blocks)))
+        measurement = yield from measure_move(session, scales, point, basis, blocks, 1, _DRAW_COUNT)
+        surrogate.add_measurement(measurement)
 
 
 def _is_short(scales: Scales, basis: WhiteningBasis, step: FloatArray) -> bool:

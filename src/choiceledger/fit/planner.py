@@ -10,6 +10,7 @@ import numpy as np
 
 from choiceledger.fit import diagnostics
 from choiceledger.fit.correlations import add_correlation_table
+from choiceledger.fit.estimand import count_capped_residents
 from choiceledger.fit.estimation import commit_estimate, estimate_optimum
 from choiceledger.fit.ladders import create_null_parameters
 from choiceledger.fit.optimizer import search_optimum
@@ -56,6 +57,9 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
     statistics = diagnostics.compute_fit_statistics(
         releases, session.cohort_size, len(inference.point)
     )
+    context = session.context
+    capped_count = count_capped_residents(context.rho_units, context.resident_count)
+    statistics["capped_resident_count"] = float(capped_count), 0.0
     if estimate.converged:
         statistics["log_likelihood_shortfall"] = inference.optimality_gap
     estimate = msgspec.structs.replace(estimate, statistics=statistics)

@@ -99,9 +99,12 @@ def pool_measurements(scales: Scales, measurements: Sequence[Measurement]) -> Po
     )
     variance = estimate_mean(measurements[-1].releases["score"], heavy_tail_probability).variance
     remainders = nonlinearity.compute_remainders(offsets)
+    # The error of the Hessian grows with the distance over which it carries a gradient.
+    error_variances = (offsets @ hessian.vectors) ** 2 @ hessian.variances
+    hessian_errors = hessian.compose_matrix(error_variances[:, None])
     to_axes = basis.score_scales[:, None] * score_transforms
     weights, remainder_covariance = _compute_weights(
-        measurements, to_axes, variance, remainders, distances
+        measurements, to_axes, variance, remainders, distances, hessian_errors
     )
     release, score_axes = _pool_scores(measurements, weights @ to_axes)
     score, matrix = estimate_mean(release, heavy_tail_probability), hessian.floor_matrix()
@@ -167,7 +170,9 @@ def _pool_matrices(
     ]
     remainders = TUNING.third_derivative * distances[indices] / transforms.shape[1]
     noise = np.array([item.sum_layers(2)[1] for item in releases])
-    return estimate_matrix(pool_releases(releases, 1 / (noise**2 + remainders**2)))
+    return estimate_matrix(
+        pool_releases(releases, 1 / (noise**2 + remainders**2)), name != "hessian"
+    )
 
 
 def _localize_hessian(
@@ -206,6 +211,7 @@ def _compute_weights(
     last_variance: float,
     remainders: FloatArray,
     distances: FloatArray,
+    hessian_errors: FloatArray,
 ) -> tuple[FloatArray, FloatArray]:
     """Return each gradient's matrix of weights, and the covariance of their sum's remainder.
 
@@ -218,7 +224,8 @@ def _compute_weights(
     variances += (TUNING.third_derivative * distances**2) ** 2 / size
     variances += [item.absence_variance for item in measurements]
     own_errors = remainders @ remainders.mT / 2**2
-    precisions = np.linalg.inv(variances[:, None, None] * transforms @ transforms.mT + own_errors)
+    noise_covariances = variances[:, None, None] * transforms @ transforms.mT
+    precisions = np.linalg.inv(noise_covariances + own_errors + hessian_errors)
     designs = np.concatenate([np.broadcast_to(np.eye(size), remainders.shape), remainders], axis=2)
     information = (designs.mT @ precisions @ designs).sum(axis=0) + np.diag(np.repeat([0, 1], size))
     weights = np.linalg.solve(information, designs.mT @ precisions)[:, :size]

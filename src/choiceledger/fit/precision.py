@@ -19,7 +19,7 @@ class Precision:
             errors is left unspent.
         hessian_error: the relative error below which the Hessian is not measured again.
         extra_layer_count: how many more matrix layers the estimation can detect than the search.
-        draw_count: 16 can leave a Hessian 5% off, and 32 half that (journal/likelihood-method.md).
+        draw_count: 16 can leave a Hessian 5% off at worst (journal/likelihood-method.md).
         final_share: the cost of the log-likelihood.
     """
 
@@ -38,7 +38,7 @@ def choose_precision(rho_units: int) -> Precision:
             noise_ratio=0.1,
             hessian_error=0.12,
             extra_layer_count=1,
-            draw_count=32,
+            draw_count=16,
             final_share=0.01,
         )
     return Precision(

@@ -31,6 +31,11 @@ class EstimationSchedule:
         return len(self._weights) == 1
 
     @property
+    def whitening_power(self) -> float:
+        """The power of the Hessian by which this round's basis is whitened."""
+        return TUNING.whitening_power * (len(self._weights) > TUNING.fixed_basis_round_count)
+
+    @property
     def reserved_step_count(self) -> int:
         """The iterations that the remaining rounds and the last move need."""
         return len(self._weights) * count_iterations(self._session, True) + 1

@@ -7,7 +7,7 @@ import numpy as np
 import scipy
 
 from choiceledger.fit.basis import WhiteningBasis
-from choiceledger.fit.matrices import estimate_scalar
+from choiceledger.fit.matrices import MatrixEstimate, estimate_matrix, estimate_scalar
 from choiceledger.fit.measurements import Measurement
 from choiceledger.fit.newton import (
     compute_step_penalty,
@@ -45,7 +45,9 @@ class Surrogate:
 
     def __init__(self, scales: Scales, measurement: Measurement) -> None:
         self._scales, self._hessian_basis = scales, measurement.basis
-        self._hessian = hessian = measurement.negative_hessian
+        self._hessian = hessian = estimate_matrix(
+            measurement.releases["hessian"], trusts_basis=True
+        )
         self._gradient = self._estimate_gradient(measurement)
         ridge = compute_whitening_ridge(scales, measurement.basis, hessian)
         self._matrix = hessian.floor_matrix(2) + ridge
@@ -53,7 +55,7 @@ class Surrogate:
 
         ridge += compute_step_penalty(scales, measurement.basis, hessian, self._shrink_gradient())
         axes, values = whiten_axes(measurement.basis, hessian, ridge)
-        self.basis = _predict_norms(measurement, axes, self._gradient.score)
+        self.basis = _predict_norms(measurement, hessian, axes, self._gradient.score)
         ridged_values = hessian.values + np.diag(hessian.vectors.T @ ridge @ hessian.vectors)
         # Noise alone spreads the eigenvalues by twice its relative size, in both directions.
         noise_factor = math.exp(4 * hessian.compute_relative_errors().max())
@@ -119,7 +121,7 @@ class Surrogate:
     def _estimate_gradient(self, measurement: Measurement) -> _Gradient:
         basis, score = (
             measurement.basis,
-            estimate_mean(measurement.releases["score"], 1 / 2),
+            estimate_mean(measurement.releases["score"]),
         )
         directions = self._hessian_basis.axes @ self._hessian.vectors
         transform = basis.convert_step(directions.T) * basis.score_scales
@@ -140,10 +142,9 @@ class Surrogate:
 
 
 def _predict_norms(
-    measurement: Measurement, axes: FloatArray, score: MeanEstimate
+    measurement: Measurement, hessian: MatrixEstimate, axes: FloatArray, score: MeanEstimate
 ) -> WhiteningBasis:
     """Predict the norms of the residents' scores and Hessians along the newly whitened axes."""
-    hessian = measurement.negative_hessian
     size, magnitudes = len(axes), np.abs(hessian.values)
     relative_norm, relative_variance = (
         max(estimate_scalar(measurement.releases[name])) / magnitudes.sum()

@@ -51,8 +51,10 @@ class Tuning:
     outer_product_share: float = 0.2
     # The power of the Hessian by which each round whitens the basis.
     whitening_power: float = 0.5
+    # This many last rounds keep their basis, so that their Hessians can be pooled without loss.
+    fixed_basis_round_count: int = 3
     # A typical third derivative of the whitened log-likelihood.
-    third_derivative: float = 1.0
+    third_derivative: float = 0.5
     # The change in the logarithm of the Hessian along a parameter, per unit that it moves.
     curvature_slope: float = 2.0
     # The score for a log variance of one of the residents who inform it most.
