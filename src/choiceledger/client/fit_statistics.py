@@ -31,6 +31,9 @@ _DEFINITIONS = {
         "how far privacy noise in the estimates leaves the log-likelihood below its maximum, "
         "on average"
     ),
+    "capped_resident_count": _Definition(
+        "the intervals are for the estimate that caps the influence of this many extreme residents"
+    ),
     "unusable_trip_share": _Definition(
         "the residents' mean share of trips with a missing value or an unavailable choice", 0, 1
     ),
