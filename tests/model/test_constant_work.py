@@ -17,9 +17,7 @@ CANDIDATES = PROBLEM.truth + np.eye(6, 5, -1)
 
 
 def evaluate_diaries(model, diaries):
-    evaluator = likelihood.LikelihoodEvaluator(
-        model, diaries, np.random.default_rng(0), has_whitened_probes=True, samples_variances=True
-    )
+    evaluator = likelihood.LikelihoodEvaluator(model, diaries, np.random.default_rng(0))
     evaluator.expand_log_likelihoods(CANDIDATES, np.arange(3))
     evaluator.score_candidates(CANDIDATES, np.arange(2))
     for candidates in (CANDIDATES, CANDIDATES * [1, 1, 0, 1, 0]):

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from choiceledger.model.columns import ColumnReader
-from choiceledger.model.design import build_design, build_terms
+from choiceledger.model.design import build_design
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import parse_data_expression
 from choiceledger.model.likelihood import LikelihoodEvaluator
@@ -148,11 +148,3 @@ def test_float32_features_keep_differences_beside_a_large_shared_level():
         model, create_diaries([0, 2], time_drive=[1e12 + 1, 5], **columns), np.float32
     )
     assert design.features.tolist() == [[0, -2], [1, 0]]
-
-
-def test_sampled_variance_is_of_the_last_usable_trip_that_has_one():
-    model = parse_model(MODEL_TEXT.replace("log(time_walk)", "time_walk / 10 * 3"))
-    columns = {"mode": [1] * 5, "has_car": [1] * 5, "time_walk": [1] * 5, "keep": [1, 1, 0, 1, 1]}
-    diaries = create_diaries([0, 4, 4, 5], time_drive=[99_999, 4.3, 9, 0.3, 0.3], **columns)
-    variances = build_design(model, diaries).sample_attribute_variances(build_terms(model))
-    np.testing.assert_allclose(variances, [[4], [0], [0]])

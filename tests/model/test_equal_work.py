@@ -66,7 +66,6 @@ def trace_work(diaries):
         result = design.build_design(MODEL, diaries, np.float32)
         result.compute_null_log_likelihoods()
         result.compute_attribute_variances(design.build_terms(MODEL))
-        result.sample_attribute_variances(design.build_terms(MODEL))
     finally:
         sys.settrace(previous_function)
     return events

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from choiceledger.model.likelihood import PROBE_LENGTH, LikelihoodEvaluator
+from choiceledger.model.likelihood import LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
 from tests.model.oracle import Problem, Taste
 from tests.model.quadrature import compute_log_likelihoods, expand_by_quadrature
@@ -81,7 +81,7 @@ def test_collinear_attributes_extreme_units_and_outliers_keep_their_precision(
     text = problem.model_text.replace("b0 * x0_1", "b0")
     for term in ("b0 * x0_0 + b1 * x1_0 + ", "b0 * x0_2 + b1 * x1_2 + "):
         text = text.replace(term, "")
-    steps = PROBE_LENGTH * np.random.default_rng(0).normal(size=(6, 6))
+    steps = 0.05 * np.random.default_rng(0).normal(size=(6, 6))
     lengths = np.array([axis_length, 1, 1, 1, 1, 1])
     candidates = np.vstack([problem.truth, problem.truth + lengths[:, None] * steps])
     # The same utilities, with x1 uncentred beside the constant b0, and x2 in other units.

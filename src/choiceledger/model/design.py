@@ -134,47 +134,17 @@ class Design:
         that a coefficient multiplies.
         """
         columns = [
-            self.sum_by_resident(self._compute_trip_variances(terms, coefficient, slice(None)))
+            self.sum_by_resident(self._compute_trip_variances(terms, coefficient))
             for coefficient in range(terms.coefficient_count - 1)
         ]
         return np.stack(columns, axis=1)
 
-    def sample_attribute_variances(self, terms: Terms) -> NDArray[np.float64]:
-        """Like `compute_attribute_variances`, but of one trip, so that outliers cannot dominate.
-
-        That is the resident's last trip on which the variance is not zero. Without one it is 0.
-        """
-        variances = np.zeros((len(self.weights), terms.coefficient_count - 1))
-        trip_numbers = 1.0 + np.arange(len(self.chosen))
-        rows = np.flatnonzero(np.diff(self.offsets))
-        for coefficient in range(terms.coefficient_count - 1):
-            numbers = trip_numbers * self._find_varying_trips(terms, coefficient)
-            numbers = reduce_by_resident(np.maximum, self.offsets, numbers)[rows].astype(np.intp)
-            trips = np.maximum(numbers - 1, self.offsets[rows])
-            variances[rows, coefficient] = self._compute_trip_variances(terms, coefficient, trips)
-        return variances
-
-    def _find_varying_trips(self, terms: Terms, coefficient: int) -> NDArray[np.bool]:
-        """Return whether the values of the available alternatives differ, in float32."""
-        features = np.asarray(self.features, np.float32)
-        values = {
-            int(terms.alternatives[term]): features[terms.features[term]]
-            for term in np.flatnonzero(terms.coefficients == coefficient)
-        }
-        chosen_values = np.zeros(len(self.chosen), np.float32)
-        for j, item in values.items():
-            chosen_values += item * (self.chosen == j)
-        is_different = [values.get(j, 0) != chosen_values for j in range(len(self.available))]
-        return _merge_flags(self.available & np.array(is_different))
-
-    def _compute_trip_variances(
-        self, terms: Terms, coefficient: int, trips: slice | NDArray[np.int64]
-    ) -> NDArray[np.float64]:
+    def _compute_trip_variances(self, terms: Terms, coefficient: int) -> NDArray[np.float64]:
         """The result is exactly 0 on a trip whose values for coefficient are equal."""
-        is_member, available = terms.coefficients == coefficient, self.available[:, trips]
+        is_member, available = terms.coefficients == coefficient, self.available
         counts = available.sum(axis=0, dtype=np.int8)
         flags = available[terms.alternatives[is_member]].astype(np.float64)
-        values = self.features[:, trips][terms.features[is_member]] * flags
+        values = self.features[terms.features[is_member]] * flags
         means = values.sum(axis=0) / counts
         squares = np.square(values - means * flags).sum(axis=0)
         squares += (counts - flags.sum(axis=0)) * np.square(means)

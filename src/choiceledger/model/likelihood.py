@@ -28,9 +28,6 @@ from choiceledger.model.structure import Model
 from choiceledger.transactions import defer_update
 
 MAX_CANDIDATE_COUNT = 64
-# The root of a probe's mean d'(-H)d per resident. An expansion is exact at any length; this one is
-# long enough that rounding the candidates to float32 keeps the probes linearly independent.
-PROBE_LENGTH = 0.05
 # A longer diary is divided among several lanes.
 _MAX_LANE_TRIP_COUNT = 128
 # Short diaries are cheap and their posteriors skewed. Between these stored lengths, the draws
@@ -82,10 +79,6 @@ class LikelihoodEvaluator:
     draw_count is the number of draws for a long diary and a narrow distribution. It is rounded up
     to a power of 2, and multiplied for short diaries and wide distributions.
 
-    has_whitened_probes promises that probes whiten the residents' mean Hessian and have the length
-    PROBE_LENGTH. The evaluator can then tell which candidates are near earlier ones, and spends
-    fewer Newton steps on those. Otherwise it does so only for equal candidates.
-
     Attributes:
         trip_counts: usable trips by row.
         skipped_trip_counts: stored trips minus usable trips, by row.
@@ -100,9 +93,6 @@ class LikelihoodEvaluator:
         model: Model,
         diaries: Diaries,
         generator: np.random.Generator,
-        *,
-        has_whitened_probes: bool = False,
-        samples_variances: bool = False,
     ) -> None:
         design = build_design(model, diaries, np.float32)
         self._stored_trip_counts = np.diff(diaries.offsets).astype(np.int64)
@@ -115,28 +105,17 @@ class LikelihoodEvaluator:
         self._terms = build_terms(model)
         self._is_normal_constant = find_normal_constants(self._terms)
         self._table = build_trip_table(design, self._terms)
-        if samples_variances:
-            self._sampled_variances = design.sample_attribute_variances(self._terms)
         # A class depends on the diary's own length alone, and so do its draws and its rounding.
         classes = _round_up_to_power_of_2(np.maximum(self._stored_trip_counts, _SHORT_TRIP_COUNT))
         self._group_sizes = np.clip(classes // _MAX_LANE_TRIP_COUNT, 1, LANE_COUNT)
         self._draw_factors = np.maximum(_LONG_TRIP_COUNT // classes, 1)
-        self._mode_cache = ModeCache(len(classes), self._terms.random_count, self._parameter_count)
-        self._has_whitened_probes = has_whitened_probes
+        self._mode_cache = ModeCache(len(classes), self._terms.random_count)
         self._retained = draw_coordinates(generator, (len(classes), self._terms.random_count + 1))
         self._is_warm = np.full(diaries.resident_count, not self._terms.random_count)
         # A query's random numbers are a function of these seeds and of the committed query count.
         self._seed, self._query_count = int(generator.integers(2**63)), 0
         shape = len(classes), 1 + _WARM_UP_PASS_COUNT
         self._resident_seeds = generator.integers(2**64, size=shape, dtype=np.uint64)
-
-    def sample_attribute_variances(self, rows: ArrayLike) -> NDArray[np.float64]:
-        """Return `Design.sample_attribute_variances` with shape (row_count, parameter_count).
-
-        The evaluator must have been created with samples_variances.
-        """
-        variances = self._sampled_variances[np.asarray(rows, np.int64)]
-        return variances[:, self._terms.parameter_coefficients]
 
     def score_candidates(
         self,
@@ -253,8 +232,6 @@ class LikelihoodEvaluator:
             self._retained[rows], self._is_warm[rows] = retained, True
             self._mode_cache.store_modes(candidates, rows, modes)
             self._query_count = query_count + 1
-            if self._has_whitened_probes and is_expansion and len(probes):
-                self._mode_cache.set_axes((probes - candidates[0]) / PROBE_LENGTH)
 
         if draw_count:
             defer_update(update_states)
