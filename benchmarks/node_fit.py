@@ -28,7 +28,6 @@ from choiceledger.node.capacity import compute_trip_capacity
 from choiceledger.node.host import retain_freed_memory
 from choiceledger.node.padding import PaddedSource
 from choiceledger.privacy.noise import sample_noise
-from choiceledger.privacy.noise_pool import POOL_SCALE
 from choiceledger.queries.records import FitTask, QueryPlan
 from choiceledger.simulation.populations import concatenate_diaries, generate_node
 
@@ -60,7 +59,7 @@ def answer_queries(task: FitTask, plans: list[QueryPlan], diaries: Diaries) -> d
         with add_cpu_time(seconds, classify_query(plan)):
             sum(source.sum_slices(plan, np.arange(diaries.resident_count)))
         with add_cpu_time(seconds, "noise"):
-            sample_noise(POOL_SCALE, plan.word_count)
+            sample_noise(1e6, plan.word_count)
     return {**seconds, "total": seconds.total(), "elapsed": time.monotonic() - start_seconds}
 
 

@@ -1,6 +1,7 @@
 """Bugs that the simulation must catch. Each function plants one with a pytest.MonkeyPatch."""
 
 import dataclasses
+import functools
 
 import msgspec
 from pyroaring import BitMap
@@ -23,7 +24,6 @@ from choiceledger.operator.peers import PeerMonitor
 from choiceledger.operator.query_pipeline import QueryPipeline
 from choiceledger.operator.shares import ShareHolder
 from choiceledger.operator.workers import messages as worker_messages
-from choiceledger.privacy.noise_pool import NoisePool
 from tests.deterministic.system_processes import NodeProcess
 
 
@@ -136,17 +136,8 @@ def reuse_mask_after_node_restart(patch: MonkeyPatch) -> None:
 
 
 def use_noise_value_twice(patch: MonkeyPatch) -> None:
-    """Leave the last value of each request in the pool."""
-    take_noise = NoisePool.take_noise
-
-    def keep_last_value(pool: NoisePool, scale: float, count: int):
-        previous = pool._values
-        values = take_noise(pool, scale, count)
-        if len(pool._values) < len(previous):
-            pool._values = previous[count - 1 :]
-        return values
-
-    patch.setattr(NoisePool, "take_noise", keep_last_value)
+    """Keep the noise that was drawn for a scale, and add it to later answers too."""
+    patch.setattr(NodeProcess, "_sample_noise", functools.cache(NodeProcess._sample_noise))
 
 
 def seal_below_minimum_node_count(patch: MonkeyPatch) -> None:

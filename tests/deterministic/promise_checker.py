@@ -17,7 +17,6 @@ from choiceledger.consensus.entries import LogEntry
 from choiceledger.ledger import entries
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.ledger.state import LedgerState
-from choiceledger.privacy.noise_pool import NoiseGrid
 from choiceledger.privacy.word_packing import WordFormat, sum_packed_words
 from choiceledger.protocol import NodeAnswer
 from tests.deterministic.consent_model import ConsentModel
@@ -58,7 +57,7 @@ class _Query:
     session_indices: dict[int, int]
     node_count: int
     contributions: dict[int, Contribution] = field(default_factory=dict)  # By session index.
-    noise_shares: dict[int, NoiseGrid] = field(default_factory=dict)  # Likewise.
+    noise_shares: dict[int, float] = field(default_factory=dict)  # Likewise.
     expected_sums: list[int] | None = None  # Set by the seal.
 
 
@@ -159,7 +158,7 @@ class PromiseChecker:
         require(first_sum == noised_sum.tobytes(), "P4: one mask covers two values")
         secret_total = sum(map(get_secret, contribution.resident_ids))
         true_sum = secret_total * np.array(get_weights(query.entry.plan))
-        share = self.noise.check_answer(query.entry, true_sum, noised_sum)
+        share = self.noise.check_answer(true_sum, noised_sum)
         query.noise_shares[answer.session_index] = share
         word_format = contribution.word_format
         sent = sum_packed_words([answer.masked_words], len(mask) + 2, word_format)[:-2]

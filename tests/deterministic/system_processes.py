@@ -126,8 +126,6 @@ class NodeProcess(Process):
         self.relay = None
         self._attempt_count = self.node_index
         self._scorer = Scorer(_create_summer, self._sample_noise)
-        if self._generator.random() < 0.7:
-            self._scorer.noise_pool.draw_batch()
         self._contribution: Contribution | None = None
         self.core = node_core.NodeCore(
             self.name,

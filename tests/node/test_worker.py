@@ -4,14 +4,11 @@ import asyncio
 import itertools
 from collections import Counter
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
 
-import numpy as np
 import pytest
 
 from choiceledger.node.fair_queue import FairQueue
 from choiceledger.node.worker import ScoringWorker
-from choiceledger.privacy.noise_pool import NoisePool
 
 DURATIONS_MS = {"large": 100, "small": 1}
 
@@ -38,7 +35,6 @@ class Node:
     """Stands in for the core and the scorer. A task carries its own steps."""
 
     active_job_ids, import_counter = tuple(DURATIONS_MS), 1
-    noise_pool = SimpleNamespace(is_full=True)
 
     def __init__(self):
         self.worker, self.results = ScoringWorker(self, self), asyncio.Queue()
@@ -101,33 +97,3 @@ def test_job_keeps_its_turn_between_its_queries(monkeypatch):
         return counts
 
     assert len(asyncio.run(count_large_steps())) == 1
-
-
-@pytest.mark.parametrize(
-    ("has_spare_core", "active_job_ids", "expected_count"),
-    [(True, ("large",), 128), (False, (), 2), (False, ("large",), 0)],
-)
-def test_noise_is_drawn_ahead_without_competing_with_a_job(
-    monkeypatch, has_spare_core, active_job_ids, expected_count
-):
-    monkeypatch.setattr("choiceledger.node.worker.has_spare_core", lambda: has_spare_core)
-    sample_noise = Mock(side_effect=lambda _, count: np.zeros(count, np.int64))
-    # A batch takes 20 ms, so the pause after it takes two ticks.
-    ticks = []
-    monkeypatch.setattr(
-        "choiceledger.node.worker.read_monotonic_ms",
-        lambda: 500 * len(ticks) + 20 * sample_noise.call_count,
-    )
-
-    async def run_ticks():
-        node = Node()
-        node.active_job_ids, node.noise_pool = active_job_ids, NoisePool(sample_noise)
-        node.worker.call_in_thread = AsyncMock(side_effect=lambda function: function())
-        running = asyncio.create_task(node.worker.run())
-        for _ in range(3):
-            ticks.append(node.worker.tick())
-            await asyncio.sleep(0)
-        running.cancel()
-
-    asyncio.run(run_ticks())
-    assert sample_noise.call_count == expected_count

@@ -141,8 +141,6 @@ def test_differencing_across_a_revocation_is_bounded_by_epsilon():
 
 def test_differencing_succeeds_without_noise(monkeypatch):
     monkeypatch.setattr(DifferencingAttack, "QUERY_COUNT", 20)
-    # Keep the fine grid: rounding to the noise pool's grid is part of the noise.
-    monkeypatch.setattr("choiceledger.privacy.noise_pool._MAX_INFLATION", 0)
     attack = DifferencingAttack(lambda scale, count: np.zeros(count, np.int64))
     assert attack.accuracy == 1
     differences = (attack.before - attack.after) * attack.signs[:, None]

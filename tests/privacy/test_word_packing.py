@@ -5,7 +5,6 @@ import pytest
 
 from choiceledger.operator.query_rounds import derive_word_format
 from choiceledger.privacy.noise import MINIMUM_SCALE, compute_node_noise_scale
-from choiceledger.privacy.noise_pool import choose_noise_grid
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS, QUANTIZED_NORM
 from choiceledger.privacy.word_packing import (
     choose_word_format,
@@ -57,10 +56,7 @@ def test_format_of_a_query_holds_the_largest_sum_with_extreme_noise(node_count, 
         entry=entry, eligible_count=262 * node_count, sessions=range(node_count)
     )
     scale = compute_node_noise_scale(rho_units, **bounds)
-    extremes = choose_noise_grid(scale, PACKED_COUNT).add_noise(
-        np.full(WORD_COUNT, 262 * QUANTIZED_NORM),
-        lambda grid_scale, _: int(15 * grid_scale / node_count**0.5),
-    )
+    extremes = np.full(WORD_COUNT, 262 * QUANTIZED_NORM + int(15 * scale / node_count**0.5))
     vectors = np.tile(extremes * np.resize([1, -1], WORD_COUNT), (node_count, 1))
     errors = release_sum(vectors, derive_word_format(query)) - vectors.sum(axis=0)
     assert np.abs(errors).max() < 0.25 * scale * node_count**0.5

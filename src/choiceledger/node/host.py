@@ -19,14 +19,6 @@ def count_cores() -> int:
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else 1
 
 
-def has_spare_core() -> bool:
-    """Return whether the machine's runnable threads, with the caller, fit on the node's cores."""
-    with contextlib.suppress(OSError):
-        runnable_count = int(Path("/proc/loadavg").read_bytes().split()[3].partition(b"/")[0])
-        return runnable_count <= count_cores()
-    return False
-
-
 def release_freed_memory() -> None:
     """Return the heap's free pages to the operating system."""
     if _GLIBC:

@@ -94,7 +94,6 @@ class _NodeDriver:
     def tick(self) -> None:
         now_ms = read_monotonic_ms()
         self._core.tick(now_ms)
-        self.worker.tick()
         if self._link and self._core.should_change_relay:
             logger.warning(
                 "Leaving relay %s, which is silent or has no leader", self._link.peer.name

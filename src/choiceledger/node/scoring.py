@@ -11,13 +11,10 @@ from choiceledger.ledger.entries import JobSubmitted, QueryOpened, decode_entry
 from choiceledger.model.diaries import Diaries
 from choiceledger.node.store import StoreSnapshot
 from choiceledger.privacy.noise import compute_node_noise_scale
-from choiceledger.privacy.noise_pool import NoisePool, NoiseSampler, choose_noise_grid
 from choiceledger.queries.absence import Weighting
 from choiceledger.queries.records import QueryPlan
 
-# Drawing this many values takes about as long as scoring one slice of the residents.
-_NOISE_BATCH_SIZE = 2048
-
+NoiseSampler = Callable[[float, int], NDArray[np.int64]]
 # Given a plan, store rows and a weighting, returns clipped sums over disjoint slices of the rows.
 SliceSummer = Callable[
     [QueryPlan, NDArray[np.int64], Weighting | None], Iterable[NDArray[np.int64]]
@@ -90,7 +87,7 @@ class Scorer:
         sample_noise: NoiseSampler,
         shards: SliceSource | None = None,
     ) -> None:
-        self.noise_pool = NoisePool(sample_noise)
+        self._sample_noise = sample_noise
         self._source = shards or JobSummers(create_summer)
 
     def compute_noised_sum(self, task: ScoringTask) -> Iterator[NDArray[np.int64] | None]:
@@ -100,15 +97,11 @@ class Scorer:
         scale = compute_node_noise_scale(
             plan.rho_units, entry.minimum_node_count, entry.collusion_bound
         )
-        grid = choose_noise_grid(scale, plan.word_count)
         total = np.zeros(plan.word_count, np.int64)
         for slice_sum in self._source.sum_slices(task):
             total += slice_sum
             yield None
-        for start in range(0, plan.word_count, _NOISE_BATCH_SIZE):
-            words = total[start : start + _NOISE_BATCH_SIZE]
-            words[:] = grid.add_noise(words, self.noise_pool.take_noise)
-            yield total if start + len(words) == plan.word_count else None
+        yield total + self._sample_noise(scale, plan.word_count)
 
     def discard_jobs(self, active_job_ids: Collection[str], import_counter: int) -> None:
         self._source.discard_jobs(active_job_ids, import_counter)

@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 
 from choiceledger.node.core import NodeCore
 from choiceledger.node.fair_queue import FairQueue
-from choiceledger.node.host import has_spare_core
 from choiceledger.node.scoring import Scorer, ScoringTask
 from choiceledger.node.shards import ShardExitedError
 from choiceledger.node.store_file import StoreChangedError, StoreError
@@ -24,8 +23,6 @@ logger = logging.getLogger(__name__)
 # It therefore keeps its turn for this long after an answer, and pays for the idle time.
 _ANTICIPATION_MS = 500
 _IDLE_STEP_SECONDS = 0.005
-# Without a spare core, the pause after a batch of noise is this multiple of the batch's wall time.
-_NOISE_PAUSE_FACTOR = 50
 
 _Result = TypeVar("_Result")
 
@@ -46,37 +43,22 @@ class ScoringWorker:
         self._computations: dict[str, _Computation] = {}
         self._answered_ms: dict[str, float] = {}
         self._core_changed = asyncio.Event()
-        self._noise_due_ms = 0.0
 
     def notify_change(self) -> None:
         """Report that the core may have new queries, jobs or diaries."""
         self._core_changed.set()
 
-    def tick(self) -> None:
-        if not self._computations and not self._scorer.noise_pool.is_full:
-            self._core_changed.set()
-
     async def run(self) -> NoReturn:
-        """Between queries, draw noise ahead: on a spare core, or slowly between jobs."""
         while True:
             self._core_changed.clear()
             self._update_computations()
             if self._computations:
                 await self._run_turn()
-            elif self._should_draw_noise():
-                start_ms = read_monotonic_ms()
-                await self.call_in_thread(self._scorer.noise_pool.draw_batch)
-                end_ms = read_monotonic_ms()
-                self._noise_due_ms = end_ms + _NOISE_PAUSE_FACTOR * (end_ms - start_ms)
             else:
                 await self._core_changed.wait()
 
     async def call_in_thread(self, function: Callable[[], _Result]) -> _Result:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function)
-
-    def _should_draw_noise(self) -> bool:
-        is_due = not self._core.active_job_ids and read_monotonic_ms() >= self._noise_due_ms
-        return not self._scorer.noise_pool.is_full and (is_due or has_spare_core())
 
     async def _wait_for_change(self, timeout_seconds: float) -> bool:
         with contextlib.suppress(TimeoutError):

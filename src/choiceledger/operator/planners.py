@@ -23,7 +23,6 @@ from choiceledger.operator.workers.messages import (
     PlanResult,
 )
 from choiceledger.privacy.noise import compute_node_noise_scale
-from choiceledger.privacy.noise_pool import choose_noise_grid
 from choiceledger.privacy.units import QUANTIZED_NORM
 from choiceledger.queries.records import (
     QueryPlan,
@@ -190,12 +189,11 @@ def _create_result(
     scale = compute_node_noise_scale(
         plan.rho_units, query.minimum_node_count, query.collusion_bound
     )
-    grid = choose_noise_grid(scale, plan.word_count)
     return StepResult(
         plan,
         cohort_size,
         unit * np.frombuffer(sums, "<i8")[:-CHECK_WORD_COUNT],
-        unit * grid.granularity * grid.scale * math.sqrt(node_count),
+        unit * math.ceil(scale) * math.sqrt(node_count),
         accepted_index,
         remaining_rho_units,
     )
