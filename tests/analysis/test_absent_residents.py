@@ -13,7 +13,7 @@ def run_methods(task, scenario):
     return [np.array([each[key][0] for each in records]) for key in ("errors", "standard_errors")]
 
 
-@pytest.mark.parametrize("task", ["table"])
+@pytest.mark.parametrize("task", ["table", "fit"])
 def test_weights_remove_the_bias_from_offline_residents(task):
     errors, standard_errors = run_methods(task, "offline-8")
     unweighted, weighted = np.abs(errors / standard_errors)
@@ -21,7 +21,7 @@ def test_weights_remove_the_bias_from_offline_residents(task):
     assert weighted < 2.5
 
 
-@pytest.mark.parametrize("task", ["table"])
+@pytest.mark.parametrize("task", ["table", "fit"])
 def test_replicates_widen_the_interval_when_unreliable_nodes_differ(task):
     errors, standard_errors = run_methods(task, "unreliable")
     assert standard_errors[1] > 2 * standard_errors[0]

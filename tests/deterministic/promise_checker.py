@@ -163,7 +163,7 @@ class PromiseChecker:
         word_format = contribution.word_format
         sent = sum_packed_words([answer.masked_words], len(mask) + 2, word_format)[:-2]
         rounding = _wrap_words(sent.view(np.int64) - contribution.masked_sum, word_format)
-        is_negligible = np.abs(rounding).max() <= share.granularity * share.scale / 16
+        is_negligible = np.abs(rounding).max() <= share / 16
         require(is_negligible, "P2: packing changed an answer by over a sixteenth of its noise")
         rounded = contribution._replace(noised_sum=noised_sum + rounding)
         query.contributions[answer.session_index] = rounded

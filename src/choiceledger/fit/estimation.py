@@ -23,6 +23,9 @@ from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate
 
+# They reach the long scores of a node that is absent a third of the time (journal/absence.md).
+_REPLICATE_LAYER_COUNT = 3
+
 
 def estimate_optimum(
     session: FitSession, scales: Scales, point: FloatArray, basis: WhiteningBasis
@@ -106,6 +109,9 @@ def _run_round(
     score = create_score_block(score.size, score.cost / len(repeat_counts), scales.active_fraction)
     draw_count = session.precision.draw_count if allocation.hessian else MIN_DRAW_COUNT
     for index, count in enumerate(repeat_counts):
+        has_replicates = schedule.is_last_round and not index
+        replicate_norm = has_replicates * math.sqrt(score.size / scales.active_fraction)
+        score = score.add_weights(replicate_norm, _REPLICATE_LAYER_COUNT)
         measurement = yield from measure_move(
             session, scales, point, basis, [score, *blocks], count, draw_count
         )

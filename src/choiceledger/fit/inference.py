@@ -63,6 +63,10 @@ def infer_optimum(
 
     noise_covariance = _compute_gradient_covariance(derivatives, basis.convert_step(step), damping)
     covariance = derivatives.score_covariance / resident_count + noise_covariance
+    for item in measurements:
+        if (factors := item.releases["score"].absence_factors) is not None:
+            factors = item.basis.convert_step(basis.axes.T) @ (factors * item.basis.score_scales).T
+            covariance += factors @ factors.T
     inverse = hessian.compose_matrix(1 / hessian.floor_values())
     precision = hessian.floor_matrix() @ np.linalg.solve(covariance, hessian.floor_matrix())
     losses = resident_count * inverse @ noise_covariance

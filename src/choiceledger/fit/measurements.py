@@ -21,7 +21,7 @@ from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import MIN_DRAW_COUNT, FitStatistic, Probes
 from choiceledger.fit.stencils import StencilKind, create_stencils
 from choiceledger.fit.tuning import TUNING
-from choiceledger.queries.blocks import Block, Release
+from choiceledger.queries.blocks import Block, Release, add_replicates
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CANDIDATE_COUNT, Move, QueryPlan
 
@@ -82,7 +82,7 @@ def pool_releases(releases: Sequence[Release], weights: FloatArray | None = None
     weights = noise[:, 0] ** -2 if weights is None else weights
     weights = weights / weights.sum()
     layers = np.tensordot(weights, [item.layers for item in releases], 1)
-    return Release(layers, np.sqrt(weights**2 @ noise**2), releases[0].knots)
+    return replace(releases[0], layers=layers, noise=np.sqrt(weights**2 @ noise**2))
 
 
 def measure_move(
@@ -178,10 +178,15 @@ class _PlanBuilder:
     def arrange_scores(self, blocks: Sequence[Block], repeat_count: int) -> list[_Iteration]:
         kind, axes = self.session.score_stencil_kind, self.basis.axes
         score = next(block for block in blocks if block.name == "score")
-        score = msgspec.structs.replace(score, cost=score.cost / repeat_count)
+        # Fresh signs cannot be averaged, so one iteration gets all of the replicates' cost.
+        [first] = add_replicates([score], self.session.context)
+        replicate_cost = first.replicate_share * score.cost
+        score = msgspec.structs.replace(score, cost=(score.cost - replicate_cost) / repeat_count)
+        cost = score.cost + replicate_cost
+        first = msgspec.structs.replace(score, cost=cost, replicate_share=replicate_cost / cost)
         others = [item for item in blocks if item.name != "score" and not _is_hessian(item)]
         repeats = self._arrange_blocks(kind, axes, [score], self.score_steps) * (repeat_count - 1)
-        return self._arrange_blocks(kind, axes, [score, *others], self.score_steps) + repeats
+        return self._arrange_blocks(kind, axes, [first, *others], self.score_steps) + repeats
 
     def arrange_hessian(self, blocks: Sequence[Block]) -> list[_Iteration]:
         """The axes are rotated at random, so that all tiles clip a resident by about as much."""

@@ -50,7 +50,18 @@ def merge_parts(block: Block, parts: Sequence[tuple[BlockPart, Release]]) -> Rel
         totals[:, part.indices] += precision * part.factors * release.layers
         precisions[part.indices] += precision * part.factors**2
     knots = block.first_knot * block.code.knots
-    return Release(totals / precisions, noise * math.sqrt(np.mean(1 / precisions)), knots)
+    noise = noise * math.sqrt(np.mean(1 / precisions))
+    return Release(totals / precisions, noise, knots, _merge_absence_factors(block, parts))
+
+
+def _merge_absence_factors(block: Block, parts: Sequence[tuple[BlockPart, Release]]) -> FloatArray:
+    """Parts have their own signs, which hide their correlation. The result covers the worst one."""
+    factors = [
+        release.absence_factors @ np.eye(block.size)[part.indices]
+        for part, release in parts
+        if release.absence_factors is not None and len(release.absence_factors)
+    ]
+    return math.sqrt(len(factors)) * np.vstack([np.zeros((0, block.size)), *factors])
 
 
 def _locate_part(

@@ -9,7 +9,7 @@ A queued job holds no reservation and opens no query; reads report it as paused.
 import itertools
 from collections import Counter
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -401,13 +401,15 @@ class JobTable:
             job.context = _create_context(job.submission, forecast)
             job.excluded_nodes = self._registry.find_unexpected_nodes(time_ms)
             job.state, job.reason, job.paused_at_ms = JobState.RUNNING, "", None
-        job.is_queued, job.has_started = False, True
+        is_first_start, job.is_queued, job.has_started = not job.has_started, False, True
         competitors = self.list_competitors(job)
         self.funding.reserve_allowances(job, time_ms, competitors, job.remaining_rho_units)
         job.is_small_consortium = is_small_consortium(
             self.funding.count_eligible_by_node(job),
             self._registry.count_expected_nodes(job.excluded_nodes),
         )
+        if is_first_start:
+            job.context = replace(job.context, allows_replicates=not job.is_small_consortium)
 
     def _release_job(self, job: Job) -> None:
         self.discard_queries(job)

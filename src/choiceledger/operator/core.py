@@ -241,7 +241,7 @@ class OperatorCore:
         self._shares.tick()
         self._planners.tick()
         if duties := self._update_duties():
-            duties.fleet.tick()
+            duties.fleet.tick(self.peers.compute_time_ms)
             duties.coordinator.tick()
         self._send_heartbeats(now_ms)
 

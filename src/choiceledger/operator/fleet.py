@@ -137,7 +137,7 @@ class Fleet:
             for name, _ in relay.status.ready_nodes:
                 self._record_heard_time(name, relay.heard_ms)
 
-    def tick(self) -> None:
+    def tick(self, compute_time_ms: Callable[[], int | None]) -> None:
         now_ms = self._ledger.now_ms
         for name, relay in list(self._relays.items()):
             if now_ms > relay.heard_ms + relay.silence.timeout_ms:
@@ -149,7 +149,7 @@ class Fleet:
             self.get_assignments()
         if now_ms >= self._tally_ms + PRESENCE_INTERVAL_MS and self.view.view_id:
             self._tally, self._tally_ms = (
-                self._tally.add_sample(self._compute_absent_share()),
+                self._tally.add_sample(self._compute_absent_share(compute_time_ms() or 0)),
                 now_ms,
             )
             self.update_view()
@@ -226,10 +226,11 @@ class Fleet:
             presences.append(presence)
         return presences
 
-    def _compute_absent_share(self) -> float:
+    def _compute_absent_share(self, time_ms: int) -> float:
         """Return the share of residents whose nodes are expected but not ready; 1 without any."""
         state, assignments = self._ledger.state, self.get_assignments().values()
         is_absent = np.ones(len(state.registry.nodes), np.bool_)
+        is_absent[list(state.registry.find_unexpected_nodes(time_ms))] = False
         for assignment in assignments:
             is_absent[assignment.node_indices] = False
         absent_count = sum(
