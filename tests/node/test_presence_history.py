@@ -81,6 +81,8 @@ def test_unreliable_node_has_a_larger_weight_and_replicates():
     weighting = leader.create_weighting()
     assert weighting.weights == pytest.approx(0.97 / 0.7, rel=0.02)
     assert weighting.replicate_factors == pytest.approx([0.3**0.5, -(0.3**0.5)] * 8, rel=0.03)
+    leader.take_samples(1, absent_share=0.06)
+    assert abs(leader.create_weighting().replicate_factors) == pytest.approx(0.6**0.5, rel=0.03)
 
 
 def test_unusual_absence_of_other_nodes_reaches_a_reliable_nodes_replicates():

@@ -21,6 +21,7 @@ from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import MIN_DRAW_COUNT, FitStatistic, Probes
 from choiceledger.fit.stencils import StencilKind, create_stencils
 from choiceledger.fit.tuning import TUNING
+from choiceledger.queries.absence import REPLICATE_SHARE
 from choiceledger.queries.blocks import Block, Release, add_replicates
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CANDIDATE_COUNT, Move, QueryPlan
@@ -178,8 +179,9 @@ class _PlanBuilder:
     def arrange_scores(self, blocks: Sequence[Block], repeat_count: int) -> list[_Iteration]:
         kind, axes = self.session.score_stencil_kind, self.basis.axes
         score = next(block for block in blocks if block.name == "score")
-        # Fresh signs cannot be averaged, so one iteration gets all of the replicates' cost.
-        [first] = add_replicates([score], self.session.context)
+        # Fresh signs cannot be averaged, so one iteration gets the whole fit's replicates.
+        share = REPLICATE_SHARE / max(score.cost, 2 * REPLICATE_SHARE)
+        [first] = add_replicates([score], self.session.context, share)
         replicate_cost = first.replicate_share * score.cost
         score = msgspec.structs.replace(score, cost=(score.cost - replicate_cost) / repeat_count)
         cost = score.cost + replicate_cost

@@ -116,10 +116,13 @@ class PresenceHistory:
         # Relative to an average node, so that the weights of all answering nodes add up to the
         # number of their eligible residents, which is public.
         weights *= (sample_count - record.mean_absent_count) / present_count
-        # Absence beyond the usual is not in any node's history, so all nodes share it.
-        current_share = record.tally.absent_share if record.tally else 0.0
-        excess_share = max(current_share - record.mean_absent_count / sample_count, 0)
-        probability = min(record.absent_count / sample_count + excess_share, 1)
+        # Absence beyond the usual is in no node's history. It may fall on all nodes alike, or on
+        # the unreliable ones, which then have to stand for more of their kind.
+        probability = record.absent_count / sample_count
+        usual_share = record.mean_absent_count / sample_count
+        excess_share = max(record.tally.absent_share - usual_share, 0) if record.tally else 0.0
+        relative_probability = probability / usual_share if usual_share else 1.0
+        probability = min(probability + excess_share * max(relative_probability, 1), 1)
         signs = 1.0 - 2 * (np.frombuffer(random_bytes, np.uint8, REPLICATE_COUNT) & 1)
         return Weighting(np.minimum(weights, MAX_WEIGHT), math.sqrt(probability) * signs)
 

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from choiceledger.queries.radial_code import FloatArray
 
 REPLICATE_COUNT = 16
-# Of a block's cost. Its other words get 2.6% more noise.
+# Of an analysis's block, or of a fit's budget. The rest gets 2.6% more noise.
 REPLICATE_SHARE = 0.05
 # The first knot, relative to a typical resident's norm, covers nodes that are absent 6% of the
 # time, and the second those that are absent 56% of the time.
