@@ -38,3 +38,18 @@ draws only while no job is active, and pauses for 50 times each batch's wall tim
 for enrolment when 2,000 nodes started on one machine. It never draws while it has a query, so nothing runs
 during padding. A thread of low priority would be simpler, but if it were preempted while holding the interpreter
 lock, heartbeats would stop.
+
+## Replaced by a faster sampler
+
+The pool hid the sampler's cost without removing it. `privacy/discrete_gaussian.py` runs Karney's exact algorithm
+on whole NumPy arrays, in integers, on `os.urandom`. CPU milliseconds per call at scale 65,535, three alternating
+runs on a shared machine:
+
+| Words | OpenDP | Vectorized |
+|---|---|---|
+| 1 (a batch of 128) | 1.43, 1.36, 1.37 | 0.32, 0.29, 0.30 |
+| 512 | 5.45, 5.30, 5.48 | 0.63, 0.64, 0.61 |
+| 2,048 | 22.9, 29.7, 29.7 | 2.83, 2.62, 2.70 |
+
+At 1.3 microseconds a word, the pool, its coarser grid (up to 2% more noise) and the idle scheduling were deleted.
+The minimum batch of 128 stays, so that only a batch's total time shows. Numba was not tried.

@@ -61,7 +61,8 @@ def _merge_absence_factors(block: Block, parts: Sequence[tuple[BlockPart, Releas
         for part, release in parts
         if release.absence_factors is not None and len(release.absence_factors)
     ]
-    return math.sqrt(len(factors)) * np.vstack([np.zeros((0, block.size)), *factors])
+    merged: FloatArray = math.sqrt(len(factors)) * np.vstack([np.zeros((0, block.size)), *factors])
+    return merged
 
 
 def _locate_part(
