@@ -49,3 +49,22 @@ synthetic residents at epsilon 4.
 |---|---|---|
 | Box-Cox time: log-likelihood; exponent | -5292.095; 0.5101 | -5292.096; 0.5109 |
 | Willingness-to-pay space: log-likelihood; value of time | -5331.252; 1.1791 | -5331.252; 1.1789 |
+| Correlated normal time and cost: log-likelihood at `pooled`'s estimate | -3916.77 | -3915.56, at 3,000 MLHS draws |
+
+For the last row, the trapezoid rule on 121 x 121 points within 5 standard deviations gives -3917.83. Biogeme's own
+estimation did not finish in 20 minutes, and its `NORMAL_HALTON2` and `NORMAL_HALTON3` draws had a correlation of 1.
+
+## Private fits
+
+50,000 residents at epsilon 2. `python -m benchmarks.family_accuracy` gives the synthetic rows.
+
+| Case | Converged | Coverage |
+|---|---|---|
+| Synthetic, nested | 40 of 40 | 90% to 98% |
+| Synthetic, willingness to pay | 40 of 40 | 88% to 100% |
+| Synthetic, Box-Cox | 40 of 40 | **80% for the exponent and its coefficient**; 95% to 100% for the others |
+| London, nested | 10 of 10 | 99% on average |
+| London, willingness to pay | 10 of 10 | 98% on average |
+| London, Box-Cox | **7 of 10** | 96% on average |
+
+An exponent and its coefficient also lie on a curved ridge. Straightening it, as for products, has not been tried.
