@@ -40,7 +40,8 @@ class Allocation:
 
 def allocate_first_round() -> Allocation:
     hessian = TUNING.max_hessian_share
-    return Allocation(TUNING.scalar_share, hessian, hessian * TUNING.outer_product_share)
+    # These may remain the only outer products.
+    return Allocation(TUNING.scalar_share, hessian, 2 * hessian * TUNING.outer_product_share)
 
 
 def allocate_round(

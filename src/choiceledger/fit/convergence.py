@@ -32,10 +32,25 @@ def check_convergence(
     # Collinearity does not enlarge a parameter's error given the others; a flat likelihood does.
     is_flat = inference.conditional_errors > TUNING.max_conditional_error * scales.units
     is_undetermined = is_flat | _find_unresolved(inference.derivatives) | is_separated
+    is_undetermined |= _find_diverging(scales, inference)
     # The step counts only as far as another measurement could follow it.
     step = np.maximum(inference.newton_point, scales.lowest_centre) - inference.derivatives.centre
     is_moving = np.abs(step) > INTERVAL_Z * inference.standard_errors
     return ConvergenceStatus(is_undetermined, is_moving & ~is_undetermined)
+
+
+def _find_diverging(scales: Scales, inference: Inference) -> Mask:
+    """Find the parameters that drifted by over a unit, to where the last Hessians vanish."""
+    values, variances = [], []
+    for item in inference.derivatives.hessian_measurements[-2:]:
+        hessian = item.negative_hessian
+        squares = (item.basis.convert_step(inference.drift) @ hessian.vectors) ** 2
+        values.append(squares @ hessian.values)
+        variances.append(2 * squares @ hessian.variances @ squares)
+    has_vanished = sum(values) < INTERVAL_Z * np.sqrt(sum(variances))
+    has_vanished &= inference.derivatives.measure_curvature_loss(inference.drift) > 2
+    is_diverging: Mask = has_vanished & (np.abs(inference.drift) > scales.units)
+    return is_diverging & ~scales.is_logarithmic
 
 
 def _find_unresolved(derivatives: PooledDerivatives) -> Mask:

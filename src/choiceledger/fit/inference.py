@@ -98,7 +98,8 @@ def _compute_gradient_covariance(
     extrapolation = step - derivatives.offset
     # Where the likelihood is flattening, the pooled Hessian is too large and the step too short.
     loss = derivatives.measure_curvature_loss(derivatives.basis.axes @ extrapolation)
-    remainder = loss * hessian.floor_matrix() @ extrapolation
+    # `Nonlinearity` accounts for a fall by more than a factor of e.
+    remainder = min(loss, 1) * hessian.floor_matrix() @ extrapolation
     step_remainders = derivatives.nonlinearity.compute_remainders(step)
     covariance: FloatArray = (
         score.variance * axes @ axes.T

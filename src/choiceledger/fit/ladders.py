@@ -19,8 +19,9 @@ from choiceledger.queries.records import CANDIDATE_COUNT, QueryPlan
 SHORT_LADDER_LENGTH, LONG_LADDER_LENGTH = 9, 21
 # A lognormal coefficient with this mu changes no utility.
 _NEGLIGIBLE_MU = -24.0
-# A trip bends a ladder where the standard deviation of its utilities reaches this.
-_BEND_UTILITY = 1.25
+# A trip bends a ladder where the standard deviation of its utilities reaches about this: 1.15
+# for a constant, and 2.3 for a normal attribute.
+_BEND_UTILITY = 1.6
 
 
 def create_null_parameters(model: Model) -> FloatArray:
@@ -78,10 +79,14 @@ def _create_plan(
     session: FitSession, indices: Indices, lengths: FloatArray, blocks: tuple[Block, ...]
 ) -> QueryPlan:
     parameters = [session.model.parameters[index] for index in indices]
-    candidates = np.tile(session.incumbent, (len(indices), len(lengths), 1))
+    origin = session.round_parameters(create_null_parameters(session.model))
+    # A fit that restarts has another incumbent.
+    is_null = session.is_first_start
+    origin = session.incumbent if is_null else origin
+    candidates = np.tile(origin, (len(indices), len(lengths), 1))
     for slot, (index, parameter) in enumerate(zip(indices, parameters, strict=True)):
         # A parameter that has several ladders in one iteration still has distinct candidates.
-        changes, value = lengths * (1 + slot / CANDIDATE_COUNT), session.incumbent[index]
+        changes, value = lengths * (1 + slot / CANDIDATE_COUNT), origin[index]
         if parameter.kind == "mu":
             candidates[slot, :, index] = np.logaddexp(value, np.log(changes))
         else:
@@ -91,7 +96,7 @@ def _create_plan(
     # The log-likelihood never straightens in a standard deviation, so only its first bend counts.
     limits = tuple(1.0 if item.is_standard_deviation else math.inf for item in parameters)
     return session.create_plan(
-        FitStatistic(blocks, ladder_limits=limits),
+        FitStatistic(blocks, ladder_limits=limits, has_null_incumbent=is_null),
         [session.incumbent, *candidates.reshape(-1, len(session.incumbent))],
     )
 

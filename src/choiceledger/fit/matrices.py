@@ -52,7 +52,9 @@ class MatrixEstimate:
     def transform_matrix(self, transform: FloatArray) -> "MatrixEstimate":
         """Return transform @ matrix @ transform.T, for a transform along the eigenvectors."""
         values, rotation = np.linalg.eigh(transform * self.values @ transform.T)
-        variances = compute_sandwich_covariance((rotation.T @ transform) ** 2, self.variances)
+        # An error grows with its entry, but never shrinks with it: the noise is additive.
+        factors = np.array([rotation.T @ transform, rotation.T]) ** 2
+        variances = compute_sandwich_covariance(factors, self.variances).max(axis=0)
         return replace(
             self,
             values=values,

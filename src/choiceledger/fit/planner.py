@@ -92,7 +92,7 @@ class FitPlanner:
         self._known_rho_units = result.remaining_rho_units
         try:
             with np.errstate(all="raise", under="ignore"):
-                if _describe_blocks(result.plan) == _describe_blocks(self._plan):
+                if _is_same_query(result.plan, self._plan):
                     self._plan = self._procedure.send(result)
                 elif result.remaining_rho_units:
                     self._restart_fit(result)
@@ -118,7 +118,9 @@ class FitPlanner:
         has_derivatives = task.proposer == "newton"
         products = ProductCoordinates(self._model)
         start = products.convert_to_products(incumbent)
-        self._session = FitSession(self._model, context, start, step_count, has_derivatives)
+        self._session = FitSession(
+            self._model, context, start, step_count, has_derivatives, self._step_count == 0
+        )
         self._known_rho_units = context.rho_units
         if products.is_product.any():
             procedure = run_fit(self._session, products.convert_task(task))
@@ -139,6 +141,16 @@ class FitPlanner:
             replace(self._session.context, rho_units=result.remaining_rho_units),
             np.array(incumbent),
         )
+
+
+def _is_same_query(recorded: QueryPlan, proposed: QueryPlan) -> bool:
+    """Return whether the two differ only by rounding."""
+    actual, expected = recorded.get_candidates(), proposed.get_candidates()
+    return (
+        _describe_blocks(recorded) == _describe_blocks(proposed)
+        and actual.shape == expected.shape
+        and np.allclose(actual, expected, 1e-5, np.ptp(expected[1:], axis=0) / 64)
+    )
 
 
 def _describe_blocks(plan: QueryPlan) -> list[tuple[str, int, int]]:

@@ -97,6 +97,8 @@ class ResidentStatistics:
         """
         shape = len(self.rows), len(self.statistic.ladder_limits), -1
         gains = self._values.differences[:, 1:].reshape(shape)
+        if not self.statistic.has_null_incumbent:
+            gains = gains - gains[..., :1]
         bends = np.abs(LADDER_RATIO * gains[..., :-1] - gains[..., 1:]) / (LADDER_RATIO - 1)
         is_precise = np.abs(gains[..., 1:]) < _MAX_PRECISE_GAIN
         bends = clear_values(bends, is_precise) + ~is_precise[..., :1]

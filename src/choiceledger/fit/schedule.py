@@ -45,7 +45,8 @@ class EstimationSchedule:
         budget = session.remaining_share - min(
             session.precision.final_share, session.remaining_share / 2
         )
-        return min(budget, self._useful_share) * self._weights[0] / sum(self._weights)
+        share = min(budget, self._useful_share) * self._weights[0] / sum(self._weights)
+        return max(share, 1 / session.context.rho_units)
 
     def divide_iterations(self, allocation: Allocation) -> list[int]:
         """Return, for each move of this round, how often its first differences are measured."""

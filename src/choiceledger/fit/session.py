@@ -33,6 +33,7 @@ class FitSession:
         incumbent: in reported units.
         remaining_step_count: how many more queries the job must make, if the researcher chose.
         has_derivatives: whether nodes differentiate, instead of evaluating the probes.
+        is_first_start: whether the job had no steps yet, so that it began at the null model.
         is_searching: whether queries only steer, and so need not wait for slow nodes.
         standard_errors: the latest that are known, for reads of a running job.
         independent_plans: the queries that will follow the current one, whatever its result.
@@ -43,6 +44,7 @@ class FitSession:
     incumbent: FloatArray
     remaining_step_count: float = math.inf
     has_derivatives: bool = False
+    is_first_start: bool = True
     remaining_share: float = 1.0
     mean_weight: float = 1.0
     is_searching: bool = True

@@ -62,6 +62,7 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
     Attributes:
         mean_weight: divides the residents' weights.
         anchors: as in `ResidentLikelihood.score_candidates`.
+        has_null_incumbent: if not, a ladder's shortest length stands in for the null model.
         ladder_limits: per ladder, the bend beyond which further lengths do not count.
     """
 
@@ -73,6 +74,7 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
     coordinates: Coordinates = Coordinates()
     score_scales: tuple[float, ...] = ()
     ladder_limits: tuple[float, ...] = ()
+    has_null_incumbent: bool = True
     gain_penalties: tuple[float, ...] = ()
 
 
