@@ -40,7 +40,11 @@ def test_choices_come_from_the_ledger_and_then_from_the_form(shared_cluster, tmp
     assert list_purposes() == [("planning", True), ("HEALTH", False)]
     assert len(shared_cluster.connect_resident("r1").get_choices().purposes) == 1
 
-    assert shared_cluster.run_json("form", "publish", EXAMPLE_FORM_PATH) == {"version": 1}
+    refusal = get_error_line(shared_cluster.run_command("form", "publish", EXAMPLE_FORM_PATH))
+    assert "'node-0000', which is not a data node" in refusal
+    form_text = EXAMPLE_FORM_PATH.read_text("utf-8").replace("node-0000", "node-0")
+    (tmp_path / "form.toml").write_text(form_text, "utf-8")
+    assert shared_cluster.run_json("form", "publish", tmp_path / "form.toml") == {"version": 1}
     assert list_purposes() == [("planning", True), ("HEALTH", True), ("research", True)]
     assert resident.get_choices().holder.organization == "Example Community Centre"
     assert "is not among" in get_error_line(grant_purpose("marketing"))

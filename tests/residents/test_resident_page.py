@@ -63,7 +63,7 @@ def site(start_shared_cluster, tmp_path_factory):
     cluster.client.fit(cluster.model_path, purpose="planning", epsilon=50, name=MARKUP)
     cluster.kill_processes("node-0")
     site = PublicSite(cluster)
-    form = tomllib.loads(EXAMPLE_FORM_PATH.read_text("utf-8"))
+    form = tomllib.loads(EXAMPLE_FORM_PATH.read_text("utf-8").replace("node-0000", "node-0"))
     form["purposes"].append({"name": "markup", "title": MARKUP, "description": MARKUP})
     site.publish_form(form)
     return site
@@ -333,6 +333,23 @@ def test_page_connects_again_when_every_operator_drops_it(page, resident):
     assert len(resident.get_record().changes) == 1
 
 
+@pytest.mark.parametrize(("grant_time_ms", "expected"), [(1, "spent 50%"), (3, "spent epsilon 2")])
+def test_study_before_a_grant_is_not_a_share_of_the_new_allowance(
+    page, resident, grant_time_ms, expected
+):
+    open_page(page, resident.link)
+    study = {"name": "A", "researcher": "B", "purpose": "C", "submitted_at_ms": 2}
+    study |= {"refused_index": None, "epsilon_charged": 2, "charged_fraction": 0.5}
+    script = """async (record) => {
+      const url = new URL("resident_studies.js", document.querySelector("script[src]").src);
+      (await import(url)).showStudies(record, { institutions: [], purposes: [] });
+    }"""
+    page.evaluate(
+        script, {"studies": [study], "changes": [{"action": "grant", "time_ms": grant_time_ms}]}
+    )
+    expect(page.locator("#studies")).to_contain_text(expected)
+
+
 def test_refusal_is_explained(page, resident):
     open_page(page, resident.link)
     page.evaluate(REFUSE_SCRIPT)
@@ -344,6 +361,8 @@ def test_withdrawal_without_a_majority_can_be_repeated(site, page, resident):
     with site.kill_operators("operator-1", "operator-2"):
         page.goto(resident.link)
         click_buttons(page, "Withdraw my consent", "Yes, withdraw")
-        expect(page.get_by_role("alert")).to_contain_text("We could not confirm this")
+        expect(page.get_by_role("alert")).to_contain_text(
+            "We could not confirm this, because the service is down"
+        )
     click_buttons(page, "Yes, withdraw")
     expect_status(page, "Your consent is withdrawn")

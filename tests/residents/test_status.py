@@ -1,6 +1,7 @@
 """The status command and the metrics, against real operators."""
 
 import contextlib
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
@@ -10,6 +11,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from choiceledger import Client
 from choiceledger.api.monitoring_tokens import create_token
 from choiceledger.api.times import read_wall_clock_ms
+from choiceledger.cli.status import _find_live_address
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import create_anonymous_context
 from choiceledger.consortium import Consortium
@@ -182,3 +184,11 @@ def test_status_says_what_recovery_waits_for(cluster):
     assert recovering["report"]["waiting_for"] == ["operator-1", "operator-2"]
     assert all(probe["report"] is None and probe["error"] for probe in unreachable)
     assert "waiting for operator-1, operator-2" in cluster.run_command("status", directory).stdout
+
+
+def test_link_skips_an_operator_that_is_down(shared_cluster):
+    live_address = shared_cluster.run_json("status", "--link")["link"].split("/")[2]
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        dead_address = f"127.0.0.1:{closed_port.getsockname()[1]}"
+        assert _find_live_address([dead_address, live_address]) == live_address

@@ -93,7 +93,11 @@ def status_command(
     if prints_link:
         if requires_health or stopped_name or should_wait:
             raise click.UsageError("--link cannot be combined with --check, --can-stop or --wait")
-        address = addresses[operator_name] if operator_name else credentials.link_address
+        address = (
+            addresses[operator_name]
+            if operator_name
+            else _find_live_address([credentials.link_address, *addresses.values()])
+        )
         _print_link(credentials, address, lifetime_hours, as_json)
         return
     get_status = functools.partial(
@@ -178,6 +182,20 @@ def _require_health(status: "ConsortiumStatus") -> None:
     if (health := status.health).problems:
         error_type = _DegradedError if health.state == "degraded" else click.ClickException
         raise error_type(f"the consortium is {health.state}. {health.problems[0].cause}")
+
+
+def _find_live_address(addresses: list[str]) -> str:
+    """Return the first of addresses that completes a TLS handshake, or else the first."""
+    import contextlib
+    import ssl
+
+    from choiceledger.transport.addresses import parse_address
+
+    for address in dict.fromkeys(addresses):
+        with contextlib.suppress(OSError):
+            ssl.get_server_certificate(parse_address(address), timeout=2)
+            return address
+    return addresses[0]
 
 
 def _print_link(

@@ -8,7 +8,9 @@ from choiceledger.api.consent_form import (
     VersionedForm,
     decode_form,
 )
+from choiceledger.dictionary.errors import suggest_name
 from choiceledger.ledger.entries import ConsentFormPublished
+from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.operator.http.admission import RequestClass
 from choiceledger.operator.http.routing import Call, Route
 from choiceledger.transport.identity import Role
@@ -21,6 +23,13 @@ async def get_form(call: Call) -> VersionedForm:
 
 async def publish_form(call: Call) -> VersionedForm:
     request = call.decode_body(VersionedForm)
+    node_names = [node.name for node in call.service.state.registry.nodes]
+    for name in sorted(request.form.holders.keys() - node_names):
+        raise RejectedError(
+            ErrorCode.INVALID,
+            f"holders names {name!r}, which is not a data node{suggest_name(name, node_names)}; "
+            "correct the name, or add this holder after the node's first start",
+        )
     content = msgspec.json.encode(request.form)
     await call.service.submit(ConsentFormPublished(request.version, content, call.caller.name))
     return await get_form(call)

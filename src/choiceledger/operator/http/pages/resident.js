@@ -65,7 +65,8 @@ async function loadOverview() {
   const [{ value, reason }] = await Promise.allSettled([read]);
   if (read !== latestRead) return;
   if (reason) {
-    hideRecord(reason.code === "unknown_resident" ? NOTICES.unknown_resident : NOTICES.unavailable);
+    const failure = reason.isServiceDown ? NOTICES.service_down : NOTICES.unavailable;
+    hideRecord(reason.code === "unknown_resident" ? NOTICES.unknown_resident : failure);
     getElement("reload").hidden = false;
     return;
   }

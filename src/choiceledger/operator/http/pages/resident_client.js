@@ -130,6 +130,7 @@ async function tryOperators(origins, path, options) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   let result = null;
   let mayHaveEffect = false;
+  let hasReply = false;
 
   // An operator drops connections when many come from one address, so a failed one is repeated.
   async function tryOperator(origin, startNext) {
@@ -138,6 +139,7 @@ async function tryOperators(origins, path, options) {
         .then((response) => response.json())
         .catch(() => null);
       const code = reply ? reply.error?.code : "unconfirmed"; // fetch hides whether it was delivered.
+      hasReply ||= reply !== null;
       mayHaveEffect ||= UNKNOWN_EFFECT_CODES.includes(code);
       if (![...NO_EFFECT_CODES, ...UNKNOWN_EFFECT_CODES].includes(code)) result ??= { origin, reply };
       startNext();
@@ -155,6 +157,8 @@ async function tryOperators(origins, path, options) {
     if (result || signal.aborted) break;
   }
   await Promise.race([Promise.any(attempts), timeout]).catch(() => {});
-  if (!result) throw new RequestError(mayHaveEffect || signal.aborted ? "unconfirmed" : "refused");
-  return result;
+  if (result) return result;
+  // If any operator replied, the fault is not in the resident's connection.
+  const code = mayHaveEffect || signal.aborted ? "unconfirmed" : "refused";
+  throw Object.assign(new RequestError(code), { isServiceDown: hasReply });
 }

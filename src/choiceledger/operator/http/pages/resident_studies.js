@@ -1,18 +1,24 @@
 // The list of studies on the resident's page. Earlier ones are loaded on request.
 
 import { createElement, getElement } from "./dom.js";
-import { formatDate, formatShare } from "./resident_text.js";
+import { formatDate, formatNumber, formatShare } from "./resident_text.js";
 
 const FIRST_STUDY_COUNT = 5;
 const FURTHER_STUDY_COUNT = 20;
 const JOB_COUNT_PER_REQUEST = 100;
 
-function describeOutcome(study) {
-  const charge = `Counted you, and spent ${formatShare(study.charged_fraction)}.`;
+function describeOutcome(study, changes) {
+  // The fractions are of the present allowance, which did not apply before the latest grant.
+  const grant = changes.find((change) => change.action === "grant");
+  const precedesGrant = grant && (grant.time_ms ?? Infinity) > study.submitted_at_ms;
+  const formatCost = (epsilon, fraction) =>
+    precedesGrant ? `epsilon ${formatNumber(epsilon)} of your allowance` : formatShare(fraction);
+  const charge = `Counted you, and spent ${formatCost(study.epsilon_charged, study.charged_fraction)}.`;
   if (study.refused_index === null) {
     return study.epsilon_charged > 0 ? charge : "Has not counted you, and has cost you nothing.";
   }
-  const cause = `It needed ${formatShare(study.needed_fraction)}, and you had too little free`;
+  const cost = formatCost(study.epsilon_needed, study.needed_fraction);
+  const cause = `It needed ${cost}, and you had too little free`;
   return study.epsilon_charged > 0
     ? `${charge} Then it was refused. ${cause} at the time.`
     : `Refused, at no cost to you. ${cause} at the time.`;
@@ -32,7 +38,7 @@ function describeAbsences(study) {
     });
 }
 
-function createStudyItem(study, choices) {
+function createStudyItem(study, choices, changes) {
   const createTitle = (field, name) => {
     const option = choices[field].find((each) => each.name.toLowerCase() === name.toLowerCase());
     return createElement("bdi", {}, option?.title ?? name);
@@ -42,7 +48,7 @@ function createStudyItem(study, choices) {
     "li",
     { tabIndex: -1 },
     createElement("h3", {}, study.name || `Study ${study.job_id}`),
-    createElement("p", {}, describeOutcome(study)),
+    createElement("p", {}, describeOutcome(study, changes)),
     ...describeAbsences(study).map((text) => createElement("p", {}, text)),
     createElement(
       "p",
@@ -63,7 +69,9 @@ export function showStudies(record, choices, client) {
   let isLoading = false;
 
   function appendStudies(count) {
-    const items = unlistedStudies.splice(0, count).map((study) => createStudyItem(study, choices));
+    const items = unlistedStudies
+      .splice(0, count)
+      .map((study) => createStudyItem(study, choices, record.changes));
     list.append(...items);
     button.hidden = !unlistedStudies.length && !earlierJobCount;
     notice.hidden = list.childElementCount > 0;

@@ -29,6 +29,13 @@ export const NOTICES = {
     text: "Check your connection, or try again in a minute. You can still try to withdraw.",
     kind: "error",
   },
+  service_down: {
+    heading: "Your choices cannot be loaded just now",
+    text:
+      "The service is down. Your earlier choices still stand. Try again in a few minutes. You " +
+      "can still try to withdraw.",
+    kind: "error",
+  },
   saved: {
     heading: "Your choices are saved",
     text: "From now on, only studies that fit them may count you.",
@@ -64,12 +71,15 @@ const FAILURE_TEXTS = {
   unconfirmed:
     "We could not confirm this. It may or may not have been recorded. Check your connection and " +
     "press the button again: that is always safe.",
+  service_down:
+    "We could not confirm this, because the service is down. Assume that your earlier choices " +
+    "still stand, and press the button again in a few minutes: that is always safe.",
   expired_rule: PAST_DAY_TEXT,
   too_large: "That is more than we can save. Go back and tick fewer boxes.",
 };
 
 export const describeFailure = (error) =>
-  FAILURE_TEXTS[error.code] ??
+  FAILURE_TEXTS[error.code === "unconfirmed" && error.isServiceDown ? "service_down" : error.code] ??
   "The service did not accept this. Reload the page and try again. If that fails too, please " +
     "tell the contact below.";
 

@@ -128,7 +128,11 @@ function showCounts(source) {
       `${source.relay_count} relays. They hold ${source.ready_resident_count} of ` +
       `${source.resident_count} residents.`
     : "Only a leader knows which nodes are online.";
-  const counts = Object.entries({ stalled: source?.stalled_job_count, ...source?.job_counts });
+  const counts = Object.entries({
+    stalled: source?.stalled_job_count,
+    queued: source?.queued_job_count,
+    ...source?.job_counts,
+  });
   const texts = counts.filter(([, count]) => count).map(([state, count]) => `${count} ${state}`);
   getElement("job-counts").textContent = source ? `${texts.join(", ") || "None"}.` : "Unknown.";
 }
