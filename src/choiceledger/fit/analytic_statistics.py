@@ -1,6 +1,6 @@
 """The measurements of `--proposer newton`: derivatives instead of finite differences.
 
-A whole Hessian then takes one iteration, where second differences take 18 for 40 parameters. It is
+A whole Hessian then takes one iteration, where second differences take 17 for 40 parameters. It is
 off by default, because nodes would compute more than log-likelihoods, and only linear utilities
 have this code. Turn it on for a wide model when time matters more than the method. See
 journal/derivative-free-search.md.

@@ -11,7 +11,7 @@ from choiceledger.queries.radial_code import FloatArray
 
 # A matrix of 62 axes with this many layers, and the scores, fit into MAX_WORD_COUNT.
 _MAX_MATRIX_LAYER_COUNT = 6
-# The noise for this many words takes a node 3 ms.
+# This many words cost a node less than an iteration's fixed overhead.
 _NEGLIGIBLE_WORD_COUNT = 256
 # Scores of up to 1,000 times the root mean square: 1 resident in a million can have no more.
 _SCORE_LAYER_COUNT = 11

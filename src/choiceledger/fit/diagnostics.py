@@ -88,6 +88,10 @@ def create_failed_estimate(model: Model, template: str) -> Estimate:
     return Estimate(1.0, standard_errors=(None,) * len(model.parameters), warnings=(warning,))
 
 
+def has_wrong_sign(estimate: Estimate) -> bool:
+    return any(_WRONG_SIGN.format("", "") in warning for warning in estimate.warnings)
+
+
 def advise_epsilon(rho_units: int, budget_deficit: float) -> str:
     """At the least budget that is tried, a fit often fails. It needs half of that noise."""
     epsilon = convert_rho_units_to_epsilon(int(4 * budget_deficit * rho_units), DEFAULT_DELTA)

@@ -79,10 +79,9 @@ def _create_plan(
     session: FitSession, indices: Indices, lengths: FloatArray, blocks: tuple[Block, ...]
 ) -> QueryPlan:
     parameters = [session.model.parameters[index] for index in indices]
-    origin = session.round_parameters(create_null_parameters(session.model))
-    # A fit that restarts has another incumbent.
-    is_null = session.is_first_start
-    origin = session.incumbent if is_null else origin
+    origin, is_null = session.incumbent, session.is_first_start
+    if not is_null:
+        origin = session.round_parameters(create_null_parameters(session.model))
     candidates = np.tile(origin, (len(indices), len(lengths), 1))
     for slot, (index, parameter) in enumerate(zip(indices, parameters, strict=True)):
         # A parameter that has several ladders in one iteration still has distinct candidates.

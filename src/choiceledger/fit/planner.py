@@ -50,7 +50,8 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
     if (releases := (yield from commit_estimate(session, scales, inference))) is None:
         return stop_early(diagnostics.UNCONVERGED)
     errors = inference.derivatives.negative_hessian.compute_relative_errors()
-    if np.mean(errors > TUNING.max_hessian_error) > 1 / 2 and not any(estimate.standard_errors):
+    has_other_cause = any(estimate.standard_errors) or diagnostics.has_wrong_sign(estimate)
+    if np.mean(errors > TUNING.max_hessian_error) > 1 / 2 and not has_other_cause:
         # Collinearity would leave most directions resolved.
         advice = diagnostics.advise_epsilon(session.context.rho_units, 1.0)
         estimate = diagnostics.create_failed_estimate(model, f"{_TOO_NOISY} ({advice})")

@@ -24,7 +24,7 @@ class EstimationSchedule:
         affordable_count = (session.remaining_step_count - 2) / count_iterations(session, True)
         self._round_count = max(int(min(TUNING.estimation_round_count, affordable_count)), 1)
         # The first round is the farthest from the optimum, so it gets less.
-        self._weights = [1 / 2] + [1.0] * (self._round_count - 1)
+        self._weights = [4 / 5] + [1.0] * (self._round_count - 1)
 
     @property
     def is_last_round(self) -> bool:
