@@ -21,6 +21,7 @@ import click
 import numpy as np
 
 from benchmarks.accuracy_harness import HarnessResult, InProcessNodes, run_job
+from benchmarks.coverage import summarize_coverage
 from benchmarks.population_cases import CASES, MISSPECIFIED_MODELS
 from choiceledger.analysis.resident_vectors import warm_up
 from choiceledger.fit.convergence import INTERVAL_Z
@@ -143,6 +144,9 @@ def summarize_case(records: list[dict[str, Any]]) -> str:
         ratios = np.ma.masked_invalid(errors / pooled[:, 1])
         if ratios.count():
             parts.append(f"s.e. ratio {np.ma.median(ratios):.2f}")
+    converged = is_covered[[record["converged"] for record in records]]
+    totals = zip(records[0]["names"], converged.sum(axis=0), strict=True)
+    parts.append(summarize_coverage({name: (total, len(converged)) for name, total in totals}))
     return ", ".join(parts)
 
 

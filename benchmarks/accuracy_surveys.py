@@ -5,7 +5,8 @@
 The true parameters are the survey's own optimum, by quadrature. The error ratio is the root mean
 square over parameters of (estimate - truth) / sampling standard error, so a non-private fit has
 about 1. The width is the reported standard error in the same unit. A gross error is a converged fit
-with a parameter more than 5 reported standard errors from the truth.
+with a parameter more than 5 reported standard errors from the truth. The last line tests every
+coefficient's coverage of the estimand, the optimum with the most extreme residents capped.
 """
 
 import os
@@ -22,19 +23,24 @@ import click
 import numpy as np
 
 from benchmarks.accuracy_harness import ResampledNodes, run_job
+from benchmarks.coverage import summarize_coverage
 from benchmarks.survey_corpus import SURVEYS
 from benchmarks.survey_fits import fit_on_cluster
 from benchmarks.survey_quadrature import Likelihood
 from choiceledger.analysis.registry import forecast_precision
 from choiceledger.fit.convergence import INTERVAL_Z
+from choiceledger.fit.estimand import count_capped_residents
 from choiceledger.fit.tuning import TUNING, Tuning
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.likelihood import compile_kernels
+from choiceledger.model.pooled import fit_pooled
+from choiceledger.model.specification import parse_model
+from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.queries.records import FitTask
 
 GROSS_ERROR_Z = 5
 # Copies of one evaluated resident share their simulation error, which overstates it.
-_EVALUATED_RESIDENT_COUNT = 10_000
+_EVALUATED_RESIDENT_COUNT = 3000
 
 
 @cache
@@ -55,21 +61,50 @@ def select_trips(name, respondents):
     return trips.assign(resident_id=np.repeat(np.arange(len(lengths)), lengths)), offsets
 
 
+def select_diaries(name, respondents):
+    trips, offsets = select_trips(name, respondents)
+    return Diaries(offsets, {key.casefold(): trips[key].to_numpy(float) for key in trips})
+
+
+def compute_estimand(name, resident_count, epsilon):
+    """Return the capped optimum minus the plain one, in sampling standard errors."""
+    survey, reference = load_specification(name)
+    model, optimum = parse_model(survey.format_model()), np.asarray(reference.optimum)
+    order = [list(reference.names).index(key) for key in model.parameter_names]
+    rho_units = convert_epsilon_to_rho_units(epsilon, DEFAULT_DELTA)
+    pooled = fit_pooled(
+        model,
+        select_diaries(name, np.arange(reference.respondent_count)),
+        start=optimum[order],
+        capped_fraction=count_capped_residents(rho_units, resident_count) / resident_count,
+        thread_count=1,
+    )
+    shifts = pooled.estimates[np.argsort(order)] - optimum
+    return shifts * math.sqrt(resident_count) / reference.unit_errors
+
+
+def count_covering_fits(records, shifts):
+    name, resident_count = records[0]["name"], records[0]["resident_count"]
+    z = [(item["errors"] - shifts) / item["widths"] for item in records if item["converged"]]
+    totals = np.sum(np.abs(np.reshape(z, (-1, len(shifts)))) < INTERVAL_Z, axis=0)
+    pairs = zip(load_specification(name)[1].names, totals, strict=True)
+    return {f"{key} of {name} at {resident_count}": (total, len(z)) for key, total in pairs}
+
+
 def run_trial(name, resident_count, seed, epsilon, use_cluster, overrides):
     vars(TUNING).update(asdict(Tuning(**overrides)))
     survey, reference = load_specification(name)
     task, count = FitTask(survey.format_model()), reference.respondent_count
     generator = np.random.default_rng(seed)
-    respondents = generator.integers(count, size=resident_count)
     if use_cluster:
+        respondents = generator.integers(count, size=resident_count)
         job = fit_on_cluster(select_trips(name, respondents)[0], task.model_text, epsilon)
         values = {key: (item.estimate, item.standard_error) for key, item in job.parameters.items()}
         record = {"converged": job.converged, "warnings": job.warnings, "step_count": job.step}
     else:
         copy_count = math.ceil(_EVALUATED_RESIDENT_COUNT / count) if survey.distributions else 1
-        trips, offsets = select_trips(name, np.tile(np.arange(count), copy_count))
-        diaries = Diaries(offsets, {key.casefold(): trips[key].to_numpy(float) for key in trips})
-        rows = respondents + count * generator.integers(copy_count, size=resident_count)
+        diaries = select_diaries(name, np.tile(np.arange(count), copy_count))
+        rows = generator.integers(count * copy_count, size=resident_count)
         result = run_job(task, ResampledNodes(task, diaries, rows, seed), epsilon, seed)
         pairs = zip(result.parameters, result.standard_errors, strict=True)
         values = dict(zip(result.parameter_names, pairs, strict=True))
@@ -143,6 +178,7 @@ def main(
     names, seeds = names or list(SURVEYS), range(first_seed, first_seed + seed_count)
     for name in names:
         load_specification(name)
+    counts = {}
     with multiprocessing.get_context("fork").Pool(process_count) as pool:
         for ablation in ("", *ablations):
             settings = (item.split("=") for item in ablation.split(",") if item)
@@ -157,9 +193,11 @@ def main(
                 for name in () if ablation else names:
                     selected = [item for item in records if item["name"] == name]
                     click.echo(f"{count:7} {name:32} {summarize_trials(selected)}")
+                    counts |= count_covering_fits(selected, compute_estimand(name, count, epsilon))
                 click.echo(f"{count:7} {ablation or 'all':32} {summarize_trials(records)}")
                 if output_file and not ablation:
                     output_file.writelines(json.dumps(record) + "\n" for record in records)
+    click.echo(summarize_coverage(counts))
 
 
 if __name__ == "__main__":

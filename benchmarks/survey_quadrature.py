@@ -6,7 +6,7 @@ import pandas as pd
 
 from benchmarks.survey_corpus import Survey
 
-GRID_POINT_COUNTS = {0: 1, 1: 561, 2: 101}
+GRID_POINT_COUNTS = {0: 1, 1: 561, 2: 101, 3: 41}
 GRID_RADIUS = 7.0  # Some respondents' posteriors lie beyond 5 standard deviations.
 SUFFIXES = {"normal": (".mean", ".sd"), "negative_lognormal": (".mu", ".sigma")}
 

@@ -164,7 +164,7 @@ def plan_command(client: "Client", as_json: bool, **options: Any) -> None:
 @click.option(
     "--proposer",
     type=click.Choice(["surrogate", "newton", "plain"]),
-    help="How moves are chosen; plain is far less accurate.  [default: surrogate]",
+    help="newton uses derivatives, and plain is far less accurate.  [default: surrogate]",
 )
 @pass_client
 def fit_command(client: "Client", as_json: bool, detach: bool, **options: Any) -> None:
