@@ -75,3 +75,18 @@ ways. The first pass found that dates such as `02/03/2026` silently became text,
 became a resident; both are errors now. NFKC normalization of cells was a mistake: it rewrote
 institution names, and would read `12²` as 122. Cells use NFC. One difference remains by necessity: a
 spreadsheet's serial date is read as the number that it is.
+
+## Incomplete, repeated and relabelled trips
+
+These decisions are those of commits 571ee8e and 19542a0.
+
+| Input | Before | Now |
+|---|---|---|
+| A trip without its resident, identifier, mode or a required value | The import failed | Skipped, and counted by cause |
+| Equal rows with one trip identifier in one file | An error | One trip. Rows that disagree are still an error |
+| A stored trip that a later export relabels `not_a_trip` | Stayed stored | Removed |
+| A negative or very large code in a skim's time matrix | Read as a travel time | The mode is unavailable |
+| Several problems | The first was reported | One error, with a line for each faulty column of each file |
+
+Skipping many trips could bias results. So an import still fails if the incomplete trips are all of a file, or more than
+ten trips and more than 10% of it. Both limits were chosen without measuring.
