@@ -87,3 +87,5 @@ Each entry records a design decision, the options and their measurements. Figure
 | [single-machine-performance](single-machine-performance.md) | On one machine, `city` went from about 19 s at the baseline to 7 s |
 | [thousand-machines](thousand-machines.md) | The first estimator fitted `metro` in 7 s on 1,000 machines |
 | [first-release-performance](first-release-performance.md) | The measurements of release 0.1.0, with its missed targets |
+| [second-release-performance](second-release-performance.md) | The measurements of release 0.2.0, with its missed targets |
+| [annealing-at-scale](annealing-at-scale.md) | On 12 node hosts, the default fit of `metro` takes 69 to 89 s, and `newton` 20 to 25 s |

@@ -75,7 +75,7 @@ multiplies whatever falls in its calibration. Nodes now run a small job at their
 
 ## The whole fit
 
-`metro` at be02764 on 120 machines; [performance.md](../docs/performance.md#community-links) has the method and the
+`metro` at be02764 on 120 machines; [second-release-performance.md](second-release-performance.md#community-links) has the method and the
 results. Times are from the ledger, over four fits.
 
 | Step | Count | Opening to seal, ms | Seal to step, ms | Nodes late |
