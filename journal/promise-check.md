@@ -507,3 +507,40 @@ has a traceback.
 The next step came 1.1 to 1.5 s after each of the 10 kills of a leader, against 0.3 to 1.1 s in the round before. Status polls showed
 the new leader within 0.3 s, so the election is not the cause. The earlier runs had no long links and no overlapping queries; their
 shares in the difference were not measured.
+
+## The derivative-free search and a regional outage
+
+A model that wrote none of the product recorded one 85 s `town` history on 19 machines at commit 74249d2, with
+`record --epsilon 1 --iterations 200 --tabulations` and an unchanged checker. **It had no violation.** There was no other run.
+The machines were 5 operators and 3 relays with 2 cores each, and 10 node hosts and the recorder with 4. No delay or loss
+was added; traffic passed through tunnels whose speeds vary. The recorder used one address and no connection limit.
+Allowances were 8 times the preset's, and half of the variance of `asc_transit` lay between nodes (`neighbourhood_share=0.5`).
+
+| Seconds | Fault |
+|---|---|
+| 10 to 14 | The leader is killed and restarted |
+| 20 | Power loss of one operator |
+| 27 to 32, 34 to 39 | A two-way and a one-way partition of two operators |
+| 41 | An operator returns on its disk from second 21 |
+| 46 to 62 | Two hosts are cut off. They hold 24% of the residents, on nodes whose mean constant is 0.9 standard deviations high |
+| 53 | An operator returns on an empty disk |
+| 68, restarts at 70 | Power loss of all operators |
+
+| Measure | Result |
+|---|---|
+| Ledger | 5 exports of 3,612 entries, 6 terms, 352 steps, at most 9 queries in flight |
+| Steps whose query had opened in an earlier term | 13 |
+| Steps with moves; those that rejected all | 49; 4 |
+| Successful reads of jobs; of records | 15,164; 3,198 |
+| Answered revocations | 1,228: median 0.31 s, slowest 1.3 s. Another 14 met no serving operator |
+| Next step after each change of term | 3.45, 1.23, 1.13, 0.18 and, after the power loss of all, 5.72 s |
+
+The first of those times followed the leader's kill and **misses the 3 s target**. Its cause was not investigated.
+
+**The estimate.** One fit finished and reported `converged`; the recorder cancelled the second at its end. A script outside the
+checker compared it with the pooled maximum likelihood fit of the residents eligible for its last query. The tolerance, fixed before
+the result was known, was 4 reported standard errors for every parameter. The 12 differences were -2.95, -1.22, -1.94, 0.23,
+-0.66, -0.68, -0.85, -0.62, -0.10, 0.43, 0.46 and -0.47. That passes, but the first lies outside its 95% interval. The recorder raises
+a fit's outage limits to 30%, so 66 of the 200 steps ran with unreachable nodes. One fit cannot tell bias from noise.
+
+Not covered: `city`, slow links, power loss of relays and nodes, many rejected moves, and a fit under the default outage limits.
