@@ -31,6 +31,10 @@ def check_convergence(
 ) -> ConvergenceStatus:
     # Collinearity does not enlarge a parameter's error given the others; a flat likelihood does.
     is_flat = inference.conditional_errors > TUNING.max_conditional_error * scales.units
+    # An interval over which the mean log-likelihood falls by whole units is beyond any quadratic.
+    basis, hessian = inference.derivatives.basis, inference.derivatives.negative_hessian
+    unit_variances = (basis.axes @ hessian.vectors) ** 2 @ (1 / hessian.floor_values())
+    is_flat |= inference.standard_errors**2 > unit_variances
     is_undetermined = is_flat | _find_unresolved(inference.derivatives) | is_separated
     is_undetermined |= _find_diverging(scales, inference)
     # The step counts only as far as another measurement could follow it.
