@@ -144,7 +144,8 @@ class ScriptedPlanner:
         self._step_count = task.iteration_count
         self._query_rho_units = context.rho_units // (self._step_count + _SPARE_QUERY_COUNT)
         self._is_pipelined = task.model_text == PIPELINED_MODEL
-        self._gain_scale = -1e-9 if self._is_pipelined and context.seed % 2 else 1e-9
+        # The negative scale rejects a move with any sum far above the temperature of 1.
+        self._gain_scale = -1.0 if self._is_pipelined and context.seed % 2 else 1e-9
         self._step = 0
         self._incumbent = self._total = 0.0
 

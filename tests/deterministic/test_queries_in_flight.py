@@ -7,6 +7,8 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import Job
 from choiceledger.privacy import word_packing
 from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
+from tests.deterministic.planted_bugs import keep_queries_after_rejected_move
+from tests.deterministic.scheduler import InvariantError
 from tests.deterministic.system import System
 from tests.deterministic.test_scenarios import (
     start_system,
@@ -20,6 +22,27 @@ def submit_job(system: System, timeout_ms: int = 60_000) -> Job:
     submission = replace(system.create_job(40, timeout_ms, is_pipelined=True), seed=0)
     system.commit_command(submission)
     return system.get_job(submission.job_id)
+
+
+def run_job_with_rejected_moves() -> Job:
+    """With an odd seed, each fifth move may be rejected while later queries are in flight."""
+    system = start_system()
+    submission = replace(system.create_job(40, is_pipelined=True), seed=1)
+    system.commit_command(submission)
+    job = system.get_job(submission.job_id)
+    wait_until_finished(system, job)
+    return job
+
+
+def test_job_finishes_despite_rejected_moves():
+    steps = run_job_with_rejected_moves().steps
+    assert len({step.parameters for step in steps}) < len(steps) == 40
+
+
+def test_keeping_queries_after_a_rejected_move_is_caught(monkeypatch):
+    keep_queries_after_rejected_move(monkeypatch)
+    with pytest.raises(InvariantError, match="not start at the incumbent"):
+        run_job_with_rejected_moves()
 
 
 @pytest.mark.parametrize("is_oldest_sealed", [False, True])
