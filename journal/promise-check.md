@@ -540,7 +540,7 @@ The first of those times followed the leader's kill and **misses the 3 s target*
 **The estimate.** One fit finished and reported `converged`; the recorder cancelled the second at its end. A script outside the
 checker compared it with the pooled maximum likelihood fit of the residents eligible for its last query. The tolerance, fixed before
 the result was known, was 4 reported standard errors for every parameter. The 12 differences were -2.95, -1.22, -1.94, 0.23,
--0.66, -0.68, -0.85, -0.62, -0.10, 0.43, 0.46 and -0.47. That passes, but the first lies outside its 95% interval. The recorder raises
+-0.66, -0.68, -0.85, -0.62, -0.10, 0.43, 0.46 and -0.47. That passes, but the first, `asc_transit.mean`, which the outage would lower, lies outside its 95% interval. The recorder raises
 a fit's outage limits to 30%, so 66 of the 200 steps ran with unreachable nodes. One fit cannot tell bias from noise.
 
 Not covered: `city`, slow links, power loss of relays and nodes, many rejected moves, and a fit under the default outage limits.
