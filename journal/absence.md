@@ -1,6 +1,6 @@
 # Presence weights and replicates
 
-A job that lasts seconds misses the same residents throughout. `benchmarks/absence.py` compares a result with that of
+A job that lasts seconds misses the same residents throughout. `benchmarks/accuracy/absence.py` compares a result with that of
 all 200,000 residents on 200 nodes, at epsilon 1, for a mixed logit of 4 parameters.
 
 ## Weights against a waiting window

@@ -7,7 +7,7 @@ Its time and its accuracy there were unknown.
 
 `metro` at `9b49525` on 20 machines; [performance.md](../docs/performance.md#community-links) has the setting. The six fits
 ran in this order, on one population and one ledger. The first began about 40 s after the last node host had started.
-Each was timed by `benchmarks.timed_fit.time_fit`; the accepted moves and the largest z come from the job and steps that
+Each was timed by `benchmarks.cluster.timed_fit.time_fit`; the accepted moves and the largest z come from the job and steps that
 it returns. A z is an estimate's error against the generating value, over its standard error.
 
 | Proposer | Wall time, s | Iterations | Accepted | First step, s | Median; longest later step, s | RMS of z | Largest absolute z | Cohorts |

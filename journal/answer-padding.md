@@ -20,7 +20,7 @@ on one machine.
 | `waiting_added`: as `deadline`, plus the time spent waiting for a core | Built first, in the belief that contention would otherwise use up the budget. It hid no more and cost more |
 | `stretched`: multiply the elapsed time by the budget over the CPU time | Best on a contended core, but there it triples the step |
 
-`python -m benchmarks.padding_rules --long-diary 5000` applies each rule to the same recorded times. The node has 200
+`python -m benchmarks.timing.padding_rules --long-diary 5000` applies each rule to the same recorded times. The node has 200
 residents of `town`, one of whom has 30 or 5,000 trips. The advantage is in points over 50% for the best threshold,
 chosen on the same data; "chance" is its 95th percentile without any difference. 32 cores, load 23 to 50.
 

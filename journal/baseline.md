@@ -29,7 +29,7 @@ seconds per step as well as the total.
 
 - In `metro` the first two steps took 48 s, against about 5 s for each later one, and 2 of 27 queries
   were abandoned. Memory use peaked about 45 GB above idle.
-- `python -m benchmarks.survey_fits`, run on the working tree minutes before this commit, met the
+- `python -m benchmarks.accuracy.survey_fits`, run on the working tree minutes before this commit, met the
   tolerances of S2, E1 and E2 at epsilon 1e7. It missed S1's (0.020 Hessian standard errors against
   0.01) and S3's (1.56 against 1). At epsilon 1e4, S1 was off by 0.25 and S2 by 0.74.
 - `mypy` reports one error, in `search/surrogate_search.py`.

@@ -47,7 +47,7 @@ after the others.
 
 ## Measurements
 
-`python -m benchmarks.old_consortium --operators 2 --jobs N`: 400,000 residents, half of the jobs fits of 30 queries of
+`python -m benchmarks.cluster.old_consortium --operators 2 --jobs N`: 400,000 residents, half of the jobs fits of 30 queries of
 1,000 to 6,000 words. One run each, over loopback with a warm page cache, on a shared 32-core AMD EPYC machine. Its
 load average was 20 to 43 for 2,000 jobs and 78 to 153 for 200. Two operators were used to save disk space.
 

@@ -27,7 +27,7 @@ conservative on this population, with a root mean square error of 0.82 standard 
 
 ## Command line against Python
 
-`benchmarks/command_times.py` on `town` showed that a command takes 0.35 to 1.15 s longer than the
+`benchmarks/cluster/command_times.py` on `town` showed that a command takes 0.35 to 1.15 s longer than the
 method of an open client, at a load average of 25 on 32 cores. The worst gap was that of
 `job report`, where Matplotlib takes 0.6 s to import. Two changes to the garbage collector were timed
 alternately, seven times each, at a load average of about 42. Cells give the median and range in

@@ -19,7 +19,7 @@ alone would have to cover the slow paths of thousands of terms on every trip tha
 
 ## Measurements
 
-`benchmarks/design_timing.py` gives every trip the same kind of value. The table has the range over 12 kinds, in nanoseconds per
+`benchmarks/timing/design.py` gives every trip the same kind of value. The table has the range over 12 kinds, in nanoseconds per
 trip and term, on a 32-core AMD EPYC virtual machine at load 24. The release's column is the fastest of 3 runs, and the others are
 medians of 30.
 

@@ -126,7 +126,7 @@ difference with a second-order correction was estimated to be 2% off for a resid
 
 ## Ablations
 
-    python -m benchmarks.accuracy_surveys --residents 20000 --seeds 16 --ablate NAME=VALUE SPECIFICATION...
+    python -m benchmarks.accuracy.surveys --residents 20000 --seeds 16 --ablate NAME=VALUE SPECIFICATION...
 
 Twelve specifications (not `mtc` or `swissmetro_lognormal`), 192 fits, at f3c5501. No script fitted the constants.
 

@@ -10,7 +10,7 @@ no diaries and answer at once.
 
 ## One machine
 
-    python -m benchmarks.single_machine --profile
+    python -m benchmarks.cluster.single_machine --profile
 
 This fits `metro` (400,000 residents, 60 million trips, 40 parameters) with 2,000 node processes, 16 relays
 and 5 operators, under 3% offline residents and 1,000 revocations an hour. Every run converged, passed the
@@ -72,7 +72,7 @@ the privacy guarantee rests on its exact, reviewed sampler. See `journal/single-
 
 ## Ledger
 
-    python -m benchmarks.ledger_growth --processes 4
+    python -m benchmarks.cluster.ledger_growth --processes 4
 
 One fit of 10,000 iterations against 2,000 scripted nodes with 400,000 residents; one run, on a busy
 machine, at `2150e5a`. Its audit took 2.2 s to export and 24 s to verify.
@@ -95,8 +95,8 @@ and wide ones of up to 1,130. Each further word adds 16 bytes, so by calculation
 
 ### Relays against direct connections
 
-    python -m benchmarks.relay_topology measure relays
-    python -m benchmarks.relay_topology measure direct
+    python -m benchmarks.cluster.relay_topology measure relays
+    python -m benchmarks.cluster.relay_topology measure direct
 
 2,000 scripted nodes and 30 revocations a second, alternating. Iterations are timed for 10 s from step 40 of a
 2,000-step fit. That window includes the planner's slowest steps, which block an operator for up to 60 ms.
@@ -112,7 +112,7 @@ and wide ones of up to 1,130. Each further word adds 16 bytes, so by calculation
 
 ### Queries in flight
 
-    python -m benchmarks.concurrent_jobs CLUSTER/client.toml --preset town --iterations 60
+    python -m benchmarks.cluster.concurrent_jobs CLUSTER/client.toml --preset town --iterations 60
 
 A job has one query in flight, and concurrent jobs overlap theirs. On `town` (40 nodes, loopback) at `5b5e921`:
 
@@ -124,7 +124,7 @@ So pipelining could speed one job up by at most about 1.5 times here, and only i
 
 ### Waiting for slow nodes against cutting them off
 
-    python -m benchmarks.slow_node_cutoff --seed 0 --shift 1
+    python -m benchmarks.accuracy.slow_node_cutoff --seed 0 --shift 1
 
 `city` in one process, seeds 0 to 2, on a busy machine, at `5b5e921`. Cutting off the largest 2% of the nodes drops
 14% of the residents. With `--shift 1`, their `b_time` differs from the others' by one standard deviation.
@@ -154,11 +154,11 @@ otherwise; 3% of residents are offline and 1,000 revoke an hour. Traffic passes 
 machines' own cores, and processor speeds differ between machines by up to a factor of 2. At that commit a narrow
 query had 42 words and the planner took about 10 ms less a step; the present search has not been timed at this scale.
 
-    python -m benchmarks.deployment create CLUSTER --operator-hosts HOSTS --relay-hosts HOSTS --population DIRECTORY
-    python -m benchmarks.deployment start-servers CLUSTER HOST
-    python -m benchmarks.deployment start-nodes CLUSTER INDEX 978 --seed 7 --allowance-factor 1.9
-    python -m benchmarks.timed_fit CLUSTER/client.toml [--iterations N]
-    python -m benchmarks.client_load reads|revocations CLUSTER/client.toml ...
+    python -m benchmarks.cluster.deployment create CLUSTER --operator-hosts HOSTS --relay-hosts HOSTS --population DIRECTORY
+    python -m benchmarks.cluster.deployment start-servers CLUSTER HOST
+    python -m benchmarks.cluster.deployment start-nodes CLUSTER INDEX 978 --seed 7 --allowance-factor 1.9
+    python -m benchmarks.cluster.timed_fit CLUSTER/client.toml [--iterations N]
+    python -m benchmarks.cluster.client_load reads|revocations CLUSTER/client.toml ...
 
 Every fit converged, with an RMS of error over standard error of 0.97 to 1.08, and the ledger passed the audit.
 Rows without a count are one run.
@@ -184,9 +184,9 @@ planner, the masks and the tunnel, so they wait for that work and delay it.
 
 ### Growth
 
-    python -m benchmarks.deployment create CLUSTER --no-nodes ...
-    python -m benchmarks.scripted_nodes CLUSTER FIRST_INDEX STOP_INDEX --processes 6
-    python -m benchmarks.timed_fit CLUSTER/client.toml --iterations 100 --no-audit
+    python -m benchmarks.cluster.deployment create CLUSTER --no-nodes ...
+    python -m benchmarks.cluster.scripted_nodes CLUSTER FIRST_INDEX STOP_INDEX --processes 6
+    python -m benchmarks.cluster.timed_fit CLUSTER/client.toml --iterations 100 --no-audit
 
 Scripted nodes with 200 residents each, at `fa703ad`. The operators had 2-core machines, and the relays and nodes
 shared up to sixteen 8-core machines, 2 ms away.

@@ -49,7 +49,7 @@ Four researchers at their quota held all 16 slots, and a fifth researcher's tabu
 queued fits. Giving the next free slot to the researcher with the fewest jobs would still make it wait for one fit to
 end. Preempting a fit would not free its reservations, and more slots would raise each node's worst-case memory. So
 format 3 keeps 4 of the 16 slots for researchers who have none, and also takes researchers in turn. These options were
-compared on paper. In `benchmarks/queued_jobs.py` (`town`, on 4 shared cores) the tabulation then started after 0.12, 0.05
+compared on paper. In `benchmarks/cluster/queued_jobs.py` (`town`, on 4 shared cores) the tabulation then started after 0.12, 0.05
 and 0.04 s. It finished after 5.5, 3.4 and 3.8 s, because it shares the cores with 13 fits. A job whose residents'
 allowances are reserved by running jobs still waits for those.
 

@@ -39,4 +39,4 @@ A synthetic ledger with 400,000 residents on 2,000 nodes and 2,000 steps of 64 c
 parameters, with about 470 residents changing presence per step: 47.9 MB, verified in 11.0 s (one
 run, one core of a shared AMD EPYC machine, about 210 MiB). Under the profiler, sealing took 37% of
 the time, opening queries 25% and enrolment 18%; hashing was not among the ten largest items.
-`benchmarks/timed_fit.py` times export and verification after a fit on a running cluster.
+`benchmarks/cluster/timed_fit.py` times export and verification after a fit on a running cluster.

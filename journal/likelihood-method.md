@@ -39,7 +39,7 @@ the directional derivative: once factored, it needs utilities at the probes but 
 
 Each row removes one part from the final kernel. A cell is the simulation variance over the sampling variance,
 then the error of the mean Hessian, both in percent, from 30 calls of `measure_errors` in
-`tests/model/simulation_error.py`. Hessian errors below 1% are measurement noise.
+`benchmarks/cases/simulation_error.py`. Hessian errors below 1% are measurement noise.
 
 | Without | Swissmetro lognormal | Times of 99,999 | Sigma 2.5, 4 trips | Sigma 2.5, 150 trips | 6 of 150 trips usable | `metro` |
 |---|---|---|---|---|---|---|

@@ -33,7 +33,7 @@ ever, so only a link that lasted a second resets it.
 
 ## Costs
 
-`python benchmarks/link_costs.py`, 128 links, three runs on a shared AMD EPYC machine. Per link, for
+`python benchmarks/cluster/link_costs.py`, 128 links, three runs on a shared AMD EPYC machine. Per link, for
 the server: a handshake takes 3.8 to 5.6 ms of CPU time, an 11 KB query with its 600-byte answer 34 to
 41 us, and memory is 64 to 68 KiB. All links of a server share one receive buffer.
 

@@ -56,7 +56,7 @@ estimation did not finish in 20 minutes, and its `NORMAL_HALTON2` and `NORMAL_HA
 
 ## Private fits
 
-50,000 residents at epsilon 2. `python -m benchmarks.family_accuracy` gives the synthetic rows.
+50,000 residents at epsilon 2. `python -m benchmarks.accuracy.families` gives the synthetic rows.
 
 | Case | Converged | Coverage |
 |---|---|---|

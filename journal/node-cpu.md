@@ -37,7 +37,7 @@ Each row includes those above it. Parts that a change did not touch varied by ab
 | All | Everything | 601 | 479 |
 
 On 4,090 residents, where a query has dozens of batches, factorizing once cut its part from 1,790 to 1,230 ms.
-With noise and calibration, `benchmarks.node_fit` went from 1.40 to 1.32 s for 200 residents and from 15.4 to 12.5 s for 4,000.
+With noise and calibration, `benchmarks.compute.node_fit` went from 1.40 to 1.32 s for 200 residents and from 15.4 to 12.5 s for 4,000.
 
 With full draws in the line searches, every query's sums equal the earlier ones to a relative 1e-4.
 

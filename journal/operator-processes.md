@@ -19,7 +19,7 @@ Only the chosen options were built; the others were rejected by reasoning.
 
 ## First measurements
 
-An earlier `benchmarks.operator_load`, on a ledger without jobs: 5 operators, each pinned to 4 shared cores, 250 scripted nodes, 30 revocations a
+An earlier `benchmarks.cluster.operator_load`, on a ledger without jobs: 5 operators, each pinned to 4 shared cores, 250 scripted nodes, 30 revocations a
 second on new connections, loopback, a 32-core AMD EPYC machine. Other work overloaded it, and the runs were neither three of
 each nor alternated, so they show only the direction.
 

@@ -53,7 +53,7 @@ an 81 x 81 x 81 grid seemed to confirm 0.24, but that grid had not converged.
 
 ## An independent check of both references
 
-`benchmarks/survey_optima.py` imports nothing from the package and differentiates the normal density
+`benchmarks/accuracy/survey_optima.py` imports nothing from the package and differentiates the normal density
 instead of the diary. It takes Newton steps from the published table until they are below 0.003 standard
 errors. S3 uses the trapezoid rule: a grid 1.6 times finer on each axis changes the log-likelihood by
 0.0002 and no standard error by over 0.05%. E2 uses importance sampling: 65,536 and 262,144 Sobol draws
@@ -198,7 +198,7 @@ A trip and draw costs about 15 ns on a loaded machine: 6 in the softmax and 8 in
 multiply-adds a second. The CPU time of a fit is therefore much as before. On `city`, going from 64 to 256 draws moves the
 estimate by 0.034 standard errors, and on to 1,024 by 0.005.
 
-`python benchmarks/pooled_fit.py DIRECTORY` on a 32-core AMD EPYC virtual machine, one run each:
+`python benchmarks/compute/pooled_fit.py DIRECTORY` on a 32-core AMD EPYC virtual machine, one run each:
 
 | Trips | Threads | Machine | Wall time, s | CPU time, s | Peak memory, GiB |
 |---|---|---|---|---|---|

@@ -28,7 +28,7 @@ of nodes. The second would have stopped every operator.
 ## Throughput
 
 `town` under `local up --links community --frozen-fraction 0.03 --offline-fraction 0.03 --revocations-per-hour 1000`, with
-`benchmarks.timed_fit --iterations 200`. Three clusters each ran every limit, in rotating order. The 32 cores were shared,
+`benchmarks.cluster.timed_fit --iterations 200`. Three clusters each ran every limit, in rotating order. The 32 cores were shared,
 at a load of 54 to 128.
 
 | `--queries-in-flight` | Fit, s | Median step, s |

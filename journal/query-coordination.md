@@ -3,7 +3,7 @@
 ## Problem
 
 The leader must hand each node the eligibility of its residents, add the answers without counting a node twice,
-and unmask the sum, within tens of milliseconds and without stalling consensus. `benchmarks/scripted_nodes.py`
+and unmask the sum, within tens of milliseconds and without stalling consensus. `benchmarks/cluster/scripted_nodes.py`
 isolates that cost: its nodes speak the whole protocol but hold no diaries.
 
 ## Decisions made before measuring

@@ -6,7 +6,7 @@ Relays add a hop and a kind of process. Nodes could dial the leader instead.
 
 ## Measurement
 
-`benchmarks/relay_topology.py` builds the direct design by running the unchanged relay in the leader's event loop.
+`benchmarks/cluster/relay_topology.py` builds the direct design by running the unchanged relay in the leader's event loop.
 It still reaches the leader over a loopback link, which costs two frames per query. The full table is in
 [first-release-performance.md](first-release-performance.md). Medians of three alternating runs with 2,000 scripted nodes:
 

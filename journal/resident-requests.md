@@ -80,7 +80,7 @@ The longer queue looked like the root-cause fix, but it sheds no load, so everyo
 takes 1.5 s from the time allowed for the commit. It was removed. A connection that closes before its
 handshake carried no request, so repeating it keeps `refused` true. The wait itself remains: an operator
 cannot tell a revocation from a read before the handshake, so only more handshake capacity shortens it.
-[operator-processes.md](operator-processes.md) continues from here, and `benchmarks.operator_load` has replaced that script.
+[operator-processes.md](operator-processes.md) continues from here, and `benchmarks.cluster.operator_load` has replaced that script.
 
 Reconnecting hid the fault only from our own clients. With the history test's connections unlimited again, on 2 shared cores,
 a revocation had its connection closed and no operator answered it. The HTTPS port now differs in three ways, measured only together:

@@ -12,7 +12,7 @@ function of them is free. The questions were how to derive the estimates, and wh
 Each parameter of the twelve multinomial specifications on the five public surveys was dropped in
 turn, which gives 124 restrictions. The error is the largest distance of a derived estimate from a
 pooled refit of the restricted model, in the refit's standard errors. Cells show the median, the
-maximum, and how many exceed 1 (`python -m benchmarks.restriction_accuracy`).
+maximum, and how many exceed 1 (`python -m benchmarks.accuracy.restricted_models`).
 
 | t-ratio of the dropped term | Count | Keep the other estimates | Minimum distance, robust covariance | Minimum distance, inverse Hessian |
 |---|---|---|---|---|

@@ -3,7 +3,7 @@
 This entry describes the surrogate that [the present estimator](estimator.md) replaced.
 
 Distance is the root mean square over parameters of (estimate - pooled estimate) / pooled clustered
-standard error. Unless a line says otherwise, figures come from `benchmarks/accuracy.py` on tuning
+standard error. Unless a line says otherwise, figures come from `benchmarks/accuracy/fits.py` on tuning
 seeds 1 to 56, at epsilon 1. With 14 seeds a mean distance is good to about 10% and a coverage to
 about 2 points. `docs/estimation.md` has the figures on other seeds. Clipping has
 [its own entry](search-clipping.md). The sections before "Rare attributes" predate the radial code described there.
@@ -30,7 +30,7 @@ Plain annealing decides each step on 1/400 of the budget and keeps none of it. T
 
 ## One cohort for all candidates
 
-`python -m benchmarks.accuracy_drift --seed N` starts best-of-63 search at the pooled estimate of
+`python -m benchmarks.accuracy.drift --seed N` starts best-of-63 search at the pooled estimate of
 `small`, without privacy noise, with 3% of the residents offline. Mean distance over steps 51 to 100:
 
 | Scoring | Seed 1 | Seed 2 | Seed 3 |

@@ -6,13 +6,13 @@ Unless a section says otherwise, the machine was an AMD EPYC virtual machine wit
 
 ## Community links
 
-    python -m benchmarks.deployment create CLUSTER --operator-hosts HOSTS --relay-hosts HOSTS --population DIRECTORY \
+    python -m benchmarks.cluster.deployment create CLUSTER --operator-hosts HOSTS --relay-hosts HOSTS --population DIRECTORY \
         --frozen-fraction 0.03 --revocations-per-hour 9.1
-    python -m benchmarks.deployment start-servers CLUSTER HOST
-    python -m benchmarks.deployment start-nodes CLUSTER INDEX 110 --largest-node-ratio 20 --seed 2702 --allowance-factor 8
-    python -m benchmarks.deployment start-agents CLUSTER
-    python -m benchmarks.timed_fit CLUSTER/client.toml [--iterations 2000]
-    python -m benchmarks.deployment kill-at-step CLUSTER STEP
+    python -m benchmarks.cluster.deployment start-servers CLUSTER HOST
+    python -m benchmarks.cluster.deployment start-nodes CLUSTER INDEX 110 --largest-node-ratio 20 --seed 2702 --allowance-factor 8
+    python -m benchmarks.cluster.deployment start-agents CLUSTER
+    python -m benchmarks.cluster.timed_fit CLUSTER/client.toml [--iterations 2000]
+    python -m benchmarks.cluster.deployment kill-at-step CLUSTER STEP
 
 `metro` at epsilon 1 on 120 eight-core virtual machines, of which 110 host about 18 nodes each. Nodes are not pinned to
 cores. Their round trips are those of [community links](../docs/simulation.md#a-cluster-that-keeps-running), 15 to 400 ms with
@@ -34,13 +34,13 @@ query, and links and the nodes' computation share a search query about equally
 
 The runs are at `be02764`. Traffic was tunnelled, processors differ by up to a factor of 2, and the 18 nodes of a slow
 host shared 36 Mbit/s. The MTU was 60,000, so an answer met fewer losses than it would at 1,500. With that MTU and CUBIC,
-`benchmarks.slow_links` measures 0.2 to 0.5 s more for each of a fit's four estimation queries.
+`benchmarks.cluster.slow_links` measures 0.2 to 0.5 s more for each of a fit's four estimation queries.
 
 ## 20,000 nodes
 
-    python -m benchmarks.deployment create CLUSTER --no-nodes ...
-    python -m benchmarks.scripted_nodes CLUSTER FIRST_INDEX STOP_INDEX --processes 6
-    python -m benchmarks.timed_fit CLUSTER/client.toml --iterations 100 --no-audit
+    python -m benchmarks.cluster.deployment create CLUSTER --no-nodes ...
+    python -m benchmarks.cluster.scripted_nodes CLUSTER FIRST_INDEX STOP_INDEX --processes 6
+    python -m benchmarks.cluster.timed_fit CLUSTER/client.toml --iterations 100 --no-audit
 
 20,000 scripted nodes with 4 million residents and 160 relays share 15 eight-core virtual machines, 3 ms from five
 4-core operators. The runs are at `5a30887`. The leader's consensus process is the limit.
@@ -53,8 +53,8 @@ host shared 36 Mbit/s. The MTU was 60,000, so an answer met fewer losses than it
 
 ## One machine
 
-    python -m benchmarks.single_machine --preset city --idle-seconds 10
-    python -m benchmarks.single_machine --preset metro --fits 10
+    python -m benchmarks.cluster.single_machine --preset city --idle-seconds 10
+    python -m benchmarks.cluster.single_machine --preset metro --fits 10
 
 The whole consortium runs on one otherwise idle machine, whose processor (family 25, model 1) lacks AVX-512, with 3% of
 the residents offline and 1,000 revocations an hour. Before the first fit, nodes were idle for 10 s (`city`) or 60 s
@@ -77,8 +77,8 @@ averaged 48.0 s.
 
 ## Commands
 
-    python -m benchmarks.single_machine --preset town --commands
-    python -m benchmarks.single_machine --preset metro --commands
+    python -m benchmarks.cluster.single_machine --preset town --commands
+    python -m benchmarks.cluster.single_machine --preset metro --commands
 
 Seconds at epsilon 0.3, straight after a fit, with the whole consortium on one otherwise idle 32-core EPYC without
 AVX-512: the median of three runs at `be02764`. The Python client stays open.
@@ -97,12 +97,12 @@ AVX-512: the median of three runs at `be02764`. The Python client stays open.
 | `job report` | 1.45 | 0.54 | 2.59 | 1.95 |
 
 The slowest of the six `metro` tabulations took 4.63 s, against a target of 5. The command line's extra time is mostly
-that of its imports. `python -m benchmarks.command_times` times a running cluster.
+that of its imports. `python -m benchmarks.cluster.command_times` times a running cluster.
 
 ## Reads and revocations
 
-    python -m benchmarks.operator_load create DIRECTORY
-    python -m benchmarks.operator_load run DIRECTORY --seconds 10
+    python -m benchmarks.cluster.operator_load create DIRECTORY
+    python -m benchmarks.cluster.operator_load run DIRECTORY --seconds 10
 
 Five operators, each pinned to 4 cores of an otherwise idle machine, hold 400,000 residents and 2,000 ended jobs. Their
 2,000 *scripted nodes* speak the whole protocol over loopback, but hold no diaries. Residents revoke 30 times a second, each on a new
@@ -123,7 +123,7 @@ which share the machine with the operators. With 30 ended jobs, three further ru
 
 ## A ledger with 2,000 jobs
 
-    python -m benchmarks.old_consortium --operators 2
+    python -m benchmarks.cluster.old_consortium --operators 2
 
 400,000 residents and 2,000 ended jobs make a log of 2.1 GiB. One run over loopback, with a warm page cache, on an overloaded
 machine with a load average of 65 to 144.
@@ -141,7 +141,7 @@ machine with a load average of 65 to 144.
 
 ## Rolling upgrade
 
-    python -m benchmarks.rolling_upgrade RELEASE --steps 300
+    python -m benchmarks.cluster.rolling_upgrade RELEASE --steps 300
 
 In three upgrades of `town`'s 5 operators from 0.1.0, under 20 revocations a second and a load average of 18 to 40,
 none of 4,049 revocations was refused. The 99th percentiles were 24, 54 and 47 ms, and the slowest took 734 ms.

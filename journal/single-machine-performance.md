@@ -7,7 +7,7 @@ were abandoned. The target was 5 minutes, with 70% of the CPU time in the likeli
 
 ## What each change gained
 
-`python -m benchmarks.single_machine --profile`, on an idle machine except for the first row.
+`python -m benchmarks.cluster.single_machine --profile`, on an idle machine except for the first row.
 
 | Commit | Fit, s | First two steps, s | Wide query, s | Narrow query, s | Kernel, % | OpenDP's library, % |
 |---|---|---|---|---|---|---|

@@ -20,7 +20,7 @@ The first suspect was the wait for silent nodes. The arithmetic is against it: a
 
 ## Options
 
-A prototype of `benchmarks/slow_links.py` ran the kernel's TCP over the 200 slow links of 2,000 nodes. Mean seconds
+A prototype of `benchmarks/cluster/slow_links.py` ran the kernel's TCP over the 200 slow links of 2,000 nodes. Mean seconds
 until the last answer of 1 KB, with 0.1 s of computation and CUBIC; 40 queries, standard errors of 0.02 to 0.05.
 
 | Option | MTU 1,500 | MTU 60,000 |
@@ -47,7 +47,7 @@ word's 64 bits matter. The node rounds *after* masking, which is post-processing
 the release depend on each node's own sum, which the privacy analysis does not cover. Dropping only bits that are
 exactly redundant would leave 5 bytes. The ledger keeps 8 bytes a word.
 
-`benchmarks/slow_links.py` with the product's links, 60 queries, at a load average of 67. Standard errors are at most 0.05 s.
+`benchmarks/cluster/slow_links.py` with the product's links, 60 queries, at a load average of 67. Standard errors are at most 0.05 s.
 
 | Words | Network | Neither | Packing alone | Mirrors alone | Both |
 |---|---|---|---|---|---|

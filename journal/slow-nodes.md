@@ -7,7 +7,7 @@ A deadline would drop the same large nodes from every cohort.
 
 ## Measurement
 
-At 9910925, `benchmarks/slow_node_cutoff.py` fitted `city` in one process, with all 250 nodes and without the largest 5. That is the
+At 9910925, `benchmarks/accuracy/slow_node_cutoff.py` fitted `city` in one process, with all 250 nodes and without the largest 5. That is the
 most that a query may lose without being abandoned. The largest included node then has 921 residents instead of 2,203,
 and the cohort 42,900 instead of 50,000. In the shifted case, the location of `b_time` is one standard deviation higher
 on those 5 nodes. Differences are from the fit that waits, in its standard errors.
@@ -88,7 +88,7 @@ timeout, not to bytes or cores. [slow-links.md](slow-links.md) follows that up, 
 
 ### Accuracy
 
-`python -m benchmarks.slow_node_cutoff`: a tenth of the residents differ by one standard deviation of `b_time`. Distance
+`python -m benchmarks.accuracy.slow_node_cutoff`: a tenth of the residents differ by one standard deviation of `b_time`. Distance
 and the error of `b_time.mu` are in standard errors of the pooled fit of everyone. Coverage is of that fit's estimates.
 
 | Population | Slow nodes answer | Distance | Coverage | Error of `b_time.mu` |

@@ -9,8 +9,8 @@ over chance is below 3 points.
 
 ## Method
 
-    python -m benchmarks.timing_leak --seconds 1250 > 1.csv    # one for each consortium
-    python -m benchmarks.timing_advantage *.csv
+    python -m benchmarks.timing.leak --seconds 1250 > 1.csv    # one for each consortium
+    python -m benchmarks.timing.advantage *.csv
 
 A consortium has one operator and one node, so the target's node is the slowest. The node holds the target and 780
 diaries of 32 trips, with missing, subnormal and huge values and 3,000 distinct stop names.

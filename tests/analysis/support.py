@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from benchmarks.accuracy_harness import InProcessNodes, run_job
+from benchmarks.accuracy.harness import InProcessNodes, run_job
+from benchmarks.cases.surveys import SURVEY_MODELS
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import FittedModel
-from tests.model.surveys import SURVEY_MODELS
 
 NOISELESS_EPSILON = 1e9
 MODEL_TEXT = """

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from benchmarks import absence
+from benchmarks.accuracy import absence
 
 
 def run_methods(task, scenario):

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy import optimize, special
 
-from benchmarks.accuracy_harness import run_job
+from benchmarks.accuracy.harness import run_job
 from choiceledger.analysis.registry import describe_task
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError

@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 from scipy import special, stats
 
-from benchmarks.clustered_logit import fit_logit, format_model_text, generate_panel
+from benchmarks.cases.clustered_logit import fit_logit, format_model_text, generate_panel
+from benchmarks.cases.oracle import Problem, Taste
+from benchmarks.cases.surveys import SURVEY_MODELS
 from choiceledger.analysis.nesting import find_restrictions
 from choiceledger.model.likelihood import LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
@@ -20,8 +22,6 @@ from tests.analysis.support import (
     get_reference_fit,
     run_analysis,
 )
-from tests.model.oracle import Problem, Taste
-from tests.model.surveys import SURVEY_MODELS
 
 
 def test_swissmetro_comparison_matches_the_reference_likelihoods():

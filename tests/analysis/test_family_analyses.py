@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from benchmarks.family_cases import FAMILIES
+from benchmarks.cases.families import FAMILIES
 from choiceledger.analysis.family_nesting import find_family_restrictions
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from benchmarks.accuracy_harness import run_job
+from benchmarks.accuracy.harness import run_job
 from choiceledger.analysis.resident_vectors import create_vector_source
 from choiceledger.analysis.table_syntax import parse_table
 from choiceledger.queries.records import PredictionTask, TabulationTask, Weight

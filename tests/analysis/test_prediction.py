@@ -5,6 +5,8 @@ import numpy as np
 import pytest
 from scipy import special, stats
 
+from benchmarks.cases.oracle import Problem, Taste
+from benchmarks.cases.surveys import SURVEY_MODELS
 from choiceledger.analysis.registry import describe_task
 from choiceledger.model.specification import ModelError
 from choiceledger.queries.records import (
@@ -24,8 +26,6 @@ from tests.analysis.support import (
     index_rows,
     run_analysis,
 )
-from tests.model.oracle import Problem, Taste
-from tests.model.surveys import SURVEY_MODELS
 
 MODES = ("train", "swissmetro", "car")
 

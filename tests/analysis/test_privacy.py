@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from benchmarks.accuracy_harness import InProcessNodes, run_job
+from benchmarks.accuracy.harness import InProcessNodes, run_job
 from choiceledger.analysis.minimum_count import FALSE_PASS_RATE, compute_count_threshold
 from choiceledger.analysis.registry import describe_task
 from choiceledger.analysis.resident_vectors import create_vector_source

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from benchmarks.clustered_logit import fit_logit, format_model_text, generate_panel
+from benchmarks.cases.clustered_logit import fit_logit, format_model_text, generate_panel
 from choiceledger.analysis.registry import describe_task
 from choiceledger.model.errors import ModelError
 from choiceledger.queries.records import ScreeningTask

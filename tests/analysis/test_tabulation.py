@@ -5,8 +5,8 @@ import pandas as pd
 import pytest
 from scipy import special
 
-from benchmarks.accuracy_harness import run_job
-from benchmarks.clustered_logit import fit_logit, format_model_text, generate_panel
+from benchmarks.accuracy.harness import run_job
+from benchmarks.cases.clustered_logit import fit_logit, format_model_text, generate_panel
 from choiceledger.analysis.registry import describe_task
 from choiceledger.analysis.table_syntax import parse_segmentation, parse_table
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary

@@ -8,8 +8,8 @@ import pandas as pd
 import pytest
 
 from choiceledger.client.errors import JobError
-from choiceledger.client.model_tables import ModelTable
-from choiceledger.client.output_files import OutputError
+from choiceledger.client.reporting.model_tables import ModelTable
+from choiceledger.client.reporting.output_files import OutputError
 from choiceledger.client.results import FitResult
 from tests.client.documents import (
     CORRELATED_MOMENTS,

@@ -5,9 +5,9 @@ import msgspec
 import pytest
 
 from choiceledger.api.jobs import StepSummary
-from choiceledger.client.output_files import OutputError
-from choiceledger.client.report import Section, render_report, write_report
-from choiceledger.client.values_of_time import create_ratio_tables
+from choiceledger.client.reporting.output_files import OutputError
+from choiceledger.client.reporting.report import Section, render_report, write_report
+from choiceledger.client.reporting.values_of_time import create_ratio_tables
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.queries.results import ResultRow, ResultTable
 from tests.client.documents import create_details, create_model_text

@@ -8,7 +8,7 @@ import pytest
 
 from choiceledger.consensus.entries import Member
 from choiceledger.consortium import create_consortium
-from choiceledger.operator.backup import BackupError, back_up_ledger, restore_ledger
+from choiceledger.operator.storage.backup import BackupError, back_up_ledger, restore_ledger
 from tests.cluster.harness import get_error_line
 from tests.cluster.population import RESIDENT_COUNT
 

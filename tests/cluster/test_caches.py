@@ -7,15 +7,15 @@ import sqlite3
 import psutil
 import pytest
 
-from benchmarks.ledger_history import LedgerHistory
-from benchmarks.old_consortium import Operators
+from benchmarks.cluster.ledger_history import LedgerHistory
+from benchmarks.cluster.old_consortium import Operators
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
 from choiceledger.client.errors import ApiError, UnavailableError
 from choiceledger.client.resident import ResidentClient
 from choiceledger.ledger.snapshot import encode_snapshot
-from choiceledger.operator.caches import ARCHIVE_FILE_NAME, SNAPSHOT_FILE_NAME
-from choiceledger.operator.snapshot_transfer import TRANSFER_LAG_ENTRY_COUNT
+from choiceledger.operator.storage.caches import ARCHIVE_FILE_NAME, SNAPSHOT_FILE_NAME
+from choiceledger.operator.storage.snapshot_transfer import TRANSFER_LAG_ENTRY_COUNT
 from choiceledger.simulation.cluster import Workload, allocate_addresses, create_cluster
 from choiceledger.simulation.resident_keys import derive_resident_seed
 from choiceledger.simulation.workspace import open_workspace

@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks.cases.surveys import DATA_DIRECTORY
 from tests.cluster.harness import run_command
-from tests.model.surveys import DATA_DIRECTORY
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 

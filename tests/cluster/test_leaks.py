@@ -19,9 +19,9 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.audit import Replay
 from choiceledger.ledger.cohorts import CHECK_WORD_COUNT
 from choiceledger.node.importer import import_diaries
-from choiceledger.operator.files import KeyFile
 from choiceledger.operator.http import status_routes
-from choiceledger.operator.query_rounds import derive_word_format
+from choiceledger.operator.queries.rounds import derive_word_format
+from choiceledger.operator.storage.files import KeyFile
 from choiceledger.privacy.masks import open_session_keys, sum_masks
 from choiceledger.privacy.units import QUANTIZED_NORM, RHO_UNIT
 from choiceledger.privacy.word_packing import extend_signs

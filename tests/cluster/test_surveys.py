@@ -1,7 +1,7 @@
 import pytest
 
-from benchmarks.survey_fits import PURPOSE, measure_deviations, write_survey_population
-from tests.model.surveys import DATA_DIRECTORY, SURVEY_MODELS
+from benchmarks.accuracy.survey_fits import PURPOSE, measure_deviations, write_survey_population
+from benchmarks.cases.surveys import DATA_DIRECTORY, SURVEY_MODELS
 
 
 @pytest.mark.skipif(not DATA_DIRECTORY.is_dir(), reason=f"the surveys are not in {DATA_DIRECTORY}")

@@ -17,12 +17,12 @@ from choiceledger.ledger.consent import ConsentTable
 from choiceledger.ledger.entries import CohortSealed, decode_entry
 from choiceledger.ledger.jobs import Job, JobState, Query, Seal
 from choiceledger.ledger.query_table import QueryTable
-from choiceledger.operator import shares
 from choiceledger.operator.commands import CommandRouter
-from choiceledger.operator.outages import OutageGate
 from choiceledger.operator.peers import PeerMonitor
-from choiceledger.operator.query_pipeline import QueryPipeline
-from choiceledger.operator.shares import ShareHolder
+from choiceledger.operator.queries import shares
+from choiceledger.operator.queries.outages import OutageGate
+from choiceledger.operator.queries.pipeline import QueryPipeline
+from choiceledger.operator.queries.shares import ShareHolder
 from choiceledger.operator.workers import messages as worker_messages
 from tests.deterministic.system_processes import NodeProcess
 

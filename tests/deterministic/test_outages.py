@@ -6,7 +6,7 @@ import pytest
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import JobState
 from choiceledger.operator.http.job_documents import create_status
-from choiceledger.operator.outages import OUTAGE_WAIT_MS
+from choiceledger.operator.queries.outages import OUTAGE_WAIT_MS
 from choiceledger.protocol import RelayStatus
 from tests.deterministic import fixtures
 from tests.deterministic.test_scenarios import start_system, wait_until_finished

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from choiceledger.operator.snapshot_transfer import SnapshotFetcher
+from choiceledger.operator.storage.snapshot_transfer import SnapshotFetcher
 
 
 @pytest.mark.parametrize("initial_indices", [{}, {"peer": 5000}], ids=["no_offer", "offer"])

@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from benchmarks.accuracy_harness import run_job
-from benchmarks.family_cases import FAMILIES
+from benchmarks.accuracy.harness import run_job
+from benchmarks.cases.families import FAMILIES
 from choiceledger.analysis.registry import describe_task
 from choiceledger.fit.correlations import add_correlation_table
 from choiceledger.model.errors import ModelError

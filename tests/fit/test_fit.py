@@ -5,8 +5,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from benchmarks.accuracy_harness import ResampledNodes, run_job
-from benchmarks.population_cases import CASES
+from benchmarks.accuracy.harness import ResampledNodes, run_job
+from benchmarks.cases.populations import CASES
+from benchmarks.cases.surveys import SURVEY_MODELS
 from choiceledger.analysis.registry import forecast_precision
 from choiceledger.fit.matrices import unpack_triangle
 from choiceledger.model.diaries import Diaries
@@ -25,7 +26,6 @@ from tests.fit.binary_logits import (
     generate_binary_diaries,
     measure_distance,
 )
-from tests.model.surveys import SURVEY_MODELS
 
 
 def test_intervals_cover_the_generating_values():

@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from benchmarks.accuracy_harness import run_job
-from benchmarks.clustered_logit import fit_logit, format_model_text, generate_panel
+from benchmarks.accuracy.harness import run_job
+from benchmarks.cases.clustered_logit import fit_logit, format_model_text, generate_panel
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model

@@ -7,8 +7,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from benchmarks.accuracy_harness import InProcessNodes, run_job
-from benchmarks.population_cases import CASES
+from benchmarks.accuracy.harness import InProcessNodes, run_job
+from benchmarks.cases.populations import CASES
 from choiceledger.analysis.registry import create_planner, describe_task, forecast_precision
 from choiceledger.analysis.resident_vectors import create_vector_source
 from choiceledger.fit.statistics import decode_statistic

@@ -16,8 +16,8 @@ from choiceledger.ledger.archive import ArchiveError, DamagedArchiveError, JobAr
 from choiceledger.ledger.jobs import JobState, Refusal
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.ledger.snapshot import encode_snapshot
-from choiceledger.operator import caches
-from choiceledger.operator.caches import ARCHIVE_FILE_NAME, SNAPSHOT_FILE_NAME, CacheFiles
+from choiceledger.operator.storage import caches
+from choiceledger.operator.storage.caches import ARCHIVE_FILE_NAME, SNAPSHOT_FILE_NAME, CacheFiles
 from choiceledger.transport.files import open_file_atomically
 from tests.cluster.harness import wait_until
 from tests.ledger.harness import Ledger, get_key

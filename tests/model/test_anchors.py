@@ -5,9 +5,9 @@ import itertools
 import numpy as np
 import pytest
 
+from benchmarks.cases.oracle import Problem, Taste
 from choiceledger.model.likelihood import LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
-from tests.model.oracle import Problem, Taste
 from tests.model.test_likelihood import (
     FIXED,
     LOGNORMAL,

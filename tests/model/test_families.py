@@ -7,12 +7,12 @@ import numba
 import numpy as np
 import pytest
 
-from benchmarks.family_cases import FAMILIES
+from benchmarks.cases.families import FAMILIES
+from benchmarks.cases.surveys import SURVEY_MODELS
 from choiceledger.model.families import create_likelihood, interpreter, posteriors
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.prediction import ChoicePredictor
 from choiceledger.model.specification import ModelError, parse_model
-from tests.model.surveys import SURVEY_MODELS
 
 each_family = pytest.mark.parametrize("family", FAMILIES.values(), ids=FAMILIES)
 

@@ -4,7 +4,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from benchmarks.family_cases import FAMILIES
+from benchmarks.cases.families import FAMILIES
 from choiceledger.client.restricted_models import format_restricted_model
 from choiceledger.model.families.correlated import summarize_covariance
 from choiceledger.model.specification import ModelError, parse_model

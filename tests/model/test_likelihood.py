@@ -7,6 +7,9 @@ import sys
 import numpy as np
 import pytest
 
+from benchmarks.cases.oracle import Problem, Taste
+from benchmarks.cases.quadrature import expand_by_quadrature
+from benchmarks.cases.surveys import SURVEY_MODELS
 from choiceledger.model.design import build_design, build_terms
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.kernel import batches
@@ -15,9 +18,6 @@ from choiceledger.model.kernel.simd import HAS_AVX512
 from choiceledger.model.likelihood import LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
 from choiceledger.transactions import Transaction
-from tests.model.oracle import Problem, Taste
-from tests.model.quadrature import expand_by_quadrature
-from tests.model.surveys import SURVEY_MODELS
 
 FIXED = Taste(-0.6, attribute_mean=0.5)
 NORMAL = Taste(0.5, 0.8, attribute_mean=1.0)

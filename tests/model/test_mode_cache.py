@@ -1,8 +1,8 @@
 import numpy as np
 
+from benchmarks.cases.oracle import Problem, Taste
 from choiceledger.model import likelihood
 from choiceledger.model.mode_cache import ModeCache
-from tests.model.oracle import Problem, Taste
 
 ROWS = np.arange(2)
 ANCHORS = np.array([[0.0, 0.0], [5.0, 5.0]])

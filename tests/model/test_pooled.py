@@ -7,12 +7,12 @@ import pandas as pd
 import pytest
 from click.testing import CliRunner
 
+from benchmarks.cases.oracle import Problem, Taste
+from benchmarks.cases.surveys import SURVEY_OPTIMA
 from choiceledger.cli.pooled import pooled_command
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import ModelError, parse_model
-from tests.model.oracle import Problem, Taste
-from tests.model.surveys import SURVEY_OPTIMA
 
 fit_model = functools.partial(fit_pooled, thread_count=1)
 MIXED = Problem([Taste(-0.6), Taste(-0.3, 0.7, "negative_lognormal", 0.5)], [1, 6, 40] * 40)

@@ -11,6 +11,7 @@ from click.testing import CliRunner
 from scipy.special import log_expit, logsumexp, softmax
 from scipy.stats import norm
 
+from benchmarks.cases.surveys import DATA_DIRECTORY
 from choiceledger.cli.pooled import pooled_command
 from choiceledger.model.design import build_design, build_terms
 from choiceledger.model.diaries import Diaries
@@ -19,7 +20,6 @@ from choiceledger.model.pooled.integration import integrate_design
 from choiceledger.model.pooled.proposal import create_quantiles
 from choiceledger.model.specification import parse_model
 from choiceledger.node.inputs.errors import InputError
-from tests.model.surveys import DATA_DIRECTORY
 
 MODES = ["drive", "transit", "walk"]
 TIMES, COSTS = ([f"{name}_{mode}" for mode in MODES] for name in ("time", "cost"))

@@ -3,16 +3,16 @@
 import numpy as np
 import pytest
 
-from choiceledger.model.likelihood import LikelihoodEvaluator
-from choiceledger.model.specification import parse_model
-from tests.model.oracle import Problem, Taste
-from tests.model.quadrature import compute_log_likelihoods, expand_by_quadrature
-from tests.model.simulation_error import (
+from benchmarks.cases.oracle import Problem, Taste
+from benchmarks.cases.quadrature import compute_log_likelihoods, expand_by_quadrature
+from benchmarks.cases.simulation_error import (
     CASES,
     create_synthetic_case,
     measure_errors,
     measure_probe_errors,
 )
+from choiceledger.model.likelihood import LikelihoodEvaluator
+from choiceledger.model.specification import parse_model
 
 
 @pytest.mark.parametrize("name", CASES)

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from benchmarks.cases.oracle import Problem, Taste
 from choiceledger import fixed_costs
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.likelihood import LikelihoodEvaluator
@@ -18,7 +19,6 @@ from choiceledger.node.capacity import (
 from choiceledger.node.padding import PaddedSource
 from choiceledger.privacy.clipping import sum_clipped_vectors
 from choiceledger.queries.records import MAX_WORD_COUNT, QueryPlan
-from tests.model.oracle import Problem, Taste
 
 SECONDS_PER_TRIP = 2.0**-20
 

@@ -2,12 +2,12 @@
 
 import pytest
 
-from benchmarks.ledger_history import LedgerHistory
+from benchmarks.cluster.ledger_history import LedgerHistory
 from choiceledger.consensus.storage import StorageError
 from choiceledger.ledger.snapshot import encode_snapshot
-from choiceledger.operator.backup import back_up_ledger, restore_ledger
-from choiceledger.operator.caches import ARCHIVE_FILE_NAME, CacheFiles
-from choiceledger.operator.prepared_caches import (
+from choiceledger.operator.storage.backup import back_up_ledger, restore_ledger
+from choiceledger.operator.storage.caches import ARCHIVE_FILE_NAME, CacheFiles
+from choiceledger.operator.storage.prepared_caches import (
     STAGING_DIRECTORY_NAME,
     adopt_prepared_caches,
     prepare_caches,

@@ -5,8 +5,8 @@ import pandas as pd
 import pytest
 from scipy import stats
 
-from benchmarks.timing_advantage import compare_diaries
-from benchmarks.timing_cases import BASELINE
+from benchmarks.timing.advantage import compare_diaries
+from benchmarks.timing.cases import BASELINE
 
 
 def simulate_steps(seed, shift_ms=0.0, scale=1.0, block_deviation_ms=0.0):

@@ -3,7 +3,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from choiceledger.operator.query_rounds import derive_word_format
+from choiceledger.operator.queries.rounds import derive_word_format
 from choiceledger.privacy.noise import MINIMUM_SCALE, compute_node_noise_scale
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS, QUANTIZED_NORM
 from choiceledger.privacy.word_packing import (

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from click.testing import CliRunner
 
-from benchmarks.population_cases import CASES
+from benchmarks.cases.populations import CASES
 from choiceledger.cli.synth import synth_command
 from choiceledger.model.specification import parse_model
 from choiceledger.node.tables import read_diaries, read_residents

@@ -70,7 +70,7 @@ def _run_as_resident(
         **options: Any,
     ) -> None:
         from choiceledger.client.errors import ApiError
-        from choiceledger.client.resident_text import create_document, format_statement
+        from choiceledger.client.resident.text import create_document, format_statement
         from choiceledger.ledger.outcomes import ErrorCode
         from choiceledger.transport.files import write_file_atomically
 
@@ -190,7 +190,7 @@ def grant_consent(
 ) -> "Confirmation":
     """Consent again, or change the rule. Fields that are not given stay as they are."""
     from choiceledger.client.errors import ConfigError
-    from choiceledger.client.resident_rules import check_names
+    from choiceledger.client.resident.rules import check_names
 
     changes: dict[str, object] = {field: names for field, names in name_lists.items() if names}
     if changes:
@@ -221,7 +221,7 @@ def verify_receipt_file(
     from choiceledger.api.receipts import verify_receipt
     from choiceledger.client.config import load_config
     from choiceledger.client.errors import ConfigError
-    from choiceledger.client.resident_text import create_document, format_statement
+    from choiceledger.client.resident.text import create_document, format_statement
     from choiceledger.transport import credentials
 
     if authority_path is None:

@@ -44,7 +44,7 @@ def demo_command(preset: str, seed: int, iteration_count: int | None, as_json: b
 
 
 def _format_result(result: "DemoResult") -> str:
-    from choiceledger.client.tables import format_job
+    from choiceledger.client.reporting.tables import format_job
 
     audit = result.audit
     revocation_count = audit.effective_entry_counts.get("ResidentSigned", 0)

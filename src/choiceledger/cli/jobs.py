@@ -14,7 +14,7 @@ from choiceledger.cli.options import config_option, json_option, operator_option
 if TYPE_CHECKING:
     from choiceledger.api.jobs import JobStatus
     from choiceledger.client.client import Client
-    from choiceledger.client.model_tables import TableFormat
+    from choiceledger.client.reporting.model_tables import TableFormat
 
 _Command = Callable[..., None]
 _Decorator = Callable[[_Command], _Command]
@@ -120,7 +120,7 @@ def print_document(document: object, text: str, as_json: bool) -> None:
 
 
 def print_job(job: "JobStatus", as_json: bool) -> None:
-    from choiceledger.client.tables import format_job
+    from choiceledger.client.reporting.tables import format_job
 
     print_document(job, format_job(job), as_json)
 
@@ -151,7 +151,7 @@ def plan_command(client: "Client", as_json: bool, **options: Any) -> None:
 
     With MODEL, also forecast the precision of its fit.
     """
-    from choiceledger.client.tables import format_plan
+    from choiceledger.client.reporting.tables import format_plan
 
     plan = client.plan(**options)
     print_document(plan, format_plan(plan), as_json)
@@ -227,7 +227,7 @@ def set_outage_limits(client: "Client", job_id: str, as_json: bool, **options: i
 @pass_client
 def list_jobs(client: "Client", as_json: bool) -> None:
     """List your jobs."""
-    from choiceledger.client.tables import format_job_list
+    from choiceledger.client.reporting.tables import format_job_list
 
     jobs = client.list_jobs()
     print_document({"jobs": jobs}, format_job_list(jobs), as_json)

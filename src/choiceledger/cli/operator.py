@@ -80,7 +80,7 @@ def prepare_operator_command(directory: Path, as_json: bool) -> None:
 
     The first start of this release then replays only the entries that were committed since.
     """
-    from choiceledger.operator.prepared_caches import prepare_caches
+    from choiceledger.operator.storage.prepared_caches import prepare_caches
 
     with show_progress("Replaying") as report_progress:
         index = prepare_caches(directory, report_progress)

@@ -8,7 +8,7 @@ import click
 from choiceledger.cli.options import directory_argument, json_option, print_result
 
 if TYPE_CHECKING:
-    from choiceledger.operator.backup import BackupSummary
+    from choiceledger.operator.storage.backup import BackupSummary
 
 _file_argument = click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
 
@@ -19,7 +19,7 @@ _file_argument = click.argument("file", type=click.Path(dir_okay=False, path_typ
 @json_option
 def backup_command(directory: Path, file: Path, as_json: bool) -> None:
     """Copy the ledger in DIRECTORY to the new FILE, without any key. It may be in use."""
-    from choiceledger.operator.backup import back_up_ledger
+    from choiceledger.operator.storage.backup import back_up_ledger
 
     _print_summary(back_up_ledger(directory, file), as_json)
 
@@ -30,7 +30,7 @@ def backup_command(directory: Path, file: Path, as_json: bool) -> None:
 @json_option
 def restore_command(directory: Path, file: Path, as_json: bool) -> None:
     """Copy the backup FILE into DIRECTORY, which has an operator's credentials and no ledger."""
-    from choiceledger.operator.backup import restore_ledger
+    from choiceledger.operator.storage.backup import restore_ledger
 
     _print_summary(restore_ledger(directory, file), as_json)
 

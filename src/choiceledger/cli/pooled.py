@@ -154,7 +154,7 @@ def _describe_result(result: "PooledResult", moments: _Moments) -> dict[str, Any
 def _format_result(
     result: "PooledResult", moments: _Moments, weight_column: str | None, capped_count: int
 ) -> str:
-    from choiceledger.client.formatting import format_number, format_table
+    from choiceledger.client.reporting.formatting import format_number, format_table
 
     rows = [["Parameter", "Estimate", "Std. error", "t-ratio", "Hessian s.e."]]
     columns = (result.estimates, result.standard_errors, result.hessian_standard_errors)

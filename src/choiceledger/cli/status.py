@@ -82,8 +82,8 @@ def status_command(
     """
     import msgspec
 
+    from choiceledger.client.reporting.status_text import format_status
     from choiceledger.client.status import fetch_status
-    from choiceledger.client.status_text import format_status
 
     credentials = _load_credentials(directory, config_path)
     addresses = {member.name: member.http_address for member in credentials.operators}

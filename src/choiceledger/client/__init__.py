@@ -1,1 +1,1 @@
-"""The Python API, results and reports."""
+"""The Python API."""

@@ -14,7 +14,7 @@ from choiceledger.privacy.accounting import DEFAULT_DELTA
 if TYPE_CHECKING:
     import pandas as pd
 
-    from choiceledger.client.model_tables import ModelTable
+    from choiceledger.client.reporting.model_tables import ModelTable
     from choiceledger.client.results import FitResult, ModelEstimates
 
 
@@ -115,7 +115,7 @@ class Client(AnalysisClient):
 
         A model is a result or an argument of `get_estimates`. A mapping's keys label the columns.
         """
-        from choiceledger.client.model_tables import ModelTable, assign_labels
+        from choiceledger.client.reporting.model_tables import ModelTable, assign_labels
 
         def resolve_model(model: "str | ModelEstimates") -> "ModelEstimates":
             return self.get_estimates(model) if isinstance(model, str) else model
@@ -137,8 +137,8 @@ class Client(AnalysisClient):
         ratios maps a title to a numerator and a denominator for the first fit's `compute_ratio`.
         """
         from choiceledger.client.dictionary import fetch_dictionary
-        from choiceledger.client.report import Section, write_report
-        from choiceledger.client.values_of_time import create_ratio_tables
+        from choiceledger.client.reporting.report import Section, write_report
+        from choiceledger.client.reporting.values_of_time import create_ratio_tables
 
         jobs = list(map(self.get_details, [job_id] if isinstance(job_id, str) else job_id))
         if not jobs:

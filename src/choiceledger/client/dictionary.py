@@ -7,7 +7,7 @@ import msgspec
 
 from choiceledger.api import dictionary as api
 from choiceledger.client.connection import Connection, create_anonymous_context
-from choiceledger.client.formatting import format_table
+from choiceledger.client.reporting.formatting import format_table
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.transport import credentials
 

@@ -11,11 +11,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.api.jobs import JobDetails, JobStatus, ParameterEstimate, Statistic
-from choiceledger.client import activitysim, restricted_models, tables
+from choiceledger.client import restricted_models
 from choiceledger.client.errors import JobError
-from choiceledger.client.formatting import format_p_value, format_table
-from choiceledger.client.output_files import write_output_file
 from choiceledger.client.ratios import Ratio, RatioStatistic, compute_ratio
+from choiceledger.client.reporting import activitysim, tables
+from choiceledger.client.reporting.formatting import format_p_value, format_table
+from choiceledger.client.reporting.output_files import write_output_file
 from choiceledger.client.restrictions import list_inaccuracies, restrict_estimate
 from choiceledger.model.restrictions import RestrictionError
 from choiceledger.model.specification import parse_model

@@ -20,8 +20,6 @@ from choiceledger.ledger.cohorts import encode_indices
 from choiceledger.ledger.entries import FORMAT_VERSION
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.commands import CommandRouter
-from choiceledger.operator.coordinator import Coordinator
-from choiceledger.operator.fleet import Fleet
 from choiceledger.operator.keys import KeyKeeper, KeyStore
 from choiceledger.operator.local_ledger import LocalLedger, OutcomeCallback
 from choiceledger.operator.messages import (
@@ -38,19 +36,21 @@ from choiceledger.operator.messages import (
     SnapshotReply,
     SnapshotRequest,
 )
-from choiceledger.operator.node_presence import NodePresence
-from choiceledger.operator.node_sync import NodeSyncServer
 from choiceledger.operator.peers import PEER_HEARTBEAT_INTERVAL_MS, PeerMonitor
-from choiceledger.operator.planners import PlannerCache
-from choiceledger.operator.query_pipeline import LeaderContext
-from choiceledger.operator.shares import ShareHolder
-from choiceledger.operator.snapshot_transfer import (
+from choiceledger.operator.queries.coordinator import Coordinator
+from choiceledger.operator.queries.fleet import Fleet
+from choiceledger.operator.queries.node_presence import NodePresence
+from choiceledger.operator.queries.node_sync import NodeSyncServer
+from choiceledger.operator.queries.pipeline import LeaderContext
+from choiceledger.operator.queries.planners import PlannerCache
+from choiceledger.operator.queries.shares import ShareHolder
+from choiceledger.operator.status import OperatorStatus
+from choiceledger.operator.storage.snapshot_transfer import (
     TRANSFER_LAG_ENTRY_COUNT,
     SnapshotFetcher,
     SnapshotServer,
     SnapshotStore,
 )
-from choiceledger.operator.status import OperatorStatus
 from choiceledger.operator.workers.client import WorkerLink
 from choiceledger.operator.workers.messages import PlanResult, WorkerKind, WorkerResult
 from choiceledger.protocol import (

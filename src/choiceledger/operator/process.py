@@ -13,11 +13,11 @@ from choiceledger.consensus.sqlite_storage import SqliteLogStorage
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.operator.consensus_interface import HttpSupervisor
 from choiceledger.operator.core import TICK_INTERVAL_MS
-from choiceledger.operator.files import LEDGER_FILE_NAME
 from choiceledger.operator.http.certificates import ContextTable
 from choiceledger.operator.http.messages import HttpSettings
-from choiceledger.operator.prepared_caches import adopt_prepared_caches
 from choiceledger.operator.service import OperatorService
+from choiceledger.operator.storage.files import LEDGER_FILE_NAME
+from choiceledger.operator.storage.prepared_caches import adopt_prepared_caches
 from choiceledger.operator.tasks import run_until_first_exit
 from choiceledger.operator.workers.messages import WorkerKind
 from choiceledger.runtime import run_periodically

@@ -11,11 +11,11 @@ import msgspec
 from choiceledger.consensus.storage import LogStorage
 from choiceledger.ledger.archive import ArchiveError
 from choiceledger.ledger.state import LedgerState
-from choiceledger.operator.caches import CacheFiles
 from choiceledger.operator.core import OperatorCore, OperatorEnvironment
-from choiceledger.operator.files import KeyFile
 from choiceledger.operator.http.messages import LedgerPosition
 from choiceledger.operator.messages import PeerMessage
+from choiceledger.operator.storage.caches import CacheFiles
+from choiceledger.operator.storage.files import KeyFile
 from choiceledger.operator.supervisor import ChildSupervisor
 from choiceledger.operator.workers.messages import WorkerKind, WorkerResult
 from choiceledger.protocol import RelayToOperator

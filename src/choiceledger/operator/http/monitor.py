@@ -13,7 +13,7 @@ from choiceledger.consensus.replica import ReplicaRole
 from choiceledger.ledger.jobs import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.operator.http.service import HttpService
-from choiceledger.operator.node_presence import NodePresence
+from choiceledger.operator.queries.node_presence import NodePresence
 
 PROBE_INTERVAL_SECONDS = 0.25
 

@@ -14,7 +14,7 @@ from choiceledger.ledger.snapshot import SnapshotError, decode_snapshot
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.http.messages import LedgerPosition
 from choiceledger.operator.local_ledger import APPLY_BATCH_BYTES, APPLY_BATCH_ENTRY_COUNT
-from choiceledger.operator.snapshot_transfer import TRANSFER_LAG_ENTRY_COUNT
+from choiceledger.operator.storage.snapshot_transfer import TRANSFER_LAG_ENTRY_COUNT
 
 logger = logging.getLogger(__name__)
 

@@ -23,14 +23,14 @@ from choiceledger.ledger.funding import CohortForecast
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator import local_ledger
-from choiceledger.operator.caches import ARCHIVE_FILE_NAME, read_snapshot_file
 from choiceledger.operator.commands import COMMAND_TIMEOUT_MS
-from choiceledger.operator.files import LEDGER_FILE_NAME
 from choiceledger.operator.http.messages import HttpSettings, OperatorView, RemoteCall, RemoteReply
 from choiceledger.operator.http.read_replica import ReadReplica
 from choiceledger.operator.http.read_rounds import ReadCallback, ReadRounds
 from choiceledger.operator.messages import Command, MembershipChange
-from choiceledger.operator.node_presence import NodePresence
+from choiceledger.operator.queries.node_presence import NodePresence
+from choiceledger.operator.storage.caches import ARCHIVE_FILE_NAME, read_snapshot_file
+from choiceledger.operator.storage.files import LEDGER_FILE_NAME
 from choiceledger.runtime import read_monotonic_ms
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role

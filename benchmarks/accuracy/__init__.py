@@ -1,0 +1,1 @@
+"""Errors and interval coverage of fits and analyses."""

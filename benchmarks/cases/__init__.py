@@ -1,0 +1,1 @@
+"""Populations, surveys and independent reference likelihoods, which tests also use."""

@@ -1,0 +1,1 @@
+"""Whether the duration of an answer reveals anything about a diary."""

@@ -1,0 +1,1 @@
+"""Results and status as text, tables, plots, reports and exports."""

@@ -1,0 +1,119 @@
+"""The tables of an analysis's results, and the description of its task."""
+
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+from choiceledger.api.jobs import JobStatus, Statistic
+from choiceledger.client.reporting.formatting import Row, Table, format_number, format_p_value
+from choiceledger.queries.results import ResultRow, ResultTable
+
+# By the first part of a statistic's name.
+_EXPLANATIONS = {
+    "residents": "the residents of the cohort with a trip in the segment, weighted if the job is",
+    "trips": "the cohort's trips in the segment, weighted if the job is. The upper limit allows "
+    "for a few very long diaries that the noise could hide",
+    "mean": "the mean over the segment's trips",
+    "share": "the fraction of the trips",
+    "scenario_share": "the predicted fraction of the trips under the scenario",
+    "change": "the share under the scenario minus the share as recorded",
+    "surplus_change": "what travellers gain, in units of money, averaged over all trips",
+    "revenue": "what the mode's users pay, divided by the number of trips by all modes",
+    "revenue_change": "the revenue per trip under the scenario minus that as recorded",
+    "surcharge": "the scenario's change of price, paid by those who then use the mode, divided by "
+    "the number of trips by all modes",
+    "distance": "the distance by the mode, divided by the number of trips by all modes",
+    "distance_change": "the distance per trip under the scenario minus that as recorded",
+    "adjustment": "what the calibration added to the mode's utility, through its constant",
+    "elasticity": "the percentage change of the share if the column is 1% larger in every trip",
+    "observed": "the fraction of the segment's trips on which the mode was chosen",
+    "predicted": "the fraction that the fit predicts for the same trips",
+    "difference": "observed minus predicted; a small p-value shows a lack of fit",
+    "log_likelihood_difference": "the second fit's log-likelihood minus the first's",
+    "clipped_difference": "the same, with a noise that does not allow for clipped diaries",
+    "aic_difference": "negative favours the second fit; it ignores the clustering by resident",
+    "bic_difference": "like the AIC, with a larger penalty for each parameter",
+    "vuong_z": "the difference over its clustered standard error; positive favours the second fit",
+    "likelihood_ratio": "twice the larger model's gain in log-likelihood",
+    "degrees_of_freedom": "the number of parameters that the larger model adds",
+    "wald_statistic": "tests the smaller model's restrictions with the larger fit's covariance",
+    "p_value": "that of the Wald test if one model restricts the other, or else of Vuong's test",
+}
+_SCREENING_NOTE = (
+    "Value: the one-step estimate of the term's coefficient, if it alone were added. "
+    "p-value: the score test of a coefficient of 0."
+)
+_ERROR_SOURCES = {
+    "tabulate": "privacy noise and sampling error",
+    "predict": "privacy noise and the uncertainty of the fit's parameters",
+    "elasticities": "privacy noise and the uncertainty of the fit's parameters",
+}
+_ALL_ERROR_SOURCES = "privacy noise, sampling error and the uncertainty of the fit's parameters"
+
+
+def create_analysis_tables(job: JobStatus) -> list[Table]:
+    if job.tables:
+        return [_format_table(table, job.kind) for table in job.tables]
+    rows = [("Statistic", "Value", "Noise"), *map(_format_statistic, job.statistics.items())]
+    return [Table("Statistics", rows, notes=_explain_names(job.statistics))] if rows[1:] else []
+
+
+def describe_task(task: Mapping[str, Any]) -> list[Row]:
+    """Return (label, text) rows that say what `JobDetails.task` asked for."""
+    fits = task.get("fits", ())
+    labels = ("First fit", "Second fit") if len(fits) == 2 else ("Fit",)
+    rows = [(label, fit.get("job_id")) for label, fit in zip(labels, fits, strict=False)]
+    for name, changes in {"": task.get("changes", {}), **task.get("scenarios", {})}.items():
+        rows.append((f"Scenario {name}".strip(), _format_pairs(changes, " = ")))
+    for name, attributes in task.get("terms", {}).items():
+        rows.append((f"Term {name}", _format_pairs(attributes, ": ")))
+    if "targets" in task:
+        rows.append(("Targets", _format_pairs(task["targets"], " = ") or "the observed shares"))
+    rows += [
+        ("Utility of paying", task.get("surplus")),
+        ("Revenue", _format_pairs(task.get("revenue", ""), ": ")),
+        ("Distance", _format_pairs(task.get("distance", ""), ": ")),
+        ("Columns", ", ".join(task.get("columns", ()))),
+        ("Filter", task.get("filter")),
+        ("Weight", (task.get("weight") or {}).get("column")),
+    ]
+    return [row for row in rows if row[1]]
+
+
+def _format_pairs(pairs: Mapping[str, object] | str, separator: str) -> str:
+    if isinstance(pairs, str):
+        return pairs
+    return "; ".join(f"{key}{separator}{str(value).strip()}" for key, value in pairs.items())
+
+
+def _format_table(table: ResultTable, kind: str) -> Table:
+    header = [*table.key_names, "Value", "Std. error", "95% lower", "95% upper", "Noise"]
+    if any(row.p_value is not None for row in table.rows):
+        header.append("p-value")
+    rows = [[*row.keys, *_format_numbers(row)][: len(header)] for row in table.rows]
+    names = (row.name for row in table.rows)
+    notes = [_SCREENING_NOTE] if kind == "screen" else _explain_names(names)
+    sources = _ERROR_SOURCES.get(kind, _ALL_ERROR_SOURCES)
+    notes.append(f"The standard error covers {sources}. Noise is the first of these alone.")
+    return Table(table.title, [header, *rows], len(table.key_names), notes)
+
+
+def _format_numbers(row: ResultRow) -> list[str]:
+    p_value = "" if row.p_value is None else format_p_value(row.p_value)
+    if row.value is None:
+        return [row.note, *["-"] * 4, p_value]
+    numbers = row.value, row.standard_error, row.lower, row.upper, row.noise
+    cells = [format_number(number or 0.0, row.standard_error) for number in numbers]
+    return [*cells, p_value]
+
+
+def _format_statistic(item: tuple[str, Statistic]) -> Row:
+    name, statistic = item
+    if name == "p_value":
+        return name, format_p_value(statistic.value), ""
+    noise = format_number(statistic.noise, max(statistic.noise, abs(statistic.value) / 1000))
+    return name, format_number(statistic.value, statistic.noise), noise if statistic.noise else ""
+
+
+def _explain_names(names: Iterable[str]) -> list[str]:
+    prefixes = dict.fromkeys(name.partition("[")[0].partition(".")[0] for name in names)
+    return [f"{prefix}: {_EXPLANATIONS[prefix]}." for prefix in prefixes if prefix in _EXPLANATIONS]

@@ -1,0 +1,172 @@
+"""Jobs and plans as plain text."""
+
+import datetime
+from collections.abc import Iterable, Mapping
+
+from choiceledger.api.jobs import Coverage, JobStatus, JobSummary, ParameterEstimate, Plan
+from choiceledger.client.reporting.analysis_tables import create_analysis_tables
+from choiceledger.client.reporting.fit_statistics import create_fit_tables
+from choiceledger.client.reporting.formatting import (
+    NORMAL_QUANTILE_95,
+    Row,
+    Table,
+    format_number,
+    format_table,
+)
+
+
+def describe_convergence(job: JobStatus) -> str:
+    if job.converged:
+        return "converged"
+    return "PARTLY CONVERGED" if job.partly_converged else "NOT CONVERGED"
+
+
+def describe_status(job: JobStatus) -> str:
+    if job.state != "finished":
+        reason = f" ({job.reason})" if job.reason else ""
+        return f"{job.state.upper()}{reason}: the numbers below are not a result"
+    if job.kind != "fit":
+        return "finished" if job.converged else "UNRELIABLE: do not use these numbers"
+    status = describe_convergence(job)
+    if job.converged:
+        return f"{status}, WITH WARNINGS" if job.warnings else status
+    if job.partly_converged:
+        return f"{status}: only the parameters with standard errors can be used"
+    return f"{status}: do not use these estimates"
+
+
+def describe_coverage(coverage: Coverage) -> str:
+    def format_shares(*names: str) -> str:
+        shares = ((name.replace("_", " "), getattr(coverage, name)) for name in names)
+        return ", ".join(f"{share:.1%} {label}" for label, share in shares if share)
+
+    text = f"{coverage.included:.1%} of those eligible, by budget"
+    if absences := format_shares("offline", "late", "unreachable"):
+        text += f" ({absences})"
+    if exclusions := format_shares("refused", "not_expected"):
+        text += f"; of those who consent, {exclusions}"
+    return text
+
+
+def list_facts(job: JobStatus) -> list[Row]:
+    cohort = f"{job.cohort_size:,} residents"
+    if job.sample != "all":
+        cohort += f" in the {job.sample} half"
+    if count := job.usable_resident_count:
+        cohort += f", about {max(count.value, 0):,.0f} (noise {count.noise:,.0f}) with usable trips"
+    return [
+        ("Job", f"{job.job_id} ({job.name})" if job.name else job.job_id),
+        ("Purpose", job.purpose),
+        ("Steps", f"{job.step:,} in {job.wall_seconds:.1f} s"),
+        ("Cohort", f"{cohort}; {job.refused_count:,} refused for lack of allowance"),
+        *([("Coverage", describe_coverage(job.coverage))] if job.coverage else []),
+        (
+            "Epsilon",
+            f"{job.epsilon_spent:.4g} spent of {job.epsilon:g} at delta {job.delta:g} "
+            f"(rho {job.rho_spent:.3g})",
+        ),
+    ]
+
+
+def tabulate_estimates(
+    parameters: Mapping[str, ParameterEstimate], is_final: bool = True
+) -> list[list[str]]:
+    """Return a header and one row per parameter. An undetermined parameter gets no numbers."""
+    rows = [["Parameter", "Estimate", "Std. error", "t-ratio", "95% lower", "95% upper"]]
+    for name, parameter in parameters.items():
+        value, error = parameter.estimate, parameter.standard_error
+        if error is None:
+            cells = ["undetermined" if is_final else format_number(value), *"----"]
+        elif error == 0:
+            cells = [format_number(value), "fixed", *"---"]
+        else:
+            lower, upper = compute_interval(name, value, error)
+            cells = [format_number(number, error) for number in (value, error, lower, upper)]
+            cells.insert(2, f"{value / error:.1f}")
+        rows.append([name, *cells])
+    return rows
+
+
+def create_result_tables(job: JobStatus) -> list[Table]:
+    return create_fit_tables(job) if job.kind == "fit" else create_analysis_tables(job)
+
+
+def compute_interval(parameter_name: str, estimate: float, error: float) -> tuple[float, float]:
+    """Return the 95% interval. That of a standard deviation ends at 0."""
+    lower, upper = estimate - NORMAL_QUANTILE_95 * error, estimate + NORMAL_QUANTILE_95 * error
+    return max(lower, 0.0) if parameter_name.endswith((".sd", ".sigma")) else lower, upper
+
+
+def format_job(job: JobStatus, truth: Mapping[str, float] | None = None) -> str:
+    """truth adds a column of generating values."""
+    status = [("Verdict", describe_status(job)), *(("WARNING", text) for text in job.warnings)]
+    sections = [format_table([*list_facts(job), *status], text_column_count=2)]
+    if job.parameters:
+        rows = tabulate_estimates(job.parameters, job.state == "finished")
+        if truth is not None:
+            rows[0].append("Truth")
+            for row, (name, parameter) in zip(rows[1:], job.parameters.items(), strict=True):
+                row.append(format_number(truth[name], parameter.standard_error))
+        sections.append(format_table(rows))
+    for table in create_result_tables(job):
+        sections.append(f"{table.title}\n{format_table(table.rows, table.text_column_count)}")
+    return "\n\n".join(sections)
+
+
+def format_submission_time(job: JobSummary) -> str:
+    submitted_at = datetime.datetime.fromtimestamp(job.submitted_at_ms / 1000, datetime.UTC)
+    return f"{submitted_at:%Y-%m-%d %H:%M}"
+
+
+def format_job_list(jobs: Iterable[JobSummary]) -> str:
+    labels = ("Job", "Submitted (UTC)", "Kind", "State", "Name", "Purpose", "Sample")
+    rows = [(*labels, "Steps", "Epsilon", "Rho spent")]
+    for job in jobs:
+        is_unreliable = job.state == "finished" and not job.converged
+        failure = "not converged" if job.kind == "fit" else "no result"
+        rows.append(
+            (
+                job.job_id,
+                format_submission_time(job),
+                job.kind,
+                f"finished, {failure}" if is_unreliable else job.state,
+                job.name,
+                job.purpose,
+                job.sample,
+                f"{job.step:,}",
+                f"{job.epsilon:g}",
+                f"{job.rho_spent:.3g}",
+            )
+        )
+    return format_table(rows, len(labels))
+
+
+def format_plan(plan: Plan) -> str:
+    rows = [("Parameters", str(plan.parameter_count))] if plan.parameter_count else []
+    rows += [
+        ("Consenting", f"about {plan.consenting_count:,} residents"),
+        ("Cohort", f"about {plan.cohort_size:,} can afford the whole job"),
+        ("Refusals", f"about {plan.refused_count:,} lack the allowance for it"),
+        ("Budget", f"rho {plan.rho:.3g}; the rho of all jobs adds up"),
+    ]
+    rows += [
+        (
+            "" if index else "Allowance left",
+            f"at least epsilon {allowance.epsilon:g} (rho {allowance.rho:.3g}) for about "
+            f"{allowance.resident_count:,} residents",
+        )
+        for index, allowance in enumerate(plan.remaining_allowances)
+    ]
+    if not plan.can_run:
+        rows.append(("WARNING", "the cohort is below the minimum, so the job cannot run"))
+    elif plan.parameter_count:
+        precision = (
+            f"standard errors {plan.standard_error_ratio:.2f} times those of a non-private fit, "
+            f"as in a survey of {plan.effective_resident_count:,} people"
+        )
+        rows.append(("Steps", f"about {plan.iteration_count:,}"))
+        rows.append(("Spending", f"about {plan.budget_share:.0%} of this job's budget"))
+        rows.append(("Precision", precision))
+        if plan.precision_note:
+            rows.append(("", plan.precision_note))
+    return format_table(rows + [("WARNING", text) for text in plan.warnings], text_column_count=2)

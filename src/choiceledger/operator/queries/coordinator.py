@@ -1,0 +1,105 @@
+"""Runs a query pipeline for each active job, and fails the jobs that cannot continue.
+
+It runs on the leader, for one term.
+"""
+
+import logging
+from dataclasses import dataclass
+
+from choiceledger.ledger import entries
+from choiceledger.ledger.jobs import Job
+from choiceledger.operator.messages import ShareReply
+from choiceledger.operator.queries.outages import AbsenceRecorder
+from choiceledger.operator.queries.pipeline import LeaderContext, QueryPipeline
+from choiceledger.operator.queries.planners import PlannerError
+from choiceledger.protocol import PartialSum, QueryProgress
+
+logger = logging.getLogger(__name__)
+
+# A leader tries a paused job for this long, on its monotonic clock, before the job can expire.
+_EXPIRY_GRACE_MS = 600_000
+
+
+@dataclass
+class _JobRun:
+    """unpaused_ms is when this leader first saw the job, or last saw it running."""
+
+    pipeline: QueryPipeline
+    unpaused_ms: float
+
+
+class Coordinator:
+    def __init__(self, context: LeaderContext) -> None:
+        self._context = context
+        self._ledger = context.ledger
+        self._peers = context.peers
+        self._runs: dict[str, _JobRun] = {}
+        self._upgrade_index = 0
+        self._absences = AbsenceRecorder(context.ledger, context.fleet)
+
+    def record_reply(self, relay_name: str, reply: QueryProgress | PartialSum) -> None:
+        for run in self._runs.values():
+            run.pipeline.record_reply(relay_name, reply)
+
+    def add_shares(self, sender_name: str, reply: ShareReply) -> None:
+        for run in self._runs.values():
+            run.pipeline.add_shares(sender_name, reply)
+
+    def tick(self) -> None:
+        self._upgrade_format_if_ready()
+        self._absences.tick(self._peers.compute_time_ms)
+        for job_id, run in list(self._runs.items()):
+            if job_id in self._ledger.state.jobs.active:
+                run.pipeline.tick()
+            else:
+                del self._runs[job_id]
+
+    def advance(self, may_open_queries: bool) -> None:
+        state = self._ledger.state
+        if not state.jobs.active or (time_ms := self._peers.compute_time_ms()) is None:
+            return
+        for job in state.jobs.active.values():
+            if job.job_id not in self._runs:
+                self._runs[job.job_id] = _JobRun(QueryPipeline(self._context), self._ledger.now_ms)
+            run = self._runs[job.job_id]
+            if run.pipeline.proposed_index > state.applied_index:
+                continue
+            try:
+                if not (reason := self._find_failure(job, run)):
+                    run.pipeline.advance(job, time_ms, may_open_queries)
+            except PlannerError as error:
+                reason = str(error) or "the search failed"
+            if reason:
+                run.pipeline.propose_entry(entries.JobFailed(job.job_id, reason, time_ms))
+
+    def _upgrade_format_if_ready(self) -> None:
+        if self._upgrade_index or self._ledger.state.format_version == entries.FORMAT_VERSION:
+            return
+        time_ms = self._peers.compute_time_ms()
+        if time_ms is not None and not self._peers.list_outdated_operators():
+            logger.info("Upgrading the ledger to format %d", entries.FORMAT_VERSION)
+            entry = entries.FormatUpgraded(entries.FORMAT_VERSION, time_ms)
+            self._upgrade_index = self._ledger.propose(entry)
+
+    def _find_failure(self, job: Job, run: _JobRun) -> str:
+        """Return why the job cannot continue, or an empty string."""
+        state = self._ledger.state
+        if state.format_version < entries.FORMAT_VERSION:
+            return self._peers.describe_pending_upgrade()
+        if run.pipeline.invalid_message:
+            return f"the ledger rejected the search's entry: {run.pipeline.invalid_message}"
+        timeout_ms = state.jobs.limits.pause_timeout_ms
+        if self._has_pause_expired(job, run, timeout_ms):
+            return f"expired after waiting for {timeout_ms / 3_600_000:.3g} h: {job.reason}"
+        return ""
+
+    def _has_pause_expired(self, job: Job, run: _JobRun, timeout_ms: int) -> bool:
+        """Expiry loses what a job has spent, so neither one clock nor an outage may cause it."""
+        now_ms = self._ledger.now_ms
+        if job.paused_at_ms is None:
+            run.unpaused_ms = now_ms
+            return False
+        if job.query or now_ms < run.unpaused_ms + min(timeout_ms, _EXPIRY_GRACE_MS):
+            return False
+        time_ms = self._peers.compute_time_ms(prefers_earlier=True)
+        return time_ms is not None and time_ms > job.paused_at_ms + timeout_ms

@@ -1,0 +1,157 @@
+"""Serves nodes' sync requests on the leader: registration, imports, enrolment and sessions.
+
+The queue holds one request per node, and only a little of it is in the log uncommitted at a time,
+so that a flood of enrolments does not delay revocations.
+"""
+
+import functools
+import itertools
+from collections.abc import Callable
+from typing import NamedTuple
+
+from choiceledger.ledger.entries import NodeRegistered
+from choiceledger.ledger.nodes import Node
+from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
+from choiceledger.ledger.verification import verify_entry
+from choiceledger.operator.local_ledger import LocalLedger
+from choiceledger.operator.queries.fleet import Fleet
+from choiceledger.protocol import (
+    MAX_STATEMENT_BYTES,
+    NodeRecord,
+    OperatorToRelay,
+    RelayedSyncRequest,
+    SyncReply,
+    SyncRequest,
+)
+from choiceledger.transport.identity import read_identity
+
+_MAX_QUEUED_REQUEST_COUNT = 65_536
+# The work of one batch, in bytes of statements. Every request counts as at least the minimum.
+_BATCH_BYTES = 192 * 1024
+_MINIMUM_REQUEST_BYTES = 1024
+_MINIMUM_ENTRY_BYTES = 4096
+
+
+class _Queued(NamedTuple):
+    relay_name: str
+    node_name: str
+    request: SyncRequest
+
+
+class NodeSyncServer:
+    """Exists for one term of leadership."""
+
+    def __init__(
+        self, ledger: LocalLedger, fleet: Fleet, send: Callable[[str, OperatorToRelay], None]
+    ) -> None:
+        self._ledger = ledger
+        self._fleet = fleet
+        self._send = send
+        self._term = ledger.replica.term
+        self._queue: dict[str, _Queued] = {}
+        self._is_confirming = False
+        self._last_proposed_index = 0
+
+    def enqueue_request(self, relay_name: str, message: RelayedSyncRequest) -> None:
+        if len(self._queue) < _MAX_QUEUED_REQUEST_COUNT:
+            self._queue[message.node_name] = _Queued(relay_name, message.node_name, message.request)
+
+    def advance(self) -> None:
+        is_idle = self._ledger.state.applied_index >= self._last_proposed_index
+        if not self._queue or self._is_confirming or not is_idle:
+            return
+        batch, batch_bytes = [], 0
+        for queued in self._queue.values():
+            batch.append(queued)
+            batch_bytes += _estimate_work_bytes(queued.request)
+            if batch_bytes >= _BATCH_BYTES:
+                break
+        for queued in batch:
+            del self._queue[queued.node_name]
+        self._is_confirming = True
+        self._ledger.confirm_read(functools.partial(self._serve_batch, batch))
+
+    def _serve_batch(self, batch: list[_Queued], is_confirmed: bool) -> None:
+        self._is_confirming = False
+        ledger = self._ledger
+        if not (is_confirmed and ledger.replica.is_leader and ledger.replica.term == self._term):
+            return
+        for queued in batch:
+            try:
+                self._admit_request(queued)
+            except RejectedError as error:
+                self._send_reply(queued, Outcome(0, error.code, str(error)), None)
+                continue
+            if queued.request.entry is None:
+                self._send_record(queued, Outcome())
+            else:
+                callback = functools.partial(self._send_record, queued)
+                self._last_proposed_index = ledger.propose(queued.request.entry, callback)
+
+    def _admit_request(self, queued: _Queued) -> None:
+        ledger, entry = self._ledger, queued.request.entry
+        ledger.state.require_valid_credential(queued.node_name)
+        if queued.request.checkpoint:
+            ledger.require_checkpoint(queued.request.checkpoint)
+        if entry is None:
+            return
+        require(
+            queued.request.entry_size <= MAX_STATEMENT_BYTES,
+            ErrorCode.INVALID,
+            f"the statement exceeds {MAX_STATEMENT_BYTES} bytes",
+        )
+        verify_entry(ledger.state, entry)
+        author = (
+            read_identity(entry.certificate).name
+            if isinstance(entry, NodeRegistered)
+            else entry.node_name
+        )
+        require(
+            author == queued.node_name,
+            ErrorCode.FORBIDDEN,
+            f"node {queued.node_name!r} cannot act for {author!r}",
+        )
+
+    def _send_record(self, queued: _Queued, outcome: Outcome) -> None:
+        state, request = self._ledger.state, queued.request
+        registry, checkpoint = state.registry, self._ledger.get_checkpoint()
+        node = registry.nodes_by_name.get(queued.node_name) or Node(-1, queued.node_name, [])
+        session = registry.sessions.get(node.index)
+        # A roster only grows, unless vouching has discarded the end of the log.
+        is_same_history = request.checkpoint and (
+            request.checkpoint.vouch_count == checkpoint.vouch_count
+        )
+        roster, roster_start = state.consent.get_roster(node.index), 0
+        if is_same_history:
+            roster_start = min(max(0, request.roster_size), len(roster))
+        # Reading from the end takes no time for the residents that the node knows.
+        newest_first = itertools.islice(reversed(roster.items()), len(roster) - roster_start)
+        new_residents = reversed(list(newest_first))
+        record = NodeRecord(
+            state.genesis_hash,
+            checkpoint,
+            state.genesis.delta,
+            tuple(node.certificates),
+            node.import_counter,
+            node.last_session_index,
+            session.sealed_keys if session else (),
+            registry.key_version,
+            tuple(registry.operator_keys.values()) if registry.accepts_sessions else (),
+            roster_start,
+            tuple((name, index, state.consent.public_keys[index]) for name, index in new_residents),
+            state.dictionary_version,
+            None if request.dictionary_version == state.dictionary_version else state.dictionary,
+        )
+        self._send_reply(queued, outcome, record)
+
+    def _send_reply(self, queued: _Queued, outcome: Outcome, record: NodeRecord | None) -> None:
+        view_id, request_id = self._fleet.view.view_id, queued.request.request_id
+        self._send(
+            queued.relay_name, SyncReply(queued.node_name, request_id, view_id, outcome, record)
+        )
+
+
+def _estimate_work_bytes(request: SyncRequest) -> int:
+    return max(
+        request.entry_size, _MINIMUM_ENTRY_BYTES if request.entry else _MINIMUM_REQUEST_BYTES
+    )

@@ -1,0 +1,185 @@
+"""Decides when a job waits for missing nodes, and records which nodes are absent.
+
+The state machine enforces a job's outage limit. The shorter wait for a smaller outage is the
+leader's, and starts at a time on the ledger, so a failover does not repeat it.
+See journal/outages.md.
+"""
+
+import math
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.ledger import entries
+from choiceledger.ledger.cohorts import create_bitmap, encode_indices
+from choiceledger.ledger.consent import extend_column
+from choiceledger.ledger.jobs import Job
+from choiceledger.operator.local_ledger import LocalLedger
+from choiceledger.operator.queries.fleet import Fleet
+
+OUTAGE_WAIT_MS = 120_000
+# The age of the resident counts that decide a wait, and the shortest wait that the ledger records.
+_UPDATE_INTERVAL_MS = 1000
+# A region's nodes reconnect within a second of each other, which is the links' longest backoff.
+_RETURN_PAUSE_MS = 1500
+# Smaller changes in the share of missing residents are the ordinary churn of a large fleet.
+_MIN_RETURNED_SHARE = 0.0025
+_MIN_REPORTED_SHARE = 0.01
+# A fleet of 2,000 nodes adds an entry every 200 s at most.
+_ABSENCE_INTERVAL_MS_PER_NODE = 100
+
+# The eligible residents on each missing node, and 0 for every other node.
+MissingCounts = NDArray[np.intp]
+
+
+class OutageGate:
+    """One job's wait for missing nodes.
+
+    Attributes:
+        ended_ms: when the latest wait ended.
+    """
+
+    def __init__(
+        self, ledger: LocalLedger, fleet: Fleet, propose_entry: Callable[[entries.Entry], int]
+    ) -> None:
+        self.ended_ms = -math.inf
+        self._ledger, self._fleet, self._propose_entry = ledger, fleet, propose_entry
+        self._eligible_counts = np.zeros(0, np.intp)
+        self._count_key: object = None
+        # The residents who were missing before nodes last returned, or 0 while there is no wait.
+        self._missing_count = 0
+        self._is_blocked = False
+        self._returned_ms = self._report_ms = -math.inf
+
+    def admit_query(self, job: Job, time_ms: int) -> bool:
+        """Return whether a job without queries may open one. Otherwise it may be paused."""
+        now_ms, was_blocked = self._ledger.now_ms, self._is_blocked
+        is_awaited = self._fleet.find_ready_nodes(job.job_id)
+        counts = np.zeros(len(is_awaited), np.intp)
+        if not is_awaited.all():
+            counts = self._get_eligible_counts(job)
+        missing_counts, eligible_count = counts * ~is_awaited, int(counts.sum())
+        missing_count = int(missing_counts.sum())
+        if self._missing_count - missing_count > _MIN_RETURNED_SHARE * eligible_count:
+            self._missing_count, self._returned_ms = missing_count, now_ms
+        self._is_blocked = self.require_wait(job, missing_counts, eligible_count, time_ms)
+        if self._is_blocked:
+            if now_ms >= self._report_ms:
+                self.report_outage(job, missing_counts, eligible_count, time_ms)
+            # Only a query can show that a straggler has recovered.
+            unready_counts = counts * ~self._fleet.find_ready_nodes()
+            return not self._must_wait(job, unready_counts, eligible_count, time_ms)
+        if was_blocked:
+            self.ended_ms = now_ms
+        if missing_count and now_ms < self._returned_ms + _RETURN_PAUSE_MS:
+            return False
+        self._missing_count = 0
+        return True
+
+    def require_wait(
+        self, job: Job, missing_counts: MissingCounts, eligible_count: int, time_ms: int
+    ) -> bool:
+        """Start or continue a wait and return True, unless the job can spare those residents."""
+        if not self._must_wait(job, missing_counts, eligible_count, time_ms):
+            return False
+        if not self._missing_count:
+            self._report_ms = self._ledger.now_ms + _UPDATE_INTERVAL_MS
+        self._missing_count = max(self._missing_count, int(missing_counts.sum()))
+        return True
+
+    def report_outage(
+        self, job: Job, missing_counts: MissingCounts, eligible_count: int, time_ms: int
+    ) -> None:
+        """Pause the job, unless it is paused for nearly the same nodes."""
+        self._report_ms = self._ledger.now_ms + _UPDATE_INTERVAL_MS
+        missing_nodes = create_bitmap(np.flatnonzero(missing_counts))
+        changed_indices = list(missing_nodes ^ job.missing_nodes)
+        changed_count = self._get_eligible_counts(job)[changed_indices].sum()
+        if not job.missing_nodes or changed_count >= _MIN_REPORTED_SHARE * eligible_count:
+            reason = _describe_outage(job, missing_counts, eligible_count)
+            entry = entries.JobPaused(job.job_id, reason, time_ms, missing_nodes.serialize())
+            self._propose_entry(entry)
+
+    def count_spare_residents(self, job: Job, eligible_count: int, time_ms: int) -> int:
+        """Return how many residents on any nodes a seal may now leave unreachable."""
+        limits = job.outage_limits
+        percent = 100 if _has_waited(job, time_ms) else job.outage_tolerance_percent
+        return eligible_count * min(percent, limits.limit_percent) // 100
+
+    def _must_wait(
+        self, job: Job, missing_counts: MissingCounts, eligible_count: int, time_ms: int
+    ) -> bool:
+        missing_count, limits = int(missing_counts.sum()), job.outage_limits
+        if eligible_count < entries.MINIMUM_COHORT_SIZE:
+            return False  # Opening a query fails the job, with the right reason.
+        if missing_count <= self.count_spare_residents(job, eligible_count, time_ms):
+            return False
+        # In a small consortium, a node that has left would otherwise delay every job for a week.
+        percent = min(entries.DEFAULT_OUTAGE_TOLERANCE_PERCENT, limits.limit_percent)
+        absent_indices = list(self._ledger.state.registry.absence_times_ms)
+        return (
+            limits.tolerance_percent is not None
+            or 100 * missing_count > percent * eligible_count
+            or int(missing_counts[absent_indices].sum()) < missing_count
+        )
+
+    def _get_eligible_counts(self, job: Job) -> NDArray[np.intp]:
+        state = self._ledger.state
+        period = self._ledger.now_ms // _UPDATE_INTERVAL_MS
+        key = period, len(state.registry.nodes), len(job.excluded_nodes)
+        if key != self._count_key:
+            self._count_key = key
+            self._eligible_counts = state.jobs.funding.count_eligible_by_node(job)
+        return self._eligible_counts
+
+
+class AbsenceRecorder:
+    """Keeps the ledger's list of the nodes that have not been ready for OUTAGE_WAIT_MS."""
+
+    def __init__(self, ledger: LocalLedger, fleet: Fleet) -> None:
+        self._ledger, self._fleet = ledger, fleet
+        self._unready_ms = np.zeros(0)
+        self._checked_ms = self._next_entry_ms = ledger.now_ms
+
+    def tick(self, compute_time_ms: Callable[[], int | None]) -> None:
+        now_ms, state = self._ledger.now_ms, self._ledger.state
+        if now_ms < self._checked_ms + _UPDATE_INTERVAL_MS:
+            return
+        is_unready = ~self._fleet.find_ready_nodes()
+        # Counting checks instead of elapsed time keeps a paused leader from blaming the nodes.
+        unready_ms = extend_column(self._unready_ms, len(is_unready)) + _UPDATE_INTERVAL_MS
+        self._unready_ms, self._checked_ms = unready_ms * is_unready, now_ms
+        was_absent = np.zeros_like(is_unready)
+        was_absent[list(state.registry.absence_times_ms)] = True
+        is_absent = (is_unready & was_absent) | (self._unready_ms > OUTAGE_WAIT_MS)
+        if (
+            now_ms >= self._next_entry_ms
+            and state.format_version == entries.FORMAT_VERSION
+            and (is_absent != was_absent).any()
+            and (time_ms := compute_time_ms()) is not None
+        ):
+            self._next_entry_ms = now_ms + _ABSENCE_INTERVAL_MS_PER_NODE * len(is_absent)
+            node_indices = encode_indices(np.flatnonzero(is_absent))
+            self._ledger.propose(entries.AbsentNodesListed(node_indices, time_ms))
+
+
+def _describe_outage(job: Job, missing_counts: MissingCounts, eligible_count: int) -> str:
+    missing_count, node_count = int(missing_counts.sum()), np.count_nonzero(missing_counts)
+    limit_percent = job.outage_limits.limit_percent
+    condition = (
+        f"until at most {limit_percent}% are missing"
+        if 100 * missing_count > limit_percent * eligible_count
+        else f"for up to {OUTAGE_WAIT_MS // 1000} s"
+    )
+    return (
+        f"outage: {missing_count / eligible_count:.1%} of the eligible residents are on "
+        f"{node_count} unreachable node{'s' if node_count > 1 else ''}. The job waits {condition}, "
+        f"at no cost; `choiceledger job continue {job.job_id}` goes on without them"
+    )
+
+
+def _has_waited(job: Job, time_ms: int) -> bool:
+    """A start in the distant future was recorded under a clock that was wrong."""
+    started_ms = job.outage_started_ms
+    return started_ms is not None and abs(time_ms - started_ms) >= OUTAGE_WAIT_MS

@@ -1,0 +1,305 @@
+"""The two exchanges of a query: collecting the relays' sums, and collecting the mask's shares."""
+
+from collections import Counter
+from collections.abc import Callable, Collection
+
+import numpy as np
+
+from choiceledger.ledger.absences import Absences, classify_absences
+from choiceledger.ledger.cohorts import (
+    CHECK_WORD_COUNT,
+    compute_session_digest,
+    decode_indices,
+    encode_indices,
+)
+from choiceledger.ledger.consent import extend_column
+from choiceledger.ledger.entries import CohortSealed
+from choiceledger.ledger.job_table import SEAL_GRACE_MS
+from choiceledger.ledger.jobs import Job, Query, Seal
+from choiceledger.operator.local_ledger import LocalLedger
+from choiceledger.operator.messages import PeerMessage, ShareReply, ShareRequest
+from choiceledger.operator.queries.fleet import Fleet
+from choiceledger.operator.queries.quorum import Quorum
+from choiceledger.privacy.masks import list_key_holders
+from choiceledger.privacy.noise import compute_node_noise_scale
+from choiceledger.privacy.word_packing import (
+    WordFormat,
+    choose_word_format,
+    extend_signs,
+    sum_packed_words,
+)
+from choiceledger.protocol import (
+    AnswerCounts,
+    CommittedQuery,
+    OperatorToRelay,
+    PartialSum,
+    QueryBatch,
+    QueryCutoff,
+    QueryProgress,
+    count_residents,
+)
+
+_BATCH_RETRY_INTERVAL_MS = 2000
+_SHARE_RETRY_INTERVAL_MS = 250
+_SESSIONS_UNMASKED_PER_MS = 20
+_SHARE_TIMEOUT_MS = 30_000
+
+
+def derive_word_format(query: Query) -> WordFormat:
+    """It follows from the ledger alone, so a new leader can unmask its predecessor's seal."""
+    entry, plan = query.entry, query.entry.plan
+    scale = compute_node_noise_scale(
+        plan.rho_units, entry.minimum_node_count, entry.collusion_bound
+    )
+    return choose_word_format(plan.word_count, query.eligible_count, len(query.sessions), scale)
+
+
+class SumCollection:
+    """Sends a committed query to the relays and adds their partial sums.
+
+    Each node is in one relay's batch, and each relay's sum is added once.
+    """
+
+    def __init__(
+        self,
+        ledger: LocalLedger,
+        fleet: Fleet,
+        send: Callable[[str, OperatorToRelay], None],
+        job: Job,
+        query: Query,
+        open_predecessor_index: int,
+        spare_count: int,
+    ) -> None:
+        """spare_count is how many eligible residents the seal may leave unreachable."""
+        self.view_id = fleet.view.view_id
+        self._has_answered = np.zeros(len(ledger.state.registry.nodes), np.bool_)
+        self._is_late = np.zeros_like(self._has_answered)
+        self._sent_cutoffs: dict[str, QueryCutoff] = {}
+        self._ledger, self._fleet, self._send, self._query = ledger, fleet, send, query
+        self._assignments = fleet.get_assignments()
+        self._retry_ms = ledger.now_ms + _BATCH_RETRY_INTERVAL_MS
+        self._deadline_ms = ledger.now_ms + job.submission.timeout_ms + SEAL_GRACE_MS / 2
+        word_count = query.entry.plan.word_count + CHECK_WORD_COUNT
+        self._masked_sum = np.zeros(word_count, np.uint64)
+        # The last element is for the padding index. Later enrolments are not eligible.
+        self._included = np.zeros(len(ledger.state.consent) + 1, np.bool_)
+        eligible = np.zeros_like(self._included)
+        eligible[: len(query.eligible)] = query.eligible
+        job_entry = ledger.read_entry(job.submitted_index)
+        self._word_format = derive_word_format(query)
+        committed = CommittedQuery(
+            self.view_id,
+            query.index,
+            query.hash,
+            ledger.read_entry(query.index).payload,
+            job_entry.payload,
+            job_entry.hash,
+            open_predecessor_index,
+            self._word_format,
+        )
+        self._unanswered: dict[str, QueryBatch] = {}
+        for relay_name, assignment in self._assignments.items():
+            self._unanswered[relay_name] = batch = QueryBatch(
+                committed,
+                job.job_id,
+                word_count,
+                job.submission.timeout_ms,
+                assignment.nodes,
+                np.packbits(eligible.take(assignment.resident_indices)).tobytes(),
+                allows_late_nodes=query.entry.quorum_percent < 100,
+            )
+            send(relay_name, batch)
+        counts = {
+            name: count_residents(each.eligibility) for name, each in self._unanswered.items()
+        }
+        unqueried_count = query.eligible_count - sum(counts.values())
+        self._quorum = Quorum(
+            query.entry,
+            job.compute_minimum_cohort_size(query.eligible_count, unqueried_count),
+            max(0, spare_count - unqueried_count),
+            counts,
+            ledger.now_ms,
+        )
+
+    @property
+    def is_complete(self) -> bool:
+        return not self._unanswered
+
+    @property
+    def node_count(self) -> int:
+        return int(np.count_nonzero(self._has_answered))
+
+    @property
+    def cohort_size(self) -> int:
+        return int(np.count_nonzero(self._included))
+
+    def classify_absences(self) -> Absences:
+        eligible = self._query.eligible
+        included = extend_column(self._included[:-1][: len(eligible)], len(eligible))
+        resident_nodes = self._ledger.state.consent["node_index"]
+        return classify_absences(
+            eligible & ~included, resident_nodes, self._has_answered, self._is_late
+        )
+
+    def tick(self) -> None:
+        now_ms = self._ledger.now_ms
+        for relay_name in list(self._unanswered):
+            if not self._fleet.is_relay_alive(relay_name) or now_ms >= self._deadline_ms:
+                del self._unanswered[relay_name]
+                self._quorum.record_counts(relay_name, AnswerCounts(0, 0, 0), now_ms)
+        if now_ms >= self._retry_ms:
+            self._retry_ms, self._sent_cutoffs = now_ms + _BATCH_RETRY_INTERVAL_MS, {}
+            for relay_name, batch in self._unanswered.items():
+                self._send(relay_name, batch)
+
+    def send_cutoff_if_due(self) -> None:
+        if self._ledger.now_ms < self._quorum.cutoff_ms:
+            return
+        for relay_name in self._unanswered:
+            awaited_count = self._quorum.counts[relay_name].awaited_count
+            cutoff = QueryCutoff(self.view_id, self._query.hash, awaited_count)
+            if self._sent_cutoffs.get(relay_name) != cutoff:
+                self._sent_cutoffs[relay_name] = cutoff
+                self._send(relay_name, cutoff)
+
+    def record_reply(self, relay_name: str, reply: QueryProgress | PartialSum) -> None:
+        is_current = (reply.view_id, reply.query_hash) == (self.view_id, self._query.hash)
+        if not is_current or relay_name not in self._unanswered:
+            return
+        if isinstance(reply, PartialSum):
+            self._add_partial_sum(relay_name, reply)
+            counts = AnswerCounts(sum(reply.has_answered), count_residents(reply.included), 0)
+            self._quorum.record_counts(relay_name, counts, self._ledger.now_ms)
+        else:
+            self._quorum.record_counts(
+                relay_name, reply.counts, self._ledger.now_ms, reply.silent_count
+            )
+
+    def _add_partial_sum(self, relay_name: str, partial: PartialSum) -> None:
+        batch, assignment = self._unanswered.pop(relay_name), self._assignments[relay_name]
+        sizes = len(partial.has_answered), len(partial.included), len(partial.masked_sum)
+        word_count, word_format = batch.masked_word_count, self._word_format
+        if sizes != (
+            len(batch.nodes),
+            len(batch.eligibility),
+            word_format.compute_size(word_count),
+        ):
+            return
+        self._masked_sum += sum_packed_words([partial.masked_sum], word_count, word_format)
+        included = np.unpackbits(np.frombuffer(partial.included, np.uint8))
+        self._included[assignment.resident_indices] = included.view(np.bool_)
+        self._has_answered[assignment.node_indices] = np.frombuffer(partial.has_answered, np.bool_)
+        if partial.late_positions:
+            is_late = np.isin(np.arange(len(batch.nodes)), partial.late_positions)
+            self._is_late[assignment.node_indices] = is_late
+
+    def create_seal(self, job: Job, time_ms: int) -> CohortSealed:
+        node_indices = np.flatnonzero(self._has_answered)
+        # A later query may have extended the job's columns.
+        included = extend_column(self._included[:-1][: len(job.cohort)], len(job.cohort))
+        return CohortSealed(
+            self._query.index,
+            encode_indices(np.flatnonzero(included != job.cohort)),
+            encode_indices(node_indices),
+            compute_session_digest(self._query.session_indices[node_indices]),
+            self._masked_sum.tobytes(),
+            time_ms,
+            encode_indices(np.flatnonzero(self._is_late)) if self._is_late.any() else b"",
+        )
+
+
+class ShareCollection:
+    """Obtains one share of the cohort's mask per mask key.
+
+    Each key is first requested from one holder, before the seal, so that the holders divide the
+    work and do it while the nodes compute. Keys still missing after the seal are requested from
+    all their holders.
+    """
+
+    def __init__(
+        self,
+        ledger: LocalLedger,
+        send: Callable[[str, PeerMessage], None],
+        query: Query,
+        reachable_peers: Collection[str],
+    ) -> None:
+        self.query_hash = query.hash
+        self._ledger, self._send, self._query = ledger, send, query
+        self._shares: list[bytes] = []
+        self._retry_ms: float | None = None
+        self._deadline_ms = float("inf")
+        names = list(query.operator_keys)
+        # For each missing key, the operators that may still supply it.
+        self._holders = {
+            key_index: [names[index] for index in holders if query.operator_keys[names[index]]]
+            for key_index, holders in enumerate(list_key_holders(len(names)))
+        }
+        requests: dict[str, list[int]] = {name: [] for name in names}
+        reachable_names = {ledger.replica.name, *reachable_peers}
+        # A tie goes to the holder of the fewest unassigned keys, which evens out the work.
+        unassigned_counts = Counter(name for each in self._holders.values() for name in each)
+
+        def rank_holder(name: str) -> tuple[bool, int, int]:
+            return name not in reachable_names, len(requests[name]), unassigned_counts[name]
+
+        for key_index, holders in self._holders.items():
+            if holders:
+                requests[min(holders, key=rank_holder)].append(key_index)
+                unassigned_counts.subtract(holders)
+        self._first_requests = requests
+        self._send_requests(requests)
+
+    @property
+    def is_complete(self) -> bool:
+        return not self._holders
+
+    @property
+    def has_failed(self) -> bool:
+        return not all(self._holders.values()) or self._ledger.now_ms >= self._deadline_ms
+
+    def announce_seal(self, seal: CohortSealed) -> None:
+        """Have the holders subtract the absent nodes' masks while seal commits."""
+        is_sealed = np.zeros(len(self._query.session_indices), np.bool_)
+        is_sealed[decode_indices(seal.node_indices, len(is_sealed))] = True
+        self._send_requests(self._first_requests, np.packbits(is_sealed).tobytes())
+
+    def retry_requests(self) -> None:
+        """Call this repeatedly once the query is sealed."""
+        now_ms = self._ledger.now_ms
+        if self._retry_ms is None:
+            self._deadline_ms = now_ms + _SHARE_TIMEOUT_MS
+        elif now_ms < self._retry_ms:
+            return
+        else:
+            requests: dict[str, list[int]] = {}
+            for key_index, holders in self._holders.items():
+                for name in holders:
+                    requests.setdefault(name, []).append(key_index)
+            self._send_requests(requests)
+        # A retry triples every holder's work, so it waits for the time that the work may take.
+        work_ms = len(self._query.sessions) / _SESSIONS_UNMASKED_PER_MS
+        self._retry_ms = now_ms + _SHARE_RETRY_INTERVAL_MS + work_ms
+
+    def add_shares(self, sender_name: str, reply: ShareReply) -> None:
+        expected_size = 8 * (self._query.entry.plan.word_count + CHECK_WORD_COUNT)
+        for key_index, share in reply.shares.items():
+            if sender_name not in self._holders.get(key_index, ()):
+                continue
+            if len(share) == expected_size:
+                self._shares.append(share)
+                del self._holders[key_index]
+            else:
+                self._holders[key_index].remove(sender_name)
+
+    def unmask_sum(self, seal: Seal) -> bytes:
+        shares = np.frombuffer(b"".join(self._shares), "<u8").reshape(len(self._shares), -1)
+        sums = np.frombuffer(seal.masked_sum, "<u8") - shares.sum(axis=0)
+        return extend_signs(sums, derive_word_format(self._query)).tobytes()
+
+    def _send_requests(self, requests: dict[str, list[int]], proposed_nodes: bytes = b"") -> None:
+        index, query_hash = self._query.index, self.query_hash
+        for name, key_indices in requests.items():
+            if key_indices:
+                self._send(
+                    name, ShareRequest(index, query_hash, tuple(key_indices), proposed_nodes)
+                )

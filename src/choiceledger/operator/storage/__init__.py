@@ -1,0 +1,1 @@
+"""An operator's files: the log, its caches, snapshots and backups."""

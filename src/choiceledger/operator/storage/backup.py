@@ -1,0 +1,95 @@
+"""Copies an operator's log to one file and back.
+
+A backup holds the log alone. The epoch key must not outlive its epoch, and an operator rebuilds
+everything else in its directory but its credentials.
+"""
+
+import sqlite3
+import tempfile
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+
+from choiceledger.consensus.entries import GENESIS_INDEX, is_successor
+from choiceledger.consensus.sqlite_storage import SqliteLogStorage, connect_database
+from choiceledger.consensus.storage import StorageError
+from choiceledger.errors import ChoiceLedgerError
+from choiceledger.operator.storage.files import LEDGER_FILE_NAME
+from choiceledger.transport.credentials import Credentials
+from choiceledger.transport.files import lock_directory, sync_directory
+from choiceledger.transport.identity import Role
+
+_VERIFICATION_BATCH_BYTES = 16 * 2**20
+
+
+class BackupError(ChoiceLedgerError):
+    """A log was not copied. No file was changed."""
+
+
+class BackupSummary(msgspec.Struct, frozen=True):
+    path: str
+    commit_index: int
+    size_bytes: int
+
+
+def back_up_ledger(directory: Path, backup_path: Path) -> BackupSummary:
+    """Copy the log of the operator in directory, which may be running, to a new file."""
+    genesis_hash = Credentials.load(directory, Role.OPERATOR).genesis_hash
+    return _copy_ledger(directory / LEDGER_FILE_NAME, backup_path, genesis_hash)
+
+
+def restore_ledger(directory: Path, backup_path: Path) -> BackupSummary:
+    """Give the stopped operator in directory, which must have no log, that of backup_path."""
+    genesis_hash = Credentials.load(directory, Role.OPERATOR).genesis_hash
+    with lock_directory(directory):
+        return _copy_ledger(backup_path, directory / LEDGER_FILE_NAME, genesis_hash)
+
+
+def _copy_ledger(source_path: Path, path: Path, genesis_hash: bytes) -> BackupSummary:
+    if not source_path.is_file():
+        raise BackupError(f"{source_path} does not exist")
+    if not path.parent.is_dir():
+        raise BackupError(f"{path.parent} is not a directory")
+    # SQLite would apply a leftover write-ahead log to the copy.
+    for existing_path in (path, path.with_name(f"{path.name}-wal")):
+        if existing_path.exists():
+            raise BackupError(f"{existing_path} exists and is never replaced; move it away first")
+    with tempfile.TemporaryDirectory(prefix=f".{path.name}.", dir=path.parent) as directory:
+        copy_path = Path(directory) / path.name
+        copy_path.touch(0o600)
+        try:
+            _copy_database(source_path, copy_path)
+            commit_index = _verify_ledger(copy_path, genesis_hash)
+            with closing(sqlite3.connect(copy_path)) as copy:
+                # A database in write-ahead mode cannot be read on a read-only medium.
+                copy.execute("PRAGMA journal_mode = DELETE")
+        except (sqlite3.Error, StorageError) as error:
+            cause = error.__cause__ or error
+            raise BackupError(f"cannot copy {source_path} to {path}: {cause}") from error
+        copy_path.rename(path)
+    sync_directory(path.parent)
+    return BackupSummary(str(path), commit_index, path.stat().st_size)
+
+
+def _copy_database(source_path: Path, copy_path: Path) -> None:
+    with (
+        closing(connect_database(source_path, is_read_only=True)) as source,
+        closing(sqlite3.connect(copy_path)) as copy,
+    ):
+        # One step reads one snapshot. A copy in several steps starts again after every commit.
+        source.backup(copy, pages=-1)
+
+
+def _verify_ledger(path: Path, genesis_hash: bytes) -> int:
+    """Check the whole hash chain, and return the commit index."""
+    with closing(SqliteLogStorage(path)) as storage:
+        index, last_index = GENESIS_INDEX, storage.read_last_index()
+        if not last_index or storage.read_entries(index, index + 1, 0)[0].hash != genesis_hash:
+            raise StorageError("it is not a ledger of the consortium in the operator's credentials")
+        while index < last_index:
+            batch = storage.read_entries(index + 1, last_index + 1, _VERIFICATION_BATCH_BYTES)
+            if not is_successor(storage.read_entries(index, index + 1, 0)[0].hash, batch[0]):
+                raise StorageError(f"entry {index + 1} does not follow entry {index}")
+            index = batch[-1].index
+        return storage.read_state().commit_index
