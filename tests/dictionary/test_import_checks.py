@@ -4,7 +4,9 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
+from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.dictionary.violations import describe_violations
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.values import widen_floats
@@ -59,6 +61,21 @@ def test_declared_codes_labels_and_absent_columns_are_accepted(host, trips):
     summary = import_trips(host, trips.drop(columns="rain"))
     assert (summary.trip_count, summary.absent_columns) == (300, ["rain"])
     assert describe_violations(host.store.load_snapshot().diaries, DICTIONARY) == []
+
+
+def test_column_declared_per_resident_must_not_vary_within_a_diary(host, trips):
+    column = ColumnDefinition("weight", missing_values=(-1,), per_resident=True)
+    dictionary = replace(DICTIONARY, columns=(*DICTIONARY.columns, column))
+    trips["weight"] = 1.5 + (trips.resident_id == "r002")
+    trips.loc[:2, "weight"] = [np.nan, -1, 1.5001]
+    import_trips(host, trips[:250], dictionary=dictionary)
+    trips.loc[250:, "weight"] = 3
+    with pytest.raises(InputError, match=r"1.5 in the store and 3 in \S*diary0.csv, row 2, but"):
+        import_trips(host, trips[250:], dictionary=dictionary)
+    import_trips(host, trips[250:], dictionary=None)
+    [violation] = describe_violations(host.store.load_snapshot().diaries, dictionary)
+    assert "differs between the trips of 1 diaries" in violation
+    import_trips(host, trips[:100], dictionary=dictionary)
 
 
 def test_chosen_mode_must_have_a_path(host, trips):

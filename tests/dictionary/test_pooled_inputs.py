@@ -23,6 +23,20 @@ def write_files(directory, trips):
     return sorted(directory.glob("*.csv"))
 
 
+@pytest.mark.parametrize(
+    ("has_all_diaries", "expected"), [(False, ["hh_weight"]), (True, ["hh_weight", "salary"])]
+)
+def test_draft_declares_columns_that_are_constant_in_every_diary(
+    tmp_path, trips, has_all_diaries, expected
+):
+    for name in "hh_weight", "salary", "trip_weight":
+        trips[name] = 1.5 + trips.resident_id % 7
+    trips.loc[17, "trip_weight"] *= 2
+    profiles = [profile_file(create_settings(None), path) for path in write_files(tmp_path, trips)]
+    columns = draft_dictionary(profiles, (), has_all_diaries).columns
+    assert [column.name for column in columns if column.per_resident] == expected
+
+
 def test_availability_and_no_path_codes_apply_to_a_fit(tmp_path, trips):
     # Dropping the choosers of transit leaves the logit's shares among the other modes.
     has_path = np.arange(len(trips)) % 4 > 0

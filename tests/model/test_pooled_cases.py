@@ -18,7 +18,7 @@ from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.pooled.integration import integrate_design
 from choiceledger.model.pooled.proposal import create_quantiles
-from choiceledger.model.specification import parse_model
+from choiceledger.model.specification import ModelError, parse_model
 from choiceledger.node.inputs.errors import InputError
 
 MODES = ["drive", "transit", "walk"]
@@ -235,7 +235,8 @@ def test_multinomial_logit_keeps_weights_that_vary_within_a_diary():
     result = fit_trips('weight = "w"\n' + format_model(), trips)
     np.testing.assert_allclose(result.estimates, expected.estimates, rtol=1e-5)
     np.testing.assert_allclose(result.standard_errors, expected.standard_errors, rtol=1e-5)
-    assert "A private fit uses each resident's mean weight" in result.warnings[0]
+    with pytest.raises(ModelError, match="'w' differs between the trips of one diary"):
+        fit_trips('weight = "w"\n' + format_model(asc_walk="normal"), trips)
 
 
 def test_weighted_optima_survey_matches_its_reference():

@@ -24,7 +24,6 @@ from choiceledger.analysis.handlers import (
 )
 from choiceledger.analysis.models import (
     find_choice_trips,
-    get_weight,
     has_selection,
     merge_column_names,
     select_columns,
@@ -70,7 +69,6 @@ class Comparison(Analysis):
         self.parameter_values = task.fits[0].values + task.fits[1].values
         self.column_names = merge_column_names(first.column_names + second.column_names)
         self.selects_residents = has_selection(first) or has_selection(second)
-        self.resident_weight = get_weight(first)
 
     def find_usable_trips(self, diaries: Diaries) -> Flags:
         first, second = (find_choice_trips(model, diaries) for model in self._models)

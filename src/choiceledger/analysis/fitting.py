@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from choiceledger.analysis.handlers import Flags, TaskHandler, VectorSource
-from choiceledger.analysis.models import find_choice_trips, get_weight, has_selection
+from choiceledger.analysis.models import find_choice_trips, has_selection
 from choiceledger.fit.planner import FitPlanner
 from choiceledger.fit.resident_statistics import FitVectorSource, ResidentStatistics
 from choiceledger.model.diaries import Diaries
@@ -33,7 +33,6 @@ class Fit(TaskHandler):
         self.parameter_names = self._model.parameter_names
         self.column_names = self._model.column_names
         self.selects_residents = has_selection(self._model)
-        self.resident_weight = get_weight(self._model)
 
     def find_usable_trips(self, diaries: Diaries) -> Flags:
         return find_choice_trips(self._model, diaries)
@@ -48,12 +47,15 @@ class Fit(TaskHandler):
     def create_vector_source(
         self, diaries: Diaries, generator: np.random.Generator
     ) -> VectorSource:
-        likelihood = create_likelihood(self._model, diaries, generator)
         if self._task.proposer != "newton":
+            likelihood = create_likelihood(self._model, diaries, generator)
             return FitVectorSource(likelihood, ResidentStatistics)
-        from choiceledger.fit.analytic_statistics import AnalyticStatistics  # It loads Numba.
+        # Both load Numba.
+        from choiceledger.fit.analytic_statistics import AnalyticStatistics
+        from choiceledger.model.likelihood import LikelihoodEvaluator
 
-        return FitVectorSource(likelihood, AnalyticStatistics)
+        evaluator = LikelihoodEvaluator(self._model, diaries, generator)
+        return FitVectorSource(evaluator, AnalyticStatistics)
 
 
 def _validate_settings(task: FitTask) -> None:

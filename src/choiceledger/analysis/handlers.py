@@ -27,7 +27,6 @@ from choiceledger.queries.records import (
     Planner,
     QueryPlan,
     StepResult,
-    Weight,
 )
 
 Rows = NDArray[np.int64]
@@ -66,12 +65,9 @@ class TaskHandler(TaskDescription, ABC):
 
     Attributes:
         selects_residents: whether the task must pass the test of `minimum_count` first.
-        resident_weight: a weight that multiplies a resident's log-likelihood. That test stops the
-            job if it differs between the trips of many diaries.
     """
 
     selects_residents: bool
-    resident_weight: Weight | None = None
 
     @abstractmethod
     def find_usable_trips(self, diaries: Diaries) -> Flags:

@@ -5,9 +5,6 @@ and a sum of them, exceeds z standard deviations with probability at most exp(-z
 Kamath and Steinke 2020). z is set so that this is FALSE_PASS_RATE times the query's charge in rho,
 divided among the query's tests. Charges add up, so over any number of jobs of any size a group
 below the minimum passes with probability at most FALSE_PASS_RATE times the rho spent on counting.
-
-If a task needs one weight per resident, a second word counts the residents whose trips have
-different weights. Each of them counts as only half a resident in the first word.
 """
 
 import math
@@ -17,13 +14,11 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
-from choiceledger.analysis.bounds import MIN_SIGNAL_RATIO
 from choiceledger.analysis.handlers import (
     Rows,
     TaskHandler,
     create_stationary_plan,
 )
-from choiceledger.analysis.weights import find_varying_weights
 from choiceledger.model.diaries import Diaries
 from choiceledger.privacy.clipping import ResidentVectors
 from choiceledger.privacy.units import RHO_UNIT
@@ -67,8 +62,7 @@ class MinimumCountPlanner:
         if self._passed_count:
             return plan
         rho_units = _ATTEMPT_BUDGET_SHARES[self._attempt_count] * remaining_rho_units
-        values, word_count = plan.get_candidates()[0], 2 if self._handler.resident_weight else 1
-        return create_stationary_plan(values, _COUNT_STATISTIC, word_count, rho_units)
+        return create_stationary_plan(plan.get_candidates()[0], _COUNT_STATISTIC, 1, rho_units)
 
     def propose_independent_queries(self) -> Iterable[QueryPlan]:
         return self._planner.propose_independent_queries() if self._passed_count else ()
@@ -83,14 +77,6 @@ class MinimumCountPlanner:
 
     def _record_count(self, result: StepResult) -> None:
         self._attempt_count += 1
-        weight = self._handler.resident_weight
-        if weight and result.sums[1:].sum() > max(MIN_SIGNAL_RATIO * result.noise_stddev, 0.5):
-            self._stop_reason = (
-                f"the weight {weight.column!r} differs between the trips of one diary, and a "
-                "model needs one weight per resident; fit with such a weight or with none, and "
-                "give this one to the analyses as --weight"
-            )
-            return
         count, noise = (float(result.sums[0]) + result.cohort_size) / 2, result.noise_stddev / 2
         threshold = compute_count_threshold(noise, result.plan.rho_units)
         if count >= threshold:
@@ -115,13 +101,10 @@ class MinimumCountSource:
     ) -> None:
         has_usable_trips = diaries.sum_by_resident(handler.find_usable_trips(diaries)) > 0
         # -1 or 1 uses the whole sensitivity, so it has half the noise of 0 or 1.
-        self._words = np.outer(2.0 * has_usable_trips - 1, [1, 0])
-        if weight := handler.resident_weight:
-            is_varying = has_usable_trips & find_varying_weights(diaries, weight)
-            self._words += np.outer(is_varying, [-1, 1])
+        self._words = 2.0 * has_usable_trips[:, np.newaxis] - 1
         self._source = handler.create_vector_source(diaries, generator)
 
     def compute_vectors(self, plan: QueryPlan, rows: Rows) -> ResidentVectors:
         if plan.statistic != _COUNT_STATISTIC:
             return self._source.compute_vectors(plan, rows)
-        return self._words[rows, : plan.word_count]
+        return self._words[rows]

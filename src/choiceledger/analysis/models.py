@@ -8,7 +8,6 @@ import numpy as np
 
 from choiceledger.analysis.handlers import Analysis, Flags
 from choiceledger.analysis.ratio_sums import Ratio
-from choiceledger.analysis.weights import compute_trip_weights
 from choiceledger.fit.matrices import unpack_triangle
 from choiceledger.model.design import build_design
 from choiceledger.model.diaries import Diaries
@@ -40,7 +39,7 @@ class ModelAnalysis(Analysis):
             model = dataclasses.replace(
                 model, weight_column=weight.column, max_weight=weight.maximum
             )
-        self.model, self.cohort_size, self.weight = model, fit.cohort_size, get_weight(model)
+        self.model, self.cohort_size = model, fit.cohort_size
         self.alternative_names = tuple(alternative.name for alternative in model.alternatives)
         self.parameter_names, self.parameter_values = model.parameter_names, fit.values
         self.covariance_root = compute_covariance_root(fit)
@@ -48,8 +47,7 @@ class ModelAnalysis(Analysis):
         self.selects_residents = has_selection(model)
 
     def find_usable_trips(self, diaries: Diaries) -> Flags:
-        has_weight = compute_trip_weights(diaries, self.weight) > 0
-        return find_choice_trips(self.model, diaries) & has_weight
+        return find_choice_trips(self.model, diaries)
 
     def create_ratio(
         self, name: str, denominator: str, total: float | None = None, cost: float = 1.0
@@ -59,10 +57,6 @@ class ModelAnalysis(Analysis):
         return Ratio(
             name, denominator, shape, total=total, gradient_count=gradient_count, cost=cost
         )
-
-
-def get_weight(model: Model) -> Weight | None:
-    return Weight(model.weight_column, model.max_weight) if model.weight_column else None
 
 
 def has_selection(model: Model) -> bool:

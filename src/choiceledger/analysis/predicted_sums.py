@@ -9,10 +9,10 @@ import numpy as np
 from choiceledger.analysis.handlers import Flags, Rows
 from choiceledger.analysis.models import ModelAnalysis, select_columns, select_terms
 from choiceledger.analysis.segments import Segmentation, SegmentSums
-from choiceledger.analysis.weights import compute_trip_weights
 from choiceledger.model.design import build_design
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.prediction import ChoicePredictor, TripPredictions
+from choiceledger.model.weights import compute_trip_weights
 from choiceledger.privacy.clipping import clear_values
 from choiceledger.queries.radial_code import FloatArray
 
@@ -74,7 +74,9 @@ class PredictionSummer:
         self._compute_values, self._category_counts = compute_values, category_counts
         self._directions = analysis.covariance_root if directions is None else directions
         self._cohort_size = max(analysis.cohort_size, diaries.resident_count, 1)
-        self._weights = compute_trip_weights(diaries, analysis.weight)
+        self._weights = compute_trip_weights(
+            diaries, analysis.model.weight_column, analysis.model.max_weight
+        )
         self._diaries = select_columns(diaries, analysis.column_names)
         if should_sample:
             sample_size = max(_COHORT_TRIP_COUNT // self._cohort_size, _MIN_TRIP_COUNT)

@@ -26,7 +26,7 @@ from choiceledger.analysis.score_tests import SCALE_STAGE, ScoreTests, select_en
 from choiceledger.model.design import build_design, build_terms
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import Expression
-from choiceledger.model.families import create_likelihood
+from choiceledger.model.families import create_likelihood, uses_tuned_kernel
 from choiceledger.model.families.differences import compute_central_differences
 from choiceledger.model.identification import check_identification
 from choiceledger.model.specification import ModelError
@@ -61,7 +61,7 @@ class Screening(ModelAnalysis):
             # Candidates may duplicate each other, since each is tested alone.
             check_identification(_add_term(base, name, attributes))
             self.model = _add_term(self.model, name, attributes)
-        self.term_names, self.resident_weight = tuple(task.terms), self.weight
+        self.term_names = tuple(task.terms)
         self.column_names = merge_column_names(self.model.column_names)
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
@@ -93,15 +93,15 @@ class _ScreeningSource:
         term_count = len(analysis.term_names)
         self._basis = np.pad(root, (0, term_count))
         self._basis[root.shape[0] :, root.shape[1] :] = np.eye(term_count)
-        self._is_standard = analysis.model.is_standard
-        is_cached = self._is_standard and self._basis.size <= _MAX_CACHED_ENTRY_COUNT
+        self._has_derivatives = uses_tuned_kernel(analysis.model)
+        is_cached = self._has_derivatives and self._basis.size <= _MAX_CACHED_ENTRY_COUNT
         all_rows = np.arange(diaries.resident_count)
         self._cache = self._expand_log_likelihoods(all_rows) if is_cached else None
 
     def __call__(self, query: Query, rows: Rows) -> dict[str, FloatArray]:
         probes = np.reshape(query.arguments["probes"], (len(self._values), -1)).T
         differentiate = (
-            self._transform_expansion if self._is_standard else self._compute_differences
+            self._transform_expansion if self._has_derivatives else self._compute_differences
         )
         scores, hessians = differentiate(probes, rows)
         size, weights = self._size, self._evaluator.weights[rows, np.newaxis]

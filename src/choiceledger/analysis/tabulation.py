@@ -13,12 +13,12 @@ from choiceledger.analysis.ratio_blocks import validate_size
 from choiceledger.analysis.ratio_sums import SHARE_LIMITS, Limits, Ratio, RatioSource, ResidentSums
 from choiceledger.analysis.ratios import RatioSurvey
 from choiceledger.analysis.segments import Segmentation, SegmentSums, validate_titles
-from choiceledger.analysis.weights import compute_trip_weights
 from choiceledger.model.arithmetic import clip_values
 from choiceledger.model.columns import ColumnReader
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import ONE, Column
+from choiceledger.model.weights import compute_trip_weights
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import (
     Classification,
@@ -39,7 +39,7 @@ class Tabulation(Analysis):
     parameter_names, parameter_values = ("unused",), (0.0,)
 
     def __init__(self, task: TabulationTask) -> None:
-        self._weight = task.weight
+        self._weight = (task.weight.column, task.weight.maximum) if task.weight else (None, 1.0)
         self._filter = ONE if task.filter is None else parse_expression(task.filter, "filter")
         self._tables = [_create_table(definition, bool(task.weight)) for definition in task.tables]
         validate_titles([table.title for table in self._tables])
@@ -75,7 +75,7 @@ class Tabulation(Analysis):
     def _compute_weights(self, diaries: Diaries) -> FloatArray:
         """Return each trip's weight, which is 0 unless the trip passes the filter."""
         is_selected = np.abs(ColumnReader(diaries).evaluate_expression(self._filter)) > 0
-        weights: FloatArray = is_selected * compute_trip_weights(diaries, self._weight)
+        weights: FloatArray = is_selected * compute_trip_weights(diaries, *self._weight)
         return weights
 
 

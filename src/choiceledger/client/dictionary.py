@@ -103,4 +103,4 @@ def _list_columns(document: api.ColumnsDocument) -> list[tuple[ColumnDefinition,
 
 def _format_values(column: ColumnDefinition) -> str:
     suffix = ", or missing" if column.optional or column.missing_values else ""
-    return column.describe_values() + suffix
+    return column.describe_values() + suffix + ("; one per resident" if column.per_resident else "")

@@ -74,7 +74,9 @@ def select_constraints(
         return ()
     columns = dict.fromkeys(get_column(name, dictionary) for name in column_names)
     return tuple(
-        msgspec.structs.replace(column, description="", unit="", mode=None, median_range=None)
+        msgspec.structs.replace(
+            column, description="", unit="", mode=None, median_range=None, per_resident=False
+        )
         for column in columns
     )
 

@@ -34,6 +34,7 @@ class ColumnDefinition(_Record, frozen=True):
         unavailable_values: codes that make the mode unavailable. Jobs read them as infinity.
         labels: the values of a category.
         integer: whether a number is a code or a count. It affects only a table's default classes.
+        per_resident: whether all trips of a diary have the same value, as a resident's weight does.
     """
 
     name: str
@@ -49,6 +50,7 @@ class ColumnDefinition(_Record, frozen=True):
     unavailable_values: tuple[float, ...] = ()
     labels: tuple[str, ...] = ()
     integer: bool = False
+    per_resident: bool = False
 
     def describe_values(self) -> str:
         """Return the permitted values as a phrase, such as "0 to 300"."""

@@ -5,7 +5,9 @@ from msgspec.structs import replace
 from choiceledger.dictionary.models import check_expression, get_column, resolve_model
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.dictionary.tables import resolve_segmentation, resolve_table
+from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import Column, parse_data_expression
+from choiceledger.model.specification import parse_model
 from choiceledger.queries import records
 from choiceledger.queries.records import Task, Weight
 
@@ -13,7 +15,12 @@ from choiceledger.queries.records import Task, Weight
 def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
     """Return task with what dictionary implies written out, or raise ModelError."""
     if isinstance(task, records.FitTask):
-        return replace(task, model_text=resolve_model(task.model_text, dictionary))
+        task = replace(task, model_text=resolve_model(task.model_text, dictionary))
+        _check_weight_level(task.model_text, dictionary, task.proposer)
+        return task
+    if isinstance(task, records.ComparisonTask | records.ScreeningTask):
+        for fit in task.fits:
+            _check_weight_level(fit.model_text, dictionary)
     if dictionary is None:
         return task
     for text in _list_expressions(task):
@@ -29,6 +36,25 @@ def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
             segmentations = (resolve_segmentation(item, dictionary) for item in task.segmentations)
             task = replace(task, segmentations=tuple(segmentations))
     return replace(task, weight=task.weight and _resolve_weight(task.weight, dictionary))
+
+
+def _check_weight_level(
+    model_text: str, dictionary: Dictionary | None, proposer: str | None = None
+) -> None:
+    """Refuse a likelihood that needs one weight per resident, unless dictionary declares that."""
+    model = parse_model(model_text)
+    if not model.weight_column or (model.has_trip_weights and proposer != "newton"):
+        return
+    if not (dictionary and get_column(model.weight_column, dictionary).per_resident):
+        subject = "a model with random coefficients"
+        if model.has_trip_weights:
+            subject = f"the proposer {proposer!r}"
+        raise ModelError(
+            f"{subject} needs one weight per resident, but the weight {model.weight_column!r} may "
+            "differ between the trips of a diary; if it never does, ask the administrator to set "
+            "per_resident = true for it in the data dictionary, and otherwise fit without it and "
+            "give it to the analyses as --weight"
+        )
 
 
 def _list_expressions(task: Task) -> list[str]:

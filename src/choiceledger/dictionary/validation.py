@@ -80,6 +80,8 @@ def _check_values(column: ColumnDefinition) -> str | None:
         return "bounds and codes must be finite numbers"
     if stated_bounds and column.type != "number":
         return f'minimum, maximum and median_range require type = "number", not {column.type!r}'
+    if column.per_resident and column.type != "number":
+        return f'per_resident requires type = "number", not {column.type!r}'
     if stated_bounds != sorted(stated_bounds):
         return f"minimum, median_range and maximum must not decrease; got {stated_bounds}"
     if len(codes) > _MAX_CODE_COUNT or len(set(codes)) < len(codes):

@@ -5,6 +5,7 @@ import numpy as np
 from choiceledger.dictionary.constraints import find_valid_values, match_codes
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.model.diaries import Diaries
+from choiceledger.model.weights import find_varying_diaries
 
 # The median of fewer values says little about their unit.
 MIN_MEDIAN_VALUE_COUNT = 20
@@ -40,6 +41,13 @@ def _check_column(
             f"{column.name} is outside its permitted values ({column.describe_values()}) in "
             f"{count:,} of {len(values):,} trips, which get weight zero in jobs that read it"
         )
+    if column.per_resident:
+        is_varying = find_varying_diaries(diaries.offsets, np.where(is_data, values, np.nan))
+        if count := np.count_nonzero(is_varying):
+            violations.append(
+                f"{column.name} has one value per resident in the data dictionary, but differs "
+                f"between the trips of {count:,} diaries"
+            )
     if column.median_range:
         lower, upper = column.median_range
         is_data &= values != 0

@@ -16,9 +16,10 @@ from choiceledger.fixed_costs import count_as_fixed_cost
 from choiceledger.model.arithmetic import clip_values, flush_to_zero
 from choiceledger.model.columns import ColumnReader
 from choiceledger.model.diaries import Diaries, reduce_by_resident
-from choiceledger.model.expressions import ONE, Column, Expression
+from choiceledger.model.expressions import ONE, Expression
 from choiceledger.model.families.nonlinear import iterate_features
 from choiceledger.model.structure import Model, normalize_label
+from choiceledger.model.weights import average_by_resident, compute_trip_weights
 
 # Leaves room for products of values in float32.
 MAX_FEATURE_MAGNITUDE = 1e15
@@ -107,8 +108,10 @@ class Design:
         is_usable: shape (trip_count,).
         usable_trip_counts: shape (resident_count,).
         filtered_trip_counts: shape (resident_count,), the unusable trips whose filter is false.
-        weights: shape (resident_count,), from `compute_resident_weights`, but 0 without a usable
-            trip. No other array or method includes them.
+        weights: shape (resident_count,), the mean weight of the usable trips, or 0 without one.
+            No other array or method includes them.
+        relative_weights: shape (trip_count,), each usable trip's weight over its resident's, and 1
+            for the others. None without a weight column.
         dropped_counts: cause -> number of unusable trips, which may be 0.
     """
 
@@ -120,12 +123,16 @@ class Design:
     usable_trip_counts: NDArray[np.int64]
     filtered_trip_counts: NDArray[np.int64]
     weights: NDArray[np.float64]
+    relative_weights: NDArray[np.float64] | None
     dropped_counts: Counter[str]
 
     def compute_null_log_likelihoods(self) -> NDArray[np.float64]:
         """Return each resident's log-likelihood if available alternatives are equally likely."""
         logarithms = np.log(1 + np.arange(len(self.available)))
-        return -self.sum_by_resident(logarithms[self.available.sum(axis=0) - 1])
+        values = logarithms[self.available.sum(axis=0) - 1]
+        if self.relative_weights is not None:
+            values *= self.relative_weights
+        return -self.sum_by_resident(values)
 
     def compute_attribute_variances(self, terms: Terms) -> NDArray[np.float64]:
         """Return shape (resident_count, coefficient_count - 1): information at equal shares.
@@ -201,8 +208,8 @@ def build_design(model: Model, diaries: Diaries, dtype: type[np.floating] = np.f
     builder = _DesignBuilder(model, diaries)
     is_filtered = ~builder.evaluate_condition(model.filter, "the filter")
     builder.drop_trips(is_filtered, "excluded by the filter")
-    weights = compute_resident_weights(diaries, model.weight_column, model.max_weight)
-    builder.drop_trips(np.repeat(weights == 0, np.diff(diaries.offsets)), "zero or missing weight")
+    trip_weights = compute_trip_weights(diaries, model.weight_column, model.max_weight)
+    builder.drop_trips(trip_weights == 0, "zero or missing weight")
     chosen, available = builder.evaluate_choices()
     features = builder.evaluate_features(chosen, available, dtype)
     is_usable = builder.is_usable
@@ -210,6 +217,11 @@ def build_design(model: Model, diaries: Diaries, dtype: type[np.floating] = np.f
     available &= is_usable
     available[0] |= ~is_usable
     usable_trip_counts = np.diff(diaries.select_offsets(is_usable))
+    weights, relative_weights = (usable_trip_counts > 0).astype(np.float64), None
+    if model.weight_column:
+        weights = average_by_resident(diaries, trip_weights, is_usable)
+        divisors = np.repeat(weights, np.diff(diaries.offsets)) + ~is_usable
+        relative_weights = trip_weights * is_usable / divisors + ~is_usable
     return Design(
         offsets=diaries.offsets,
         features=features,
@@ -218,31 +230,10 @@ def build_design(model: Model, diaries: Diaries, dtype: type[np.floating] = np.f
         is_usable=is_usable,
         usable_trip_counts=usable_trip_counts,
         filtered_trip_counts=np.diff(diaries.select_offsets(is_filtered)),
-        weights=weights * (usable_trip_counts > 0),
+        weights=weights,
+        relative_weights=relative_weights,
         dropped_counts=builder.dropped_counts,
     )
-
-
-def compute_resident_weights(
-    diaries: Diaries, weight_column: str | None, max_weight: float
-) -> NDArray[np.float64]:
-    """Return shape (resident_count,), in [0, max_weight]: the mean of weight_column (default: 1).
-
-    Missing, negative and infinite values are skipped. A resident with no others gets 0.
-    """
-    totals, counts = diaries.sum_by_resident(np.array(read_trip_weights(diaries, weight_column)))
-    means = flush_to_zero(totals / np.maximum(counts, 1), _MIN_FEATURE_MAGNITUDE)
-    return np.minimum(means, max_weight)
-
-
-def read_trip_weights(
-    diaries: Diaries, weight_column: str | None
-) -> tuple[NDArray[np.float64], NDArray[np.bool]]:
-    """Return each trip's value of weight_column, or 0, and whether that value is a valid weight."""
-    expression = ONE if weight_column is None else Column(weight_column)
-    values = ColumnReader(diaries).evaluate_expression(expression)
-    clipped = clip_values(values, 0, MAX_FEATURE_MAGNITUDE)
-    return clipped * (clipped == values), clipped == values
 
 
 class _DesignBuilder:

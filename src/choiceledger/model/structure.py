@@ -127,7 +127,7 @@ class Model:
     """A panel mixed logit. Parameter vectors hold the free parameters, in `parameters` order.
 
     Attributes:
-        weight_column: the diary column that holds each resident's weight.
+        weight_column: the diary column that holds the weights. See `has_trip_weights`.
         max_weight: larger weights are reduced to it. It is 1 without weight_column, and infinite
             if neither the model file nor the data dictionary gives one.
         nests: the outermost ones.
@@ -140,6 +140,14 @@ class Model:
     weight_column: str | None = None
     max_weight: float = 1.0
     nests: tuple[Nest, ...] = ()
+
+    @property
+    def has_trip_weights(self) -> bool:
+        """Whether each trip may have its own weight.
+
+        Random coefficients join a diary's trips in one likelihood, which takes one weight.
+        """
+        return self.weight_column is not None and not self.random_coefficients
 
     @property
     def is_standard(self) -> bool:

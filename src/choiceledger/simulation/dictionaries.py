@@ -67,7 +67,8 @@ _PHONE_COLUMNS = {
     "period": {"description": "Period of the departure"},
     "purpose": {"description": "Purpose of the trip"},
     "rain": _define_indicator("It rained"),
-    "weight": _define_quantity("Survey weight of the resident", "", MAX_WEIGHT),
+    "weight": _define_quantity("Survey weight of the resident", "", MAX_WEIGHT)
+    | {"per_resident": True},
     "income_group": {"description": "Household income"},
     "age_group": {"description": "Age"},
     "has_car": _define_indicator("The resident can use a car"),

@@ -155,7 +155,7 @@ def _draft_from_nodes(
     )
     if not any(profile.columns for profile in profiles):
         return None
-    return draft_dictionary(profiles, mapping.modes if mapping else ())
+    return draft_dictionary(profiles, mapping.modes if mapping else (), has_all_diaries=True)
 
 
 def _profile_node(mapping: DiaryMapping | None, node: NodeInput) -> FileProfile:

@@ -12,14 +12,19 @@ from choiceledger.model.diaries import Diaries
 from choiceledger.model.structure import Model
 
 
+def uses_tuned_kernel(model: Model) -> bool:
+    """The tuned kernel evaluates standard models, and gives all trips of a diary one weight."""
+    return model.is_standard and not model.has_trip_weights
+
+
 def create_likelihood(
     model: Model, diaries: Diaries, generator: np.random.Generator
 ) -> ResidentLikelihood:
-    """Return the tuned kernel's evaluator for a standard model, and the generic one otherwise."""
+    """Return the tuned kernel's evaluator where it applies, and the generic one otherwise."""
     # Only processes that hold diaries load Numba.
     from choiceledger.model.families.likelihood import GenericLikelihood
     from choiceledger.model.likelihood import LikelihoodEvaluator
 
-    if model.is_standard:
+    if uses_tuned_kernel(model):
         return LikelihoodEvaluator(model, diaries, generator)
     return GenericLikelihood(model, diaries, generator)

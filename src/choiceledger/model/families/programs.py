@@ -24,9 +24,11 @@ from choiceledger.model.structure import Model
 
 
 def stack_features(design: Design) -> Array:
-    """Return the design's features, then its availabilities, then an indicator for each choice."""
-    is_chosen = design.chosen == np.arange(len(design.available))[:, np.newaxis]
-    return np.concatenate([design.features, design.available, is_chosen], dtype=np.float64)
+    """Return the design's features, then its availabilities, then each choice's relative weight."""
+    choices = design.chosen == np.arange(len(design.available))[:, np.newaxis]
+    if design.relative_weights is not None:
+        choices = choices * design.relative_weights
+    return np.concatenate([design.features, design.available, choices], dtype=np.float64)
 
 
 @lru_cache(maxsize=4)

@@ -143,7 +143,7 @@ def fit_pooled(
             stage = _Stage(optimum, compute_inference(space, optimum), 1, is_unstable)
     optimum, inference, free = stage.optimum, stage.inference, formulation.parameter_positions
     unstable_names = list(compress(model.parameter_names, stage.has_unstable_error[free]))
-    warnings = _check_signs(model, formulation) + _check_weights(model, objective)
+    warnings = _check_signs(model, formulation)
     return PooledResult(
         parameter_names=model.parameter_names,
         estimates=inference.estimates[free],
@@ -240,13 +240,3 @@ def _check_signs(model: Model, formulation: Formulation) -> tuple[str, ...]:
                 f"(standard error {error:.2g})."
             )
     return tuple(warnings)
-
-
-def _check_weights(model: Model, objective: Objective) -> tuple[str, ...]:
-    if not objective.varying_weight_count:
-        return ()
-    treatment = "so did this fit" if model.random_coefficients else "this fit used each trip's own"
-    return (
-        f"The weight {model.weight_column!r} varies within {objective.varying_weight_count:,} of "
-        f"the diaries. A private fit uses each resident's mean weight; {treatment}.",
-    )

@@ -9,7 +9,7 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.model.design import build_design, build_terms, read_trip_weights
+from choiceledger.model.design import build_design, build_terms
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
 from choiceledger.model.formulas import Array
@@ -21,6 +21,7 @@ from choiceledger.model.pooled.derivatives import (
 )
 from choiceledger.model.pooled.kernel import Indexes
 from choiceledger.model.structure import Model
+from choiceledger.model.weights import find_varying_diaries
 
 # Called with the name of a pass over the diaries, its completed batches and its batch count.
 ProgressCallback = Callable[[str, int, int], None]
@@ -55,7 +56,6 @@ class Objective:
 
     Attributes:
         usable_rows: those of rows that have a usable trip.
-        varying_weight_count: the residents whose trips have different weights.
         attribute_units: by coefficient, 1 over the standard deviation of its term within a trip.
     """
 
@@ -76,7 +76,6 @@ class Objective:
         if not self._batches:
             causes = [f"{cause}: {count}" for cause, count in self.dropped_counts.items()]
             raise ModelError(f"the diaries have no usable trip ({'; '.join(causes) or 'empty'})")
-        self.varying_weight_count = sum(batch.varying_weight_count for batch in batches)
         designs = [batch.design for batch in batches]
         self.trip_count = sum(int(design.usable_trip_counts.sum()) for design in designs)
         scale = self.trip_count / sum(item.weights @ item.usable_trip_counts for item in designs)
@@ -129,14 +128,15 @@ class _Batch:
         self.shifts, self.has_usable_trip = shifts, design.usable_trip_counts > 0
         variances = design.compute_attribute_variances(build_terms(model))
         self.attribute_variances = variances.sum(axis=0)
-        means = np.repeat(design.weights, np.diff(design.offsets))
-        values, is_valid = read_trip_weights(diaries, model.weight_column)
-        weights = np.where(is_valid & design.is_usable, np.minimum(values, model.max_weight), means)
-        is_varying = design.sum_by_resident(~np.isclose(weights, means, atol=0)) > 0
-        self.varying_weight_count = int(is_varying.sum())
         self.residents = np.maximum(np.cumsum(self.has_usable_trip) - 1, 0)
-        if self.varying_weight_count and not model.random_coefficients:
-            self._split_diaries(weights)
+        factors = design.relative_weights
+        if factors is not None and find_varying_diaries(design.offsets, factors).any():
+            if not model.has_trip_weights:
+                raise ModelError(
+                    f"the weight {model.weight_column!r} differs between the trips of one diary, "
+                    "but a model with random coefficients needs one weight per resident"
+                )
+            self._split_diaries(factors * np.repeat(design.weights, np.diff(design.offsets)))
         self.null_log_likelihood = self.design.weights @ self.design.compute_null_log_likelihoods()
 
     def _split_diaries(self, weights: Array) -> None:
@@ -145,7 +145,13 @@ class _Batch:
         offsets = np.union1d(design.offsets, 1 + np.flatnonzero(np.diff(weights)))
         counts = np.add.reduceat(design.is_usable, offsets[:-1], dtype=np.int64)
         weights = weights[offsets[:-1]] * (counts > 0)
-        self.design = replace(design, offsets=offsets, usable_trip_counts=counts, weights=weights)
+        self.design = replace(
+            design,
+            offsets=offsets,
+            usable_trip_counts=counts,
+            weights=weights,
+            relative_weights=None,
+        )
         self.residents = self.residents[np.searchsorted(design.offsets, offsets[:-1], "right") - 1]
 
 

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import decimal
 import math
+import re
 import statistics
 from collections.abc import Collection, Iterator, Sequence
 from typing import Any
@@ -28,10 +29,17 @@ _MAX_DEVIATION_RATIO = 5 / statistics.NormalDist().inv_cdf(0.75)
 _RANGE_MARGIN = 1.5
 # A text column with more distinct values is free text.
 _MAX_CATEGORY_SIZE = 64
+_WEIGHT_NAME = re.compile("weight|wgt|wt|expansion")
 
 
-def draft_dictionary(profiles: Sequence[FileProfile], mode_names: Collection[str]) -> Dictionary:
-    """Return a dictionary that the majority of files satisfy. mode_names may be empty."""
+def draft_dictionary(
+    profiles: Sequence[FileProfile], mode_names: Collection[str], has_all_diaries: bool = False
+) -> Dictionary:
+    """Return a dictionary that the majority of files satisfy. mode_names may be empty.
+
+    An income that is constant in a pilot can change later. So unless has_all_diaries, only a column
+    that is named like a weight is declared per_resident.
+    """
     profiles = [profile for profile in profiles if profile.resident_count] or profiles
     holders: dict[str, list[FileProfile]] = {}
     for profile in profiles:
@@ -48,6 +56,9 @@ def draft_dictionary(profiles: Sequence[FileProfile], mode_names: Collection[str
         key: _draft_column(files, key) if key != CHOICE_COLUMN or not mode_names else {}
         for key, files in holders.items()
     }
+    for key, fields in columns.items():
+        if fields.get("minimum") == 0 and (has_all_diaries or _WEIGHT_NAME.search(key)):
+            fields["per_resident"] = all(each.columns[key].is_per_resident for each in holders[key])
     indicator_keys = [key for key, fields in columns.items() if fields.get("type") == "indicator"]
     available_modes = find_availability_keys(indicator_keys)
     modes = {

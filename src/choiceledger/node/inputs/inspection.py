@@ -11,6 +11,7 @@ from choiceledger.dictionary.errors import suggest_name
 from choiceledger.dictionary.naming import compute_column_key, format_label
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.model.structure import normalize_label
+from choiceledger.model.weights import RELATIVE_TOLERANCE
 from choiceledger.node.inputs.diary_files import CHOICE_COLUMN, DiaryFile
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.modes import ModeColumns
@@ -30,6 +31,7 @@ class FileInspector:
         self._value_counts = collections.defaultdict[str, collections.Counter[float]](
             collections.Counter
         )
+        self._resident_values: dict[str, NDArray[np.float64]] = {}
         verified_keys = set(map(compute_column_key, settings.mapping.verified))
         self._profiles: dict[str, ColumnProfile] = {}
         for key, name in file.column_names.items():
@@ -73,6 +75,8 @@ class FileInspector:
             elif profile.kind == "number":
                 choices = block.columns.get(CHOICE_COLUMN)
                 profile.add_numbers(values, is_data, block.get_row_numbers(key), choices)
+                if profile.is_per_resident and not definition:
+                    profile.is_per_resident = self._match_resident_values(block, key, is_data)
         return block
 
     def create_profile(self) -> FileProfile:
@@ -92,6 +96,19 @@ class FileInspector:
             mode_labels,
             file.skipped_counts,
         )
+
+    def _match_resident_values(
+        self, block: TripBlock, key: str, is_data: NDArray[np.bool_]
+    ) -> bool:
+        """Return whether each resident's values equal one another and those of earlier blocks."""
+        rows, values = block.resident_rows[is_data], block.columns[key][is_data]
+        known = self._resident_values.pop(key, np.empty(0))
+        known = np.append(known, np.full(max(rows.max(initial=0) + 1 - len(known), 0), np.nan))
+        is_new = np.isnan(known[rows])
+        known[rows[is_new]] = values[is_new]
+        if is_equal := np.allclose(values, known[rows], RELATIVE_TOLERANCE / 2, 0):
+            self._resident_values[key] = known
+        return is_equal
 
     def _check_cells(
         self, block: TripBlock, key: str, definition: ColumnDefinition, is_data: NDArray[np.bool_]

@@ -16,6 +16,8 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from choiceledger.dictionary.constraints import match_codes
+from choiceledger.dictionary.records import ColumnDefinition
+from choiceledger.model.weights import find_varying_diaries
 from choiceledger.node.inputs.diary_files import DiaryFile, ImportContext
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.inspection import FileInspector
@@ -54,6 +56,7 @@ class TripMerger(ResidentSorter):
         self._sources: list[str] = []
         self._column_names: dict[str, str] = {}
         self._column_source = ""
+        self._per_resident_columns: dict[str, ColumnDefinition] = {}
 
     def add_snapshot(
         self,
@@ -96,6 +99,9 @@ class TripMerger(ResidentSorter):
             joiner = AttributeJoiner(settings.mapping.resident_attributes, file)
             blocks = map(joiner.join_attributes, blocks)
         inspector = FileInspector(file)
+        self._per_resident_columns = {
+            key: column for key, column in settings.definitions.items() if column.per_resident
+        }
         earlier_trip_count = self.input_trip_count
         # Skipped trips precede the file's other trips, so a usable version in the same file wins.
         skipped_source_index = len(self._sources)
@@ -127,8 +133,10 @@ class TripMerger(ResidentSorter):
                 is_duplicate = self._find_superseded_trips(group)
             else:
                 is_duplicate = self._find_repeated_trips(group)
-            group = replace(group, columns={key: group.columns[key] for key in self._column_names})
-            yield group.select_rows(~is_duplicate) if is_duplicate.any() else group
+            group = group.select_rows(~is_duplicate) if is_duplicate.any() else group
+            for key in sorted(self._per_resident_columns.keys() & self._column_names.keys()):
+                self._check_resident_values(group, key)
+            yield replace(group, columns={key: group.columns[key] for key in self._column_names})
 
     def _add_source(
         self, source: str, column_names: dict[str, str], blocks: Iterable[TripBlock]
@@ -153,6 +161,28 @@ class TripMerger(ResidentSorter):
             raise InputError(
                 f"{owner} has a column {name}, but {other} does not"
                 + (remedy if self._column_source == _STORE_SOURCE else "")
+            )
+
+    def _check_resident_values(self, group: TripBlock, key: str) -> None:
+        """Raise InputError if the column varies in a diary that has a trip from a file."""
+        column = self._per_resident_columns[key]
+        values = group.columns[key]
+        values = np.where(match_codes(values, column.missing_values), np.nan, values)
+        offsets = np.flatnonzero(np.diff(group.resident_rows, prepend=-1, append=-1))
+        for index in np.flatnonzero(find_varying_diaries(offsets, values)):
+            diary = slice(offsets[index], offsets[index + 1])
+            if not group.row_numbers[diary].any():
+                continue
+            rows = [diary.start + find(values[diary]) for find in (np.nanargmin, np.nanargmax)]
+            locations = [
+                f"{values[row]:.12g} in {self._sources[int(group.columns[_SOURCE_INDEX][row])]}"
+                + (f", row {group.row_numbers[row]}," if group.row_numbers[row] else "")
+                for row in rows
+            ]
+            raise InputError(
+                f"column {column.name}: one resident has {' and '.join(locations)} but the data "
+                "dictionary declares one value per resident; correct the values, and import every "
+                "file with --replace to change stored ones"
             )
 
     def _find_superseded_trips(self, group: TripBlock) -> NDArray[np.bool_]:

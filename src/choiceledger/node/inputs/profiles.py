@@ -57,6 +57,7 @@ class ColumnProfile:
         is_verified: whether the mapping file lists the column under verified.
         lowest, highest: a value and the number of its row.
         overall_maximum: includes the trips on which the column's mode is unavailable.
+        is_per_resident: whether no resident has two different numbers. Only a draft measures it.
         label_counts: the texts of a text column, or the values of the choice column.
     """
 
@@ -69,6 +70,7 @@ class ColumnProfile:
     has_missing_values: bool = False
     is_binary: bool = True
     is_integer: bool = True
+    is_per_resident: bool = True
     lowest: tuple[float, int] = (math.inf, 0)
     highest: tuple[float, int] = (-math.inf, 0)
     overall_maximum: float = -math.inf

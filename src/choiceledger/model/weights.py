@@ -1,0 +1,46 @@
+"""Reads survey weights. The work depends only on the diaries' lengths."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.model.arithmetic import clip_values, flush_to_zero
+from choiceledger.model.columns import ColumnReader
+from choiceledger.model.diaries import Diaries, reduce_by_resident
+from choiceledger.model.expressions import Column
+
+_MIN_WEIGHT, _MAX_WEIGHT = float(np.finfo(np.float32).smallest_normal), 1e15
+# A smaller relative difference between two weights of one resident is rounding.
+RELATIVE_TOLERANCE = 1e-3
+
+
+def compute_trip_weights(
+    diaries: Diaries, weight_column: str | None, max_weight: float
+) -> NDArray[np.float64]:
+    """Return shape (trip_count,), in [0, max_weight]; ones without weight_column.
+
+    A trip whose weight is missing, negative or infinite gets the mean of its diary's others, or 0.
+    """
+    if weight_column is None:
+        return np.ones(diaries.trip_count)
+    values = ColumnReader(diaries).evaluate_expression(Column(weight_column))
+    clipped = clip_values(values, 0, _MAX_WEIGHT)
+    is_valid = clipped == values
+    means = np.repeat(average_by_resident(diaries, clipped, is_valid), np.diff(diaries.offsets))
+    weights = clipped * is_valid + means * ~is_valid
+    return np.minimum(flush_to_zero(weights, _MIN_WEIGHT), max_weight)
+
+
+def average_by_resident(
+    diaries: Diaries, values: NDArray[np.float64], is_included: NDArray[np.bool]
+) -> NDArray[np.float64]:
+    """Return each resident's mean of the included values, or 0. values must be finite."""
+    counts = diaries.sum_by_resident(is_included)
+    return diaries.sum_by_resident(values * is_included) / np.maximum(counts, 1)
+
+
+def find_varying_diaries(
+    offsets: NDArray[np.int64], values: NDArray[np.float64]
+) -> NDArray[np.bool]:
+    """Flag the residents whose trips have different values, other than NaN."""
+    lowest, highest = (reduce_by_resident(each, offsets, values) for each in (np.fmin, np.fmax))
+    return highest - lowest > RELATIVE_TOLERANCE * np.abs(highest)
