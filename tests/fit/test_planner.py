@@ -70,13 +70,13 @@ def test_fit_continues_after_a_leader_took_another_branch(job, diaries):
     assert np.abs((result.parameters - job.parameters) / job.standard_errors).max() < 2
 
 
-def test_numerical_error_is_logged_and_reported(job, caplog):
+@pytest.mark.parametrize("step_index", [0, -1])
+def test_numerical_error_is_logged_and_reported(job, caplog, step_index):
     planner = create_planner(TASK, job.context)
-    estimates = (
-        planner.record_result(replace(step, sums=step.sums * (1e300 if step.plan.moves else 1)))
-        for step in job.steps
-    )
-    estimate = next(item for item in estimates if item.progress == 1)
+    for step in job.steps[:step_index]:
+        assert planner.record_result(step).progress < 1
+    step = job.steps[step_index]
+    estimate = planner.record_result(replace(step, sums=step.sums * 1e300))
     assert estimate.progress == 1 and not estimate.converged
     assert estimate.warnings[0].startswith("stopped by a numerical error")
     assert "FloatingPointError" in caplog.text
