@@ -1,6 +1,7 @@
 """Records histories of real clusters and checks them against the promises."""
 
 import json
+import shutil
 import sys
 from pathlib import Path
 
@@ -9,6 +10,7 @@ import uvloop
 
 from tests.history.checker import check_history
 from tests.history.driver import PRESETS, run_faults
+from tests.history.estimates import POPULATION_DIRECTORY_NAME
 from tests.history.export import ExportError
 from tests.history.faults import FAULTS
 from tests.history.history import History
@@ -27,22 +29,37 @@ def main() -> None:
 @main.command("record")
 @click.argument("config_path", metavar="CLIENT_TOML", type=_EXISTING_FILE)
 @_directory_argument
-@click.option("--model", "model_path", type=_EXISTING_FILE, required=True)
+@click.option(
+    "--population",
+    "population_directory",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    required=True,
+    help="The cluster's, with model.toml and every node's diaries.",
+)
 @click.option("--seconds", default=300.0, help="SIGINT or SIGTERM ends the recording earlier.")
 @click.option("--purpose", default=Workload.purpose)
 @click.option("--epsilon", default=Workload.epsilon, help="The budget of each fit.")
-@click.option("--iterations", "iteration_count", type=int, help="Steps of each fit.")
-@click.option("--jobs", "job_count", default=Workload.job_count, help="Concurrent fits.")
+@click.option(
+    "--iterations",
+    "iteration_counts",
+    type=int,
+    multiple=True,
+    callback=lambda _context, _option, counts: counts or Workload.iteration_counts,
+    help="Steps of each fit. Repeat it for concurrent fits.",
+)
 @click.option("--reads-per-second", default=Workload.reads_per_second)
 @click.option("--burst-size", default=Workload.burst_size, help="Revocations at once, every 5 s.")
+@click.option("--read-burst-size", default=0, help="Reads at once on new connections, every 7 s.")
+@click.option("--outage-percent", type=int, help="Replaces the fits' default outage limits.")
 @click.option("--offline-fraction", default=Workload.offline_fraction, help="The cluster's.")
 @click.option("--tabulations", "has_tabulations", is_flag=True, help="Beside the fits.")
 @click.option("--seed", default=Workload.seed)
 def record_command(
-    config_path: Path, directory: Path, model_path: Path, seconds: float, **options
+    config_path: Path, directory: Path, population_directory: Path, seconds: float, **options
 ) -> None:
     """Load a running simulated consortium, and write the history to DIRECTORY."""
-    workload = Workload(model_path.read_text(), **options)
+    workload = Workload((population_directory / "model.toml").read_text(), **options)
+    shutil.copytree(population_directory, directory / POPULATION_DIRECTORY_NAME)
     uvloop.run(record_history(config_path, directory, workload, seconds))
 
 

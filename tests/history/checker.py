@@ -3,7 +3,7 @@
 import bisect
 import collections
 
-from tests.history import observations
+from tests.history import absences, estimates, observations
 from tests.history.history import History, Request, Violations
 from tests.history.replay import Job, Replay
 from tests.history.session import EMPTY_FILTER_JOB_NAME, NO_ANSWER, NOT_SENT, OK
@@ -20,6 +20,9 @@ def check_history(history: History) -> tuple[Violations, Replay]:
     replay = _replay_ledger(history, violations)
     observations.check_linearizability(history, replay, violations)
     observations.check_trajectories(history, replay, violations)
+    absences.check_coverage(history, replay, violations)
+    absences.check_unreachable_nodes(history, replay, violations)
+    estimates.check_z_scores(estimates.compute_z_scores(history, replay), violations)
     _check_leaders(history, violations)
     _check_resident_requests(history, replay, violations)
     _check_revocation_deadlines(history, violations)

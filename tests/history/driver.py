@@ -23,10 +23,12 @@ from tests.history.faults import FAULTS, Scenario
 # Preset -> (offline fraction, the recorder's options). With nobody offline, the checker requires
 # each cohort to be exactly the eligible residents of the nodes that answered.
 PRESETS = {
-    "small": (0.0, ["--epsilon", 20, "--iterations", 100, "--jobs", 2, "--burst-size", 20]),
-    "town": (0.03, ["--epsilon", 0.25, "--iterations", 200, "--jobs", 2, "--tabulations"]),
+    "small": (0.0, ["--epsilon", 20, *2 * ["--iterations", 100], "--burst-size", 20]),
+    "town": (0.03, ["--epsilon", 0.25, *2 * ["--iterations", 200], "--tabulations"]),
     "city": (0.03, ["--epsilon", 1, "--iterations", 100, "--tabulations"]),
 }
+# Fits must progress while a tenth of the nodes are down.
+_OUTAGE_PERCENT = 30
 _REPOSITORY_ROOT = Path(__file__).parents[2]
 
 
@@ -52,8 +54,8 @@ def run_faults(
             command = [
                 *(sys.executable, "-m", "tests.history", "record"),
                 *(cluster.layout.config_path, output_directory.absolute(), *options),
-                *("--model", population / "model.toml", "--seconds", 86_400, "--seed", seed),
-                *("--offline-fraction", offline_fraction),
+                *("--population", population, "--seconds", 86_400, "--seed", seed),
+                *("--offline-fraction", offline_fraction, "--outage-percent", _OUTAGE_PERCENT),
             ]
             recorder = subprocess.Popen(
                 list(map(str, command)),

@@ -41,6 +41,7 @@ class Request:
 class History:
     """stop_time is when faults had ended. faults is empty unless the local driver wrote it."""
 
+    directory: Path
     ledger_id: str
     operators: list[str]
     offline_fraction: float
@@ -76,6 +77,7 @@ class History:
                     request.recorder_lag_seconds = _measure_overlap(request, lag_intervals)
         faults_path = directory / "faults.jsonl"
         return cls(
+            directory,
             header["ledger_id"],
             header["operators"],
             header["offline_fraction"],

@@ -73,6 +73,7 @@ def check_trajectories(history: History, replay: Replay, violations: Violations)
         listed[request.job_id] += [
             (
                 *(step[name] for name in ("commit_index", "cohort_size", "eligible_count")),
+                *(step[name] for name in ("accepted", "temperature")),
                 {cause: step[f"{cause}_count"] for cause in ABSENCE_CAUSES},
                 step["parameters"],
             )
@@ -84,6 +85,8 @@ def check_trajectories(history: History, replay: Replay, violations: Violations)
                 step.entry.index,
                 step.cohort_size,
                 step.eligible_count,
+                step.entry.payload.accepted_index != 0,
+                step.plan["temperature"],
                 step.absent_counts,
                 step.parameters,
             )

@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from tests.history.export import decode_payload, write_export
+from tests.history.read_bursts import run_read_bursts
 from tests.history.residents import run_residents
 from tests.history.session import EMPTY_FILTER_JOB_NAME, OK, Response, Session
 
@@ -26,8 +27,6 @@ _RETRY_DELAY_SECONDS = 0.25
 _ACTIVE_STATES = ("running", "paused")
 _READINESS_INTERVAL_SECONDS = 0.1
 _DICTIONARY_INTERVAL_SECONDS = 0.5
-# Fits must progress while a tenth of the nodes are down. Tabulations keep the default limits.
-_FIT_OUTAGE_LIMITS = {"outage_limit_percent": 30, "outage_tolerance_percent": 30}
 _TABULATION_INTERVAL_SECONDS = 15.0
 # With a fit, these exceed the quota of 4 started jobs.
 _TABULATIONS = (("all", "0 > 1"), ("estimation", None), ("holdout", None), ("all", None))
@@ -35,18 +34,20 @@ _TABULATIONS = (("all", "0 > 1"), ("estimation", None), ("holdout", None), ("all
 
 @dataclasses.dataclass(frozen=True)
 class Workload:
-    """job_count fits run at any time. offline_fraction is the cluster's, for the checker.
+    """One fit runs for each of iteration_counts. offline_fraction is the cluster's.
 
-    has_tabulations needs 500 residents in each half of the population.
+    has_tabulations needs 500 residents in each half of the population. outage_percent replaces
+    both outage limits of the fits. Tabulations keep the default limits.
     """
 
     model_text: str
     purpose: str = "planning"
     epsilon: float = 1.0
-    iteration_count: int | None = None
-    job_count: int = 1
+    iteration_counts: tuple[int | None, ...] = (None,)
     reads_per_second: float = 200.0
     burst_size: int = 50
+    read_burst_size: int = 0
+    outage_percent: int | None = None
     offline_fraction: float = 0.03
     has_tabulations: bool = False
     seed: int = 0
@@ -109,13 +110,21 @@ class _Recorder:
             target=run_residents,
             args=(session_arguments, rules, workload.burst_size, workload.seed, stop_reader),
         )
-        residents.start()
+        processes = [residents]
+        if workload.read_burst_size:
+            log_path = resident_log_path.with_stem("requests-bursts")
+            arguments = (config_path, log_path, session.clock_offset), workload.read_burst_size
+            processes.append(
+                context.Process(target=run_read_bursts, args=(*arguments, stop_reader))
+            )
+        for process in processes:
+            process.start()
         loop.call_later(duration_seconds, stop_requested.set)
         operators = itertools.cycle(self._operators)
         async with asyncio.TaskGroup() as tasks:
             with stop_writer:
-                for _ in range(workload.job_count):
-                    tasks.create_task(self._submit_fits())
+                for iteration_count in workload.iteration_counts:
+                    tasks.create_task(self._submit_fits(iteration_count))
                 if workload.has_tabulations:
                     tasks.create_task(self._submit_tabulations())
                 for schedule in (
@@ -130,8 +139,9 @@ class _Recorder:
             self._stop_event.set()
             for ended in self._ended.values():
                 ended.set()
-        await asyncio.to_thread(residents.join)
-        assert residents.exitcode == 0, f"the residents' process ended with {residents.exitcode}"
+        for process in processes:
+            await asyncio.to_thread(process.join)
+            assert process.exitcode == 0, f"{process.name} ended with {process.exitcode=}"
         for job_id in self._steps:
             await self._finish_job(job_id)
 
@@ -155,11 +165,14 @@ class _Recorder:
     def _list_active_jobs(self) -> list[str]:
         return [job_id for job_id, ended in self._ended.items() if not ended.is_set()]
 
-    async def _submit_fits(self) -> None:
+    async def _submit_fits(self, iteration_count: int | None) -> None:
         workload = self._workload
-        task = {"kind": "fit", "model": workload.model_text, "iterations": workload.iteration_count}
+        task = {"kind": "fit", "model": workload.model_text, "iterations": iteration_count}
+        fields = {"task": task, "epsilon": workload.epsilon}
+        if (percent := workload.outage_percent) is not None:
+            fields |= {"outage_limit_percent": percent, "outage_tolerance_percent": percent}
         while not self._stop_event.is_set():
-            if not await self._run_job(task=task, epsilon=workload.epsilon, **_FIT_OUTAGE_LIMITS):
+            if not await self._run_job(**fields):
                 return
 
     async def _submit_tabulations(self) -> None:
@@ -219,7 +232,7 @@ class _Recorder:
 
     async def _wait_for_steps(self) -> None:
         """Give the search time to resume, which the checker requires."""
-        expected_count = sum(self._steps.values()) + 2 * self._workload.job_count + 1
+        expected_count = sum(self._steps.values()) + 2 * len(self._workload.iteration_counts) + 1
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_RECOVERY_TIMEOUT_SECONDS):
                 while sum(self._steps.values()) < expected_count:

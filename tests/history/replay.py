@@ -26,9 +26,12 @@ from tests.history.history import Violations
 
 MINIMUM_COHORT_SIZE = 500
 ABSENCE_CAUSES = ("offline", "late", "unreachable")
+OUTAGE_TOLERANCE_PERCENT = 5
 _SEAL_GRACE_MS = 10_000
+_CANDIDATE_COUNT = 64
 _MINIMUM_CHARGE = 500_000
 _MAX_LATE_PERCENT = 10
+_OUTAGE_WAIT_MS = 120_000
 _MAX_QUERIES_IN_FLIGHT, _MAX_LATER_QUERY_COUNT = 16, 32
 _STARTED_JOBS_PER_RESEARCHER = 4
 _UNSEALED_BURST_COUNT, _UNSEALED_INTERVAL_MS = 20, 30_000
@@ -50,6 +53,7 @@ class JobVersion:
 class Step:
     entry: Entry
     opened_index: int
+    plan: dict[str, Any]
     parameters: list[float]
     cohort_size: int
     eligible_count: int
@@ -73,13 +77,17 @@ class Query:
 
 @dataclass
 class Job:
-    """The arrays are per resident; refused_at is 0 without a refusal."""
+    """The arrays are per resident; refused_at is 0 without a refusal.
+
+    eligible_rho_units is the cost of the steps for which the resident was eligible.
+    """
 
     entry: Entry
     used: np.ndarray
     charged: np.ndarray
     reserved: np.ndarray
     refused_at: np.ndarray
+    eligible_rho_units: np.ndarray
     offline_query_counts: np.ndarray
     late_query_counts: np.ndarray
     unreachable_query_counts: np.ndarray
@@ -89,6 +97,7 @@ class Job:
     reason: str = ""
     spent: int = 0
     void_count: int = 0
+    outage_start_ms: int | None = None
     is_last_query_sealed: bool = False
     queries: list[Query] = field(default_factory=list)
     cohort: BitMap = field(default_factory=BitMap)
@@ -105,6 +114,7 @@ class Replay:
         self.dictionaries: list[tuple[int, dict | None]] = [(0, None)]  # Log index and content.
         self.jobs: dict[str, Job] = {}
         self.rows: dict[str, int] = {}
+        self.resident_ids: list[str] = []
         self.rules: list[dict[str, Any]] = []
         self.columns = {name: np.zeros(0, np.int64) for name in _RESIDENT_COLUMNS}
         self.request_indices: dict[tuple[str, str], int] = {}
@@ -172,6 +182,8 @@ class Replay:
                 self._end_job(job, "failed", payload.reason)
             case "JobPaused" if job and not job.is_queued:
                 job.state = "paused"
+                if job.outage_start_ms is None and payload.missing_node_indices:
+                    job.outage_start_ms = payload.time_ms
             case "QueryOpened" if job and self._is_next_query(job, payload):
                 self._open_query(job, payload)
             case "CohortSealed" if query and not is_sealed and _is_timely(query, payload):
@@ -216,6 +228,7 @@ class Replay:
                 if key.hex() not in self.rows and (node_name, resident_id) not in self._enrolled:
                     self._enrolled.add((node_name, resident_id))
                     self.rows[key.hex()] = len(self.rows)
+                    self.resident_ids.append(resident_id)
                     added.append((key.hex(), rule_index))
             self._add_rows(len(added))
             self.columns["node"][first_row:] = self._node_indices[node_name]
@@ -232,6 +245,7 @@ class Replay:
                 "charged",
                 "reserved",
                 "refused_at",
+                "eligible_rho_units",
                 *(f"{cause}_query_counts" for cause in ABSENCE_CAUSES),
             ):
                 setattr(job, name, np.pad(getattr(job, name), (0, row_count)))
@@ -338,7 +352,7 @@ class Replay:
             "P4.conversion",
             f"rho_units={submission.rho_units} exceeds epsilon {submission.epsilon}",
         )
-        job = Job(entry, *np.zeros((7, len(self.rows)), np.int64))
+        job = Job(entry, *np.zeros((8, len(self.rows)), np.int64))
         consents = self._compute_consent(submission, submission.time_ms)
         if _has_too_few_residents(job, self._count_funded(job, [], submission.time_ms), consents):
             return []
@@ -416,6 +430,13 @@ class Replay:
             "P2.trajectory",
             f"candidate 0 of step {opened.step} is not the result of the step before",
         )
+        plan = opened.plan
+        candidate_count = len(plan["candidates"]) // (4 * plan["parameter_count"] or 1)
+        self._require(
+            job.entry.payload.task["type"] != "fit" or candidate_count == _CANDIDATE_COUNT,
+            "P2.candidates",
+            f"step {opened.step} of a fit has {candidate_count=}",
+        )
         consents, is_eligible = self._reserve_budget(job, opened.plan["rho_units"], opened.time_ms)
         job.refused_at[consents & ~is_eligible & (job.refused_at == 0)] = self._index
         if _has_too_few_residents(job, np.count_nonzero(is_eligible), consents):
@@ -445,6 +466,7 @@ class Replay:
         node_indices = list(BitMap.deserialize(seal.node_indices))
         late_indices = BitMap.deserialize(seal.late_node_indices) if seal.late_node_indices else ()
         self._check_absences(query, node_indices, list(late_indices))
+        self._check_outage_wait(query, seal.time_ms)
         self._check_cohort(query, node_indices)
 
     def _check_absences(
@@ -470,6 +492,20 @@ class Replay:
             )
         self._require(
             not is_late[query.members].any(), "P4.late_charge", "a late node's resident is charged"
+        )
+
+    def _check_outage_wait(self, query: Query, time_ms: int) -> None:
+        job, count = query.job, query.absent_counts["unreachable"]
+        percent = job.entry.payload.outage_limits["tolerance_percent"]
+        percent = OUTAGE_TOLERANCE_PERCENT if percent is None else percent
+        if 100 * count <= percent * query.is_eligible.sum():
+            job.outage_start_ms = None
+            return
+        self._require(
+            job.outage_start_ms is not None and time_ms - job.outage_start_ms >= _OUTAGE_WAIT_MS,
+            "P2.outage_wait",
+            f"query {query.index} was sealed at {time_ms=} with {count} unreachable residents, "
+            f"over {percent}%, in a pause that began at {job.outage_start_ms}",
         )
 
     def _check_cohort(self, query: Query, node_indices: list[int]) -> None:
@@ -528,7 +564,8 @@ class Replay:
         )
         parameters, eligible_count = _get_candidate(plan, decision), int(query.is_eligible.sum())
         counts = len(query.members), eligible_count, query.absent_counts
-        job.steps.append(Step(entry, query.index, parameters, *counts))
+        job.steps.append(Step(entry, query.index, plan, parameters, *counts))
+        job.eligible_rho_units[: len(query.is_eligible)] += plan["rho_units"] * query.is_eligible
         job.queries, job.state, job.void_count = job.queries[1:], "running", 0
         if payload.estimate["progress"] >= 1:
             self._end_job(job, "finished")

@@ -22,7 +22,7 @@ from urllib.parse import urlencode
 import uvloop
 from nacl.signing import SigningKey
 
-from tests.history.session import NO_ANSWER, NOT_SENT, OK, Response, Session
+from tests.history.session import NO_ANSWER, NOT_SENT, OK, Response, Session, create_stop_event
 
 _HEDGE_DELAY_SECONDS = 0.4
 _NICENESS = -10
@@ -45,10 +45,7 @@ def run_residents(
     """Act as residents, and poll each operator's status, until stop_pipe's other end closes."""
 
     async def run_schedules() -> None:
-        stop_event, loop = asyncio.Event(), asyncio.get_running_loop()
-        loop.run_in_executor(None, stop_pipe.poll, None).add_done_callback(
-            lambda _: stop_event.set()
-        )
+        stop_event = create_stop_event(stop_pipe)
         async with Session(*session_arguments) as session:
             residents = _Residents(session, rules, random.Random(seed), stop_event)
             operators = itertools.cycle(session.addresses)

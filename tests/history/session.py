@@ -12,6 +12,7 @@ import time
 import tomllib
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
+from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
@@ -32,6 +33,13 @@ class Response:
 
     outcome: str
     body: Any = None
+
+
+def create_stop_event(stop_pipe: Connection) -> asyncio.Event:
+    """Return an event that is set when stop_pipe's other end closes."""
+    stop_event, loop = asyncio.Event(), asyncio.get_running_loop()
+    loop.run_in_executor(None, stop_pipe.poll, None).add_done_callback(lambda _: stop_event.set())
+    return stop_event
 
 
 class Session(contextlib.AsyncExitStack):
@@ -55,6 +63,7 @@ class Session(contextlib.AsyncExitStack):
         self._clients = {
             **{role: self._create_client(role) for role in self._directories},
             "public": self._create_client(None),
+            "burst_reader": self._create_client("researcher", force_close=True),
             # A new connection each time tells a request that was not sent from one that was lost.
             "revoker": self._create_client(None, force_close=True),
         }

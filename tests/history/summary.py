@@ -10,8 +10,11 @@ from typing import Any
 import numpy as np
 
 from tests.history.checker import get_answer_seconds, group_revocations
+from tests.history.estimates import compute_z_scores
 from tests.history.history import History
-from tests.history.replay import Job, Replay
+from tests.history.replay import Job, Replay, Step
+
+_MIN_REPORTED_GAP_SECONDS = 2.0
 
 
 def summarize_history(history: History, replay: Replay) -> dict[str, Any]:
@@ -22,6 +25,7 @@ def summarize_history(history: History, replay: Replay) -> dict[str, Any]:
     duration_seconds = reads[-1].start - reads[0].start if len(reads) > 1 else 0
     answer_seconds = list(map(get_answer_seconds, group_revocations(history)))
     steps = [step for job in replay.jobs.values() for step in job.steps]
+    move_steps, ledger = [step for step in steps if step.plan["moves"]], history.ledger
     step_seconds = [
         (later.entry.payload.time_ms - earlier.entry.payload.time_ms) / 1000
         for job in replay.jobs.values()
@@ -34,7 +38,7 @@ def summarize_history(history: History, replay: Replay) -> dict[str, Any]:
         "max_recorder_lag_seconds": round(history.max_recorder_lag_seconds, 2),
         "outcomes": {kind: dict(counts) for kind, counts in outcomes.items()},
         "exports": {operator: len(entries) for operator, entries in history.exports.items()},
-        "term_count": len({entry.term for entry in history.ledger}) - 1,
+        "term_count": len({entry.term for entry in ledger}) - 1,
         "entries": dict(replay.counts),
         "jobs": dict(collections.Counter(job.state for job in replay.jobs.values())),
         "refusal_count": sum(int(np.count_nonzero(job.refused_at)) for job in replay.jobs.values()),
@@ -45,6 +49,15 @@ def summarize_history(history: History, replay: Replay) -> dict[str, Any]:
         "max_queries_in_flight": max(
             map(_count_queries_in_flight, replay.jobs.values()), default=0
         ),
+        "steps_with_moves": len(move_steps),
+        "rejected_moves": sum(not step.entry.payload.accepted_index for step in move_steps),
+        "steps_opened_in_earlier_terms": sum(
+            ledger[step.opened_index - 1].term < step.entry.term for step in steps
+        ),
+        "z_scores_of_converged_fits": {
+            job_id: {name: round(score, 2) for name, score in scores.items()}
+            for job_id, scores in compute_z_scores(history, replay).items()
+        },
         "smallest_cohort": min((step.cohort_size for step in steps), default=None),
         "trajectory_sha256": hashlib.sha256(trajectory).hexdigest(),
         "step_seconds": _summarize_durations(step_seconds),
@@ -54,6 +67,7 @@ def summarize_history(history: History, replay: Replay) -> dict[str, Any]:
         ),
         "revocations_without_any_operator": answer_seconds.count(None),
         "failovers": _measure_failovers(history),
+        "gaps_without_steps": _list_step_gaps(steps),
     }
 
 
@@ -62,6 +76,16 @@ def _count_queries_in_flight(job: Job) -> int:
     opened_indices = [step.opened_index for step in job.steps]
     counts = (bisect.bisect(opened_indices, s.entry.index) - i for i, s in enumerate(job.steps))
     return max(counts, default=0)
+
+
+def _list_step_gaps(steps: list[Step]) -> list[tuple[float, float]]:
+    """Return the start and the seconds of each long gap between any jobs' steps, in ledger time."""
+    times = sorted(step.entry.payload.time_ms / 1000 for step in steps)
+    return [
+        (round(start, 1), round(end - start, 1))
+        for start, end in itertools.pairwise(times)
+        if end - start > _MIN_REPORTED_GAP_SECONDS
+    ]
 
 
 def _summarize_durations(seconds: list[float]) -> dict[str, float]:
@@ -97,7 +121,12 @@ def _measure_failovers(history: History) -> list[dict[str, Any]]:
     else:
         losses = [("unknown", term, time) for term, time in sorted(last_leader_times.items())]
     return [
-        {"fault": name, "term": term, "seconds": round(min(later_times) - loss_time, 2)}
+        {
+            "fault": name,
+            "term": term,
+            "time": round(loss_time, 2),
+            "seconds": round(min(later_times) - loss_time, 2),
+        }
         for name, term, loss_time in losses
         if (later_times := [time for later, time in first_step_times.items() if later > term])
     ]

@@ -8,18 +8,29 @@ from collections.abc import Callable
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from pyroaring import BitMap
 
 from tests.history.checker import check_history
 from tests.history.driver import run_faults
+from tests.history.estimates import check_z_scores, compute_pooled_estimates
 from tests.history.export import Entry, ExportError, read_export, read_rows, write_export
-from tests.history.history import History, Request
+from tests.history.history import History, Request, Violations
 from tests.history.replay import Replay
 from tests.history.session import EMPTY_FILTER_JOB_NAME
 
-CHECKER_MODULES = ("arithmetic", "checker", "export", "history", "observations", "replay")
-RECORDER_MODULES = ("recorder", "residents", "session")
+CHECKER_MODULES = (
+    "absences",
+    "arithmetic",
+    "checker",
+    "estimates",
+    "export",
+    "history",
+    "observations",
+    "replay",
+)
+RECORDER_MODULES = ("read_bursts", "recorder", "residents", "session")
 
 _Falsification = Callable[[History, Replay], None]
 FALSIFICATIONS: list[tuple[str, _Falsification]] = []
@@ -133,6 +144,48 @@ def change_decision(history, replay):
     select_entries(history, "StepCommitted")[0].payload.accepted_index += 1
 
 
+def get_last_move(history: History) -> tuple[dict, SimpleNamespace]:
+    """Return the plan and the StepCommitted entry of the last step that accepted a move."""
+    steps = [entry.payload for entry in select_entries(history, "StepCommitted")]
+    step = [step for step in steps if step.accepted_index][-1]
+    return history.ledger[step.query_index - 1].payload.plan, step
+
+
+@expect_violation("P2.decision")
+def accept_move_that_loses_100_temperatures(history, replay):
+    plan, step = get_last_move(history)
+    sums = np.frombuffer(step.sums, "<i8").copy()
+    for _, word_index, gain_scale in plan["moves"]:
+        sums[word_index] = -1 - 100 * plan["temperature"] * 2**24 / gain_scale / plan["clip_norm"]
+    step.sums = sums.tobytes()
+
+
+@expect_violation("P2.decision")
+def reject_move_that_the_rule_accepts(history, replay):
+    get_last_move(history)[1].accepted_index = 0
+
+
+@expect_violation("P2.candidates")
+def score_63_candidates(history, replay):
+    plan, _ = get_last_move(history)
+    plan["candidates"] = plan["candidates"][: -4 * plan["parameter_count"]]
+
+
+@expect_violation("P2.replay")
+def invert_listed_acceptance(history, replay):
+    page = next(each for each in history.select_successes("steps") if each.body["steps"])
+    page.body["steps"][0]["accepted"] ^= True
+
+
+@expect_violation("P2.estimate")
+def converge_4_1_standard_errors_from_the_pooled_estimate(history, replay):
+    job_id, job = next((job_id, job) for job_id, job in replay.jobs.items() if job.steps)
+    pooled = compute_pooled_estimates(history, replay, job_id)
+    distances = np.abs(np.subtract(job.steps[-1].parameters, list(pooled.values())))
+    estimate = history.ledger[job.steps[-1].entry.index - 1].payload.estimate
+    estimate.update(progress=1, converged=True, standard_errors=list(distances / [1, 4.1, 1]))
+
+
 @expect_violation("P2.trajectory")
 def change_incumbent_by_one_bit(history, replay):
     plan = next(
@@ -152,16 +205,36 @@ def omit_node(history, replay):
     select_entries(history, "CohortSealed")[0].payload.node_indices = BitMap([0]).serialize()
 
 
-@expect_violation("P2.outage")
-def seal_during_outage(history, replay):
-    """The seal omits four of the ten nodes together with their residents."""
+def omit_nodes(history: History, replay: Replay, node_count: int) -> None:
+    """The first seal omits node_count of the ten nodes together with their residents."""
     seal = select_entries(history, "CohortSealed")[0]
     seal.payload.node_indices = (
-        BitMap.deserialize(seal.payload.node_indices) - BitMap(range(4))
+        BitMap.deserialize(seal.payload.node_indices) - BitMap(range(node_count))
     ).serialize()
     seal.payload.late_node_indices = b""
     members = BitMap.deserialize(seal.payload.cohort_delta)
-    toggle_members(seal, [row for row in members if replay.columns["node"][row] < 4])
+    toggle_members(seal, [row for row in members if replay.columns["node"][row] < node_count])
+
+
+@expect_violation("P2.outage")
+def seal_during_outage(history, replay):
+    omit_nodes(history, replay, node_count=4)
+
+
+@expect_violation("P2.outage_wait", "P4.outage_warning")
+def seal_at_once_above_the_default_tolerance(history, replay):
+    for entry in select_entries(history, "JobSubmitted"):
+        entry.payload.outage_limits["tolerance_percent"] = None
+    omit_nodes(history, replay, node_count=1)
+
+
+@expect_violation("P4.ready_node")
+def omit_ready_node(history, replay):
+    omit_nodes(history, replay, node_count=1)
+    polls = history.select_successes("status")
+    for poll in polls:
+        poll.body["ready_node_count"] = 10
+    polls[0].body = polls[0].body | {"commit_index": 1}
 
 
 @expect_violation("P2.replay")
@@ -363,6 +436,11 @@ def misreport_unreachable_query_count(history, replay):
     get_last_page(history)["studies"][0]["unreachable_query_count"] += 1
 
 
+@expect_violation("P4.coverage")
+def misreport_coverage(history, replay):
+    get_first_read(history).body["coverage"]["included"] -= 1e-4
+
+
 @expect_violation("P4.late_count")
 def misreport_late_query_count(history, replay):
     get_last_page(history)["studies"][0]["late_query_count"] += 1
@@ -471,7 +549,21 @@ def test_20_abandoned_queries_are_within_the_rate_limit(directory):
 def test_every_check_has_a_falsification():
     source = "".join(Path(__file__).with_name(f"{m}.py").read_text() for m in CHECKER_MODULES)
     codes = set(re.findall(r'"((?:P\d|progress)\.\w+)"', source))
-    assert codes == {code for code, _ in FALSIFICATIONS}
+    assert codes == {code for code, _ in FALSIFICATIONS} | {"P2.intervals"}
+
+
+@pytest.mark.parametrize(
+    ("z_scores", "expected_codes"),
+    [
+        ([3.9, -2.5] + 8 * [1.9], set()),
+        (5 * [2.0] + 5 * [0.0], {"P2.intervals"}),
+        ([0.0, np.nan], {"P2.estimate"}),
+    ],
+)
+def test_intervals_must_cover_the_pooled_estimates(z_scores, expected_codes):
+    violations = Violations()
+    check_z_scores({str(i): {"b_time": score} for i, score in enumerate(z_scores)}, violations)
+    assert violations.keys() == expected_codes
 
 
 def test_changed_entry_breaks_the_hash_chain(directory, tmp_path):
