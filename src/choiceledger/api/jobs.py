@@ -33,8 +33,11 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
             raise PrivacyParameterError(f"epsilon={self.epsilon} is not a finite, positive number")
 
 
-class PlanRequest(Budget, frozen=True, kw_only=True):
+class PlanRequest(Budget, frozen=True, kw_only=True, omit_defaults=True):
+    """usable_percent is the researcher's estimate of the residents with a trip that task uses."""
+
     task: FitRequest | None = None
+    usable_percent: Annotated[float, Meta(gt=0, le=100)] | None = None
 
 
 class JobRequest(Budget, frozen=True, kw_only=True):
@@ -76,7 +79,8 @@ class Plan(msgspec.Struct, frozen=True):
     Attributes:
         cohort_size: the residents who consent, can afford the whole job and have a ready node.
         refused_count: the residents who consent but whose allowance would run out.
-        can_run: whether cohort_size reaches the minimum. If not, precision is not forecast.
+        can_run: whether enough residents take part. If not, precision is not forecast. Nor is it
+            for a model with a filter or weight, unless the request has usable_percent.
         noise_ratio: the privacy noise in an estimate over its sampling standard error.
         standard_error_ratio: the expected standard errors over those of a non-private fit.
         effective_resident_count: the size of a non-private survey of the same precision.

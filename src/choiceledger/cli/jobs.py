@@ -145,6 +145,12 @@ def follow_job(client: "Client", job_id: str, as_json: bool, detach: bool = Fals
 @click.argument("model", type=click.Path(path_type=Path), required=False)
 @_search_options
 @_budget_options
+@click.option(
+    "--usable-percent",
+    type=click.FloatRange(0, 100, min_open=True),
+    metavar="PERCENT",
+    help="Your estimate of the residents with at least one trip that passes MODEL's filter.",
+)
 @pass_client
 def plan_command(client: "Client", as_json: bool, **options: Any) -> None:
     """Show a job's cohort and the allowance left; spends nothing.

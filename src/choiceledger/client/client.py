@@ -37,11 +37,22 @@ class Client(AnalysisClient):
         sample: api.Sample = "all",
         iterations: int | None = None,
         start_from: "FitReference | None" = None,
+        usable_percent: float | None = None,
     ) -> api.Plan:
-        """Forecast a job's cohort, the allowance left and any model's precision, at no charge."""
+        """Forecast a job's cohort, the allowance left and any model's precision, at no charge.
+
+        Args:
+            usable_percent: the share of residents with at least one trip that the model uses.
+                Without it, a model with a filter or weight gets no single forecast of precision.
+        """
         task = None if model is None else _create_fit_request(model, iterations, start_from)
         request = api.PlanRequest(
-            task=task, purpose=purpose, epsilon=epsilon, delta=delta, sample=sample
+            task=task,
+            purpose=purpose,
+            epsilon=epsilon,
+            delta=delta,
+            sample=sample,
+            usable_percent=usable_percent,
         )
         return self._connection.request_document("POST", "/v1/plan", api.Plan, request)
 

@@ -158,15 +158,16 @@ def format_plan(plan: Plan) -> str:
         for index, allowance in enumerate(plan.remaining_allowances)
     ]
     if not plan.can_run:
-        rows.append(("WARNING", "the cohort is below the minimum, so the job cannot run"))
+        rows.append(("WARNING", "too few residents would take part, so the job cannot run"))
     elif plan.parameter_count:
-        precision = (
-            f"standard errors {plan.standard_error_ratio:.2f} times those of a non-private fit, "
-            f"as in a survey of {plan.effective_resident_count:,} people"
-        )
         rows.append(("Steps", f"about {plan.iteration_count:,}"))
-        rows.append(("Spending", f"about {plan.budget_share:.0%} of this job's budget"))
-        rows.append(("Precision", precision))
-        if plan.precision_note:
-            rows.append(("", plan.precision_note))
+        if plan.standard_error_ratio is None:
+            rows.append(("Precision", plan.precision_note or ""))
+        else:
+            precision = (
+                f"standard errors {plan.standard_error_ratio:.2f} times those of a non-private "
+                f"fit, as in a survey of {plan.effective_resident_count:,} people"
+            )
+            rows.append(("Spending", f"about {plan.budget_share:.0%} of this job's budget"))
+            rows += [("Precision", precision), ("", plan.precision_note or "")]
     return format_table(rows + [("WARNING", text) for text in plan.warnings], text_column_count=2)

@@ -1,9 +1,12 @@
-"""What `plan` tells a researcher about the residents: rounded counts and allowances."""
+"""What `plan` tells a researcher: rounded counts, allowances and the expected precision."""
 
+import dataclasses
 import decimal
 
+import msgspec
 import numpy as np
 
+from choiceledger.analysis.registry import Forecast, describe_task, forecast_precision
 from choiceledger.api import jobs as api
 from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE
 from choiceledger.ledger.funding import CohortForecast
@@ -13,11 +16,13 @@ from choiceledger.privacy.accounting import (
     convert_rho_units_to_epsilon,
 )
 from choiceledger.privacy.units import RHO_UNIT
+from choiceledger.queries.records import FitTask, JobContext
 
 # A plan is free, so exact counts would let a researcher watch single residents' rules change.
 _COUNT_MULTIPLE = 100
 _ALLOWANCE_PERCENTS = (95, 75, 50, 25)
 _ALLOWANCE_DIGIT_COUNT = 2
+_EXAMPLE_USABLE_PERCENTS = (100, 50, 10)
 
 
 def create_plan(
@@ -59,6 +64,44 @@ def create_plan(
         missing_column_count=missing_column_count,
         unreachable_count=unreachable_count,
         reserved_count=reserved_count,
+    )
+
+
+def add_forecast(
+    plan: api.Plan, task: FitTask, context: JobContext, usable_percent: float | None
+) -> api.Plan:
+    """Return plan with the precision of task, if usable_percent of the cohort have a usable trip.
+
+    The other residents add zeros to each sum, whose noise does not depend on their number. So the
+    precision is that of a smaller cohort. Only diaries could tell how many a filter keeps.
+    """
+
+    def count_usable_residents(percent: float) -> int:
+        return round(context.resident_count * percent / 100)
+
+    def forecast_for(percent: float) -> Forecast:
+        count = count_usable_residents(percent)
+        return forecast_precision(task, dataclasses.replace(context, resident_count=count))
+
+    if count_usable_residents(usable_percent or 100) < MINIMUM_COHORT_SIZE:
+        return msgspec.structs.replace(plan, can_run=False)
+    forecast = forecast_for(usable_percent or 100)
+    warnings = plan.warnings + forecast.warnings
+    if usable_percent or not describe_task(task).selects_residents:
+        fields = msgspec.structs.asdict(forecast) | {"warnings": warnings}
+        return msgspec.structs.replace(plan, **fields)
+    examples = ", ".join(
+        f"{forecast_for(percent).effective_resident_count:,} people if it keeps {percent}%"
+        for percent in _EXAMPLE_USABLE_PERCENTS
+        if count_usable_residents(percent) >= MINIMUM_COHORT_SIZE
+    )
+    note = (
+        "It depends on how many residents the model's filter or weight keeps, and a plan reads no "
+        f"diary. At best it is that of a non-private survey of {examples}. Give your own estimate "
+        "with --usable-percent; `tabulate` can count them."
+    )
+    return msgspec.structs.replace(
+        plan, iteration_count=forecast.iteration_count, precision_note=note, warnings=warnings
     )
 
 

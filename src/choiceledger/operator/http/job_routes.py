@@ -6,7 +6,6 @@ from typing import Annotated
 
 import msgspec
 
-from choiceledger.analysis.registry import forecast_precision
 from choiceledger.api import jobs as api
 from choiceledger.ledger.consent import DataUse
 from choiceledger.ledger.entries import (
@@ -21,7 +20,7 @@ from choiceledger.operator.http import job_documents
 from choiceledger.operator.http.admission import RequestClass
 from choiceledger.operator.http.background import run_in_background
 from choiceledger.operator.http.dictionary_routes import check_task
-from choiceledger.operator.http.job_plans import create_plan
+from choiceledger.operator.http.job_plans import add_forecast, create_plan
 from choiceledger.operator.http.job_requests import (
     compute_budget,
     create_fit_task,
@@ -66,12 +65,10 @@ async def plan_job(call: Call) -> api.Plan:
     if not constraints:
         warnings = (*plan.warnings, job_documents.NO_DICTIONARY_WARNING)
         plan = msgspec.structs.replace(plan, warnings=warnings)
-    if not plan.can_run:
-        return plan
     context = JobContext(0, rho_units, plan.cohort_size, cohort.noise_inflation)
-    forecast = await run_in_background(lambda: forecast_precision(task, context))
-    fields = msgspec.structs.asdict(forecast) | {"warnings": plan.warnings + forecast.warnings}
-    return msgspec.structs.replace(plan, **fields)
+    return await run_in_background(
+        lambda: add_forecast(plan, task, context, request.usable_percent)
+    )
 
 
 async def submit_job(call: Call) -> bytes:
