@@ -116,6 +116,23 @@ def test_longest_name_leaves_every_column_in_view(browser, media, width):
         assert page.evaluate("[...document.images].every(image => image.naturalWidth > 0)")
 
 
+def test_every_number_on_a_phone_stands_under_its_own_heading(browser):
+    details = create_details(create_model_text(), [-12345.6, -2, -0.00012], [100.0, 0.1, 0.00001])
+    with browser.new_page(viewport={"width": 320, "height": 700}) as page:
+        page.set_content(render_report([Section(details)]))
+        headings = (
+            page.locator("table")
+            .first.locator("td")
+            .evaluate_all(
+                """cells => cells.map(cell => {
+                const text = getComputedStyle(cell, "::before").content;
+                return text === "attr(data-heading)" ? cell.dataset.heading : JSON.parse(text);
+            })"""
+            )
+        )
+    assert headings == ["Estimate", "Std. error", "t-ratio", "95% lower", "95% upper"] * 3
+
+
 def test_study_report_gives_values_of_time_in_the_dictionarys_units():
     units = {"time_drive": "Minutes", "time_bus": "min", "cost_drive": "pence", "cost_bus": "pence"}
     dictionary = Dictionary((), tuple(ColumnDefinition(key, unit=units[key]) for key in units))

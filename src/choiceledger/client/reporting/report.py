@@ -25,8 +25,6 @@ _MAX_PLOTTED_TEMPERATURE = 1e20
 # A plot with more intervals would not fit on an A4 page.
 _MAX_INTERVAL_COUNT = 24
 _MAX_LABEL_LENGTH = 44
-# The characters of numbers that fit on one line of a phone.
-_MAX_NARROW_LINE_LENGTH = 40
 _HEADINGS = {
     "tabulate": "Tables",
     "screen": "Screening",
@@ -60,7 +58,7 @@ def write_report(path: str | os.PathLike[str], sections: Sequence[Section]) -> N
 
 def render_report(sections: Sequence[Section]) -> str:
     return _environment.get_template("report.html").render(
-        sections=list(map(_describe_section, sections)), is_wide_table=_is_wide_table
+        sections=list(map(_describe_section, sections))
     )
 
 
@@ -91,11 +89,6 @@ def _list_facts(details: JobDetails) -> list[Row]:
         *tables.list_facts(job),
         ("Ledger entry", f"{job.commit_index}, hash {job.step_hash}"),
     ]
-
-
-def _is_wide_table(rows: Sequence[Row], text_column_count: int) -> bool:
-    lengths = [len(cell) for row in rows[1:] for cell in row[text_column_count:]]
-    return max(lengths, default=0) * len(rows[0][text_column_count:]) > _MAX_NARROW_LINE_LENGTH
 
 
 def _plot_table(table: ResultTable) -> list[Plot]:

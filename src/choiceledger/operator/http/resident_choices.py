@@ -31,7 +31,8 @@ def create_choices(state: LedgerState, public_key: bytes) -> Choices:
     return Choices(
         rule_version=int(consent["version"][resident_index]),
         form_version=state.consent_form_version,
-        holder=form.holders.get(node.name) or Contact(node.name),
+        holder=form.holders.get(node.name)
+        or Contact(f"The organization that gave you this link ({node.name})"),
         purposes=_merge_options(purposes, rule.purposes),
         institutions=_merge_options(institutions, rule.institutions or ()),
         columns=_merge_options(_create_column_options(state, node), rule.columns or ()),
