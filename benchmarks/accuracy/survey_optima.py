@@ -66,7 +66,7 @@ def compute_grid_likelihoods(
     values = np.empty((3, len(train_factors), len(odds), len(car_factors)))
     for train, time in np.ndindex(values.shape[1:3]):
         value = np.ones(len(car_factors))
-        slope, curvature = np.zeros(len(car_factors)), np.zeros(len(car_factors))
+        gradient, second_derivative = np.zeros(len(car_factors)), np.zeros(len(car_factors))
         for trip, (train_cost, metro_cost, car_cost) in enumerate(costs):
             train_odds, metro_odds = odds[time, trip, 0] * train_factors[train], odds[time, trip, 1]
             base_car_odds = odds[time, trip, 2]
@@ -76,11 +76,13 @@ def compute_grid_likelihoods(
                 first = train_odds * train_cost + metro_odds * metro_cost + car_odds * car_cost
                 second = train_odds * train_cost**2 + metro_odds * metro_cost**2
                 value[car] *= inverse
-                slope[car] -= first * inverse
-                curvature[car] -= (second + car_odds * car_cost**2 - first**2 * inverse) * inverse
+                gradient[car] -= first * inverse
+                second_derivative[car] -= (
+                    second + car_odds * car_cost**2 - first**2 * inverse
+                ) * inverse
         values[0, train, time] = value
-        values[1, train, time] = value * slope
-        values[2, train, time] = value * (slope**2 + curvature)
+        values[1, train, time] = value * gradient
+        values[2, train, time] = value * (gradient**2 + second_derivative)
     return values
 
 

@@ -70,16 +70,16 @@ def test_mixed_shares_and_elasticities_match_quadrature():
     coefficients = np.array([0 * first - 0.6, -np.exp(0.7 * first - 0.3), 0.5 + 1.2 * second])
     utilities = np.where(problem.available[..., None], problem.attributes @ coefficients, -np.inf)
     shares = special.softmax(utilities, axis=1)
-    slopes = shares * (np.eye(3)[1, :, None] - shares[:, 1:2]) * coefficients[1]
-    slopes *= problem.attributes[:, 1, 1, None, None]
-    shares, slopes = (
+    derivatives = shares * (np.eye(3)[1, :, None] - shares[:, 1:2]) * coefficients[1]
+    derivatives *= problem.attributes[:, 1, 1, None, None]
+    shares, derivatives = (
         np.average(values.mean(axis=0), 1, np.outer(weights, weights).ravel())
-        for values in (shares, slopes)
+        for values in (shares, derivatives)
     )
     for index in range(3):
         assert rows[f"share.mode{index}"].value == pytest.approx(shares[index], abs=5e-4)
         elasticity = rows[f"elasticity.mode{index}.x1_1"].value
-        assert elasticity == pytest.approx(slopes[index] / shares[index], abs=2e-3)
+        assert elasticity == pytest.approx(derivatives[index] / shares[index], abs=2e-3)
 
 
 def test_large_cohort_is_predicted_from_weighted_samples_of_its_trips():

@@ -10,7 +10,7 @@ from choiceledger.simulation.processes import format_command
 from tests.cluster.harness import run_command, wait_until
 
 
-def list_leftovers(temporary_directory):
+def list_remaining_files(temporary_directory):
     """Return the files in temporary_directory, and the processes whose TMPDIR is within it."""
     processes = [
         process
@@ -23,7 +23,7 @@ def list_leftovers(temporary_directory):
 def test_demo_recovers_the_generating_values(tmp_path):
     result = run_command("demo", "--json", environment={**os.environ, "TMPDIR": str(tmp_path)})
     assert result.returncode == 0, result.stderr
-    assert list_leftovers(tmp_path) == []
+    assert list_remaining_files(tmp_path) == []
     job = json.loads(result.stdout)
     assert job["state"] == "finished" and job["converged"]
     assert job["parameters"].keys() == job["truth"].keys()
@@ -46,10 +46,10 @@ def test_interrupted_demo_leaves_nothing(tmp_path, signal_number, phase):
         start_new_session=True,
     ) as demo:
         assert any(phase in line for line in demo.stderr)
-        assert list_leftovers(tmp_path)
+        assert list_remaining_files(tmp_path)
         os.killpg(demo.pid, signal_number)
         assert "Traceback" not in demo.stderr.read()
     assert demo.returncode != 0
     if signal_number == signal.SIGKILL:
-        wait_until(lambda: not list_leftovers(tmp_path))
-    assert list_leftovers(tmp_path) == []
+        wait_until(lambda: not list_remaining_files(tmp_path))
+    assert list_remaining_files(tmp_path) == []

@@ -91,12 +91,12 @@ def test_down_stops_paused_processes_and_start_resumes(cluster):
 def test_failed_up_leaves_only_logs(tmp_path):
     population = write_small_population(tmp_path / "population")
     with (population / "diaries" / "node-2.csv").open("a") as file:
-        file.write("stranger,1,1,1,1,drive\n")
+        file.write("unknown_id,1,1,1,1,drive\n")
     directory = tmp_path / "cluster"
     with open_workspace() as workspace:
         arguments = ["local", "up", directory, "--population", population, "--operators", 1]
         error_line = get_error_line(run_command(*arguments, environment=workspace.environment))
-        assert "node-2.csv" in error_line and "stranger" in error_line
+        assert "node-2.csv" in error_line and "unknown_id" in error_line
         assert list_processes_using(directory) == []
     assert [path.name for path in directory.iterdir()] == ["logs"]
 

@@ -42,9 +42,9 @@ def test_altered_statement_is_rejected(operator):
 
 
 def test_receipt_of_another_consortium_is_rejected(operator, tmp_path):
-    _, stranger = create_operator(tmp_path / "other")
+    _, foreign_operator = create_operator(tmp_path / "other")
     with pytest.raises(ReceiptError, match="not issued by this consortium"):
-        verify_receipt(sign_receipt(stranger), operator.authority_der)
+        verify_receipt(sign_receipt(foreign_operator), operator.authority_der)
 
 
 def test_only_operators_sign_receipts(tmp_path):

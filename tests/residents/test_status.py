@@ -96,17 +96,19 @@ def test_token_opens_the_monitoring_routes_alone_while_it_is_valid(cluster, tmp_
         return fetch_path(cluster, path, headers={"Authorization": f"Bearer {token}"}).status_code
 
     consortium = Consortium.load(cluster.directory / "consortium")
-    consortium.issue_credentials(Role.ADMINISTRATOR, "deputy", tmp_path / "deputy")
-    deputy = Credentials.load(tmp_path / "deputy")
+    consortium.issue_credentials(Role.ADMINISTRATOR, "delegate", tmp_path / "delegate")
+    delegate = Credentials.load(tmp_path / "delegate")
     researcher = Credentials.load(cluster.layout.get_credentials_directory("researcher"))
-    stranger = CredentialFactory(tmp_path).issue_credentials(Role.AUDITOR, "stranger")
-    assert fetch_status_code(deputy) == 200
-    assert fetch_status_code(deputy, "/v1/admin/consent-form") == 401
-    assert fetch_status_code(deputy, lifetime_ms=-60_000) == 401
-    assert fetch_status_code(stranger) == 401
+    unauthorized_client = CredentialFactory(tmp_path).issue_credentials(
+        Role.AUDITOR, "unauthorized"
+    )
+    assert fetch_status_code(delegate) == 200
+    assert fetch_status_code(delegate, "/v1/admin/consent-form") == 401
+    assert fetch_status_code(delegate, lifetime_ms=-60_000) == 401
+    assert fetch_status_code(unauthorized_client) == 401
     assert fetch_status_code(researcher) == 403
-    cluster.run_json("consortium", "revoke", "deputy", "--operator", "operator-0")
-    assert fetch_status_code(deputy) == 403
+    cluster.run_json("consortium", "revoke", "delegate", "--operator", "operator-0")
+    assert fetch_status_code(delegate) == 403
 
 
 def test_missing_node_is_named_in_status_metrics_and_log(cluster):

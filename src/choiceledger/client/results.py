@@ -47,7 +47,7 @@ class JobResult:
         return self.summary()
 
     def summary(self) -> str:
-        """Return the verdict, warnings, estimates and statistics as text."""
+        """Return the status, warnings, estimates and statistics as text."""
         return tables.format_job(self.job)
 
 
@@ -234,7 +234,7 @@ class RestrictedResult(ModelEstimates):
         return self.summary()
 
     def summary(self) -> str:
-        """Return the verdict, warnings, tests and estimates as text."""
+        """Return the status, warnings, tests and estimates as text."""
         status = "accurate" if self.is_accurate else "INACCURATE: do not use these estimates"
         criteria = f"AIC {self.aic_difference:+.1f}, BIC {self.bic_difference:+.1f}"
         facts = [

@@ -23,6 +23,8 @@ class FormatRules:
             unreachable node, as well as those missed on a late node.
         floor_counts_unreachable: the participation floor is a share of all eligible residents,
             instead of those on reachable nodes.
+        has_dictionary: a job can be checked against a data dictionary.
+        omits_undetermined_errors: a fit gives no standard error to a parameter that failed.
     """
 
     has_job_limits: bool = True
@@ -32,6 +34,8 @@ class FormatRules:
     counts_revoked_nodes: bool = False
     counts_all_absences: bool = True
     floor_counts_unreachable: bool = False
+    has_dictionary: bool = True
+    omits_undetermined_errors: bool = True
 
 
 _FORMAT_3 = FormatRules()
@@ -44,6 +48,8 @@ _FORMAT_1 = replace(
     overlaps_queries=False,
     funds_whole_job=False,
     counts_revoked_nodes=True,
+    has_dictionary=False,
+    omits_undetermined_errors=False,
 )
 
 

@@ -86,7 +86,7 @@ class OperatorEnvironment:
 
 
 @dataclass(frozen=True)
-class _LeaderDuties:
+class _LeaderTasks:
     term: int
     fleet: Fleet
     node_sync: NodeSyncServer
@@ -130,7 +130,7 @@ class OperatorCore:
             environment.transfer_lag_entry_count,
         )
         self._relay_names: set[str] = set()
-        self._duties: _LeaderDuties | None = None
+        self._tasks: _LeaderTasks | None = None
         # The term that this operator has won, and the index that it must apply before it acts.
         self._election = (0, 0)
         self._recovered_index: int | None = None
@@ -171,7 +171,7 @@ class OperatorCore:
 
     def list_node_presences(self) -> list[NodePresence] | None:
         """Return None unless this operator leads."""
-        return self._duties.fleet.list_node_presences(self.get_time_ms()) if self._duties else None
+        return self._tasks.fleet.list_node_presences(self.get_time_ms()) if self._tasks else None
 
     def disconnect_operator(self, name: str, now_ms: float) -> None:
         """Report that the last link to an operator has closed. This affects only timing."""
@@ -184,8 +184,8 @@ class OperatorCore:
 
     def disconnect_relay(self, relay_name: str) -> None:
         self._relay_names.discard(relay_name)
-        if self._duties:
-            self._duties.fleet.remove_relay(relay_name)
+        if self._tasks:
+            self._tasks.fleet.remove_relay(relay_name)
 
     def receive_from_operator(self, sender_name: str, message: PeerMessage, now_ms: float) -> None:
         self.ledger.now_ms = now_ms
@@ -206,20 +206,20 @@ class OperatorCore:
                 self._snapshot_server.handle_request(sender_name, message)
             case SnapshotReply() | ArchiveReply():
                 self._snapshot_fetcher.handle_reply(sender_name, message)
-            case ShareReply() if self._duties:
-                self._duties.coordinator.add_shares(sender_name, message)
+            case ShareReply() if self._tasks:
+                self._tasks.coordinator.add_shares(sender_name, message)
 
     def receive_from_relay(self, relay_name: str, message: RelayToOperator, now_ms: float) -> None:
         self.ledger.now_ms = now_ms
-        if self._duties is None or relay_name in self.ledger.state.revoked_names:
+        if self._tasks is None or relay_name in self.ledger.state.revoked_names:
             return
         match message:
             case QueryProgress() | PartialSum():
-                self._duties.coordinator.record_reply(relay_name, message)
+                self._tasks.coordinator.record_reply(relay_name, message)
             case RelayStatus():
-                self._duties.fleet.record_status(relay_name, message)
+                self._tasks.fleet.record_status(relay_name, message)
             case RelayedSyncRequest():
-                self._duties.node_sync.enqueue_request(relay_name, message)
+                self._tasks.node_sync.enqueue_request(relay_name, message)
 
     def receive_from_worker(self, result: WorkerResult) -> None:
         if isinstance(result, PlanResult):
@@ -240,9 +240,9 @@ class OperatorCore:
         self._snapshot_fetcher.tick()
         self._shares.tick()
         self._planners.tick()
-        if duties := self._update_duties():
-            duties.fleet.tick(self.peers.compute_time_ms)
-            duties.coordinator.tick()
+        if tasks := self._update_tasks():
+            tasks.fleet.tick(self.peers.compute_time_ms)
+            tasks.coordinator.tick()
         self._send_heartbeats(now_ms)
 
     def flush(self, now_ms: float) -> bool:
@@ -252,10 +252,10 @@ class OperatorCore:
         self.ledger.flush(self._environment.send_to_operator)
         self._commands.advance()
         self._shares.advance()
-        if duties := self._update_duties():
-            duties.fleet.update_view()
-            duties.node_sync.advance()
-            duties.coordinator.advance(not self._commands.is_changing_membership)
+        if tasks := self._update_tasks():
+            tasks.fleet.update_view()
+            tasks.node_sync.advance()
+            tasks.coordinator.advance(not self._commands.is_changing_membership)
         return self.ledger.needs_flush or self._has_local_messages
 
     def _send_to_operator(self, name: str, message: PeerMessage) -> None:
@@ -266,10 +266,10 @@ class OperatorCore:
             self._environment.send_to_operator(name, message)
 
     def get_leader_heartbeat(self) -> PeerHeartbeat | None:
-        return self._create_heartbeat() if self._duties else self.peers.get_leader_heartbeat()
+        return self._create_heartbeat() if self._tasks else self.peers.get_leader_heartbeat()
 
     def _create_heartbeat(self) -> PeerHeartbeat:
-        fleet, ready_nodes = self._duties.fleet if self._duties else None, None
+        fleet, ready_nodes = self._tasks.fleet if self._tasks else None, None
         if fleet and fleet.is_settled:
             node_indices = [each.node_indices for each in fleet.get_assignments().values()]
             ready_nodes = encode_indices(np.concatenate(node_indices or [np.zeros(0, np.intp)]))
@@ -294,26 +294,26 @@ class OperatorCore:
             for relay_name in sorted(self._relay_names):
                 environment.send_to_relay(relay_name, OperatorList(membership.members))
 
-    def _update_duties(self) -> _LeaderDuties | None:
+    def _update_tasks(self) -> _LeaderTasks | None:
         """Lead the search once every entry of earlier terms has been applied."""
         replica = self.replica
         if not replica.is_recovered:
             self._recovered_index = None
         elif self._recovered_index is None:
             self._recovered_index = replica.last_index
-        if self._duties and not (replica.is_leader and replica.term == self._duties.term):
-            logger.info("No longer the leader of term %d", self._duties.term)
-            self._duties = None
-        if self._duties or not replica.is_leader:
-            return self._duties
+        if self._tasks and not (replica.is_leader and replica.term == self._tasks.term):
+            logger.info("No longer the leader of term %d", self._tasks.term)
+            self._tasks = None
+        if self._tasks or not replica.is_leader:
+            return self._tasks
         if self._election[0] != replica.term:
             self._election = (replica.term, replica.last_index)
         if self.ledger.state.applied_index >= self._election[1]:
             logger.info("Leading term %d from index %d", *self._election)
-            self._duties = self._create_duties()
-        return self._duties
+            self._tasks = self._create_tasks()
+        return self._tasks
 
-    def _create_duties(self) -> _LeaderDuties:
+    def _create_tasks(self) -> _LeaderTasks:
         ledger, send_to_relay = self.ledger, self._environment.send_to_relay
         leadership_id = self._environment.random.randbytes(8)
         fleet = Fleet(ledger, send_to_relay, self._relay_names, leadership_id)
@@ -328,4 +328,4 @@ class OperatorCore:
             self._recovered_index,
         )
         node_sync = NodeSyncServer(ledger, fleet, send_to_relay)
-        return _LeaderDuties(self.replica.term, fleet, node_sync, Coordinator(context))
+        return _LeaderTasks(self.replica.term, fleet, node_sync, Coordinator(context))

@@ -79,23 +79,25 @@ def wait_until_ready(
 ) -> None:
     """Return once every operator has recovered, every node is ready and everyone is enrolled."""
     operators = cluster.select_processes(Role.OPERATOR)
-    obstacle = reported_obstacle = None
+    blocking_reason = reported_reason = None
     changed_time = checked_time = time.monotonic()
-    while current := _describe_obstacle(cluster, _fetch_consortium_status(cluster, operators)):
+    while current := _describe_blocking_reason(
+        cluster, _fetch_consortium_status(cluster, operators)
+    ):
         now = time.monotonic()
-        if current != obstacle:
-            obstacle, changed_time = current, now
+        if current != blocking_reason:
+            blocking_reason, changed_time = current, now
         if now > checked_time + _CHECK_INTERVAL_SECONDS:
             checked_time = now
             require_running(cluster, cluster.processes)
             if now > changed_time + stall_timeout_seconds:
                 raise NotReadyError(
                     f"the cluster is not ready after {stall_timeout_seconds:g} s without "
-                    f"progress: {obstacle}; see the logs in {cluster.directory / 'logs'}"
+                    f"progress: {blocking_reason}; see the logs in {cluster.directory / 'logs'}"
                 )
-            if obstacle != reported_obstacle:
-                report_progress(f"Waiting: {obstacle}")
-                reported_obstacle = obstacle
+            if blocking_reason != reported_reason:
+                report_progress(f"Waiting: {blocking_reason}")
+                reported_reason = blocking_reason
         time.sleep(_POLL_INTERVAL_SECONDS)
 
 
@@ -112,7 +114,7 @@ def describe_exit(cluster: Cluster, name: str) -> str:
     return f"{name} exited: {cause} (from {log_path})"
 
 
-def _describe_obstacle(cluster: Cluster, status: ConsortiumStatus | None) -> str | None:
+def _describe_blocking_reason(cluster: Cluster, status: ConsortiumStatus | None) -> str | None:
     if status is None:
         return "no operator answers"
     for probe in status.operators:

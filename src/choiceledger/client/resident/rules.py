@@ -13,7 +13,7 @@ _MISSPELLING_SIMILARITY = 0.8
 
 
 def check_names(client: ResidentClient, names_by_field: Mapping[str, Sequence[str]]) -> list[str]:
-    """Raise ConfigError for a name that can match no study, and return warnings for the doubtful.
+    """Raise ConfigError for a name that can match no study, and return warnings for unknown ones.
 
     Without a published form the known names are incomplete, so only a near miss is an error.
     """

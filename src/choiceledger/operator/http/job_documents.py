@@ -69,7 +69,7 @@ def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
         warnings = (*list_coverage_warnings(job, coverage), *warnings)
     if job.missing_column_count:
         warnings += (describe_missing_columns(job.missing_column_count),)
-    if job.format_version >= 2 and not job.submission.constraints:
+    if job.rules.has_dictionary and not job.submission.constraints:
         warnings += (NO_DICTIONARY_WARNING,)
     usable_count = estimate.usable_resident_count
     return api.JobStatus(
@@ -147,10 +147,9 @@ def _collect_statistics(estimate: Estimate) -> dict[str, api.Statistic]:
 
 
 def _is_partly_converged(job: Job, estimate: Estimate) -> bool:
-    # A fit of format version 1 gave standard errors also to the parameters that had failed.
     return (
         job.state is JobState.FINISHED
-        and job.format_version >= 2
+        and job.rules.omits_undetermined_errors
         and not estimate.converged
         and any(estimate.standard_errors)
     )

@@ -67,7 +67,9 @@ async def revoke_consent(call: Call) -> Receipt:
 async def grant_consent(call: Call) -> Receipt:
     signed, grant = _decode_request(call, Grant)
     state = call.service.state
-    get_resident_index(state, signed.public_key)  # A stranger's grant must not reach the log.
+    get_resident_index(
+        state, signed.public_key
+    )  # An unenrolled key's grant must not reach the log.
     allowance = convert_epsilon_to_rho_units(grant.rule.epsilon_allowance, state.genesis.delta)
     return await _commit_request(call.service, signed, grant, allowance)
 
