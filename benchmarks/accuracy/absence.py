@@ -3,8 +3,9 @@
     python -m benchmarks.accuracy.absence --seeds 60 --methods none weights window
 
 200,000 residents live on 200 nodes. To keep a fit cheap they share 2,000 diaries, each resident
-taking the diary whose constant has the same rank. Everyone who is absent stays so for the whole
-job, as in a job that lasts seconds. The methods are:
+taking the diary whose constant has the same rank. Offline residents stay so for the whole job.
+Nodes freeze and resume as on a local cluster: the leader notices a freeze after 3 s, and the job
+waits for an outage. `benchmarks.cluster.absence` runs the same populations. The methods are:
 
     none      the mean over whoever is present
     weights   the nodes' presence weights and replicates, from a simulated history
@@ -15,30 +16,36 @@ import argparse
 import functools
 import json
 import math
+import random
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 from scipy import special, stats
 
 from benchmarks.accuracy.harness import InProcessNodes, run_job
 from choiceledger.fit.estimand import count_capped_residents
+from choiceledger.ledger import entries
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
 from choiceledger.node.presence import PresenceHistory
+from choiceledger.operator.queries.outages import OUTAGE_WAIT_MS
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.privacy.units import QUANTIZED_NORM
-from choiceledger.protocol import PresenceTally
 from choiceledger.queries.absence import REPLICATE_COUNT
 from choiceledger.queries.blocks import BlockVectors, apply_weighting
+from choiceledger.queries.node_weights import calibrate_weights
 from choiceledger.queries.records import Classification, FitTask, TableDefinition, TabulationTask
+from choiceledger.relay.core import NODE_TIMEOUT_MS
 from choiceledger.simulation import absence
+from choiceledger.simulation.churn import STEP_MS, schedule_freezes
 from choiceledger.simulation.generating_model import Alternative, Coefficient, GeneratingModel, Term
 from choiceledger.simulation.populations import PopulationSpec, draw_layout
 from choiceledger.simulation.presence import PresenceModel
 
-RESIDENT_COUNT, NODE_COUNT, DIARY_COUNT = 200_000, 200, 2000
+DIARY_COUNT = 2000
 # Name -> the population, and the probability that any node is frozen.
 SCENARIOS = {
     "offline-3": (absence.AbsenceSpec(offline_fraction=0.03), 0.0),
@@ -72,54 +79,91 @@ TASKS = {
 }
 
 
+class Population:
+    """The residents of a scenario, in the order of their nodes."""
+
+    def __init__(self, scenario, seed, options):
+        spec, frozen_fraction = SCENARIOS[scenario]
+        count, node_count = options.residents, options.nodes
+        layout = PopulationSpec(
+            MODEL, count, node_count, count, 1.0, largest_node_ratio=options.largest_node_ratio
+        )
+        self.starts, _ = draw_layout(layout, seed)
+        self.sizes = np.diff(self.starts)
+        deviations = np.concatenate(
+            [
+                absence.draw_deviations(spec, seed, node_count, *item)
+                for item in enumerate(self.sizes)
+            ]
+        )
+        self.diary_rows = deviations.argsort().argsort() * DIARY_COUNT // count
+        self.offline_probabilities = absence.compute_offline_probabilities(spec, deviations)
+        self.offline_probabilities += 0.03 * (scenario == "uniform")
+        traits = absence.draw_node_traits(spec, seed, node_count)
+        self.frozen_probabilities = traits.frozen_probabilities + frozen_fraction
+        self.region_indices = traits.region_indices
+
+
 class AbsentNodes(InProcessNodes):
     def __init__(self, task, diaries, scenario, method, seed, options):
         super().__init__(task, [diaries], seed)
-        self.resident_count, self.allows_replicates = RESIDENT_COUNT, method == "weights"
+        self.resident_count, self.allows_replicates = options.residents, method == "weights"
         self._window_seconds = options.window_seconds * (method == "window")
+        self._query_seconds = options.query_seconds
         self._generator = generator = np.random.default_rng([seed, 7])
-        spec, frozen_fraction = SCENARIOS[scenario]
-        layout = PopulationSpec(MODEL, RESIDENT_COUNT, NODE_COUNT, RESIDENT_COUNT, 1.0)
-        self._starts, _ = draw_layout(layout, seed)
-        self._sizes = sizes = np.diff(self._starts)
-        deviations = np.concatenate(
-            [absence.draw_deviations(spec, seed, NODE_COUNT, *item) for item in enumerate(sizes)]
-        )
-        self._diary_rows = deviations.argsort().argsort() * DIARY_COUNT // RESIDENT_COUNT
-        self._offline = absence.compute_offline_probabilities(spec, deviations)
-        self._offline += 0.03 * (scenario == "uniform")
-        traits = absence.draw_node_traits(spec, seed, NODE_COUNT)
-        self._frozen = traits.frozen_probabilities + frozen_fraction
-        self._absent = self._draw_absence(0)
+        self._population = population = Population(scenario, seed, options)
+        self._is_offline = self._draw_offline_residents(0)
+        probabilities = dict(enumerate(population.frozen_probabilities.tolist()))
+        self._freezes = schedule_freezes(probabilities, random.Random(seed))
+        self._frozen_ms = np.zeros(options.nodes)
+        self.elapsed_seconds, self._waited_seconds = -2 * NODE_TIMEOUT_MS / 1000, 0
+        self._advance_time(-self.elapsed_seconds)
         self._histories = []
-        for index in range(NODE_COUNT if method == "weights" else 0):
-            probabilities = self._offline[self._starts[index] : self._starts[index + 1]]
-            model = PresenceModel(0, generator.integers(2**63), offline_probabilities=probabilities)
+        node_probabilities = np.split(population.offline_probabilities, population.starts[1:-1])
+        for index, each in enumerate(node_probabilities if method == "weights" else ()):
+            model = PresenceModel(0, generator.integers(2**63), offline_probabilities=each)
             record = model.simulate_history(
-                list(map(str, range(sizes[index]))),
-                self._frozen[index],
-                np.average(self._frozen, weights=sizes),
-                3600 * options.history_hours,
+                list(map(str, range(len(each)))), probabilities[index], 3600 * options.history_hours
             )
-            record.tally = PresenceTally().add_sample(np.average(self._absent[1], weights=sizes))
             self._histories.append(PresenceHistory(record))
 
-    def _draw_absence(self, seconds):
-        """Flag the residents and the nodes that are absent for all of a period of seconds."""
-        is_offline = self._generator.random(RESIDENT_COUNT) < self._offline * math.exp(
-            -seconds / 90
-        )
-        while True:  # A job waits until an outage ends.
-            is_frozen = self._generator.random(NODE_COUNT) < self._frozen * math.exp(-seconds / 60)
-            if np.average(is_frozen, weights=self._sizes) <= 0.1:
-                return is_offline, is_frozen
+    def _draw_offline_residents(self, seconds):
+        """Flag the residents who are offline for all of a period of seconds."""
+        probabilities = self._population.offline_probabilities * math.exp(-seconds / 90)
+        return self._generator.random(self.resident_count) < probabilities
+
+    def _advance_time(self, seconds):
+        self.elapsed_seconds += seconds
+        for _ in range(round(1000 * seconds / STEP_MS)):
+            is_frozen = np.bincount(list(next(self._freezes)), minlength=len(self._frozen_ms))
+            self._frozen_ms = is_frozen * (self._frozen_ms + STEP_MS)
+
+    def _wait_for_outage(self):
+        while np.average(self._frozen_ms > 0, weights=self._population.sizes) > 0.01 * (
+            entries.DEFAULT_OUTAGE_TOLERANCE_PERCENT
+            if self._waited_seconds < OUTAGE_WAIT_MS / 1000
+            else entries.DEFAULT_OUTAGE_LIMIT_PERCENT
+        ):
+            self._advance_time(1)
+            self._waited_seconds += 1
 
     def select_cohort(self, plan, rows):
-        has_window = self._window_seconds and not plan.is_search
-        is_offline, is_frozen = (
-            self._draw_absence(self._window_seconds) if has_window else self._absent
+        self._advance_time(self._query_seconds)
+        self._wait_for_outage()
+        window_seconds, sizes = (
+            0 if plan.is_search else self._window_seconds,
+            self._population.sizes,
         )
-        is_reachable = ~np.repeat(is_frozen, self._sizes)
+        self._advance_time(window_seconds)
+        is_offline = (
+            self._draw_offline_residents(window_seconds) if window_seconds else self._is_offline
+        )
+        if self._histories:
+            percents = np.array([each.absence_percent for each in self._histories], float)
+            self._calibration = calibrate_weights(
+                sizes, percents, self._frozen_ms <= NODE_TIMEOUT_MS
+            )
+        is_reachable = np.repeat(self._frozen_ms <= 1000 * window_seconds, sizes)
         offline_count = self.allows_replicates * int((is_offline & is_reachable).sum())
         return np.flatnonzero(is_reachable & ~is_offline), offline_count
 
@@ -128,18 +172,20 @@ class AbsentNodes(InProcessNodes):
         vectors = self._sources[0].compute_vectors(plan, np.arange(DIARY_COUNT))
         blocks = vectors.blocks if isinstance(vectors, BlockVectors) else ()
         if self._histories and any(block.is_weighted for block in blocks):
-            node_rows = np.split(cohort, np.searchsorted(cohort, self._starts[1:-1]))
+            node_rows = np.split(cohort, np.searchsorted(cohort, self._population.starts[1:-1]))
             total = sum(self._sum_node(vectors, *item) for item in enumerate(node_rows))
         else:
-            total = np.bincount(self._diary_rows[cohort], minlength=DIARY_COUNT) @ np.asarray(
-                vectors
-            )
+            counts = np.bincount(self._population.diary_rows[cohort], minlength=DIARY_COUNT)
+            total = counts @ np.asarray(vectors)
         return np.rint(QUANTIZED_NORM * total).astype(np.int64)
 
     def _sum_node(self, vectors, index, residents):
-        rows, diary_rows = residents - self._starts[index], self._diary_rows[residents]
+        population = self._population
+        rows, diary_rows = residents - population.starts[index], population.diary_rows[residents]
         signs = self._generator.bytes(REPLICATE_COUNT)
-        weighting = self._histories[index].create_weighting(rows, self._sizes[index], signs)
+        weighting = self._histories[index].create_weighting(
+            rows, population.sizes[index], self._calibration, signs
+        )
         parts = [tuple(array.take(diary_rows, 0) for array in part) for part in vectors.parts]
         vectors = replace(vectors, parts=parts, row_scales=vectors.row_scales[diary_rows])
         parts = apply_weighting(vectors, weighting.select_rows(rows)).parts
@@ -155,11 +201,11 @@ def generate_diaries(seed):
     return Diaries(np.cumulative_sum(trip_counts, include_initial=True), columns, {"choice": MODES})
 
 
-def compute_reference(task, diaries, epsilon):
+def compute_reference(task, diaries, options):
     if isinstance(task, TabulationTask):
         return {"transit": diaries.columns["choice"].mean()}
-    rho_units = convert_epsilon_to_rho_units(epsilon, DEFAULT_DELTA)
-    fraction = count_capped_residents(rho_units, RESIDENT_COUNT) / RESIDENT_COUNT
+    rho_units = convert_epsilon_to_rho_units(options.epsilon, DEFAULT_DELTA)
+    fraction = count_capped_residents(rho_units, options.residents) / options.residents
     model = parse_model(task.model_text)
     pooled = fit_pooled(model, diaries, capped_fraction=fraction, thread_count=1)
     return dict(zip(pooled.parameter_names, pooled.estimates, strict=True))
@@ -168,7 +214,9 @@ def compute_reference(task, diaries, epsilon):
 def run_seed(options, seed):
     """Return one record for each scenario and method."""
     task, diaries, records = TASKS[options.task], generate_diaries(seed), []
-    reference = compute_reference(task, diaries, options.epsilon)
+    reference = compute_reference(task, diaries, options)
+    if options.task == "fit":
+        task = msgspec.structs.replace(task, iteration_count=options.iterations)
     for scenario in options.scenarios:
         for method in options.methods:
             nodes = AbsentNodes(task, diaries, scenario, method, seed, options)
@@ -183,7 +231,7 @@ def run_seed(options, seed):
                 standard_errors,
                 result.estimate.converged,
             )
-            record["estimation_count"] = sum(not step.plan.is_search for step in result.steps)
+            record["step_count"], record["seconds"] = len(result.steps), nodes.elapsed_seconds
             records.append(record)
     return records
 
@@ -197,19 +245,33 @@ def summarize_records(records):
     min_p_value = stats.binom.cdf(covered_counts.min(), len(converged), 0.93)
     coverage = covered_counts / len(converged)
     return {
-        **{key: records[0][key] for key in ("scenario", "method")},
         "converged": f"{len(converged)}/{len(records)}",
         "covers": bool(coverage.mean() >= 0.92 and min_p_value > 0.05 / len(coverage)),
         "coverage": coverage.round(2).tolist(),
         "mean_error_ratio": (errors.mean(axis=0) / standard_errors.mean(axis=0)).round(2).tolist(),
         "standard_error": standard_errors.mean(axis=0).round(5).tolist(),
         "rms_error": np.sqrt(np.square(errors).mean(axis=0)).round(5).tolist(),
-        "estimation_queries": round(np.mean([each["estimation_count"] for each in records]), 1),
+        "max_error_ratio": np.abs(errors / standard_errors).max(axis=0).round(1).tolist(),
+        **{
+            key: round(np.mean([each[key] for each in records]), 1)
+            for key in ("step_count", "seconds")
+        },
     }
 
 
+def create_population_parser(description):
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--residents", type=int, default=200_000)
+    parser.add_argument("--nodes", type=int, default=200)
+    parser.add_argument("--largest-node-ratio", type=float, default=4.0)
+    parser.add_argument("--epsilon", type=float, default=1.0)
+    return parser
+
+
 def create_parser():
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_population_parser(__doc__)
+    parser.add_argument("--iterations", type=int)
+    parser.add_argument("--query-seconds", type=float, default=0.5)
     parser.add_argument("--task", choices=list(TASKS), default="fit")
     parser.add_argument("--scenarios", nargs="+", choices=list(SCENARIOS), default=list(SCENARIOS))
     parser.add_argument(
@@ -217,7 +279,6 @@ def create_parser():
     )
     parser.add_argument("--seeds", type=int, default=60)
     parser.add_argument("--first-seed", type=int, default=0)
-    parser.add_argument("--epsilon", type=float, default=1.0)
     parser.add_argument("--window-seconds", type=float, default=120)
     parser.add_argument("--history-hours", type=float, default=168)
     parser.add_argument("--processes", type=int)
@@ -231,7 +292,8 @@ def main():
         results = list(executor.map(functools.partial(run_seed, options), seeds))
     print(results[0][0]["names"])
     for records in zip(*results, strict=True):
-        print(json.dumps(summarize_records(records)))
+        labels = {key: records[0][key] for key in ("scenario", "method")}
+        print(json.dumps(labels | summarize_records(records)))
 
 
 if __name__ == "__main__":

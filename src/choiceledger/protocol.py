@@ -9,7 +9,7 @@ in that order (`numpy.packbits`), so each node's part of a batch is a whole numb
 A field is added at the end of a message, with a default. An earlier release ignores it.
 """
 
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -27,6 +27,7 @@ from choiceledger.ledger.entries import (
 from choiceledger.ledger.outcomes import Outcome
 from choiceledger.privacy.word_packing import UNPACKED_FORMAT, WordFormat
 from choiceledger.queries.candidate_packing import pack_candidates, unpack_candidates
+from choiceledger.queries.node_weights import MAX_ABSENCE_PERCENT, WeightCalibration
 
 # A node answers queries only if it, its relay and the leader have the same version. It advances
 # whenever an earlier release's node would reject or misread a job or a query.
@@ -50,27 +51,19 @@ class WireMessage(msgspec.Struct, frozen=True, array_like=True, tag=_create_tag)
 
 
 class PresenceTally(msgspec.Struct, frozen=True, array_like=True):
-    """A leader's samples of the share of residents whose nodes are unreachable.
+    """A leader's count of the times at which nodes sample their presence.
 
     Attributes:
         sequence_number: advances every PRESENCE_INTERVAL_MS.
-        sample_count, absent_share_sum: cover the leader's term, except for outages.
-        absent_share: that of the last sample outside an outage.
+        sample_count: covers the leader's term, except for outages.
     """
 
     sequence_number: int = 0
     sample_count: int = 0
-    absent_share_sum: float = 0.0
-    absent_share: float = 0.0
 
     def add_sample(self, absent_share: float) -> "PresenceTally":
         is_counted = absent_share <= _OUTAGE_SHARE
-        return PresenceTally(
-            self.sequence_number + 1,
-            self.sample_count + is_counted,
-            self.absent_share_sum + is_counted * absent_share,
-            absent_share if is_counted else self.absent_share,
-        )
+        return PresenceTally(self.sequence_number + 1, self.sample_count + is_counted)
 
 
 class View(WireMessage, frozen=True):
@@ -98,12 +91,14 @@ class NodeHeartbeat(WireMessage, frozen=True):
     """session_index is 0 unless the node is ready to answer in the view.
 
     job_hashes names the JobSubmitted entries that the node holds, and that queries may omit.
+    absence_percent is the share of its presence history in which the node was absent.
     """
 
     view_id: bytes
     session_index: int
     query_version: int = 1
     job_hashes: tuple[bytes, ...] = ()
+    absence_percent: Annotated[int, msgspec.Meta(ge=0, le=MAX_ABSENCE_PERCENT)] = 0
 
 
 class Ping(WireMessage, frozen=True):
@@ -123,6 +118,7 @@ class RelayStatus(WireMessage, frozen=True):
         stragglers: by job identifier, the nodes that the job's queries do not wait for.
         lagging_nodes: the nodes that an open query has been waiting for unusually long.
         has_regained_nodes: whether every node that was ready in an earlier view is ready or silent.
+        absence_percents: one byte for each of ready_nodes, from its heartbeat.
     """
 
     view_id: bytes
@@ -133,6 +129,7 @@ class RelayStatus(WireMessage, frozen=True):
     stragglers: dict[str, tuple[str, ...]] = {}
     lagging_nodes: tuple[str, ...] = ()
     has_regained_nodes: bool = False
+    absence_percents: bytes = b""
 
 
 class SyncRequest(WireMessage, frozen=True):
@@ -210,6 +207,7 @@ class CommittedQuery(msgspec.Struct, frozen=True, array_like=True):
     job_hash: bytes = b""
     open_predecessor_index: int = 0
     word_format: WordFormat = UNPACKED_FORMAT
+    calibration: WeightCalibration = WeightCalibration()
 
     @property
     def oldest_open_index(self) -> int:

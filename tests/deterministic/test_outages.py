@@ -5,9 +5,11 @@ import pytest
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import JobState
+from choiceledger.node.presence import PresenceHistory, PresenceRecord
 from choiceledger.operator.http.job_documents import create_status
 from choiceledger.operator.queries.outages import OUTAGE_WAIT_MS
 from choiceledger.protocol import RelayStatus
+from choiceledger.queries.node_weights import WeightCalibration
 from tests.deterministic import fixtures
 from tests.deterministic.test_scenarios import start_system, wait_until_finished
 
@@ -78,6 +80,27 @@ def test_small_consortium_waits_for_one_node_only_until_it_is_listed_as_absent(s
     assert list_warnings(job, "outage: up to 3.")
     system.nodes[0].start()
     system.wait_until(lambda: not system.promises.reference.registry.absence_times_ms, "return")
+
+
+@pytest.mark.parametrize("is_leader_replaced", [False, True])
+def test_present_unreliable_nodes_stand_for_an_absent_one(system, monkeypatch, is_leader_replaced):
+    for node in system.nodes[:3]:
+        node.core.presence_history = PresenceHistory(PresenceRecord(1, 7000, 3000))
+        node.core.presence_history.set_residents([""] * len(node.store.residents))
+    system.run_for(2000)
+    system.nodes[0].pause()
+    if is_leader_replaced:
+        system.find_leader().crash()
+    system.run_for(10_000)
+    weights, compute_node_factors = {}, WeightCalibration.compute_node_factors
+
+    def record_weight(calibration, percent):
+        weights[percent], _ = factors = compute_node_factors(calibration, percent)
+        return factors
+
+    monkeypatch.setattr(WeightCalibration, "compute_node_factors", record_weight)
+    wait_until_finished(system, submit_job(system, outage_limits=entries.OutageLimits(10, 5)))
+    assert weights == pytest.approx({0: 29 / 30, 30: 1.5 * 29 / 30}, rel=0.02)
 
 
 def test_failed_fit_reports_that_its_cohort_changed(system):

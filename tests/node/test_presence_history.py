@@ -2,15 +2,16 @@ import numpy as np
 import pytest
 
 from choiceledger.node.presence import (
-    MAX_WEIGHT,
     PresenceHistory,
     PresenceRecord,
     read_presence,
     write_presence,
 )
 from choiceledger.protocol import PRESENCE_INTERVAL_MS, PresenceTally
+from choiceledger.queries.node_weights import MAX_WEIGHT, WeightCalibration
 
 ROWS, ONLINE = np.arange(2), np.ones(2, bool)
+COMPLETE_FLEET = WeightCalibration()
 
 
 class Leader:
@@ -33,8 +34,8 @@ class Leader:
                 self.history.record_tally(self.term, self.tally, is_online, self.now_ms + delay_ms)
         return self.tally
 
-    def create_weighting(self, rows=ROWS, eligible_count=2):
-        return self.history.create_weighting(rows, eligible_count, bytes(range(16)))
+    def create_weighting(self, rows=ROWS, eligible_count=2, calibration=COMPLETE_FLEET):
+        return self.history.create_weighting(rows, eligible_count, calibration, bytes(range(16)))
 
     def get_counts(self):
         record = self.history.create_record()
@@ -53,8 +54,9 @@ def test_weight_approaches_inverse_presence_as_the_history_grows(sample_count, e
 
 def test_weights_are_capped():
     leader = Leader()
-    leader.start_node(PresenceRecord(1, 1e4, 1e6, 0, {"a": 1e4}))
-    assert leader.create_weighting().weights.max() == MAX_WEIGHT
+    leader.start_node(PresenceRecord(1, 1e4, 1e6, {"a": 1e4}))
+    calibration = WeightCalibration(intercept=9)
+    assert leader.create_weighting(calibration=calibration).weights.max() == MAX_WEIGHT
 
 
 def test_frozen_time_is_absence_although_its_tallies_arrive_afterwards():
@@ -74,22 +76,21 @@ def test_outage_is_left_out_of_the_history():
     assert leader.get_counts() == (2, 0)
 
 
-def test_unreliable_node_has_a_larger_weight_and_replicates():
+def test_unreliable_node_stands_for_absent_ones_in_weights_and_replicates():
     leader = Leader()
-    leader.take_samples(3000, is_heard=False, absent_share=0.03)
-    leader.take_samples(7000, absent_share=0.03)
-    weighting = leader.create_weighting()
-    assert weighting.weights == pytest.approx(0.97 / 0.7, rel=0.02)
+    leader.take_samples(3050, is_heard=False)
+    leader.take_samples(6900)
+    assert leader.history.absence_percent == 30
+    assert leader.create_weighting().weights == pytest.approx(1)
+    weighting = leader.create_weighting(calibration=WeightCalibration(0.97, 0, 1, 1))
+    assert weighting.weights == pytest.approx(0.97 / 0.7)
     assert weighting.replicate_factors == pytest.approx([0.3**0.5, -(0.3**0.5)] * 8, rel=0.03)
-    leader.take_samples(1, absent_share=0.06)
-    assert abs(leader.create_weighting().replicate_factors) == pytest.approx(0.6**0.5, rel=0.03)
 
 
-def test_unusual_absence_of_other_nodes_reaches_a_reliable_nodes_replicates():
-    leader = Leader()
-    leader.take_samples(1000)
-    leader.take_samples(1, absent_share=0.04)
-    assert abs(leader.create_weighting().replicate_factors) == pytest.approx(0.2, rel=0.01)
+def test_history_with_the_fields_of_an_earlier_version_is_read(tmp_path):
+    content = '{"format_version":1,"absent_count":9,"mean_absent_count":2,"tally":[5,4,0.1,0.03]}'
+    (path := tmp_path / "presence.json").write_text(content)
+    assert read_presence(path) == PresenceRecord(1, absent_count=9, tally=PresenceTally(5, 4))
 
 
 def test_history_survives_a_restart_a_new_leader_and_reordered_residents(tmp_path):

@@ -6,7 +6,13 @@ import pytest
 from choiceledger.privacy.clipping import sum_clipped_vectors
 from choiceledger.privacy.units import QUANTIZED_NORM
 from choiceledger.queries.absence import REPLICATE_COUNT, Weighting, estimate_absence_factors
-from choiceledger.queries.blocks import Block, apply_weighting, decode_blocks, factorize_blocks
+from choiceledger.queries.blocks import (
+    Block,
+    apply_weighting,
+    decode_blocks,
+    factorize_blocks,
+    split_replicates,
+)
 from choiceledger.queries.records import StepResult
 
 BLOCKS = (
@@ -34,7 +40,7 @@ def test_weighted_mean_is_that_of_the_eligible_residents_and_counts_are_not_weig
     assert releases["score"].absence_factors.shape == (0, 2)
 
 
-@pytest.mark.parametrize("factor", [0, 0.1, 1])
+@pytest.mark.parametrize("factor", [0, 0.1, 1, 5])
 def test_weights_and_replicates_stay_inside_the_blocks_part_of_the_clip_norm(factor):
     scores = np.array([[0, 0], [1, 1], [30, 0], [1e154, 0], [1e300, 1], [np.nan, 1]])
     words = np.asarray(encode_node(scores, [5] * 6, np.full(REPLICATE_COUNT, factor)))
@@ -66,3 +72,11 @@ def test_replicates_estimate_the_variance_from_absent_nodes():
 def test_noise_alone_rarely_counts_as_variance_between_nodes(size):
     samples = np.random.default_rng(0).normal(size=(400, 2, REPLICATE_COUNT, size))
     assert np.mean([len(estimate_absence_factors(each, np.ones(2))) for each in samples]) < 0.1
+
+
+@pytest.mark.parametrize("count", [1, 100])
+def test_replicates_keep_their_cost_however_many_queries_share_a_block(count):
+    first, later = split_replicates(BLOCKS[0], count)
+    assert first.cost * first.replicate_share == pytest.approx(0.3)
+    assert first.cost + (count - 1) * later.cost == pytest.approx(3)
+    assert not later.replicate_share

@@ -68,7 +68,7 @@ def test_offline_probability_is_imposed_in_episodes_of_90_seconds():
 
 def test_simulated_history_is_a_random_run_of_the_model():
     model = PresenceModel(0, 1, offline_probabilities=[0.2] * 1000)
-    record = model.simulate_history(list(map(str, range(1000))), 0.3, 0.03, 86_400)
+    record = model.simulate_history(list(map(str, range(1000))), 0.3, 86_400)
     fractions = np.array(list(record.offline_counts.values())) / record.present_count
     assert record.absent_count / record.present_count == pytest.approx(3 / 7, rel=0.15)
     assert fractions.mean() == pytest.approx(0.2, abs=0.002)

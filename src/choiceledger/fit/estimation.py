@@ -19,7 +19,8 @@ from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import MIN_DRAW_COUNT
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.formulas import compute_sandwich_covariance
-from choiceledger.queries.blocks import Block, Release
+from choiceledger.queries.absence import REPLICATE_SHARE
+from choiceledger.queries.blocks import Block, Release, add_replicates, split_replicates
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate
 
@@ -106,12 +107,15 @@ def _run_round(
     """Append one measurement. Spare iterations test further moves, and their scores join it."""
     repeat_counts = schedule.divide_iterations(allocation)
     *blocks, score = allocation.create_blocks(scales, basis, schedule.compute_round_share())
-    score = create_score_block(score.size, score.cost / len(repeat_counts), scales.active_fraction)
+    score = create_score_block(score.size, score.cost, scales.active_fraction)
+    replicate_norm = schedule.is_last_round * math.sqrt(score.size / scales.active_fraction)
+    score = score.add_weights(replicate_norm, _REPLICATE_LAYER_COUNT)
+    share = REPLICATE_SHARE / max(score.cost, 2 * REPLICATE_SHARE)
+    [score] = add_replicates([score], session.context, share)
+    first_score, later_score = split_replicates(score, len(repeat_counts))
     draw_count = session.precision.draw_count if allocation.hessian else MIN_DRAW_COUNT
     for index, count in enumerate(repeat_counts):
-        has_replicates = schedule.is_last_round and not index
-        replicate_norm = has_replicates * math.sqrt(score.size / scales.active_fraction)
-        score = score.add_weights(replicate_norm, _REPLICATE_LAYER_COUNT)
+        score = later_score if index else first_score
         measurement = yield from measure_move(
             session, scales, point, basis, [score, *blocks], count, draw_count
         )

@@ -10,7 +10,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 
-import msgspec
 import numpy as np
 
 from choiceledger.fit.basis import WhiteningBasis
@@ -21,8 +20,7 @@ from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import MIN_DRAW_COUNT, FitStatistic, Probes
 from choiceledger.fit.stencils import StencilKind, create_stencils
 from choiceledger.fit.tuning import TUNING
-from choiceledger.queries.absence import REPLICATE_SHARE
-from choiceledger.queries.blocks import Block, Release, add_replicates
+from choiceledger.queries.blocks import Block, Release, split_replicates
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CANDIDATE_COUNT, Move, QueryPlan
 
@@ -179,13 +177,7 @@ class _PlanBuilder:
     def arrange_scores(self, blocks: Sequence[Block], repeat_count: int) -> list[_Iteration]:
         kind, axes = self.session.score_stencil_kind, self.basis.axes
         score = next(block for block in blocks if block.name == "score")
-        # Fresh signs cannot be averaged, so one iteration gets the whole fit's replicates.
-        share = REPLICATE_SHARE / max(score.cost, 2 * REPLICATE_SHARE)
-        [first] = add_replicates([score], self.session.context, share)
-        replicate_cost = first.replicate_share * score.cost
-        score = msgspec.structs.replace(score, cost=(score.cost - replicate_cost) / repeat_count)
-        cost = score.cost + replicate_cost
-        first = msgspec.structs.replace(score, cost=cost, replicate_share=replicate_cost / cost)
+        first, score = split_replicates(score, repeat_count)
         others = [item for item in blocks if item.name != "score" and not _is_hessian(item)]
         repeats = self._arrange_blocks(kind, axes, [score], self.score_steps) * (repeat_count - 1)
         return self._arrange_blocks(kind, axes, [first, *others], self.score_steps) + repeats

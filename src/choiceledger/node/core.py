@@ -164,7 +164,8 @@ class NodeCore:
         query.included = included
         job_payload, rows = query.message.query.job_payload, readiness.rows[included]
         signs = self._random_bytes(REPLICATE_COUNT)
-        weighting = self.presence_history.create_weighting(rows, eligible_count, signs)
+        calibration = query.message.query.calibration
+        weighting = self.presence_history.create_weighting(rows, eligible_count, calibration, signs)
         query.task = ScoringTask(query.entry, job_payload, readiness.store, rows, weighting)
         return query.task
 
@@ -242,7 +243,10 @@ class NodeCore:
         if readiness is None or self._leader_version != QUERY_VERSION:
             return NodeHeartbeat(b"", 0, QUERY_VERSION)
         job_hashes = tuple(_get_newest_query(each).job_hash for each in self._queries.values())
-        return NodeHeartbeat(readiness.view_id, readiness.session_index, QUERY_VERSION, job_hashes)
+        percent = self.presence_history.absence_percent
+        return NodeHeartbeat(
+            readiness.view_id, readiness.session_index, QUERY_VERSION, job_hashes, percent
+        )
 
     def _send_heartbeat_if_changed(self) -> None:
         if (heartbeat := self._create_heartbeat()) != self._heartbeat:

@@ -18,13 +18,13 @@ from numpy.typing import NDArray
 
 from choiceledger.protocol import PRESENCE_INTERVAL_MS, PresenceTally
 from choiceledger.queries.absence import REPLICATE_COUNT, Weighting
+from choiceledger.queries.node_weights import MAX_ABSENCE_PERCENT, MAX_WEIGHT, WeightCalibration
 from choiceledger.transport.files import write_file_atomically
 
 logger = logging.getLogger(__name__)
 
 PRESENCE_FILE_NAME = "presence.json"
-MAX_WEIGHT = 5.0
-# Every history starts with 10 minutes of average presence, which shrinks its weight toward 1.
+# Every history starts with 10 minutes of presence, which shrinks its weight toward 1.
 _PRIOR_SAMPLE_COUNT = 600_000 / PRESENCE_INTERVAL_MS
 # A sample counts half after a week.
 _DECAY_PER_SAMPLE = 0.5 ** (PRESENCE_INTERVAL_MS / (7 * 86_400_000))
@@ -39,7 +39,6 @@ class PresenceRecord(msgspec.Struct):
 
     Attributes:
         present_count, absent_count: the samples at which the node was present, and was not.
-        mean_absent_count: absent_count of an average node, over the same samples.
         offline_counts: by resident identifier, the part of present_count spent offline, if any.
         term, tally: the last that the node has counted; tally is None until it is first ready.
     """
@@ -47,7 +46,6 @@ class PresenceRecord(msgspec.Struct):
     format_version: Literal[1]
     present_count: _Count = 0.0
     absent_count: _Count = 0.0
-    mean_absent_count: _Count = 0.0
     offline_counts: dict[str, _Count] = {}
     term: int = 0
     tally: PresenceTally | None = None
@@ -59,6 +57,12 @@ class PresenceHistory:
         self._resident_ids = list(self._record.offline_counts)
         self._offline_counts = np.array(list(self._record.offline_counts.values()))
         self._heard_ms = -math.inf
+
+    @property
+    def absence_percent(self) -> int:
+        record = self._record
+        sample_count = _PRIOR_SAMPLE_COUNT + record.present_count + record.absent_count
+        return min(round(100 * record.absent_count / sample_count), MAX_ABSENCE_PERCENT)
 
     def set_residents(self, resident_ids: Sequence[str]) -> None:
         """Order the history as the store's rows, and forget all other residents."""
@@ -88,7 +92,6 @@ class PresenceHistory:
         record.term, record.tally, self._heard_ms = term, tally, now_ms
         if (sample_count := tally.sample_count - previous.sample_count) <= 0:
             return
-        record.mean_absent_count += max(tally.absent_share_sum - previous.absent_share_sum, 0)
         record.absent_count += sample_count
         if is_on_time and is_online is not None:
             record.absent_count -= 1
@@ -97,34 +100,26 @@ class PresenceHistory:
         decay = _DECAY_PER_SAMPLE**sample_count
         record.present_count *= decay
         record.absent_count *= decay
-        record.mean_absent_count *= decay
         self._offline_counts *= decay
 
     def create_weighting(
-        self, rows: NDArray[np.int64], eligible_count: int, random_bytes: bytes
+        self,
+        rows: NDArray[np.int64],
+        eligible_count: int,
+        calibration: WeightCalibration,
+        random_bytes: bytes,
     ) -> Weighting:
         """Return a weighting, by store row, in which rows stand for eligible_count residents.
 
         random_bytes holds REPLICATE_COUNT fresh, secret bytes.
         """
-        record = self._record
-        present_count = _PRIOR_SAMPLE_COUNT + record.present_count
-        sample_count = present_count + record.absent_count
+        present_count = _PRIOR_SAMPLE_COUNT + self._record.present_count
         weights = 1 / np.maximum(1 - self._offline_counts / present_count, 1 / MAX_WEIGHT)
         if len(rows):
             weights *= eligible_count / weights[rows].sum()
-        # Relative to an average node, so that the weights of all answering nodes add up to the
-        # number of their eligible residents, which is public.
-        weights *= (sample_count - record.mean_absent_count) / present_count
-        # Absence beyond the usual is in no node's history. It may fall on all nodes alike, or on
-        # the unreliable ones, which then have to stand for more of their kind.
-        probability = record.absent_count / sample_count
-        usual_share = record.mean_absent_count / sample_count
-        excess_share = max(record.tally.absent_share - usual_share, 0) if record.tally else 0.0
-        relative_probability = probability / usual_share if usual_share else 1.0
-        probability = min(probability + excess_share * max(relative_probability, 1), 1)
+        node_weight, replicate_factor = calibration.compute_node_factors(self.absence_percent)
         signs = 1.0 - 2 * (np.frombuffer(random_bytes, np.uint8, REPLICATE_COUNT) & 1)
-        return Weighting(np.minimum(weights, MAX_WEIGHT), math.sqrt(probability) * signs)
+        return Weighting(np.minimum(node_weight * weights, MAX_WEIGHT), replicate_factor * signs)
 
 
 def read_presence(path: Path) -> PresenceRecord | None:

@@ -2,8 +2,8 @@
 
 *Weights* remove the bias from residents and nodes that are absent more often than others.
 *Replicates* measure the variance from absent whole nodes: in each, a node adds its sum once more,
-times a secret random sign and the square root of its probability of being absent. The expected
-square of a replicate is then the Horvitz-Thompson estimate of that variance.
+times a secret random sign and a factor from `node_weights`. The expected square of a replicate is
+then that variance.
 """
 
 import math
@@ -33,7 +33,7 @@ class Weighting:
 
     Attributes:
         weights: shape (row_count,), each resident's inverse presence.
-        replicate_factors: shape (REPLICATE_COUNT,), with equal magnitudes of at most 1.
+        replicate_factors: shape (REPLICATE_COUNT,), with equal magnitudes.
     """
 
     weights: FloatArray

@@ -129,6 +129,22 @@ def add_replicates(
     return tuple(result)
 
 
+def split_replicates(block: Block, count: int) -> tuple[Block, Block]:
+    """Divide block among count queries. Return the first one's block, and that of each other.
+
+    Replicates with fresh signs cannot be averaged, so the first gets their whole cost.
+    """
+    replicate_cost = block.replicate_share * block.cost
+    cost = (block.cost - replicate_cost) / count
+    first_cost = cost + replicate_cost
+    return (
+        msgspec.structs.replace(
+            block, cost=first_cost, replicate_share=replicate_cost / first_cost
+        ),
+        msgspec.structs.replace(block, cost=cost, replicate_share=0.0),
+    )
+
+
 def compute_sum_noise(context: JobContext, rho_units: float) -> float:
     """Return the expected noise in a released sum of vectors with a clip norm of 1."""
     return 2 * math.sqrt(context.noise_inflation / (2 * RHO_UNIT * max(rho_units, 1)))

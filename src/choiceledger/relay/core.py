@@ -54,6 +54,7 @@ class _Node:
     session_index: int = 0
     query_version: int = QUERY_VERSION
     job_hashes: tuple[bytes, ...] = ()
+    absence_percent: int = 0
     timing: LinkTiming = field(default_factory=LinkTiming)
 
 
@@ -123,6 +124,7 @@ class RelayCore:
             case NodeHeartbeat():
                 node.timing.record_heartbeat(node.heard_ms)
                 node.query_version, node.job_hashes = message.query_version, message.job_hashes
+                node.absence_percent = message.absence_percent
                 is_current = (
                     message.view_id == self._view.view_id
                     and message.query_version == self._view.query_version
@@ -326,6 +328,7 @@ class RelayCore:
             {job_id: (*each.probes,) for job_id, each in self._stragglers.items() if each.probes},
             tuple(name for each in aggregations for name in each.list_lagging_nodes(now_ms)),
             self._has_regained_nodes,
+            bytes(node.absence_percent for _, node in nodes if node.session_index),
         )
         self._send_to_leader(status)
 

@@ -118,17 +118,13 @@ def import_nodes(cluster: Cluster, population: Sequence[NodeInput], names: Colle
             [cluster.get_import_counter_path(node.name) for node in nodes],
             process_count=_count_processes(nodes),
         )
-    frozen_count = sum(
-        len(node.residents) * cluster.workload.get_frozen_probability(node.name)
-        for node in population
-    )
-    mean_probability = frozen_count / max(sum(len(node.residents) for node in population), 1)
     for node in nodes:
-        if node.offline_probabilities or cluster.workload.offline_fraction or mean_probability:
-            _prepare_presence(cluster, node, mean_probability)
+        is_ever_frozen = cluster.workload.get_frozen_probability(node.name) > 0
+        if node.offline_probabilities or cluster.workload.offline_fraction or is_ever_frozen:
+            _prepare_presence(cluster, node)
 
 
-def _prepare_presence(cluster: Cluster, node: NodeInput, mean_frozen_probability: float) -> None:
+def _prepare_presence(cluster: Cluster, node: NodeInput) -> None:
     """Write the input of the node's presence model and, if the node has none, a past of it."""
     directory, workload = cluster.get_data_directory(node.name), cluster.workload
     resident_ids = [each.resident_id for each in DiaryStore(directory).load_snapshot().residents]
@@ -137,7 +133,7 @@ def _prepare_presence(cluster: Cluster, node: NodeInput, mean_frozen_probability
     if not (path := directory / PRESENCE_FILE_NAME).exists():
         model = PresenceModel(workload.offline_fraction, offline_probabilities=probabilities)
         frozen_probability = workload.get_frozen_probability(node.name)
-        record = model.simulate_history(resident_ids, frozen_probability, mean_frozen_probability)
+        record = model.simulate_history(resident_ids, frozen_probability)
         write_presence(path, record)
 
 

@@ -49,7 +49,6 @@ class PresenceModel:
         self,
         resident_ids: Sequence[str],
         frozen_probability: float,
-        mean_frozen_probability: float,
         seconds: float = _HISTORY_SECONDS,
     ) -> PresenceRecord:
         """Return what the node would have recorded in one random run of the model for seconds."""
@@ -64,7 +63,6 @@ class PresenceModel:
             1,
             present_count,
             frozen_fraction * sample_count,
-            mean_frozen_probability * sample_count,
             dict(zip(resident_ids, offline_counts.tolist(), strict=True)),
         )
 

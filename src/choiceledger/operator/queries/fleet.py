@@ -91,6 +91,7 @@ class Fleet:
         # By node name: when a node that is not ready was last heard, and when one was last slow.
         self._heard_ms: dict[str, float] = {}
         self._slow_ms: dict[str, float] = {}
+        self._absence_percents: dict[str, int] = {}
 
     @property
     def is_settled(self) -> bool:
@@ -126,6 +127,8 @@ class Fleet:
             self.arrival_ms = now_ms
         relay.silence.record_gap(now_ms - relay.heard_ms)
         relay.heard_ms, relay.status = now_ms, status
+        ready_names = (name for name, _ in status.ready_nodes)
+        self._absence_percents.update(zip(ready_names, status.absence_percents, strict=False))
         for name, silence_ms in status.unready_nodes:
             self._record_heard_time(name, now_ms - silence_ms)
         for names in (status.lagging_nodes, *status.stragglers.values()):
@@ -199,6 +202,11 @@ class Fleet:
                 name not in names for name, _, _ in assignment.nodes
             ]
         return is_ready
+
+    def get_absence_percents(self) -> NDArray[np.float64]:
+        """Return what each node last reported, or NaN if it has not been ready in this term."""
+        nodes = self._ledger.state.registry.nodes
+        return np.array([self._absence_percents.get(node.name, np.nan) for node in nodes], float)
 
     def list_node_presences(self, wall_clock_ms: int) -> list[NodePresence]:
         """Describe the missing, slow and outdated nodes. wall_clock_ms is the present time."""

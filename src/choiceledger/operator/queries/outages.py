@@ -17,6 +17,7 @@ from choiceledger.ledger.consent import extend_column
 from choiceledger.ledger.jobs import Job
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.queries.fleet import Fleet
+from choiceledger.queries.node_weights import WeightCalibration, calibrate_weights
 
 OUTAGE_WAIT_MS = 120_000
 # The age of the resident counts that decide a wait, and the shortest wait that the ledger records.
@@ -106,6 +107,14 @@ class OutageGate:
         limits = job.outage_limits
         percent = 100 if _has_waited(job, time_ms) else job.outage_tolerance_percent
         return eligible_count * min(percent, limits.limit_percent) // 100
+
+    def compute_calibration(self, job: Job) -> WeightCalibration:
+        """Return the weights by which the nodes that a query awaits stand for the others."""
+        is_awaited = self._fleet.find_ready_nodes(job.job_id)
+        if is_awaited.all():
+            return WeightCalibration()
+        counts, percents = self._get_eligible_counts(job), self._fleet.get_absence_percents()
+        return calibrate_weights(counts, percents, is_awaited)
 
     def _must_wait(
         self, job: Job, missing_counts: MissingCounts, eligible_count: int, time_ms: int

@@ -144,7 +144,10 @@ class QueryPipeline:
                 elif not run.is_sealing:
                     arguments = context.send_to_relay, job, query, predecessor_index
                     count = self._outage.count_spare_residents(job, query.eligible_count, time_ms)
-                    run.sums = SumCollection(self._ledger, self._fleet, *arguments, count)
+                    calibration = self._outage.compute_calibration(job)
+                    run.sums = SumCollection(
+                        self._ledger, self._fleet, *arguments, count, calibration
+                    )
                 run.shares = run.shares or ShareCollection(
                     self._ledger, context.send_to_peer, query, context.peers.list_reachable_peers()
                 )

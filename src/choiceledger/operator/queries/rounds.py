@@ -38,6 +38,7 @@ from choiceledger.protocol import (
     QueryProgress,
     count_residents,
 )
+from choiceledger.queries.node_weights import WeightCalibration
 
 _BATCH_RETRY_INTERVAL_MS = 2000
 _SHARE_RETRY_INTERVAL_MS = 250
@@ -69,6 +70,7 @@ class SumCollection:
         query: Query,
         open_predecessor_index: int,
         spare_count: int,
+        calibration: WeightCalibration,
     ) -> None:
         """spare_count is how many eligible residents the seal may leave unreachable."""
         self.view_id = fleet.view.view_id
@@ -96,6 +98,7 @@ class SumCollection:
             job_entry.hash,
             open_predecessor_index,
             self._word_format,
+            calibration,
         )
         self._unanswered: dict[str, QueryBatch] = {}
         for relay_name, assignment in self._assignments.items():
