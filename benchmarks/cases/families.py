@@ -16,6 +16,7 @@ from choiceledger.model.specification import parse_model
 MODES = ("car", "bus", "rail", "walk")
 _COMMON_TRUTH = {"asc_bus": -0.5, "asc_rail": -0.2, "asc_walk": -0.8}
 _LINEAR = "b_cost * cost_{0} + b_time * time_{0}"
+_WILLINGNESS_TO_PAY = "b_cost * (cost_{0} + b_time * time_{0})"
 _NORMAL = '{ distribution = "normal" }'
 _TRANSIT_NEST = '[nests.transit]\nparameter = "theta"\nalternatives = ["bus", "rail"]\n'
 
@@ -56,7 +57,9 @@ class Family:
         second = correlation * first + np.sqrt(1 - correlation**2) * second
         if (b_cost := values.get("b_cost")) is None:
             b_cost = -np.exp(values["b_cost.mu"] + values["b_cost.sigma"] * first)
-        if (b_time := values.get("b_time")) is None:
+        if "b_time.mu" in values:
+            b_time = np.exp(values["b_time.mu"] + values["b_time.sigma"] * second)
+        elif (b_time := values.get("b_time")) is None:
             b_time = values["b_time.mean"] + values["b_time.sd"] * second
         if self.utility.startswith("b_cost * ("):
             b_time = b_time * b_cost
@@ -131,13 +134,19 @@ FAMILIES = {
         {},
         "b_cost * cost_{0} + b_time * boxcox(time_{0}, power)",
     ),
-    "willingness_to_pay": Family(
-        {"b_cost": -0.4, "b_time": 0.15}, {}, "b_cost * (cost_{0} + b_time * time_{0})"
+    "willingness_to_pay": Family({"b_cost": -0.4, "b_time": 0.15}, {}, _WILLINGNESS_TO_PAY),
+    "bounded_willingness_to_pay": Family(
+        {"b_cost": -0.04, "b_time": 1.5},
+        {"b_time": "{ lower = 0, upper = 10 }"},
+        _WILLINGNESS_TO_PAY,
+    ),
+    "lognormal_willingness_to_pay": Family(
+        {"b_cost": -0.04, "b_time.mu": 0.4, "b_time.sigma": 0.6},
+        {"b_time": '{ distribution = "lognormal" }'},
+        _WILLINGNESS_TO_PAY,
     ),
     "mixed_willingness_to_pay": Family(
-        _RANDOM_COST | {"b_time.mean": 0.15, "b_time.sd": 0.08},
-        _TABLES,
-        "b_cost * (cost_{0} + b_time * time_{0})",
+        _RANDOM_COST | {"b_time.mean": 0.15, "b_time.sd": 0.08}, _TABLES, _WILLINGNESS_TO_PAY
     ),
     "correlated": Family(
         _RANDOM_COST | _RANDOM_TIME | {"b_time.correlation.b_cost": -0.5},
