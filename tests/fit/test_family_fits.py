@@ -22,9 +22,12 @@ def test_fit_recovers_the_generating_values(name):
     assert (np.abs(result.parameters - family.truth) < 4 * result.standard_errors).all()
 
 
-def test_weak_cost_coefficient_leaves_willingness_to_pay_its_full_uncertainty():
+@pytest.mark.parametrize("table", ["{}", "{ lower = 0 }", "{ lower = 1, upper = 50 }"])
+def test_weak_cost_coefficient_leaves_willingness_to_pay_its_full_uncertainty(table):
     family = replace(
-        FAMILIES["willingness_to_pay"], generating_values={"b_cost": -0.02, "b_time": 5}
+        FAMILIES["willingness_to_pay"],
+        generating_values={"b_cost": -0.02, "b_time": 5},
+        tables={"b_time": table},
     )
     diaries = family.generate_diaries([5] * 8000)
     result = run_job(FitTask(family.model_text), diaries, 4.0, 0)
@@ -32,6 +35,17 @@ def test_weak_cost_coefficient_leaves_willingness_to_pay_its_full_uncertainty():
     assert result.estimate.converged
     assert (np.abs(result.parameters - expected.estimates) < 2 * result.standard_errors).all()
     np.testing.assert_allclose(result.standard_errors, expected.standard_errors, rtol=0.5)
+
+
+@pytest.mark.parametrize(("table", "bound"), [("{ upper = 0.125 }", 0.125), ("{ upper = 0 }", 0)])
+def test_willingness_to_pay_stops_at_a_bound_that_excludes_the_optimum(table, bound):
+    family = replace(FAMILIES["willingness_to_pay"], tables={"b_time": table})
+    diaries = family.generate_diaries([5] * 8000)
+    result = run_job(FitTask(family.model_text), diaries, 4.0, 0)
+    expected = fit_pooled(family.model, diaries, thread_count=1)
+    assert result.estimate.converged
+    assert result.parameters[-1] == expected.estimates[-1] == bound
+    assert (np.abs(result.parameters - expected.estimates) < 3 * result.standard_errors).all()
 
 
 def test_newton_proposer_refuses_a_nested_model():

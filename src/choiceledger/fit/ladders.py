@@ -1,7 +1,7 @@
 """Finds each parameter's unit from log-likelihoods along a ladder of growing values."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 import scipy
@@ -24,14 +24,15 @@ _NEGLIGIBLE_MU = -24.0
 _BEND_UTILITY = 1.6
 
 
-def create_null_parameters(model: Model) -> FloatArray:
+def create_null_parameters(model: Model, null_names: Collection[str] = ()) -> FloatArray:
     """Return a fit's first incumbent, at which no free linear coefficient affects a utility.
 
-    Nests and nonlinear terms keep their starts, since at zero they are undefined or constant.
+    Nests and nonlinear terms keep their starts, since at zero they are undefined or constant. The
+    coefficients in null_names do not.
     """
 
     def get_value(item: Parameter) -> float:
-        is_nonlinear = item.name.partition(".")[0] in model.nonlinear_names
+        is_nonlinear = item.name.partition(".")[0] in model.nonlinear_names - {*null_names}
         if item.is_dimensionless or (is_nonlinear and not item.is_standard_deviation):
             return item.value
         return _NEGLIGIBLE_MU if item.kind == "mu" else 0.0
@@ -50,8 +51,9 @@ def measure_ladders(
     ladder_length: int,
     share: float,
     other_blocks: Sequence[Block] = (),
+    origin: FloatArray | None = None,
 ) -> Procedure[tuple[FloatArray, FloatArray, dict[str, Release]]]:
-    """Climb a ladder for each of the parameters at indices.
+    """Climb a ladder for each of the parameters at indices, by default from the null parameters.
 
     Returns:
         For each, the typical standard deviation of its attribute across a trip's alternatives, or
@@ -64,7 +66,9 @@ def measure_ladders(
     # A clip norm of 1 divides a resident's vector among the attributes that the resident has.
     block = Block("unit_histograms", ladder_count * (ladder_length - 1), 0.7, share / len(slots))
     plans = [
-        _create_plan(session, indices[row], lengths, (block, *(() if index else other_blocks)))
+        _create_plan(
+            session, indices[row], lengths, (block, *(() if index else other_blocks)), origin
+        )
         for index, row in enumerate(slots)
     ]
     outcomes = yield from session.run_plans(plans)
@@ -76,11 +80,15 @@ def measure_ladders(
 
 
 def _create_plan(
-    session: FitSession, indices: Indices, lengths: FloatArray, blocks: tuple[Block, ...]
+    session: FitSession,
+    indices: Indices,
+    lengths: FloatArray,
+    blocks: tuple[Block, ...],
+    origin: FloatArray | None,
 ) -> QueryPlan:
     parameters = [session.model.parameters[index] for index in indices]
-    origin, is_null = session.incumbent, session.is_first_start
-    if not is_null:
+    is_null = session.is_first_start and origin is None
+    if origin is None:
         origin = session.round_parameters(create_null_parameters(session.model))
     candidates = np.tile(origin, (len(indices), len(lengths), 1))
     for slot, (index, parameter) in enumerate(zip(indices, parameters, strict=True)):

@@ -15,7 +15,7 @@ from choiceledger.fit.estimation import commit_estimate, estimate_optimum
 from choiceledger.fit.ladders import create_null_parameters
 from choiceledger.fit.optimizer import search_optimum
 from choiceledger.fit.plain_annealing import run_plain_annealing
-from choiceledger.fit.products import ProductCoordinates
+from choiceledger.fit.reparameterized import run_reparameterized_fit
 from choiceledger.fit.scaling import measure_scales
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import decode_statistic
@@ -64,7 +64,6 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
     if estimate.converged:
         statistics["log_likelihood_shortfall"] = inference.optimality_gap
     estimate = msgspec.structs.replace(estimate, statistics=statistics)
-    estimate = add_correlation_table(model, session.incumbent, estimate)
     return diagnostics.report_unusable_trips(estimate, releases["unusable"])
 
 
@@ -98,8 +97,7 @@ class FitPlanner:
                 elif result.remaining_rho_units:
                     self._restart_fit(result)
         except StopIteration as stop:
-            estimate: Estimate = stop.value
-            return estimate
+            return add_correlation_table(self._model, self._session.incumbent, stop.value)
         except (ArithmeticError, np.linalg.LinAlgError) as error:
             # The query is already charged, so it is recorded as the job's last step.
             logger.exception("The fit met a numerical error at step %d", self._step_count)
@@ -117,17 +115,11 @@ class FitPlanner:
     def _start_fit(self, task: FitTask, context: JobContext, incumbent: FloatArray) -> None:
         step_count = (task.iteration_count or math.inf) - self._step_count
         has_derivatives = task.proposer == "newton"
-        products = ProductCoordinates(self._model)
-        start = products.convert_to_products(incumbent)
         self._session = FitSession(
-            self._model, context, start, step_count, has_derivatives, self._step_count == 0
+            self._model, context, incumbent, step_count, has_derivatives, self._step_count == 0
         )
         self._known_rho_units = context.rho_units
-        if products.is_product.any():
-            procedure = run_fit(self._session, products.convert_task(task))
-            self._procedure = products.run_procedure(procedure, self._session, incumbent)
-        else:
-            self._procedure = run_fit(self._session, task)
+        self._procedure = run_reparameterized_fit(run_fit, self._session, task)
         self._plan = next(self._procedure)
 
     def _restart_fit(self, result: StepResult) -> None:

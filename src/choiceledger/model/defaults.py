@@ -41,7 +41,17 @@ def find_defaults(
     return defaults | dict.fromkeys(nest_parameter_names, _NEST_DEFAULTS)
 
 
-def list_monomials(alternatives: Sequence[Alternative]) -> list[tuple[list[str], float]]:
+def match_exponent(expression: Expression) -> str | None:
+    """Return the name of the coefficient power in boxcox(x, power) or x**power."""
+    match expression:
+        case Operation("boxcox", (_, Reference(name))):
+            return name
+        case Operation("exp", (Operation("multiply", (Reference(name), Operation("log"))),)):
+            return name
+    return None
+
+
+def _list_monomials(alternatives: Sequence[Alternative]) -> list[tuple[list[str], float]]:
     """Return, for each monomial of the utilities, its coefficients' names and its number."""
     return [
         ([name] if name else [x.name for x, _ in monomial if isinstance(x, Reference)], weight)
@@ -57,7 +67,7 @@ def _find_multipliers(alternatives: Sequence[Alternative]) -> Iterator[tuple[str
     At b = 0 the likelihood does not depend on w, so a search can neither start there nor cross it.
     A common factor without a term of its own, as in s * (a * cost + b * time), starts at 1.
     """
-    monomials = list_monomials(alternatives)
+    monomials = _list_monomials(alternatives)
     products = [sorted(names) for names, _ in monomials if len(names) > 1]
     weights = {names[0]: weight for names, weight in monomials if len(names) == 1}
     counts = Counter(name for names in products for name in names)
@@ -71,10 +81,8 @@ def _find_multipliers(alternatives: Sequence[Alternative]) -> Iterator[tuple[str
 def _find_arguments(expression: Expression) -> Iterator[tuple[str, Defaults]]:
     """Find exponents, and the coefficients of arguments at whose zero a term is undefined."""
     match expression:
-        case Operation("boxcox", (_, Reference(name))):
-            yield name, _BOX_COX_DEFAULTS
-        case Operation("exp", (Operation("multiply", (Reference(name), Operation("log"))),)):
-            yield name, _POWER_DEFAULTS
+        case Operation(operator) if name := match_exponent(expression):
+            yield name, _BOX_COX_DEFAULTS if operator == "boxcox" else _POWER_DEFAULTS
         case Operation("divide", (_, item)) | Operation("log" | "sqrt" | "power", (item, *_)):
             yield from dict.fromkeys(iterate_references(item), _POSITIVE_DEFAULTS).items()
     if isinstance(expression, Operation):

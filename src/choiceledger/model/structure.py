@@ -2,8 +2,8 @@
 
 import math
 import unicodedata
-from collections.abc import Iterable
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Any, Literal
 
@@ -175,6 +175,18 @@ class Model:
         """Return every parameter by name: values for the free ones, and the fixed numbers."""
         fixed = {x.name: x.value for item in self.coefficients for x in item.parameters}
         return fixed | dict(zip(self.parameter_names, values, strict=True))
+
+    def replace_parameters(self, function: Callable[[Parameter], Parameter]) -> "Model":
+        """Apply function to every location and standard deviation."""
+        coefficients = (
+            replace(
+                item,
+                location=function(item.location),
+                standard_deviation=item.standard_deviation and function(item.standard_deviation),
+            )
+            for item in self.coefficients
+        )
+        return replace(self, coefficients=tuple(coefficients))
 
     @cached_property
     def parameters(self) -> tuple[Parameter, ...]:

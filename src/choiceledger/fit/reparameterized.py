@@ -1,0 +1,163 @@
+"""Runs a fit of a nonlinear model in the search parameters of `Reparameterization`.
+
+Queries and results stay in the reported parameters. The fit has a session of its own, which holds
+the search parameters, while the outer session follows the ledger.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+
+from choiceledger.fit.ladders import LONG_LADDER_LENGTH, create_null_parameters, measure_ladders
+from choiceledger.fit.matrices import unpack_triangle
+from choiceledger.fit.session import FitSession, Procedure
+from choiceledger.fit.tuning import TUNING
+from choiceledger.model.families.reparameterization import (
+    Product,
+    Reparameterization,
+    find_products,
+)
+from choiceledger.model.formulas import compute_sandwich_covariance
+from choiceledger.queries.radial_code import FloatArray
+from choiceledger.queries.records import Estimate, FitTask, QueryPlan
+
+Fit = Callable[[FitSession, FitTask], Procedure[Estimate]]
+
+_MAX_MAGNITUDE = 1e29
+# In standard errors, for the derivatives of the delta method.
+_DIFFERENCE_STEP = 1e-3
+
+
+def run_reparameterized_fit(
+    run_fit: Fit, session: FitSession, task: FitTask
+) -> Procedure[Estimate]:
+    """If the estimate would leave a bound, fit again with that coefficient in its reported form."""
+    model = session.model
+    if not (products := find_products(model) if model.nonlinear_names else []):
+        return (yield from run_fit(session, task))
+    log_references = yield from _measure_log_references(session, products)
+    excluded_names: set[str] = set()
+    while True:
+        mapping = Reparameterization(model, products, log_references, excluded_names)
+        inner = FitSession(
+            mapping.model,
+            replace(
+                session.context,
+                rho_units=round(session.remaining_share * session.context.rho_units),
+            ),
+            mapping.convert_to_search(session.incumbent),
+            session.remaining_step_count,
+            is_first_start=session.is_first_start and not excluded_names,
+        )
+        procedure = run_fit(inner, _convert_task(mapping, task))
+        outcome = yield from _run_procedure(mapping, procedure, inner, session)
+        if isinstance(outcome, Estimate):
+            return _convert_estimate(mapping, outcome, inner.incumbent)
+        excluded_names |= outcome
+
+
+def _measure_log_references(
+    session: FitSession, products: list[Product]
+) -> Procedure[dict[str, float]]:
+    """Return the logarithm of a typical x for each b * boxcox(x, power) or b * x**power.
+
+    The term's unit at a power of 1, over that at -1, is (x - 1) / (1 - 1 / x) = x. If the level
+    cancels among the alternatives, or there is none, it is x**2.
+    """
+    model, names = session.model, session.model.parameter_names
+    locations = {item.name: item.location.name for item in model.coefficients}
+    products = [
+        item
+        for item in products
+        if item.exponent and {locations[item.name], locations[item.exponent]} <= set(names)
+    ]
+    if not products:
+        return {}
+    indices = np.array([names.index(locations[item.name]) for item in products])
+    exponent_indices = [names.index(locations[item.exponent or ""]) for item in products]
+    origin, stddevs = create_null_parameters(model, [item.name for item in products]), []
+    for exponent in (1, -1):
+        origin[exponent_indices] = exponent
+        values, _, _ = yield from measure_ladders(
+            session, indices, LONG_LADDER_LENGTH, TUNING.min_round_share / 2, origin=origin
+        )
+        stddevs.append(values)
+    logarithms = np.nan_to_num(np.log(stddevs[0] / stddevs[1])).tolist()
+    pairs = zip(products, logarithms, strict=True)
+    return {item.name: value / (1 if item.has_level else 2) for item, value in pairs}
+
+
+def _convert_task(mapping: Reparameterization, task: FitTask) -> FitTask:
+    parameters = mapping.model.parameters
+    values = np.array([task.start_values.get(item.name, item.value) for item in parameters])
+    starts = {
+        item.name: float(value)
+        for item, value in zip(parameters, mapping.convert_to_search(values), strict=True)
+        if item.has_start or item.name in task.start_values
+    }
+    return msgspec.structs.replace(task, start_values=starts, start_covariance=b"")
+
+
+def _run_procedure(
+    mapping: Reparameterization,
+    procedure: Procedure[Estimate],
+    inner: FitSession,
+    outer: FitSession,
+) -> Procedure[Estimate | set[str]]:
+    """Return the estimate, or the coefficients that an estimation query moves out of bounds."""
+
+    def convert_plan(plan: QueryPlan) -> QueryPlan:
+        candidates = mapping.convert_to_reported(plan.get_candidates().astype(np.float64))
+        candidates[0] = outer.incumbent
+        candidates = np.clip(candidates, -_MAX_MAGNITUDE, _MAX_MAGNITUDE)
+        return msgspec.structs.replace(plan, candidates=candidates.astype("<f4").tobytes())
+
+    plan, model = next(procedure), outer.model
+    while True:
+        reported = convert_plan(plan)
+        for move in () if plan.is_search else plan.moves:
+            values = reported.get_candidates()[move.candidate_index]
+            is_outside = (values < model.lower_bounds) | (values > model.upper_bounds)
+            if is_outside.any():
+                return {
+                    model.parameter_names[i].partition(".")[0] for i in np.flatnonzero(is_outside)
+                }
+        _, result = yield from outer.run_plan(
+            reported, [*map(convert_plan, inner.independent_plans)]
+        )
+        candidates = plan.candidates
+        if result.plan.candidates != reported.candidates:  # Another leader rounded differently.
+            recorded = result.plan.get_candidates().astype(np.float64)
+            candidates = mapping.convert_to_search(recorded).astype("<f4").tobytes()
+        plan = msgspec.structs.replace(result.plan, candidates=candidates)
+        try:
+            plan = procedure.send(replace(result, plan=plan))
+        except StopIteration as stop:
+            estimate: Estimate = stop.value
+            return estimate
+
+
+def _convert_estimate(
+    mapping: Reparameterization, estimate: Estimate, point: FloatArray
+) -> Estimate:
+    """Apply the delta method. A parameter has no error if one that it depends on has none."""
+    if not estimate.covariance:
+        return estimate
+    covariance = unpack_triangle(np.frombuffer(estimate.covariance, "<f8"))
+    errors = np.sqrt(np.diag(covariance))
+    steps = np.diag(_DIFFERENCE_STEP * np.where(errors > 0, errors, 1.0))
+    changes = mapping.convert_to_reported(point + steps) - mapping.convert_to_reported(
+        point - steps
+    )
+    jacobian = changes.T / (2 * np.diag(steps))
+    is_unknown = (jacobian != 0) @ np.isnan(errors)
+    covariance = compute_sandwich_covariance(jacobian, np.nan_to_num(covariance))
+    covariance[is_unknown] = covariance[:, is_unknown] = np.nan
+    return msgspec.structs.replace(
+        estimate,
+        standard_errors=tuple(None if math.isnan(x) else math.sqrt(x) for x in np.diag(covariance)),
+        covariance=covariance[np.tril_indices(len(point))].astype("<f8").tobytes(),
+    )
