@@ -247,3 +247,66 @@ threshold for garbage collection, with `httpx`'s optional imports skipped, gaine
   score the shared trips, and a private count gives a warning.
 - Elasticities were central differences of 0.5%. Rounded values collect at a threshold such as
   `fare > 1`, where the difference is a jump divided by 0.01. Conditions now keep their recorded values.
+
+## Coverage of every analysis at c26afe9
+
+The table gives the coverage of the 95% intervals with 20,000 residents and epsilon 1 for each job,
+the fit included. The survey populations are resampled from Swissmetro, ModeCanada, MTC and, for
+`tabulate`, Optima.
+
+```sh
+python -m benchmarks.accuracy.analyses town --seeds 40
+python -m benchmarks.accuracy.analysis_surveys --seeds 40
+python -m benchmarks.accuracy.analyses extreme_diaries --seeds 40
+```
+
+| Statistic | Median standard error, `town` | `town` | Surveys | 0.1% with 5,000 trips |
+|---|---|---|---|---|
+| Trips of half the cohort, one of four tables | 25,000 of 290,000 | 98% | 94% | 100% |
+| Observed share | 0.011 | 96% | 96% | 99% |
+| Mean, in a range of 100 km | 0.26 km | 99% | 98% | 98% |
+| Predicted share, with three scenarios | 0.005 | 96% | 98% | 93% |
+| Its change | 0.0017 | 100% | 97% | 94% |
+| Change in surplus from a toll of $2, overall and in three segments | $0.06 | 100% | | |
+| Its change in revenue, and in distance | $0.03, 0.05 km | 100% | | |
+| Adjustment of a constant | 0.04 | 98% | | |
+| Elasticity | 0.004 | 95% | 99% | 96% |
+| Observed minus predicted share | 0.008 | 94% | 98% | 97% |
+| Screened term, one of six | 0.014 | 96% | 94% | 96% |
+
+The `town` figures for means, forecasts and adjustments are from 30 seeds. The last two columns do not
+include the allowance for [extreme values](#allowances-for-clipped-residents-at-c26afe9).
+
+With Optima's survey weights, which reach 18 times their mean, trips covered 98%, shares 94% and means
+91%. Such weights are costly: a share's standard error was 0.06, against under 0.01 without them.
+
+With 6,000 residents whose tastes differ in a way that the models omit, at epsilon 4, `compare`
+rejected a true restriction at the 5% level in 5.2% of 400 studies, and `screen` in 5.5%
+(`python -m benchmarks.accuracy.comparison_calibration`).
+
+## Allowances for clipped residents at c26afe9
+
+Each resident's contribution is clipped, at a bound that the job chooses from noised data. So the
+noise of one result can differ twofold or more between runs. A few very long or heavily weighted
+diaries do not raise the bound, so every job but `screen` also sums their weighted trips above it:
+
+| Result | Effect of that sum |
+|---|---|
+| `trips`, and the differences in `compare` | The error always allows for it, up to 200 mean diaries for each resident. With 20,000 residents at epsilon 1, that adds about a quarter to the upper limit of `trips`. The value includes it once it is three times its noise. The `standard_error` of `trips` is that of a symmetric interval of the same width |
+| Shares, means, forecasts, weighted `residents` | Intervals widen once it is twice its noise |
+
+At three times its noise, the job also warns. The clipped trips are assumed to fall into segments as
+the others do. If two models differ mainly for fewer than about 500 / epsilon residents, `compare`
+may understate their difference.
+
+Fewer than about 100 / epsilon residents cannot be told from noise, yet they can matter: a few long
+journeys raise a mean distance, and a scenario may concern only one village. Clipping leaves such
+residents out of the value. The intervals of means and of `change` are therefore widened by the most
+that the hidden residents could add, if their diaries are about as long as the others.
+
+That allowance is roughly what 40 / epsilon residents at the end of the range would add. For a mean,
+the range is the column's in the data dictionary, so the interval may reach much further up than down.
+A narrower range, as in `mean distance_km(0, 100)`, gives a narrower interval for the trips within
+it. Surplus, revenue and distance have no such range, and are assumed to be at most 32 times their
+mean magnitude. If too few residents have any, they are `too noisy`. The `standard_error` of a
+widened interval is that of a symmetric interval of the same width.

@@ -62,3 +62,17 @@ load average was 20 to 43 for 2,000 jobs and 78 to 153 for 200. Two operators we
 | Median read of an ended job; the job list; a resident's record, ms | 4; 7; 17 | 4; 15; 79 |
 
 A wiped operator copies 2.5 GiB, so between sites 2 minutes needs about 180 Mbit/s.
+
+## The rules as built
+
+When a job ends, its steps, estimate, charges, refusals and absence counts move to SQLite tables in `jobs.cache`, and a summary of
+about 1.3 KB stays in memory. Charges are stored in compressed blocks of 2,048 residents, so a resident's history reads
+one block per job. Memory also grows by the identifier of each resident's request, which makes a repeat harmless.
+
+After 200 entries, and at most every 30 s, a forked child writes the state to `snapshot.cache`. A starting operator
+uses it if its log holds the snapshot's last entry and `jobs.cache` holds the snapshot's jobs. An operator that is
+3,000 entries behind a peer's snapshot copies the log as usual, and then copies that snapshot and the jobs that it
+lacks instead of replaying. If that fails, it replays. An [audit](../docs/auditors.md) always replays.
+
+Both files are verified whenever they are read. A damaged snapshot is ignored. If `jobs.cache` is damaged or missing, the
+operator deletes it and restarts itself, while clients use the other operators.

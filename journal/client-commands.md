@@ -42,3 +42,18 @@ seconds.
 
 Only skipping the collection at exit was kept, since the threshold's gain is within the noise. What
 remains is mostly the import of httpx, cryptography, NumPy, SciPy and Matplotlib.
+
+## Coverage of the worked study
+
+On 20 fresh populations, each in its own cluster, the study chose the generating specification every
+time (`python -m benchmarks.accuracy.phone_study --seeds 20 --first-seed 101`). That was measured with release
+0.2.0, whose study had no calibration or appraisal and slightly different budgets:
+
+| 95% intervals of | Count | Covered the true value |
+|---|---|---|
+| Tables | 940 | 94.0% |
+| Forecasts | 560 | 94.3% |
+| Observed minus predicted shares | 640 | 93.8% |
+| Screened terms | 80 | 96.2% |
+| Parameters derived by `job restrict` | 240 | 97.9% |
+| Parameters of the final fit | 240 | 97.9% |

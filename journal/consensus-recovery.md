@@ -85,3 +85,30 @@ read its sockets yet, so the gap is no evidence against its peers. The same rule
 In simulated time, over 500 leader crashes each, the first commit of the next leader came after a
 median of 760 ms with 3 operators (99th percentile 1,140 ms, worst 2,020 ms) and 670 ms with 5
 (1,020 ms, worst 1,050 ms).
+
+## Settings and measurements at c26afe9
+
+| Setting | Value |
+|---|---|
+| Heartbeat | 100 ms |
+| Election timeout | 600 to 1,200 ms, with pre-vote |
+| After the links to the leader close, as when it is killed | The first follower campaigns after 40 ms, each further one 150 ms later |
+| An operator with over 256 committed entries left to apply | Campaigns 2,400 ms later than it otherwise would |
+| A leader without a quorum steps down after | 1,200 ms |
+| A stall of the process itself counts as at most | 100 ms |
+| Entries per message | 256 KiB, or one larger entry |
+| Entries in flight per follower | 4 MiB |
+| Entries cached in memory | 16 MiB |
+
+The leader sends an entry before its own write, and announces a commit at once. An operator writes
+once per flush, and only for new entries, terms, votes, incarnations and committed memberships.
+
+`python benchmarks/cluster/consensus_replication.py` runs five replicas in one thread on ext4, with encoded
+frames and no network, so each figure is the sum of all five replicas' work. Ranges span three runs
+on a shared AMD EPYC virtual machine.
+
+| Operation | Time |
+|---|---|
+| Commit of a 13 KB entry (five writes in sequence), median | 2.5 ms |
+| Read at a follower, median | 0.07 to 0.11 ms |
+| Recovery of an empty disk from a 100 MB log | 0.7 to 0.9 s |

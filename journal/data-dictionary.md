@@ -69,3 +69,17 @@ The final version sorts row-major buffers and finds repeated trips by hashing; t
 Parquet batches four times as large cut the reading of 7.5 million trips on 8 threads from 13 s to 8 s, and cost about
 85 MiB. Widening float32 by formatting took 122 ns a full-precision value, and rounding takes 44 ns. A node of
 `town` that also fetches the dictionary from an operator imports in 0.90 s against 0.80 s (15 runs each).
+
+## What a draft infers
+
+| Drafted | From |
+|---|---|
+| Modes and labels | Those in at least half as many files as their frequency implies. A rare label passes; one file's own name for a common label does not |
+| Indicators | Columns that hold only 0 and 1 in most files |
+| `integer` | Columns of whole numbers in a range of at most 20 |
+| `median_range` | A tenth to ten times the typical file's median, widened to its 5th and 95th percentiles and to the usual differences between files. A signed column, or one with a single value per file, gets none |
+| `minimum`, `maximum` | Zero, and 1.5 times the extremes of the files whose median agrees, rounded outward |
+| `unavailable_values` | A code of 999 or more on trips that never choose the column's mode |
+| `missing_values` | Other likely codes, in `dictionary draft` only. `local up` and `pooled` stop and suggest a mapping |
+
+A draft cannot tell miles from kilometres, or notice an error that most files share.

@@ -90,3 +90,25 @@ These decisions are those of commits 571ee8e and 19542a0.
 
 Skipping many trips could bias results. So an import still fails if the incomplete trips are all of a file, or more than
 ten trips and more than 10% of it. Both limits were chosen without measuring.
+
+## Times and memory at c26afe9
+
+Measured with `python benchmarks/compute/import_diaries.py` on a shared 32-core virtual machine at a load average of 25
+to 150, three to five runs each, with start-up, a data dictionary, enrolment and fsync. Wide files have 23 columns
+of values and shuffled rows; long files have four rows per trip and store 10; the OpenPATH table has 225 zones and
+stores 13. An import uses one core, and `synth` four processes (the peak is the largest one's).
+
+| Command | Median s | Worst s | Peak MiB |
+|---|---|---|---|
+| synth town | 1.4 | 1.9 | 190 |
+| synth phone | 3.2 | 3.3 | 287 |
+| synth city | 4.1 | 4.7 | 278 |
+| import 30,000 trips, long CSV | 1.0 | 1.2 | 198 |
+| import 30,000 trips, wide CSV | 0.9 | 1.2 | 182 |
+| import 30,000 trips, wide Parquet | 0.8 | 0.9 | 171 |
+| import 1,000,000 trips, long CSV | 7.7 | 9.1 | 472 |
+| import 1,000,000 trips, wide CSV | 4.2 | 4.8 | 385 |
+| import 1,000,000 trips, wide Parquet | 3.1 | 3.4 | 437 |
+| import 1,000,000 trips, the same Parquet file again | 4.8 | 5.6 | 501 |
+| import 1,000,000 trips, OpenPATH CSV with skims | 9.7 | 9.9 | 381 |
+| import 10,000,000 trips, OpenPATH CSV with skims | 98.3 | 101.3 | 456 |

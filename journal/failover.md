@@ -90,3 +90,17 @@ The first two rows are the first change alone. These were not measured on separa
 | Leader killed | 760 | 260 |
 | Leader cut off | 1,360 | 860 |
 | Relay frozen | 4,720 | 1,220 |
+
+## Responses to each failure during a query
+
+| Event | Response |
+|---|---|
+| A node is slow | Its relay waits while heartbeats arrive, up to the job's timeout (default 300 s). After one timeout, or two declined queries, the node is reported, and the job does not wait for it until it answers a query in time |
+| A node is silent for 3 s, or disconnects | Its relay stops waiting, and the node is not queried until it is heard again |
+| A relay is lost | Its nodes move to other relays: at once if the connection closes, otherwise after 5 s. During a job, a node whose link has been steady moves within 1.5 s |
+| More than 2% of the queried nodes do not answer (for a search query, 10% more) | `QueryAbandoned`: nothing is released or charged. Unless residents were lacking too, the margin widens to 8%, then 32%, until a query succeeds |
+| Two queries in a row have too few nodes or residents | `JobPaused` with the reason. The leader retries when nodes return, or after a backoff of up to 30 s, until the job [expires](../docs/architecture.md#the-job-queue) |
+| The leader changes | The new leader finishes a sealed query and sends the open ones again; nodes repeat their answers or finish computing them. It abandons a query if that is older than 15 s or the job's timeout, if it predates the leader's own restart, or if too few of its nodes are ready. Followers keep each job's planner current, so it replays nothing |
+| The check words differ, or mask keys are lost | `QueryVoided`: the charge stands and there is no step. Two in a row pause the job |
+| A planner raises, or returns a record that does not decode | The job fails, and the operator continues |
+| Fewer than 500 residents have consent and allowance left | The job fails |

@@ -35,3 +35,37 @@ nearly all of the delay. It removed a fifth, on an overloaded machine, so the pr
 was not kept. A worker process would remove the rest, at the price of another process per operator
 to supervise. It was not built: the delay needs a researcher's credential, which can be revoked, and
 is far below the 10 s deadline.
+
+## Revocations under floods
+
+The table shows the latency of revocations at one of 3 operators while 256 connections flood it. The
+figures are the range over three runs on loopback, on a 32-core AMD EPYC machine with a load average
+of 37 to 196.
+
+```sh
+python -m benchmarks.cluster.request_floods CLUSTER/client.toml JOB_ID
+```
+
+| Flood | Median | 99th percentile |
+|---|---|---|
+| None | 8 to 9 ms | 10 to 16 ms |
+| Reads of a job, of which about 3,500 a second were served | 9 to 10 ms | 22 to 37 ms |
+| Plans of the largest permitted model | 8 to 10 ms | 330 to 371 ms |
+
+The table shows revocations, each on a new connection, while 4,000 connections flood one port of each of 3
+operators. Ranges span three 10 s runs on loopback, on 6 shared cores of an AMD EPYC machine.
+They were measured with release 0.1.0, which had the peer port's limits on both ports and whose clients did not reconnect.
+
+```sh
+python -m tests.cluster.handshake_flood
+```
+
+| Flood | Median | Slowest | Failed |
+|---|---|---|---|
+| None | 25 to 26 ms | 36 ms | 0 of 402 |
+| Handshakes on the HTTPS port, from one address | 63 to 132 ms | 0.31 s | 0 of 221 |
+| Handshakes on the peer port, from one address | 62 to 76 ms | 0.35 s | 0 of 241 |
+| Silent connections on the HTTPS port, from one address | 30 to 33 ms | 0.12 s | 0 of 350 |
+| Handshakes on the HTTPS port, from 100 addresses | 172 to 247 ms | 0.59 s | 0 of 102 |
+| The same from 4,000 addresses | 1.1 to 1.6 s | 2.1 s | 23 of 25 |
+| The same from the resident's own address | 1.3 to 1.4 s | 1.5 s | 0 of 22 |

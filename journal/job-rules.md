@@ -56,3 +56,40 @@ allowances are reserved by running jobs still waits for those.
 Expiry first used the ledger's time, which takes the later of two middle clocks. In the simulation, a clock that jumped
 by days expired a job that had just paused. Expiry loses what a job has spent, so it now takes the earlier reading, and
 the leader must also have seen the pause for 10 minutes on its monotonic clock.
+
+## The rules as built
+
+Charges are integers, in units of 1e-10 of zCDP. When it starts, and again at each query, a job reserves its
+remaining budget from every consenting resident who can fund it. A reservation takes only allowance that is
+neither spent nor reserved, so concurrent jobs cannot overspend and a later job cannot starve an earlier one.
+
+| Rule | Effect |
+|---|---|
+| A resident's first charge needs the whole remaining budget | Anyone else is refused before a query includes them, at no charge. The refusal records what the job needed |
+| Later charges need only the cost of the query and of the job's open ones | A resident who lowers the allowance is refused at the query that would exceed it |
+| An open query keeps its reservation after a revocation or refusal | Another job cannot spend it after a new grant |
+| A refusal is final for that job | A refused resident is not charged for the job's cheap last queries |
+| A job has a minimum charge, by default rho 5e-5 (epsilon 0.043) | A smaller budget is rejected. A resident's first seal costs at least this, and the surplus pays for that resident's next queries |
+| 500 residents must be able to fund the job | Otherwise the submission is rejected |
+
+A job may ask only the `estimation` or the `holdout` sample. Resident *i* is held out if bit *i* of a SHAKE-256
+stream, seeded by the genesis entry's nonce, is 1. The halves never change, and each pays only for its own jobs.
+
+A query that ends without a seal, abandoned or cancelled, is free although a researcher can time it. Each
+researcher therefore has a token bucket of 20 such queries, refilled by one every 30 s and by one at each seal. While it is empty, a job
+opens a query only if its previous one was sealed. Jobs that open at the same moment share a token, and so do
+queries that end in one entry.
+
+A submitted job starts at once, unless its researcher has [4 started jobs](../docs/operators.md#limit-and-cancel-jobs),
+no slot is free, or other jobs' reservations would cost it more than 1% of its residents. It then queues:
+it reserves nothing, and reads as `paused` with a reason that starts with `queued:`. Whenever a job ends or pauses,
+each queued job that has room starts. A job submitted with `--no-queue` does not wait for
+reservations, and refuses the residents that they hold.
+
+The consortium has 16 slots. Once 12 are taken, only a researcher who has no started job gets another, so a backlog of
+other researchers' jobs does not delay a newcomer. A free slot goes to the researcher with the fewest started jobs, and
+among equals to the oldest job.
+
+A paused job that has spent nothing returns to the queue if that makes room for a new job. One that has spent keeps
+its reservations until it resumes, is cancelled or expires. The leader fails a job that has been paused or queued for
+24 hours by a majority's clocks, but not before it has led for 10 minutes of that pause.

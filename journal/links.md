@@ -95,3 +95,18 @@ On the same machines the sequence was repeated twice. No attempt that started af
 The flood benchmark (three runs on 6 cores, not alternated with the earlier version) gave similar medians (up to 0.13 s from one
 address) and no failure in the first five rows above. With 4,000 addresses 23 of 25 revocations still fail. From the resident's own
 address 0 of 22 failed, after 1.3 to 1.4 s; that depends on winning a slot in the queue, and is not a guarantee.
+
+## The limits on connections
+
+A TLS handshake precedes the limits above and costs an operator 0.6 ms with X25519 or P-256, and about 4 ms with P-384.
+Each port of an operator or relay
+therefore queues new connections by source (an IPv4 address or an IPv6 /64) and serves the sources in turn.
+
+| Per port | Limit | Beyond it |
+|---|---|---|
+| Handshakes started | 200 a second, or about 100 while the process is busy; on the HTTPS port, as many as its CPU time allows | Connections wait |
+| Wait for a handshake | 1.5 s, or 10 s on the HTTPS port | The connection is closed |
+| Waiting connections | 1,024, or 4,096 on the HTTPS port | The source with the most loses one |
+| Unfinished handshakes of one source | 32, for 10 s each; on the HTTPS port, 1,024 if their clients have sent the first message | That source waits |
+| Unfinished handshakes in all | 128, or 2,048 on the HTTPS port | The oldest is aborted |
+| Open HTTPS connections | 8,192, or half the limit on file descriptors | The oldest of the sources with the most are closed |

@@ -54,3 +54,14 @@ time.
   prompt restart failed. A process now counts as stopped only after its last thread has exited.
 - The test harness first polled jobs through the command line, which starts an interpreter per reading.
   It now polls through the Python client.
+
+## Emulated community links
+
+| Share of nodes | Round trip + jitter, ms | Loss | Bandwidth |
+|---|---|---|---|
+| 35% | 15 + 5 | None | Unlimited |
+| 55% | 40 + 20 | 0.1% | Unlimited |
+| 8% | 60 + 100 | 0.5% | 2 Mbit/s |
+| 2% | 150 + 250 | 1% | 2 Mbit/s |
+
+A loss delays the stream by a round trip and 200 ms. Congestion control is not modelled.

@@ -143,3 +143,17 @@ A lookup takes 5 µs instead of a dictionary's. Identifiers and rosters are stil
 - A pickled command gained the defaults that its encoding omits, which changed its log entry. Commands travel as MessagePack.
 - Connections from one slow client expired in the queue while the server was idle at its limit of 32 unfinished handshakes
   per source. The HTTPS port now allows 128.
+
+## The rules as built
+
+A worker's result carries the hash of its input, so a late or repeated one is harmless. A plan is keyed by the hash of the
+entry that opened the preceding step. A share is keyed by the hash of the query and of the sessions that it covers, and
+the consensus process releases only the share under the applied seal's hash: shares for two sets of nodes would unmask their
+difference. A worker that gives no result for 10 s is killed, and its timeout doubles. An HTTP process is killed after 60 s
+of silence. A process is restarted at most once a second.
+
+Each HTTP process holds a *read replica*: a copy of the state machine that it builds from the snapshot and the log,
+never beyond what the consensus process has applied, of which it learns within 20 ms.
+A read waits for a ReadIndex round that begins after its arrival,
+and for the replica to reach that round's index. Under load, the reads of 20 ms share one round. A job's status is
+encoded once per step and process.

@@ -49,3 +49,14 @@ No job's spending changed between 8 s into an outage and its end.
 | 6.7%, for good | 0, 0, 0 | Ended after 125 s, with a warning | -0.076 | 0.2886 | 0.2971 |
 
 The last row is six standard errors off. Below the limit, the warning is a small consortium's only protection.
+
+## The rules as built
+
+It rejects a seal, of a search query too, whose unreachable share exceeds the job's limit at the query's opening. The
+leader abandons such a query and opens no other until enough nodes are ready. While nodes are still returning, it waits
+up to 1.5 s for the next ones. It also applies the [two-minute wait](../docs/researchers.md#outages), which starts at a time on
+the ledger, so a failover does not repeat it.
+
+The leader lists the nodes that have not been ready for two minutes in `AbsentNodesListed`. A job does not expect those
+that have been listed for a week when it starts, or that its researcher removes with `OutageLimitsSet`. Their residents are
+not eligible for that job. See [journal/outages.md](outages.md).

@@ -52,3 +52,19 @@ rho from the measured variance. Faults planted in a copy of the source:
 | Each mask key given to one more operator | Both minority tests |
 | One diary value in an import statement | The sentinel test |
 | A text column's labels in a node's log | The sentinel test |
+
+## The test of the minimum count
+
+- A count passes if it exceeds 499.5 by sqrt(2 ln(1000 *m* / rho)) standard deviations of its noise
+  (about 5 to 7). Rho is the counting query's charge (at most 1), and *m* bounds the tests in that
+  query. By the discrete Gaussian's tail bound, a group below 500 passes with probability at most
+  rho / 1000.
+- Charges add up, so however a researcher divides an allowance into retries, the chance that any
+  passes is at most the allowance's rho / 1000: 0.03% at epsilon 4.
+- The test also runs if one column appears in the availability of all alternatives but one, and of
+  at least two.
+- It is made once, on the first cohort. Residents who later go offline or withdraw are not
+  recounted. A stopped job does not report its count.
+- A withheld share can be estimated, with noise, from the other shares of its segment. The noised
+  sums behind counts, segment totals and overall shares are on the ledger, where operators and
+  auditors see them.

@@ -37,7 +37,7 @@ operators, vouching and revoked credentials (`tests/cluster/`); lost unsynced wr
 (simulation). SIGKILL does not drop the page cache, so a local run cannot show a missing `fsync`.
 
 A second model that wrote none of the product then went through the README and the six guides. The
-resulting list is in [promises.md](../docs/promises.md#safety-statements-in-the-guides), and a test
+resulting list is in [tests/README.md](../tests/README.md#safety-statements-in-the-guides), and a test
 requires each test that it names to exist. Nine statements had no test: a node's lack of a port, the
 locations of the authority's and the residents' private keys, `audit verify` with another consortium's
 configuration, erasure on a running node (with a revocation while the node is down), a revoked name's later
@@ -89,7 +89,7 @@ An earlier trial had reached only 169 reads a second, because the loop started o
 
 ## Results
 
-The current figures are in [promises.md](../docs/promises.md). The first passing
+The current figures are in [the summary](#summary-of-the-histories-up-to-74249d2). The first passing
 `city` run was at commit abfdd7b (130 steps, 60,236 reads, 4,883 revocations, the slowest 3.4 s). Its export gave the same trajectory and the same `audit verify` report with NumPy's
 AVX2 and AVX-512 paths disabled.
 
@@ -453,7 +453,7 @@ records a second in pages, and `city` fits take 100 iterations, so that most of 
 
 **Neither had a violation.** Each is one 395 s `city` history on 20 fresh machines, with the same workload and fault plan.
 The second was made because 42933ee, the last change to the source, corrected `fit/separation.py` after the first.
-Its figures are in [promises.md](../docs/promises.md#results).
+Its figures are in [the summary](#summary-of-the-histories-up-to-74249d2).
 
 Of the 11 node hosts, two had round trips of 80 ms plus up to 40 ms and 0.5% loss, and one 150 ms plus up to 250 ms and 1%.
 Before and after the faults, those hosts had two connections to the relays for each of their 69 nodes, and the others one.
@@ -544,3 +544,38 @@ the result was known, was 4 reported standard errors for every parameter. The 12
 a fit's outage limits to 30%, so 66 of the 200 steps ran with unreachable nodes. One fit cannot tell bias from noise.
 
 Not covered: `city`, slow links, power loss of relays and nodes, many rejected moves, and a fit under the default outage limits.
+
+## Summary of the histories up to 74249d2
+
+The latest history, 85 s of `town` on 19 machines at commit 74249d2, **has no violation** in 352 steps, 15,164 reads of jobs
+and 1,228 answered revocations (slowest 1.3 s). Its faults were a leader's kill, two-way and one-way partitions, old and
+empty disks, power losses and a regional outage. The next step came 3.45 s after the kill, which misses the 3 s target.
+The longer history below predates the derivative-free search and the outage limits.
+
+One 395 s `city` history was recorded at commit 42933ee, with `record --iterations 100 --tabulations`.
+**It has no violation.** Its faults were kills, pauses, six partitions, old and wiped disks, a restart on
+prepared caches, and four power losses, which drop unsynced writes and close no connection.
+[journal/promise-check.md](promise-check.md) has their schedule, and the earlier histories.
+
+The 20 AMD EPYC virtual machines were 5 operators and 3 relays with 2 cores each, 11 hosts of the 250 nodes
+with 8 cores each, and the recorder. Three hosts were 80 to 400 ms from the relays, with up to 1% loss.
+Traffic passed through tunnels that use the machines' cores, and their speeds vary.
+
+| Measure | Result |
+|---|---|
+| Steps | 1,709 in 15 fits and 76 tabulations, with up to 16 queries in flight |
+| Successful reads of jobs; of residents' records | 64,929; 20,728 |
+| Answered revocations | 5,250: median 0.30 s, slowest 3.5 s |
+| Revocations without an answer, sent while no operator was serving | 332 |
+
+| After | A client reads the next step after |
+|---|---|
+| The leader is killed | 1.3 to 1.4 s in 5 kills |
+| The leader is paused, is cut off or loses power | 0.9 to 2.6 s in 6 faults |
+| Every worker and HTTP process is killed | 2.3 s |
+| All operators lose power, and restart 5 s later | 9.5 s |
+| Every process loses power, and restarts 9 s later | 18.8 s |
+
+A new leader resumes the open queries, so the target of 3 s after its predecessor's loss holds while a step
+takes less than about 2.5 s and their nodes stay connected. Nodes leave a relay that has no leader
+only after 20 s, so a partition that leaves most nodes' relay with the minority pauses jobs for that long.

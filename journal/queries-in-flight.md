@@ -79,3 +79,20 @@ Three round trips remain, 45 ms: the seal, its commit notice with the shares, an
 - Followers could acknowledge to each other, and learn of the commit half a round trip sooner. That saves 0.13 s a fit,
   which did not justify a second commit rule in the consensus core.
 - No query may leave before its opening commits, or a revocation could precede it in the log.
+
+## The rules as built
+
+A planner may list queries that do not depend on each other's results, such as a long fit's repeated measurements.
+Up to 16 are then open at once, each with the eligibility of its own opening index. Nodes compute them oldest first.
+
+| Rule | Effect |
+|---|---|
+| Only a job's oldest query can be sealed | Steps commit in order, and a job has at most one charge without a step. The next seal shares a commit with that step |
+| If the oldest is abandoned or void, or the job ends, the later ones end too | They cost nothing, and are planned again |
+| So they do if a step leaves another incumbent than the next query's candidate 0 | The trajectory stays one chain |
+| Queries overlap only if the job's last one was sealed | A new or failing job has one at a time |
+| All jobs together have at most 32 queries behind their oldest ones | Operators' memory is bounded |
+
+The leader chooses the depth from the last query's latency, aiming at 4 s or a quarter of the job's timeout. A node that is
+always busy therefore does not become a straggler by its queue. The administrator can
+[lower the limit](../docs/operators.md#limit-and-cancel-jobs).

@@ -93,3 +93,22 @@ In the 90 s after the last operator was killed, 1,114 revocation attempts had fa
 run each; both include the restart of a wiped operator). That second run never ended, for a reason in the recorder: its loop lagged by
 8 to 17 s, so its own 13 s timeout dropped every new connection before it could be reused. Its timeout now leaves out its own lag,
 while the checker's 10 s still includes it.
+
+## Rate limits as built
+
+Each operator limits these classes separately, and answers HTTP 429 beyond them. A request from a
+key that is not enrolled, or beyond 10 a second of one kind from one key (after a burst of 100), is
+*surplus*.
+
+| Class | Requests a second |
+|---|---|
+| Revocations | 2,000 |
+| Surplus revocations | 10 |
+| Grants, with job cancellations | 200 |
+| Reads | 2,500 per HTTP process |
+| Surplus reads from enrolled keys | 1,000 per HTTP process |
+| Records of more than 16 jobs, one at a time | 500 per HTTP process |
+| Other surplus requests, including such records | 50 per HTTP process |
+
+Anyone can create a key, so a ledger takes about 100,000 revocations from keys that are not enrolled.
+After that they get `unknown_resident`; enrolled residents are unaffected.

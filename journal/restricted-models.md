@@ -45,3 +45,9 @@ The likelihood is even in a standard deviation, so near 0 it is quadratic in the
 statistic on the standard deviation is four times that on the variance, and would reject a true
 `sd = 0` in 16% of samples at the 5% level (the probability that a standard normal exceeds 0.98).
 The test is therefore on the variance, with the chi-squared mixture for a boundary.
+
+## Result
+
+On five public surveys, 42 of the 44 derived models that passed that check were within one standard
+error of a non-private refit, against 31 of the other 80
+(`python -m benchmarks.accuracy.restricted_models`).

@@ -119,3 +119,26 @@ Sixty `town` seeds settled it: with the present estimator, no remainder shows. I
 The intervals treat absent residents as a random sample, so they do not allow for whole absent nodes that differ from
 the rest. No query releases the variance between nodes, and full waiting loses frozen nodes too. In `town`, privacy
 noise hides the effect. It would weigh more in `metro`, whose noise is small; that was not measured.
+
+## The rules as built
+
+Relays report how many nodes have answered, and how many eligible residents are on responsive nodes that have not.
+Once the answers suffice for a seal, the leader may ask for the sums without the rest.
+
+| Query | Feeds | Waits for | Noise is sized for |
+|---|---|---|---|
+| Search | Only the choice of later queries | All but 10% of the eligible residents on ready nodes, then a tenth longer (at least 30 ms) | 88% of the nodes |
+| Estimation, and every analysis | The reported results | Every responsive node that has an eligible resident | 98% of the nodes |
+
+No query is sealed with fewer nodes than its noise was sized for, so a consortium of fewer than 9 nodes spares none.
+The seal lists the late nodes. Their residents are not charged, and the researcher sees their number as the step's
+`late_count`. The state machine rejects a seal with more late residents than the query's recorded quorum allows.
+The administrator [sets the quorum](../docs/operators.md#limit-and-cancel-jobs).
+
+A node sends a heartbeat every 500 ms, and its relay times round trips while the node is idle. A node is unresponsive once a
+heartbeat is overdue by twice the link's worst recent lateness plus one retransmission: about 0.75 s after the last one on a
+short, steady link.
+
+A node whose round trips all take 60 ms or more opens a second connection to its relay, a *mirror*, and both carry every
+frame. A lost segment then rarely delays a query, and that node's traffic doubles
+([journal/slow-links.md](slow-links.md)).

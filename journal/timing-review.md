@@ -158,3 +158,20 @@ independent. Those three pairs then ran alone for 13 minutes, fixed beforehand, 
 
 Intel and ARM processors, whose costs for subnormal numbers differ; concurrent jobs; a relay's view; and more than
 two shards.
+
+## Summary at c26afe9
+
+Padding is a measured defence, not part of the (epsilon, delta) proof:
+
+```sh
+python -m benchmarks.timing.leak > times.csv
+python -m benchmarks.timing.advantage times.csv
+```
+
+Eight fits and analyses, written to reveal one resident, try to tell a diary of 2,000 trips from one
+with other values, and from diaries of 10 and of 20,000 trips. The advantage is the accuracy of a guess
+from one step's duration, minus 50%. On a loaded AMD EPYC virtual machine, with and without
+shards, seven of the jobs had 5,700 to 8,600 queries for each pair. The upper 95% bound was below 3
+points for 20 pairs, and 5.4 for one. On the idle machine, that pair's was 0.9 with 16,000 queries.
+The eighth job had only 200 queries, in an earlier run, and bounds of up to 15. Other processors
+are not measured. [journal/timing-review.md](timing-review.md) has every figure.

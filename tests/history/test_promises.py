@@ -1,4 +1,4 @@
-"""The short form of `python -m tests.history run`, and the references of docs/promises.md."""
+"""The short form of `python -m tests.history run`, and the references of tests/README.md."""
 
 import re
 from pathlib import Path
@@ -35,6 +35,6 @@ def test_promises_hold_under_faults(tmp_path):
 def test_documented_tests_and_checks_exist():
     root = Path(__file__).parents[2]
     source = "".join(path.read_text() for path in root.glob("tests/**/*.py"))
-    page = (root / "docs" / "promises.md").read_text()
+    page = (root / "tests" / "README.md").read_text()
     assert set(re.findall(r"`(test_\w+)`", page)) <= set(re.findall(r"def (test_\w+)", source))
     assert all(f'"{code}"' in source for code in re.findall(r"`((?:P\d|progress)\.\w+)`", page))
