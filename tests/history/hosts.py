@@ -77,10 +77,10 @@ def create_consortium(
     for index, host in enumerate(hosts):
         groups.setdefault(host, []).extend(names[order[host_indices == index]].tolist())
     region = np.random.default_rng(options["seed"]).permutation(order[-len(order) // 3 :])
+    indices = []
     for percent in (4, 7):
-        indices = []
         for index in region:
-            if 100 * shares[[*indices, index]].sum() <= percent:
+            if index not in indices and 100 * shares[[*indices, index]].sum() <= percent:
                 indices.append(index)
         groups[f"outage-{percent}"] = names[indices].tolist()
         click.echo(f"outage-{percent} has {shares[indices].sum():.1%} of the residents")
