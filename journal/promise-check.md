@@ -579,3 +579,45 @@ Traffic passed through tunnels that use the machines' cores, and their speeds va
 A new leader resumes the open queries, so the target of 3 s after its predecessor's loss holds while a step
 takes less than about 2.5 s and their nodes stay connected. Nodes leave a relay that has no leader
 only after 20 s, so a partition that leaves most nodes' relay with the minority pauses jobs for that long.
+
+## Checking the estimates
+
+A model that wrote none of the product extended the checker to what the documents have promised since release 0.2.0.
+
+| Promise | Check | Planted violation that it reports |
+|---|---|---|
+| A converged fit describes all eligible residents | `P2.estimate`, `P2.intervals` | An estimate 4.1 standard errors off; 5 of 10 intervals that miss; the real outage below |
+| Above 5% of unreachable residents, a job first waits two minutes, also across a failover | `P2.outage_wait` | A seal without a tenth of the nodes and without a pause |
+| Such a result carries a warning | `P4.outage_warning` | The same seal |
+| The reported coverage is the steps' average, weighted by budget | `P4.coverage` | A share that is 0.0001 off |
+| No running node is left out without a late mark | `P4.ready_node` | A seal without one node while every poll shows all as ready |
+| Every iteration scores 64 candidates | `P2.candidates` | A plan with 63 |
+| The Metropolis test decides each move, and the step list reports it | `P2.decision`, `P2.replay` | An accepted loss of 100 temperatures; a rejected move that the rule accepts; an inverted flag |
+
+**The criterion** was committed before the first history below. The reference is the uncapped `pooled` fit of the residents
+who were eligible for at least half of the fit's budget, present or not. A z-score is the difference over the reported standard error.
+None may exceed 4. For no parameter may a binomial test reject 95% coverage, at 0.1% with Bonferroni's correction.
+`pooled` is product code, but it shares neither the search, the nodes nor the handling of absence.
+
+Not checked: the stricter wait of a small consortium, `job continue`, nodes absent for a week, and the values of analyses.
+
+### Runs on one machine
+
+The machine was shared, with a load of 50 to 110 on 32 cores. These ran on c26afe9 or its reorganized successors.
+
+| History | Result |
+|---|---|
+| `small`, 4 faults, 41 s | **One `P4.ready_node` report, an error of the new check.** A node really was frozen. A search query was sealed without it 0.5 s later, but status polls showed it as ready for another 2.3 s, and the check allowed 2 s. It now allows 5 s: the links' silence timeout of 3 s, and the former margin |
+| `town`, 331 s: a kill, a pause, an old and an empty disk, outages of a third, 3.5% and 6.8% | No violation in 1,080 steps. The 3 converged fits had a largest z-score of 1.3 |
+| `town`, a planted fault: a third of the residents frozen throughout, and outage limits of 45% | Reported, as intended. `asc_transit.mean` was 19 to 24 standard errors low in all 4 fits, and its standard deviation 8 to 10 |
+| `small`, 2 faults | No violation |
+
+### Second readings
+
+| Change since 564bd18 | As strict? |
+|---|---|
+| `test_node_slower_than_the_timeout_*`, `test_missing_node_shows_in_plan_*` and `test_released_noise_covers_the_charge` pass outage limits of 30% to 40% | Yes. Their faults, timeouts and assertions are the same. The old product had no limit, so the option keeps the old requirement that steps commit without those nodes. `test_outages.py` covers the defaults |
+| The recorder's fits have limits of 30% | Yes for progress, for the same reason, but no fit with the default limits was ever recorded. `record` now keeps the defaults, and only `run` raises them |
+| The recorder has no connection limit or second address | Stricter |
+| `test_numerical_error_is_logged_and_reported` | **No.** It corrupted every step with a move and accepted a stop at any later step. It again corrupts one step, now the first or the last, and requires the stop at that step. Of a fit's 23 steps, 17 stop it at once and 6 at the next step, which ends their batch |
+| `test_noise.py` lost its assertion that values come from random positions of a batch | Yes for what remains. The shuffle went with the sequential sampler. Values of a batch are exchangeable, and the tests of a fresh batch of 128 and of exact probabilities remain or are new |
