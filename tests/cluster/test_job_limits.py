@@ -85,7 +85,7 @@ def test_quota_queues_then_rejects_and_the_queued_job_expires(cluster, other_cli
     [
         (["cancel", "absent"], "unknown job 'absent'"),
         (["limits", "--started-jobs", 0], "started_jobs_per_researcher"),
-        (["limits", "--pause-hours", "nan"], "not a number"),
+        (["limits", "--pause-hours", "nan"], "not a finite number"),
         (["limits", "--minimum-epsilon", 0.01], "below the default of 0.04257"),
     ],
 )

@@ -7,9 +7,11 @@ from typing import TYPE_CHECKING
 import click
 
 from choiceledger.cli.options import (
+    FILE,
+    client_options,
     config_option,
     json_option,
-    operator_option,
+    open_connection,
     print_result,
     show_progress,
 )
@@ -17,7 +19,7 @@ from choiceledger.cli.options import (
 if TYPE_CHECKING:
     from choiceledger.ledger.audit import AuditReport
 
-_file_argument = click.argument("file", type=click.Path(path_type=Path, dir_okay=False))
+_file_argument = click.argument("file", type=FILE)
 _genesis_option = click.option(
     "--genesis-hash",
     metavar="HEX",
@@ -32,20 +34,15 @@ def audit_command() -> None:
 
 @audit_command.command("export")
 @_file_argument
-@config_option
-@operator_option
-@json_option
+@client_options
 def export_command(
     file: Path, config_path: Path | None, operator_name: str | None, as_json: bool
 ) -> None:
     """Write every committed entry to FILE. Needs an auditor's credentials."""
     from choiceledger.client.audit import export_ledger
-    from choiceledger.client.config import load_config
-    from choiceledger.client.connection import Connection
-    from choiceledger.transport.identity import Role
 
     with (
-        Connection.from_config(load_config(config_path), Role.AUDITOR, operator_name) as connection,
+        open_connection(config_path, "auditor", operator_name) as connection,
         show_progress("Exporting") as report_progress,
     ):
         head = export_ledger(connection, file, report_progress)

@@ -4,14 +4,11 @@ from pathlib import Path
 
 import click
 
-from choiceledger.cli.dictionary import open_connection
-from choiceledger.cli.options import config_option, json_option, operator_option, print_result
+from choiceledger.cli.options import client_options, open_connection, print_result
 
 
 @click.command("columns")
-@config_option
-@operator_option
-@json_option
+@client_options
 def columns_command(config_path: Path | None, operator_name: str | None, as_json: bool) -> None:
     """List the modes and columns that models can use. This spends nothing."""
     from choiceledger.client.dictionary import describe_columns, fetch_columns, format_columns

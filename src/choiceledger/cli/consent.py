@@ -10,9 +10,10 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from choiceledger.cli.options import (
+    FILE,
+    client_options,
     config_option,
     json_option,
-    operator_option,
     print_progress,
     print_result,
 )
@@ -21,7 +22,6 @@ if TYPE_CHECKING:
     from choiceledger.api.residents import Confirmation, ResidentRecord
     from choiceledger.client.resident import ResidentClient
 
-_FILE = click.Path(dir_okay=False, path_type=Path)
 _UNRESTRICTABLE_FIELDS = {
     "institutions": "institutions",
     "columns": "columns",
@@ -31,7 +31,7 @@ _UNRESTRICTABLE_FIELDS = {
 _authority_option = click.option(
     "--authority",
     "authority_path",
-    type=_FILE,
+    type=FILE,
     help="The consortium's authority.pem, for use without --config.",
 )
 
@@ -53,11 +53,9 @@ def _run_as_resident(
         show_envvar=True,
         help="The resident's private link, instead of RESIDENT_ID.",
     )
-    @click.option("--receipt", "receipt_path", type=_FILE, help="Write the signed receipt here.")
+    @click.option("--receipt", "receipt_path", type=FILE, help="Write the signed receipt here.")
     @_authority_option
-    @config_option
-    @operator_option
-    @json_option
+    @client_options
     @functools.wraps(send_request)
     def run_command(
         resident_id: str | None,
@@ -210,7 +208,7 @@ def grant_consent(
 
 
 @consent_command.command("verify")
-@click.argument("receipt_path", metavar="RECEIPT", type=_FILE)
+@click.argument("receipt_path", metavar="RECEIPT", type=FILE)
 @_authority_option
 @config_option
 @json_option

@@ -6,12 +6,11 @@ from typing import TYPE_CHECKING
 import click
 
 from choiceledger.cli.consortium_jobs import JOB_COMMANDS
-from choiceledger.cli.operator_admin import connect_administrator, format_operator
+from choiceledger.cli.operator_admin import format_operator, pass_administrator
 from choiceledger.cli.options import (
-    config_option,
+    combine_options,
     directory_argument,
     json_option,
-    operator_option,
     print_progress,
     print_result,
     public_addresses_option,
@@ -19,6 +18,7 @@ from choiceledger.cli.options import (
 from choiceledger.privacy.accounting import DEFAULT_DELTA
 
 if TYPE_CHECKING:
+    from choiceledger.client.administration import Administrator
     from choiceledger.consortium import Consortium
 
 _ROLE_NAMES = ("operator", "relay", "node", "researcher", "auditor", "administrator")
@@ -45,6 +45,11 @@ _link_address_option = click.option(
 )
 
 
+_address_options = combine_options(
+    _operators_option, _relays_option, public_addresses_option, _link_address_option
+)
+
+
 @click.group("consortium", commands=JOB_COMMANDS)
 def consortium_command() -> None:
     """Found a consortium, and manage its credentials and jobs."""
@@ -52,10 +57,7 @@ def consortium_command() -> None:
 
 @consortium_command.command("create")
 @directory_argument
-@_operators_option
-@_relays_option
-@public_addresses_option
-@_link_address_option
+@_address_options
 @click.option(
     "--delta",
     default=DEFAULT_DELTA,
@@ -85,10 +87,7 @@ def create_command(
 
 @consortium_command.command("addresses")
 @directory_argument
-@_operators_option
-@_relays_option
-@public_addresses_option
-@_link_address_option
+@_address_options
 @json_option
 def addresses_command(
     directory: Path,
@@ -177,21 +176,14 @@ def issue_command(
 
 @consortium_command.command("revoke")
 @click.argument("name")
-@config_option
-@operator_option
-@json_option
-def revoke_command(
-    name: str, config_path: Path | None, operator_name: str | None, as_json: bool
-) -> None:
+@pass_administrator
+def revoke_command(administrator: "Administrator", name: str, as_json: bool) -> None:
     """Bar every certificate issued to NAME, for ever. Needs an administrator's credentials."""
-    from msgspec.structs import asdict
-
-    with connect_administrator(config_path, operator_name) as administrator:
-        result = administrator.revoke_credential(name)
+    result = administrator.revoke_credential(name)
     text = f"Revoked the credential of {name} at entry {result.commit_index}."
     if not result.is_known_name:
         text += " The ledger has no node or job under this name."
-    print_result(asdict(result), text, as_json)
+    print_result(result, text, as_json)
 
 
 def _print_consortium(consortium: "Consortium", as_json: bool) -> None:

@@ -1,16 +1,18 @@
 """The subcommands of `choiceledger consortium` with which an administrator governs jobs."""
 
-import math
-from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 
-from choiceledger.cli.operator_admin import connect_administrator
-from choiceledger.cli.options import config_option, json_option, operator_option, print_result
+from choiceledger.cli.operator_admin import pass_administrator
+from choiceledger.cli.options import FiniteRange, print_result
 from choiceledger.privacy.accounting import (
     convert_epsilon_to_rho_units,
     convert_rho_units_to_epsilon,
 )
+
+if TYPE_CHECKING:
+    from choiceledger.client.administration import Administrator
 
 _MS_PER_HOUR = 3_600_000
 
@@ -18,18 +20,11 @@ _MS_PER_HOUR = 3_600_000
 @click.command("cancel")
 @click.argument("job_id", metavar="JOB")
 @click.option("--reason", default="", help="What the researcher is told.")
-@config_option
-@operator_option
-@json_option
-def cancel_command(
-    job_id: str, reason: str, config_path: Path | None, operator_name: str | None, as_json: bool
-) -> None:
+@pass_administrator
+def cancel_command(administrator: "Administrator", job_id: str, reason: str, as_json: bool) -> None:
     """Cancel any researcher's job. Needs an administrator's credentials."""
-    from msgspec.structs import asdict
-
-    with connect_administrator(config_path, operator_name) as administrator:
-        result = administrator.cancel_job(job_id, reason)
-    print_result(asdict(result), f"Job {job_id} of {result.researcher}: {result.state}.", as_json)
+    result = administrator.cancel_job(job_id, reason)
+    print_result(result, f"Job {job_id} of {result.researcher}: {result.state}.", as_json)
 
 
 @click.command("limits")
@@ -37,7 +32,7 @@ def cancel_command(
 @click.option("--active-jobs", type=int, help="Per researcher, queued jobs included, 1 to 128.")
 @click.option(
     "--pause-hours",
-    type=click.FloatRange(0.001, 8760),
+    type=FiniteRange(0.001, 8760),
     help="A job that is paused or queued for this long fails.",
 )
 @click.option("--minimum-epsilon", type=float, help="The minimum charge of a job.")
@@ -54,35 +49,29 @@ def cancel_command(
     type=int,
     help="Per job, 1 to 16: how many independent queries may overlap.",
 )
-@config_option
-@operator_option
-@json_option
+@pass_administrator
 def limits_command(
+    administrator: "Administrator",
     started_jobs: int | None,
     active_jobs: int | None,
     pause_hours: float | None,
     minimum_epsilon: float | None,
     search_quorum: int | None,
     queries_in_flight: int | None,
-    config_path: Path | None,
-    operator_name: str | None,
     as_json: bool,
 ) -> None:
     """Show or change the limits on jobs. Needs an administrator's credentials."""
-    if pause_hours is not None and math.isnan(pause_hours):
-        raise click.BadParameter("nan is not a number", param_hint="--pause-hours")
-    with connect_administrator(config_path, operator_name) as administrator:
-        current = administrator.get_limits()
-        values = {
-            "started_jobs_per_researcher": started_jobs,
-            "active_jobs_per_researcher": active_jobs,
-            "pause_timeout_ms": None if pause_hours is None else round(pause_hours * _MS_PER_HOUR),
-            "minimum_charge_rho_units": _convert_minimum_charge(minimum_epsilon, current.delta),
-            "search_quorum_percent": search_quorum,
-            "queries_in_flight": queries_in_flight,
-        }
-        if changes := {name: value for name, value in values.items() if value is not None}:
-            current = administrator.change_limits(**changes)
+    current = administrator.get_limits()
+    values = {
+        "started_jobs_per_researcher": started_jobs,
+        "active_jobs_per_researcher": active_jobs,
+        "pause_timeout_ms": None if pause_hours is None else round(pause_hours * _MS_PER_HOUR),
+        "minimum_charge_rho_units": _convert_minimum_charge(minimum_epsilon, current.delta),
+        "search_quorum_percent": search_quorum,
+        "queries_in_flight": queries_in_flight,
+    }
+    if changes := {name: value for name, value in values.items() if value is not None}:
+        current = administrator.change_limits(**changes)
     limits = current.limits
     document = {
         "started_jobs": limits.started_jobs_per_researcher,

@@ -37,7 +37,7 @@ def demo_command(preset: str, seed: int, iteration_count: int | None, as_json: b
         **msgspec.to_builtins(result.job),
         "truth": result.truth,
         "rms_standardized_error": result.compute_rms_standardized_error(),
-        "audit": msgspec.to_builtins(result.audit),
+        "audit": result.audit,
         "phase_seconds": result.phase_seconds,
     }
     print_result(document, _format_result(result), as_json)

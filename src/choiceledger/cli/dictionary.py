@@ -6,25 +6,18 @@ from typing import TYPE_CHECKING
 
 import click
 
-from choiceledger.cli.options import config_option, json_option, operator_option, print_result
+from choiceledger.cli.options import (
+    FILE,
+    client_options,
+    json_option,
+    open_connection,
+    print_result,
+)
 
 if TYPE_CHECKING:
-    from choiceledger.client.connection import Connection
     from choiceledger.dictionary.records import Dictionary
 
-_FILE = click.Path(dir_okay=False, path_type=Path)
-_file_argument = click.argument("path", metavar="FILE", type=_FILE)
-
-
-def open_connection(
-    config_path: Path | None, role_name: str | None, operator_name: str | None
-) -> "Connection":
-    from choiceledger.client.config import load_config
-    from choiceledger.client.connection import Connection
-    from choiceledger.transport.identity import Role
-
-    role = Role(role_name) if role_name else None
-    return Connection.from_config(load_config(config_path), role, operator_name)
+_file_argument = click.argument("path", metavar="FILE", type=FILE)
 
 
 @click.group("dictionary")
@@ -33,9 +26,9 @@ def dictionary_command() -> None:
 
 
 @dictionary_command.command("draft")
-@click.argument("diary_paths", metavar="DIARY...", type=_FILE, nargs=-1, required=True)
-@click.option("--output", "output_path", type=_FILE, default="dictionary.toml", show_default=True)
-@click.option("--mapping", "mapping_path", type=_FILE, help="Column names, mode labels and layout.")
+@click.argument("diary_paths", metavar="DIARY...", type=FILE, nargs=-1, required=True)
+@click.option("--output", "output_path", type=FILE, default="dictionary.toml", show_default=True)
+@click.option("--mapping", "mapping_path", type=FILE, help="Column names, mode labels and layout.")
 @json_option
 def draft_command(
     diary_paths: tuple[Path, ...], output_path: Path, mapping_path: Path | None, as_json: bool
@@ -70,9 +63,7 @@ def draft_command(
 
 @dictionary_command.command("edit")
 @_file_argument
-@config_option
-@operator_option
-@json_option
+@client_options
 def edit_command(
     path: Path, config_path: Path | None, operator_name: str | None, as_json: bool
 ) -> None:
@@ -88,9 +79,7 @@ def edit_command(
 
 @dictionary_command.command("publish")
 @_file_argument
-@config_option
-@operator_option
-@json_option
+@client_options
 def publish_command(
     path: Path, config_path: Path | None, operator_name: str | None, as_json: bool
 ) -> None:
@@ -105,18 +94,14 @@ def publish_command(
 
 
 @dictionary_command.command("show")
-@config_option
-@operator_option
-@json_option
+@client_options
 def show_command(config_path: Path | None, operator_name: str | None, as_json: bool) -> None:
     """Print the published dictionary as a dictionary file."""
-    import msgspec
-
     from choiceledger.dictionary.files import format_dictionary
 
     version, dictionary = _fetch_published(config_path, operator_name)
     print_result(
-        {"version": version, "dictionary": msgspec.to_builtins(dictionary)},
+        {"version": version, "dictionary": dictionary},
         f"# Version {version}\n{format_dictionary(dictionary)}".rstrip(),
         as_json,
     )

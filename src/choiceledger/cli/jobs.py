@@ -3,33 +3,30 @@
 import atexit
 import functools
 import gc
-from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
 
-from choiceledger.cli.options import config_option, json_option, operator_option, print_result
+from choiceledger.cli.options import (
+    FILE,
+    Command,
+    FiniteRange,
+    client_options,
+    combine_options,
+    print_result,
+)
 
 if TYPE_CHECKING:
     from choiceledger.api.jobs import JobStatus
     from choiceledger.client.client import Client
     from choiceledger.client.reporting.model_tables import TableFormat
 
-_Command = Callable[..., None]
-_Decorator = Callable[[_Command], _Command]
 
-
-def _combine_options(*options: _Decorator) -> _Decorator:
-    return lambda command: functools.reduce(
-        lambda decorated, option: option(decorated), reversed(options), command
-    )
-
-
-def pass_client(command: _Command) -> _Command:
+def pass_client(command: Command) -> Command:
     """Add the connection options, and call command with a Client and the options that are set."""
 
-    @_combine_options(config_option, operator_option, json_option)
+    @client_options
     @functools.wraps(command)
     def run_command(config_path: Path | None, operator_name: str | None, **options: Any) -> None:
         # Collecting the imported modules at exit takes a fifth of a short command's time.
@@ -42,7 +39,7 @@ def pass_client(command: _Command) -> _Command:
     return run_command
 
 
-_budget_options = _combine_options(
+_budget_options = combine_options(
     click.option("--purpose", required=True, help="What residents must have consented to."),
     click.option("--epsilon", type=float, required=True, help="The job's whole privacy budget."),
     click.option("--delta", type=float, help="The delta of that budget.  [default: 1e-7]"),
@@ -52,7 +49,7 @@ _budget_options = _combine_options(
         help="Use and charge only a fixed, random half of the residents.  [default: all]",
     ),
 )
-_outage_options = _combine_options(
+_outage_options = combine_options(
     click.option(
         "--outage-limit",
         "outage_limit_percent",
@@ -68,14 +65,14 @@ _outage_options = _combine_options(
         help="Above this share, wait two minutes first.  [default: 5, or 0 in a small consortium]",
     ),
 )
-job_options = _combine_options(
+job_options = combine_options(
     _budget_options,
     click.option("--name", help="A title, which residents see too."),
     click.option("--job-id", help="Repeating a command with one ID starts only one job."),
     click.option(
         "--query-timeout",
         "query_timeout_seconds",
-        type=click.FloatRange(1, 86_400),
+        type=FiniteRange(1, 86_400),
         metavar="SECONDS",
         help="How long a query waits for a slow node.  [default: 300]",
     ),
@@ -99,7 +96,7 @@ job_options = _combine_options(
     ),
     click.option("--detach", is_flag=True, help="Print the job's ID and do not wait."),
 )
-_search_options = _combine_options(
+_search_options = combine_options(
     click.option(
         "--iterations",
         type=int,
@@ -109,20 +106,13 @@ _search_options = _combine_options(
 )
 _job_argument = click.argument("job_id", metavar="JOB")
 _estimates_argument = click.argument("reference", metavar="JOB[:EQUATION,...]")
-_output_path = click.Path(dir_okay=False, path_type=Path)
 _statistic_choice = click.Choice(["mean", "median"])
-
-
-def print_document(document: object, text: str, as_json: bool) -> None:
-    import msgspec
-
-    print_result(msgspec.to_builtins(document), text, as_json)
 
 
 def print_job(job: "JobStatus", as_json: bool) -> None:
     from choiceledger.client.reporting.tables import format_job
 
-    print_document(job, format_job(job), as_json)
+    print_result(job, format_job(job), as_json)
 
 
 def follow_job(client: "Client", job_id: str, as_json: bool, detach: bool = False) -> None:
@@ -147,7 +137,7 @@ def follow_job(client: "Client", job_id: str, as_json: bool, detach: bool = Fals
 @_budget_options
 @click.option(
     "--usable-percent",
-    type=click.FloatRange(0, 100, min_open=True),
+    type=FiniteRange(0, 100, min_open=True),
     metavar="PERCENT",
     help="Your estimate of the residents with at least one trip that passes MODEL's filter.",
 )
@@ -160,7 +150,7 @@ def plan_command(client: "Client", as_json: bool, **options: Any) -> None:
     from choiceledger.client.reporting.tables import format_plan
 
     plan = client.plan(**options)
-    print_document(plan, format_plan(plan), as_json)
+    print_result(plan, format_plan(plan), as_json)
 
 
 @click.command("fit")
@@ -205,7 +195,7 @@ def wait_for_job(client: "Client", job_id: str, as_json: bool) -> None:
 def cancel_job(client: "Client", job_id: str, as_json: bool) -> None:
     """End the job and release its unspent budget."""
     job = client.cancel(job_id)
-    print_document(job, f"Job {job_id} is {job.state}.", as_json)
+    print_result(job, f"Job {job_id} is {job.state}.", as_json)
 
 
 @job_command.command("continue")
@@ -214,7 +204,7 @@ def cancel_job(client: "Client", job_id: str, as_json: bool) -> None:
 def continue_job(client: "Client", job_id: str, as_json: bool) -> None:
     """Go on without the nodes for which the job is paused."""
     text = f"Job {job_id} no longer expects any node for which it was paused."
-    print_document(client.continue_job(job_id), text, as_json)
+    print_result(client.continue_job(job_id), text, as_json)
 
 
 @job_command.command("limits")
@@ -226,7 +216,7 @@ def set_outage_limits(client: "Client", job_id: str, as_json: bool, **options: i
     if not options:
         raise click.UsageError("expected --outage-limit or --outage-tolerance")
     job = client.set_outage_limits(job_id, **options)
-    print_document(job, f"Changed the outage limits of job {job_id}.", as_json)
+    print_result(job, f"Changed the outage limits of job {job_id}.", as_json)
 
 
 @job_command.command("list")
@@ -236,7 +226,7 @@ def list_jobs(client: "Client", as_json: bool) -> None:
     from choiceledger.client.reporting.tables import format_job_list
 
     jobs = client.list_jobs()
-    print_document({"jobs": jobs}, format_job_list(jobs), as_json)
+    print_result({"jobs": jobs}, format_job_list(jobs), as_json)
 
 
 @job_command.command("ratio")
@@ -260,7 +250,7 @@ def print_ratio(client: "Client", reference: str, as_json: bool, **options: Any)
         f"{ratio.statistic} of {ratio.scale:g} * {ratio.numerator} / {ratio.denominator}: "
         f"{ratio.estimate:.4g} (95% interval {ratio.lower:.4g} to {ratio.upper:.4g})"
     )
-    print_document(ratio, text, as_json)
+    print_result(ratio, text, as_json)
 
 
 @job_command.command("restrict")
@@ -273,7 +263,7 @@ def print_ratio(client: "Client", reference: str, as_json: bool, **options: Any)
     metavar="EQUATION",
     help="A linear equation, such as 'b_wait = 2 * b_time'. Repeatable.",
 )
-@click.option("--output", "path", type=_output_path, help="Write the restricted model file.")
+@click.option("--output", "path", type=FILE, help="Write the restricted model file.")
 @pass_client
 def restrict_fit(
     client: "Client",
@@ -299,7 +289,7 @@ def restrict_fit(
     type=click.Choice(["text", "csv", "latex"], case_sensitive=False),
     help="[default: text, or by the suffix of --output]",
 )
-@click.option("--output", "path", type=_output_path, help="Write the table to this file.")
+@click.option("--output", "path", type=FILE, help="Write the table to this file.")
 @pass_client
 def print_table(
     client: "Client",
@@ -327,7 +317,7 @@ def print_table(
 
 @job_command.command("export")
 @_estimates_argument
-@click.argument("path", metavar="FILE", type=_output_path)
+@click.argument("path", metavar="FILE", type=FILE)
 @click.option(
     "--statistic",
     type=_statistic_choice,
@@ -344,7 +334,7 @@ def export_coefficients(
 
 @job_command.command("report")
 @click.argument("job_ids", nargs=-1, required=True, metavar="JOB...")
-@click.argument("path", metavar="FILE", type=_output_path)
+@click.argument("path", metavar="FILE", type=FILE)
 @click.option(
     "--ratio",
     "ratios",

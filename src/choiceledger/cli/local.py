@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 
 from choiceledger.cli.interrupts import interrupt_on_termination
-from choiceledger.cli.options import json_option, print_progress, print_result, require_finite
+from choiceledger.cli.options import FiniteRange, json_option, print_progress, print_result
 from choiceledger.simulation.link_profiles import LINK_PROFILES
 
 _cluster_argument = click.argument(
@@ -33,24 +33,21 @@ def local_command() -> None:
 )
 @click.option(
     "--offline-fraction",
-    type=click.FloatRange(0, 1),
+    type=FiniteRange(0, 1),
     default=0.0,
-    callback=require_finite,
     help="The share of residents that is offline in any minute, of those without an "
     "offline_probability.",
 )
 @click.option(
     "--revocations-per-hour",
-    type=click.FloatRange(min=0),
+    type=FiniteRange(min=0),
     default=0.0,
-    callback=require_finite,
     help="The rate at which random residents revoke their consent.",
 )
 @click.option(
     "--frozen-fraction",
-    type=click.FloatRange(0, 0.5),
+    type=FiniteRange(0, 0.5),
     default=0.0,
-    callback=require_finite,
     help="The share of nodes that is frozen at any time, each for 60 s on average.",
 )
 @click.option(
@@ -104,8 +101,6 @@ def up_command(
 @json_option
 def status_command(directory: Path, as_json: bool) -> None:
     """List the cluster's processes."""
-    import msgspec
-
     from choiceledger.simulation.cluster import Cluster
     from choiceledger.simulation.cluster_status import list_processes
 
@@ -116,7 +111,7 @@ def status_command(directory: Path, as_json: bool) -> None:
         f"{process.address or ''}{'  leader' if process.is_leader else ''}".rstrip()
         for process in processes
     ]
-    print_result({"processes": msgspec.to_builtins(processes)}, "\n".join(lines), as_json)
+    print_result({"processes": processes}, "\n".join(lines), as_json)
 
 
 @local_command.command("start")

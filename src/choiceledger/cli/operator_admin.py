@@ -1,11 +1,18 @@
 """The administrator's subcommands of `choiceledger operator`."""
 
+import functools
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
 
-from choiceledger.cli.options import config_option, json_option, operator_option, print_result
+from choiceledger.cli.options import (
+    Command,
+    client_options,
+    config_option,
+    json_option,
+    print_result,
+)
 
 if TYPE_CHECKING:
     from choiceledger.api.administration import MembershipDocument
@@ -13,40 +20,39 @@ if TYPE_CHECKING:
     from choiceledger.consensus.entries import Member
 
 
+def pass_administrator(command: Command) -> Command:
+    """Add the connection options, and call command with an Administrator."""
+
+    @client_options
+    @functools.wraps(command)
+    def run_command(config_path: Path | None, operator_name: str | None, **options: object) -> None:
+        with _connect_administrator(config_path, operator_name) as administrator:
+            command(administrator, **options)
+
+    return run_command
+
+
 @click.command("add")
 @click.argument("name")
 @click.argument("peer_address")
 @click.argument("http_address")
-@config_option
-@operator_option
-@json_option
+@pass_administrator
 def add_command(
-    name: str,
-    peer_address: str,
-    http_address: str,
-    config_path: Path | None,
-    operator_name: str | None,
-    as_json: bool,
+    administrator: "Administrator", name: str, peer_address: str, http_address: str, as_json: bool
 ) -> None:
     """Add an operator. Issue its credentials and start it first."""
     from choiceledger.consensus.entries import Member
 
-    with connect_administrator(config_path, operator_name) as administrator:
-        membership = administrator.add_operator(Member(name, peer_address, http_address))
+    membership = administrator.add_operator(Member(name, peer_address, http_address))
     _print_membership(membership, as_json)
 
 
 @click.command("remove")
 @click.argument("name")
-@config_option
-@operator_option
-@json_option
-def remove_command(
-    name: str, config_path: Path | None, operator_name: str | None, as_json: bool
-) -> None:
+@pass_administrator
+def remove_command(administrator: "Administrator", name: str, as_json: bool) -> None:
     """Remove an operator and revoke its credential, for ever."""
-    with connect_administrator(config_path, operator_name) as administrator:
-        membership = administrator.remove_operator(name)
+    membership = administrator.remove_operator(name)
     _print_membership(membership, as_json)
 
 
@@ -55,24 +61,20 @@ def remove_command(
 @click.argument("new_name")
 @click.argument("peer_address")
 @click.argument("http_address")
-@config_option
-@operator_option
-@json_option
+@pass_administrator
 def replace_command(
+    administrator: "Administrator",
     old_name: str,
     new_name: str,
     peer_address: str,
     http_address: str,
-    config_path: Path | None,
-    operator_name: str | None,
     as_json: bool,
 ) -> None:
     """Remove OLD_NAME and add NEW_NAME. With equal names, only the addresses change."""
     from choiceledger.consensus.entries import Member
 
-    with connect_administrator(config_path, operator_name) as administrator:
-        member = Member(new_name, peer_address, http_address)
-        membership = administrator.replace_operator(old_name, member)
+    member = Member(new_name, peer_address, http_address)
+    membership = administrator.replace_operator(old_name, member)
     _print_membership(membership, as_json)
 
 
@@ -85,7 +87,7 @@ def replace_command(
 @json_option
 def vouch_command(names: tuple[str, ...], config_path: Path | None, as_json: bool) -> None:
     """Restart the ledger from the disks of NAMES, a running majority, without the others."""
-    with connect_administrator(config_path, None) as administrator:
+    with _connect_administrator(config_path, None) as administrator:
         membership = administrator.vouch_for_operators(names)
     _print_membership(membership, as_json)
 
@@ -93,7 +95,7 @@ def vouch_command(names: tuple[str, ...], config_path: Path | None, as_json: boo
 ADMINISTRATION_COMMANDS = (add_command, remove_command, replace_command, vouch_command)
 
 
-def connect_administrator(config_path: Path | None, operator_name: str | None) -> "Administrator":
+def _connect_administrator(config_path: Path | None, operator_name: str | None) -> "Administrator":
     from choiceledger.client.administration import Administrator
     from choiceledger.client.config import load_config
 

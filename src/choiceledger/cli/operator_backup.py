@@ -5,12 +5,12 @@ from typing import TYPE_CHECKING
 
 import click
 
-from choiceledger.cli.options import directory_argument, json_option, print_result
+from choiceledger.cli.options import FILE, directory_argument, json_option, print_result
 
 if TYPE_CHECKING:
     from choiceledger.operator.storage.backup import BackupSummary
 
-_file_argument = click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
+_file_argument = click.argument("file", type=FILE)
 
 
 @click.command("backup")
@@ -36,13 +36,11 @@ def restore_command(directory: Path, file: Path, as_json: bool) -> None:
 
 
 def _print_summary(summary: "BackupSummary", as_json: bool) -> None:
-    import msgspec
-
     text = (
         f"Wrote and verified {summary.path}: {summary.commit_index:,} committed entries, "
         f"{summary.size_bytes / 2**20:,.1f} MiB."
     )
-    print_result(msgspec.to_builtins(summary), text, as_json)
+    print_result(summary, text, as_json)
 
 
 BACKUP_COMMANDS = [backup_command, restore_command]

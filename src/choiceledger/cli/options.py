@@ -1,13 +1,38 @@
 """Options and output that several commands share."""
 
 import contextlib
+import functools
 import json
 import math
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import click
+
+if TYPE_CHECKING:
+    from choiceledger.client.connection import Connection
+
+FILE = click.Path(dir_okay=False, path_type=Path)
+
+Command = Callable[..., None]
+_Decorator = Callable[[Command], Command]
+
+
+def combine_options(*options: _Decorator) -> _Decorator:
+    return lambda command: functools.reduce(
+        lambda decorated, option: option(decorated), reversed(options), command
+    )
+
+
+class FiniteRange(click.FloatRange):
+    """A range that also rejects NaN and infinity."""
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        if not math.isfinite(number := super().convert(value, param, ctx)):
+            self.fail(f"{number} is not a finite number", param, ctx)
+        return number
+
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print the result as JSON.")
 config_option = click.option(
@@ -21,6 +46,7 @@ config_option = click.option(
 operator_option = click.option(
     "--operator", "operator_name", metavar="NAME", help="Contact this operator only."
 )
+client_options = combine_options(config_option, operator_option, json_option)
 public_addresses_option = click.option(
     "--public-address",
     "public_addresses",
@@ -32,8 +58,12 @@ directory_argument = click.argument("directory", type=click.Path(path_type=Path)
 
 
 def print_result(document: Any, text: str, as_json: bool) -> None:
-    """Print document as JSON if as_json is set, and text otherwise."""
-    click.echo(json.dumps(document, allow_nan=False) if as_json else text)
+    """Print document, which may contain structs, as JSON if as_json is set, and text otherwise."""
+    import msgspec
+
+    if as_json:
+        text = json.dumps(document, allow_nan=False, default=msgspec.to_builtins)
+    click.echo(text)
 
 
 def print_progress(message: str) -> None:
@@ -51,7 +81,12 @@ def show_progress(description: str) -> Iterator[Callable[[int, int], None]]:
         yield lambda completed, total: progress.update(task, completed=completed, total=total)
 
 
-def require_finite(_context: click.Context, _option: click.Parameter, value: float) -> float:
-    if not math.isfinite(value):
-        raise click.BadParameter(f"{value} is not a finite number")
-    return value
+def open_connection(
+    config_path: Path | None, role_name: str | None, operator_name: str | None
+) -> "Connection":
+    from choiceledger.client.config import load_config
+    from choiceledger.client.connection import Connection
+    from choiceledger.transport.identity import Role
+
+    role = Role(role_name) if role_name else None
+    return Connection.from_config(load_config(config_path), role, operator_name)

@@ -8,13 +8,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from choiceledger.cli.options import (
-    config_option,
-    json_option,
-    operator_option,
-    print_progress,
-    print_result,
-)
+from choiceledger.cli.options import client_options, print_progress, print_result
 
 if TYPE_CHECKING:
     from choiceledger.client.status import ConsortiumStatus
@@ -61,9 +55,7 @@ class _DegradedError(click.ClickException):
     show_default=True,
     help="How long --link is valid.",
 )
-@config_option
-@operator_option
-@json_option
+@client_options
 def status_command(
     directory: Path | None,
     requires_health: bool,
@@ -80,8 +72,6 @@ def status_command(
 
     DIRECTORY, instead of --config, is any directory with credentials, such as an operator's.
     """
-    import msgspec
-
     from choiceledger.client.reporting.status_text import format_status
     from choiceledger.client.status import fetch_status
 
@@ -117,7 +107,7 @@ def status_command(
             _require_readiness(status)
 
     status = _poll_status(get_status, check_status, timeout_seconds if should_wait else 0)
-    print_result(msgspec.to_builtins(status), format_status(status), as_json)
+    print_result(status, format_status(status), as_json)
     check_status(status)
 
 

@@ -7,7 +7,7 @@ from typing import Literal
 
 import click
 
-from choiceledger.cli.options import json_option, print_result, require_finite
+from choiceledger.cli.options import FiniteRange, json_option, print_result
 
 
 def _parse_node_range(
@@ -44,23 +44,20 @@ def _parse_node_range(
 )
 @click.option(
     "--offline-fraction",
-    type=click.FloatRange(0, 0.5),
+    type=FiniteRange(0, 0.5),
     default=0.0,
-    callback=require_finite,
     help="The mean offline_probability. Residents who like transit are offline more often.",
 )
 @click.option(
     "--neighbourhood-share",
-    type=click.FloatRange(0, 0.5),
+    type=FiniteRange(0, 0.5),
     default=0.0,
-    callback=require_finite,
     help="The share of the transit constant's variance that lies between nodes.",
 )
 @click.option(
     "--unreliable-fraction",
-    type=click.FloatRange(0, 0.5),
+    type=FiniteRange(0, 0.5),
     default=0.0,
-    callback=require_finite,
     help="The share of nodes that are frozen 30% of the time, and whose residents like transit.",
 )
 @click.option(

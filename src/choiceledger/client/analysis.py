@@ -130,7 +130,7 @@ def get_fit_id(fit: FitReference) -> str:
     reference = fit if isinstance(fit, str) else fit.reference
     if ":" in reference:
         raise JobError(
-            f"{reference!r} is a derived model, not a fit; write its model file with "
+            f"{reference!r} is a restricted model, not a fit; write its model file with "
             "`job restrict --output` or write_model, and fit that"
         )
     return reference

@@ -114,7 +114,7 @@ class Client(AnalysisClient):
         return FitResult(self.get_details(job_id))
 
     def get_estimates(self, reference: str) -> "ModelEstimates":
-        """Return a finished fit, or a model derived from one: `base: b_rain = 0, b_a = b_b`."""
+        """Return a finished fit, or a restricted model of one: `base: b_rain = 0, b_a = b_b`."""
         job_id, separator, equations = reference.partition(":")
         result = self.get_result(job_id.strip())
         return result.restrict(*equations.split(",")) if separator else result

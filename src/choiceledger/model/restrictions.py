@@ -1,4 +1,4 @@
-"""Nested models derived from one fit's estimates and covariance, with Wald tests.
+"""Restricted models, from one fit's estimates and covariance, with Wald tests.
 
 Under linear restrictions R x = r, the restricted estimate is the minimum-distance estimate
 x - V R' (R V R')^-1 (R x - r). It reads only released numbers, so it costs no privacy budget. V
