@@ -57,3 +57,20 @@ time (`python -m benchmarks.accuracy.phone_study --seeds 20 --first-seed 101`). 
 | Screened terms | 80 | 96.2% |
 | Parameters derived by `job restrict` | 240 | 97.9% |
 | Parameters of the final fit | 240 | 97.9% |
+
+## `plan` with a filter
+
+`plan` promised the precision of a survey of 38,471 people for a model whose filter kept 17,718. It reads no diary, and a
+noised count would cost budget, so it cannot know the share. Residents without a usable trip add zeros to sums whose noise
+does not depend on their number, so a filter acts as a smaller cohort.
+
+| Option | Why not |
+|---|---|
+| Keep the number and add a warning | Scripts and readers would still take the wrong number |
+| Count the residents | `plan` would no longer be free |
+| **Chosen:** no single number, but the forecasts at 100%, 50% and 10%, or at `--usable-percent` | |
+
+One check on `town` at epsilon 1: with `income > 0`, which kept about 9,300 of 18,993 residents, the forecast at 50% implied
+standard errors 1.67 times those of the whole cohort. They were 1.8 to 2.2 times, and 2.9 and 3.2 for the two parameters
+that the filter makes nearly collinear. The forecast is therefore called a best case. A filter that keeps some trips of
+everyone loses information too, which no public count shows.
