@@ -148,6 +148,7 @@ def run_job(
                 accepted_index,
                 remaining_units,
                 offline_count,
+                len(rows) - len(cohort) - offline_count,
             )
         )
         planner_seconds -= time.perf_counter()

@@ -100,13 +100,22 @@ class Query(msgspec.Struct, frozen=True, omit_defaults=True, tag="analysis/2"):
 
 @dataclass(frozen=True)
 class Answer:
-    """offline_variance is what offline residents add to a mean of values with a variance of 1."""
+    """A weighted block's release is a mean over the cohort and absent_count others."""
 
     releases: dict[str, Release]
     cohort_size: int
     rho_units: int
     remaining_rho_units: int
-    offline_variance: float = 0.0
+    absent_count: int = 0
+
+    @property
+    def eligible_count(self) -> int:
+        return self.cohort_size + self.absent_count
+
+    @property
+    def absence_variance(self) -> float:
+        """What absent residents add to a mean of independent values with a variance of 1."""
+        return 1 / self.cohort_size - 1 / self.eligible_count
 
 
 _Result = TypeVar("_Result")
@@ -187,7 +196,7 @@ class _SequencePlanner:
             result.cohort_size,
             result.plan.rho_units,
             remaining_rho_units,
-            1 / result.cohort_size - 1 / (result.cohort_size + result.offline_count),
+            result.offline_count + result.missing_count,
         )
         try:
             self._query = self._sequence.send(answer)

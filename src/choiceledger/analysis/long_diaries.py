@@ -31,12 +31,16 @@ _DETECTION_THRESHOLD = 3
 
 @dataclass(frozen=True)
 class SizeEstimate:
-    """Means over the cohort of the sizes up to the bound and of the excess, with their noise."""
+    """The means of the sizes up to the bound and of the excess, with their noise.
+
+    absence_error is the standard deviation that absent residents add to clipped.
+    """
 
     clipped: float
     clipped_noise: float
     excess: float
     excess_noise: float
+    absence_error: float = 0.0
 
     @property
     def detected_excess(self) -> float:
@@ -50,10 +54,10 @@ class SizeEstimate:
 
     def compute_total_interval(self, share: float, share_error: float) -> tuple[float, float]:
         """Return the 95% interval of share times the mean size. The true excess is not negative."""
-        intervals = []
+        intervals, clipped_error = [], math.hypot(self.clipped_noise, self.absence_error)
         for excess, noise in (0.0, 0.0), (self.excess, self.excess_noise):
             size = self.clipped + excess
-            error = math.hypot(share_error * size, share * self.clipped_noise, share * noise)
+            error = math.hypot(share_error * size, share * clipped_error, share * noise)
             intervals.append(share * size + bounds.NORMAL_QUANTILE_95 * np.array([-error, error]))
         lower, upper = np.max(intervals, axis=0).clip(0)
         return float(lower), float(upper)
@@ -78,24 +82,31 @@ class SizeMeasurement:
         self._bound = 2 * bound
         self.mean_nonempty_size = self._rough_mean / nonempty_share
         self._max_excess = max(MAX_EXCESS_RATIO * self.mean_nonempty_size, bound)
-        self.arguments = {SIZE_BLOCK_NAME: [self._bound, self._max_excess]}
+        # About their mean, typical sizes leave room for presence weights within the clip bound.
+        self._centre = min(self._rough_mean, bound)
+        self.arguments = {SIZE_BLOCK_NAME: [self._bound, self._max_excess, self._centre]}
 
     def append_blocks(self, blocks: list[Block], size_cost: float = 0.0) -> tuple[Block, ...]:
         """Return blocks with the excess, and with the clipped sizes if size_cost is positive."""
         if size_cost:
-            blocks = [*blocks, Block(_CLIPPED_BLOCK_NAME, 1, self._bound / 2, size_cost)]
+            block = Block(_CLIPPED_BLOCK_NAME, 1, self._bound - self._centre, size_cost)
+            blocks = [*blocks, bounds.add_weights(block, self._bound / 2)]
         cost = sum(block.cost for block in blocks) / (_EXCESS_AMPLITUDE**-2 - 1)
         return (*blocks, Block(PRIORITY_BLOCK_NAME, 1, 1.0, cost))
 
     def read_answer(self, answer: Answer) -> SizeEstimate:
-        clipped, clipped_noise = self._rough_mean, 0.0
+        clipped, clipped_noise, variance = self._rough_mean, 0.0, 0.0
         if release := answer.releases.get(_CLIPPED_BLOCK_NAME):
             [offset], clipped_noise = release.sum_layers()
-            clipped = max(float(offset) + self._bound / 2, clipped_noise)
+            clipped = max(float(offset) + self._centre, clipped_noise)
+            # No values from 0 to the bound have a larger variance (Bhatia and Davis 2000).
+            variance = answer.absence_variance * clipped * max(self._bound - clipped, 0)
+            variance += release.compute_absence_variances()[0]
         [word], noise = answer.releases[PRIORITY_BLOCK_NAME].sum_layers()
         unit = self._max_excess / _EXCESS_RANGE
         noise = math.hypot(noise, bounds.QUANTIZATION_ERROR / _EXCESS_AMPLITUDE)
-        return SizeEstimate(clipped, clipped_noise, unit * (float(word) + 1), unit * noise)
+        excess = unit * (float(word) + 1)
+        return SizeEstimate(clipped, clipped_noise, excess, unit * noise, math.sqrt(variance))
 
 
 def create_pilot_blocks(cost: float) -> list[Block]:
@@ -115,8 +126,8 @@ def compute_size_blocks(sizes: FloatArray, query: Query) -> dict[str, FloatArray
     """Return the values of the blocks about sizes, centred in their ranges. Runs on nodes."""
     if SIZE_BLOCK_NAME not in query.arguments:
         return {SIZE_BLOCK_NAME: sizes, _NONEMPTY_BLOCK_NAME: np.sign(sizes) - 0.5}
-    bound, max_excess = query.arguments[SIZE_BLOCK_NAME]
+    bound, max_excess, centre = query.arguments[SIZE_BLOCK_NAME]
     return {
-        _CLIPPED_BLOCK_NAME: np.minimum(sizes, bound) - bound / 2,
+        _CLIPPED_BLOCK_NAME: np.minimum(sizes, bound) - centre,
         PRIORITY_BLOCK_NAME: _EXCESS_RANGE * np.clip((sizes - bound) / max_excess, 0, 1) - 1,
     }

@@ -74,7 +74,7 @@ class RatioEstimate:
 
 
 class RatioSurvey:
-    """estimates, sizes and cohort_size are final once `run_queries` has returned.
+    """estimates, sizes and the counts are final once `run_queries` has returned.
 
     Attributes:
         arguments: what the queries of centres and sums pass to the task's own block source.
@@ -85,7 +85,7 @@ class RatioSurvey:
         self._planner = BlockPlanner(ratios)
         self._ranges: dict[Ratio, outliers.ResidualRange] = {}
         self.arguments: dict[str, list[float]] = {}
-        self.cohort_size = 0
+        self.cohort_size = self.eligible_count = 0
         self.sizes = SizeEstimate(1.0, 0.0, 0.0, 0.0)
         self.estimates = {ratio.name: _create_empty_estimate(ratio) for ratio in ratios}
 
@@ -122,7 +122,8 @@ class RatioSurvey:
         blocks = self._planner.create_sum_blocks(measurement, bool(ranges))
         arguments = self._list_centres() | measurement.arguments | ranges | self.arguments
         answer = yield Query("sums", 1.0, blocks, arguments)
-        self.cohort_size, self.sizes = answer.cohort_size, measurement.read_answer(answer)
+        self.cohort_size, self.eligible_count = answer.cohort_size, answer.eligible_count
+        self.sizes = measurement.read_answer(answer)
         for ratio in self._ratios:
             cells = self._find_cells(ratio)
             self._record_variances(ratio, answer, cells, self._record_sums(ratio, answer)[cells])
@@ -234,7 +235,7 @@ class RatioSurvey:
         estimate = self.estimates[ratio.name]
         # Together, the clipped diaries may differ from the others as much as one resident does.
         excess = ratio.grows_with_size * self.sizes.compute_excess_interval()[0]
-        factor = 1 / self.cohort_size if ratio.has_sampling_error else answer.offline_variance
+        factor = 1 / self.cohort_size if ratio.has_sampling_error else answer.absence_variance
         factor += (excess / (1 + excess)) ** 2
         squares, _ = _read_mean(answer, Part.SQUARES, ratio)
         variances = get_release(answer, Part.RESIDUALS, ratio).compute_absence_variances()

@@ -68,6 +68,7 @@ def create_total_row(share: ResultRow, sizes: SizeEstimate) -> ResultRow:
     lower, upper = sizes.compute_total_interval(share.value, share.standard_error)
     error = (upper - lower) / (2 * NORMAL_QUANTILE_95)
     sampling_variance = size**2 * (share.standard_error**2 - share.noise**2)
+    sampling_variance += (share.value * sizes.absence_error) ** 2
     noise = math.sqrt(max(error**2 - sampling_variance, 0))
     value = max(size * share.value, lower)
     return ResultRow(share.name, share.keys, value, noise, error, lower, upper)

@@ -117,8 +117,8 @@ class _CountTable:
                     (*keys, name),
                     survey.estimates[ratio.name],
                     (segment, 0),
-                    (0.0, math.inf if ratio.grows_with_size else survey.cohort_size),
-                    survey.cohort_size,
+                    (0.0, math.inf if ratio.grows_with_size else survey.eligible_count),
+                    survey.eligible_count,
                 )
                 for name, ratio in zip(("residents", "trips"), self.ratios, strict=True)
             )

@@ -256,6 +256,7 @@ class StepResult:
         accepted_index: the candidate that the step rule chose; 0 keeps the incumbent.
         remaining_rho_units: the job's budget after this query's charge.
         offline_count: the eligible residents that the answering nodes left out.
+        missing_count: the eligible residents on nodes that did not answer.
     """
 
     plan: QueryPlan
@@ -265,6 +266,7 @@ class StepResult:
     accepted_index: int
     remaining_rho_units: int
     offline_count: int = 0
+    missing_count: int = 0
 
 
 class JobStoppedError(ChoiceLedgerError):

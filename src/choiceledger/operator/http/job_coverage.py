@@ -38,10 +38,13 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
             "convergence, so repeat the fit on a stable cohort before raising epsilon"
         )
     if (share := job.coverage.max_unreachable_share) > tolerance:
+        # A mean's sampling error is 1 / sqrt(n) standard deviations of the residents' values.
+        error_ratio = coverage.unreachable * math.sqrt(most_count)
         warnings.append(
             f"outage: up to {share:.1%} of the eligible residents were on unreachable nodes "
-            f"({coverage.unreachable:.1%} by budget); the result is biased if they differ from "
-            "the others"
+            f"({coverage.unreachable:.1%} by budget). The intervals do not cover a difference "
+            "between them and the others: one standard deviation would bias the result by "
+            f"{error_ratio:.1f} times its sampling error. Repeat the job when the nodes are back"
         )
     if coverage.not_expected > tolerance:
         warnings.append(
