@@ -76,6 +76,7 @@ MODEL = GeneratingModel(
 TASKS = {
     "fit": FitTask(MODEL.format_model_text()),
     "table": TabulationTask((TableDefinition("share", Classification("choice", MODES)),)),
+    "count": TabulationTask((TableDefinition("count"),), 'choice == "transit"'),
 }
 
 
@@ -203,7 +204,9 @@ def generate_diaries(seed):
 
 def compute_reference(task, diaries, options):
     if isinstance(task, TabulationTask):
-        return {"transit": diaries.columns["choice"].mean()}
+        choices = diaries.columns["choice"]
+        total = choices.sum() * options.residents / DIARY_COUNT
+        return {"trips": total} if task.filter else {"transit": choices.mean()}
     rho_units = convert_epsilon_to_rho_units(options.epsilon, DEFAULT_DELTA)
     fraction = count_capped_residents(rho_units, options.residents) / options.residents
     model = parse_model(task.model_text)
@@ -223,7 +226,7 @@ def run_seed(options, seed):
             result = run_job(task, nodes, options.epsilon, seed, offline_fraction=0)
             values, standard_errors = result.parameters, result.standard_errors
             if tables := result.estimate.tables:
-                [row] = [row for row in tables[0].rows if "transit" in row.keys]
+                [row] = [row for row in tables[0].rows if reference.keys() & row.keys]
                 values, standard_errors = [row.value], [row.standard_error]
             record = {"scenario": scenario, "method": method, "names": list(reference)}
             record["errors"] = np.subtract(values, list(reference.values()))

@@ -13,7 +13,7 @@ def run_methods(task, scenario):
     return [np.array([each[key][0] for each in records]) for key in ("errors", "standard_errors")]
 
 
-@pytest.mark.parametrize("task", ["table", "fit"])
+@pytest.mark.parametrize("task", ["table", "count", "fit"])
 def test_weights_remove_the_bias_from_offline_residents(task):
     errors, standard_errors = run_methods(task, "offline-8")
     unweighted, weighted = np.abs(errors / standard_errors)

@@ -64,7 +64,8 @@ def test_outage_of_7_percent_waits_once_across_a_failover_and_then_warns(system)
     system.run_for(OUTAGE_WAIT_MS / 2 - 1000)
     assert "waits for up to 120 s" in job.reason and not job.spent_rho_units
     system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 5000)
-    assert list_warnings(job, "outage: up to 6.7% of the eligible residents")
+    [warning] = list_warnings(job, "outage: up to 6.7% of the eligible residents")
+    assert "would bias the result by 2.2 times its sampling error" in warning
     assert create_status(job, b"").coverage.unreachable == pytest.approx(2 / 30, abs=1e-3)
 
 

@@ -38,20 +38,27 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
             "convergence, so repeat the fit on a stable cohort before raising epsilon"
         )
     if (share := job.coverage.max_unreachable_share) > tolerance:
-        # A mean's sampling error is 1 / sqrt(n) standard deviations of the residents' values.
-        error_ratio = coverage.unreachable * math.sqrt(most_count)
         warnings.append(
             f"outage: up to {share:.1%} of the eligible residents were on unreachable nodes "
-            f"({coverage.unreachable:.1%} by budget). The intervals do not cover a difference "
-            "between them and the others: one standard deviation would bias the result by "
-            f"{error_ratio:.1f} times its sampling error. Repeat the job when the nodes are back"
+            f"({coverage.unreachable:.1%} by budget). "
+            f"{_describe_bias(coverage.unreachable, most_count)}. Repeat the job when they are back"
         )
     if coverage.not_expected > tolerance:
         warnings.append(
             f"the result omits {coverage.not_expected:.1%} of the consenting residents, because "
-            "their nodes had been absent for a week or were removed by `job continue`"
+            "their nodes had been absent for a week or were removed by `job continue`. "
+            + _describe_bias(coverage.not_expected, most_count)
         )
     return warnings
+
+
+def _describe_bias(missing_share: float, resident_count: int) -> str:
+    """The sampling error of a mean is the residents' standard deviation over sqrt(n)."""
+    return (
+        "The intervals do not allow for a difference between them and the others: one standard "
+        f"deviation would bias the result by {missing_share * math.sqrt(resident_count):.1f} "
+        "times its sampling error"
+    )
 
 
 def _is_failed_fit(job: Job) -> bool:
