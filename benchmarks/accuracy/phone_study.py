@@ -124,9 +124,10 @@ def list_intervals(jobs, derived, true_table_values, true_forecasts):
         error = (statistic.value - truth) / statistic.standard_error
         return group, name, error, statistic.lower <= truth <= statistic.upper
 
+    eligible_count = jobs["describe"].cohort_size / jobs["describe"].participation
     rows = [row for table in jobs["describe"].tables for row in table.rows]
     for row, truth in zip(rows, true_table_values, strict=True):
-        scale = jobs["describe"].cohort_size if row.name.startswith(("residents", "trips")) else 1
+        scale = eligible_count if row.name.startswith(("residents", "trips")) else 1
         if row.value is not None:
             yield check_interval("tables", row.name, row, scale * truth)
     for name, truth in true_forecasts.items():

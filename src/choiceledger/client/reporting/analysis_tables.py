@@ -9,9 +9,9 @@ from choiceledger.queries.results import ResultRow, ResultTable
 
 # By the first part of a statistic's name.
 _EXPLANATIONS = {
-    "residents": "the residents of the cohort with a trip in the segment, weighted if the job is",
-    "trips": "the cohort's trips in the segment, weighted if the job is. The upper limit allows "
-    "for a few very long diaries that the noise could hide",
+    "residents": "the eligible residents with a trip in the segment, weighted if the job is",
+    "trips": "the eligible residents' trips in the segment, weighted if the job is. The upper "
+    "limit allows for a few very long diaries that the noise could hide",
     "mean": "the mean over the segment's trips",
     "share": "the fraction of the trips",
     "scenario_share": "the predicted fraction of the trips under the scenario",
