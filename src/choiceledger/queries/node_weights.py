@@ -38,7 +38,7 @@ class WeightCalibration(msgspec.Struct, frozen=True, array_like=True):
     def compute_node_factors(self, absence_percent: int) -> tuple[float, float]:
         """Return a node's weight, and the factor of its weighted sum in a replicate.
 
-        The weight is bounded whatever the fields hold, so that no node can be singled out.
+        The weight is bounded whatever the fields hold, so a leader cannot zero all but one node.
         """
         odds = absence_percent / (100 - absence_percent)
         excess = self.intercept + self.slope * odds
