@@ -21,6 +21,7 @@ from tests.analysis.support import (
     create_fit,
     get_reference_fit,
     run_analysis,
+    run_seeds,
 )
 
 
@@ -95,6 +96,25 @@ def test_comparison_noise_covers_a_few_very_long_diaries():
     error = (second - first).sum() - statistics["log_likelihood_difference"][0]
     assert 4 * statistics["clipped_difference"][1] < error
     assert error < 2 * statistics["log_likelihood_difference"][1]
+
+
+@pytest.mark.parametrize("member_count", [30, 120, 500])
+def test_comparison_noise_covers_a_difference_that_concerns_few_residents(member_count):
+    diaries = create_diaries(np.tile([2, 5, 8, 25], 2500))
+    fares, is_member = diaries.columns["fare"], diaries.columns["row"] < member_count
+    diaries.columns["choice"][is_member] = 0
+    other = FittedModel(
+        MODEL_TEXT.replace("asc +", f"asc - 4 * (row < {member_count}) +"), (1.0, -0.502)
+    )
+    first, second = (
+        compute_log_likelihoods(diaries, item)
+        for item in (1 - fares / 2, 1 - 0.502 * fares - 4 * is_member)
+    )
+    estimates = run_seeds(ComparisonTask((FIT, other)), diaries)
+    values, noise = np.transpose(
+        [item.statistics["log_likelihood_difference"] for item in estimates]
+    )
+    assert np.mean(np.abs(values - (second - first).sum()) < 1.96 * noise) > 0.85
 
 
 def test_p_value_of_a_true_restriction_allows_for_omitted_heterogeneity():

@@ -19,6 +19,14 @@ def test_interval_of_a_mean_covers_any_values_in_its_range(outlier_count, level,
     assert compute_coverage(estimates, "mean.fare", diaries.columns["fare"].mean()) > 0.85
 
 
+@pytest.mark.parametrize("outlier_count", [30, 100, 200])
+def test_interval_of_a_mean_covers_outliers_with_diaries_of_unequal_lengths(outlier_count):
+    diaries = create_diaries(np.tile([1, 1, 2, 6], 1500))
+    diaries.columns["fare"][diaries.columns["row"] < outlier_count] = 2000
+    estimates = run_seeds(TabulationTask((parse_table("mean fare(0, 2000)"),)), diaries, 60)
+    assert compute_coverage(estimates, "mean.fare", diaries.columns["fare"].mean()) > 0.85
+
+
 def test_mean_without_outliers_keeps_its_precision_and_its_lower_limit():
     diaries = create_diaries(np.ones(6000, np.int64))
     estimates = run_seeds(TabulationTask((parse_table("mean fare(0, 2000)"),)), diaries)

@@ -3,6 +3,9 @@
 A resident's trips are correlated beyond what most models describe, so the likelihood ratio is not
 chi-squared. The p-value is that of a Wald test with the larger fit's clustered covariance if the
 models are nested, and of Vuong's test over residents otherwise.
+
+Two models may differ for a group that is too small to raise the clip bound. So the difference is
+also read at a bound that holds any ordinary diary, and its error allows for the gap between them.
 """
 
 import dataclasses
@@ -50,6 +53,11 @@ _UNSHARED_BLOCK = Block("unshared", 1, 1.0, 0.1)
 _MAX_SHARE_NOISE = 0.05
 # The bound of a difference whose norms are all noise.
 _DEFAULT_BOUND = 0.5
+# Per trip of the mean diary, the largest difference of one resident that the error allows for: a
+# factor of 4.5 in the probability of every trip.
+_MAX_TRIP_DIFFERENCE = 1.5
+# In standard deviations of its noise, the gap that is added to the difference.
+_DETECTION_THRESHOLD = 3
 _SIZE_BLOCKS = long_diaries.create_pilot_blocks(cost=0.3)
 _SHARED_COLUMN = "\0is_shared"
 
@@ -82,9 +90,10 @@ class Comparison(Analysis):
         measurement = long_diaries.create_size_measurement(pilot)
         if share_noise > _MAX_SHARE_NOISE or not measurement:
             return TOO_NOISY_ESTIMATE
-        sum_blocks = measurement.append_blocks(_create_sum_blocks(costs, pilot))
+        max_norm = _MAX_TRIP_DIFFERENCE * measurement.mean_nonempty_size
+        sum_blocks = measurement.append_blocks(_create_sum_blocks(costs, pilot, max_norm))
         answer = yield Query("sums", 1.0, sum_blocks, measurement.arguments)
-        sums = _read_sums(answer)
+        sums = _read_sums(answer, max_norm)
         if sums is None:
             return TOO_NOISY_ESTIMATE
         sizes = measurement.read_answer(answer)
@@ -130,6 +139,7 @@ class Comparison(Analysis):
         excess = sizes.detected_excess / sizes.clipped
         max_error = sizes.compute_excess_interval()[1] - excess
         clipping_error = difference * max_error / bounds.NORMAL_QUANTILE_95
+        clipping_error = math.hypot(clipping_error, *sums["gap"])
         gain += excess * difference
         criterion_noise = 2 * math.hypot(gain_noise, clipping_error)
         added_count = len(second.values) - len(first.values)
@@ -206,27 +216,45 @@ def _describe_sample(model: Model) -> object:
     return model.choice_column.casefold(), model.filter, weight, labels
 
 
-def _create_sum_blocks(costs: dict[str, float], pilot: Answer) -> list[Block]:
+def _create_sum_blocks(costs: dict[str, float], pilot: Answer, max_norm: float) -> list[Block]:
     chosen = {name: bounds.choose_bound(pilot.releases[name]) for name in costs}
-    chosen["difference"] = bound = chosen["difference"] or _DEFAULT_BOUND
+    bound = chosen["difference"] or _DEFAULT_BOUND
+    stop = max(bounds.SUM_EXPONENTS.stop, math.ceil(math.log2(max_norm / bound)) + 2)
+    exponents = range(bounds.SUM_EXPONENTS.start, stop)
+    blocks = [
+        bounds.create_sum_block(name, 1, bound, cost, exponents)
+        for name, cost in ((_NORM_BLOCK_NAME, _NORM_COST), ("difference", costs["difference"]))
+    ]
     # A variance whose norms are all noise is far below the square of the difference's bound.
-    blocks = [bounds.create_sum_block(_NORM_BLOCK_NAME, 1, bound, _NORM_COST)] + [
+    blocks += [
         bounds.create_sum_block(name, 1, chosen[name] or (bound / 16) ** 2, cost)
         for name, cost in costs.items()
+        if name != "difference"
     ]
     return [bounds.add_weights(block, (block.name == "difference") * bound) for block in blocks]
 
 
-def _read_sums(answer: Answer) -> Statistics | None:
-    """Return the sums at normalized weights, or None if the mean weight is all noise."""
-    sums = {}
-    for name, release in answer.releases.items():
-        if name == "difference":
-            bound = release.knots[bounds.SUM_EXPONENTS.index(0)]
-            [mean], noise = bounds.estimate_mean(release, answer.releases[_NORM_BLOCK_NAME], bound)
-        else:
-            [mean], noise = bounds.estimate_rough_mean(release, margin=2)
-        sums[name] = float(answer.cohort_size * mean), answer.cohort_size * noise
+def _read_sums(answer: Answer, max_norm: float) -> Statistics | None:
+    """Return the sums at normalized weights, or None if the mean weight is all noise.
+
+    The sum "gap" is what the difference gains if its clip bound is raised to max_norm.
+    """
+    means = {
+        name: bounds.estimate_rough_mean(release, margin=2)
+        for name, release in answer.releases.items()
+    }
+    release, norms = answer.releases["difference"], answer.releases[_NORM_BLOCK_NAME]
+    bound = release.knots[bounds.SUM_EXPONENTS.index(0)]
+    clipped, noise = bounds.estimate_mean(release, norms, bound)
+    unclipped, unclipped_noise = bounds.estimate_mean(release, norms, max(bound, max_norm))
+    gap, gap_noise = unclipped - clipped, math.sqrt(max(unclipped_noise**2 - noise**2, 0))
+    means |= {"difference": (clipped, noise), "gap": (gap, gap_noise)}
+    if abs(gap[0]) > _DETECTION_THRESHOLD * gap_noise:
+        means |= {"difference": (unclipped, unclipped_noise), "gap": (0 * gap, 0.0)}
+    sums = {
+        name: (float(answer.cohort_size * mean), answer.cohort_size * noise)
+        for name, ([mean], noise) in means.items()
+    }
     # Absent nodes add to the difference's variance as more residents' squares would.
     [variance] = answer.cohort_size**2 * answer.releases["difference"].compute_absence_variances()
     sums["squares"] = sums["squares"][0] + float(variance), sums["squares"][1]
@@ -235,5 +263,5 @@ def _read_sums(answer: Answer) -> Statistics | None:
     if any(sums[name][0] < bounds.MIN_SIGNAL_RATIO * sums[name][1] for name in _WEIGHT_COSTS):
         return None
     factor = sums["trips"][0] / sums["weighted_trips"][0]
-    factors = {name: factor if name == "difference" else factor**2 for name in _COSTS}
+    factors = dict.fromkeys(_COSTS, factor**2) | {"difference": factor, "gap": factor}
     return {name: (scale * sums[name][0], scale * sums[name][1]) for name, scale in factors.items()}

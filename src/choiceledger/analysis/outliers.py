@@ -20,7 +20,8 @@ from choiceledger.queries.radial_code import FloatArray
 OUTLIER_BLOCK_NAME = "outliers"
 # A value without a range is assumed to be at most this many times its mean magnitude.
 MAX_VALUE_RATIO = 32
-# Outliers' diaries are assumed to be at most this many times as long as the mean diary, on average.
+# An outlier counts with at most the mean diary's length. This factor restores the trips beyond it,
+# if outliers' lengths are lognormal with a sigma of up to 0.86, and not larger than the others'.
 _MAX_SIZE_RATIO = 1.5
 # Relative to the cost of the query's other blocks.
 _COST_FRACTION = 0.25
@@ -55,20 +56,27 @@ class ResidualRange:
         The last array has the shape of extremes, and widens each side of the 95% interval.
         """
         [word], share_noise = outliers.sum_layers()
-        share = float(word) + 0.5
-        limit = max(share + bounds.NORMAL_QUANTILE_95 * share_noise, 0)
+        share, quantile = float(word) + 0.5, bounds.NORMAL_QUANTILE_95
         # On the short side of a range, many more outliers than that would show in the layers.
         excesses = bounds.MIN_SIGNAL_RATIO * (self.extremes - self.min_bound)
-        margins = limit * excesses.clip(0, self.extremes.max())
+        excesses = excesses.clip(0, self.extremes.max())
+        # The word's noise is independent of the means', which the interval already includes.
+        added_noise = np.hypot(share_noise * excesses, noise) - noise
+        margins = (share * excesses + quantile * added_noise).clip(0)
         if share < _DETECTION_THRESHOLD * share_noise or residuals.knots[-1] < self.max_norm:
             return means, noise, margins
         unclipped, unclipped_noise = bounds.sum_to_bound(residuals, self.max_norm)
-        tails = unclipped - means
-        chi_square = np.square(tails / unclipped_noise).sum()
+        if unclipped_noise < noise:
+            unclipped, unclipped_noise = means, noise
+        tails = unclipped - bounds.sum_to_bound(residuals, self.min_bound)[0]
+        signed_tails, chi_square = (
+            np.outer(tails, [-1, 1]),
+            np.square(tails / unclipped_noise).sum(),
+        )
         if scipy.special.chdtrc(len(tails), chi_square) < _TAIL_P_VALUE:
-            return unclipped, unclipped_noise, np.zeros_like(margins)
+            return unclipped, unclipped_noise, (_MAX_SIZE_RATIO - 1) * signed_tails.clip(0)
         # The outliers may belong to another ratio of the job.
-        unclipped_margins = np.outer(tails, [-1, 1]) + bounds.NORMAL_QUANTILE_95 * unclipped_noise
+        unclipped_margins = _MAX_SIZE_RATIO * (signed_tails + quantile * unclipped_noise)
         return means, noise, unclipped_margins.clip(0, margins)
 
 
@@ -103,6 +111,6 @@ def compute_outlier_words(
     min_bounds, max_norms = ranges.T
     # A long diary of ordinary values is no outlier: `long_diaries` allows for it.
     thresholds = np.outer(np.maximum(relative_sizes / _MAX_SIZE_RATIO, 1), min_bounds)
-    fractions = np.minimum(norms, 2 * (norms - thresholds)) / max_norms
+    fractions = _MAX_SIZE_RATIO * np.minimum(norms, 2 * (norms - thresholds)) / max_norms
     words: FloatArray = fractions.max(axis=1).clip(0, 1) - 0.5
     return words
