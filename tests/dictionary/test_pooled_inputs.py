@@ -1,12 +1,14 @@
 import numpy as np
 import pytest
 
+from choiceledger.dictionary.models import check_expression
 from choiceledger.errors import ChoiceLedgerError
+from choiceledger.model.expressions import parse_data_expression
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.node.inputs.drafting import draft_dictionary
 from choiceledger.node.inputs.settings import create_settings
 from choiceledger.node.pooled_inputs import read_pooled_inputs
-from choiceledger.node.tables import profile_file
+from choiceledger.node.tables import profile_file, read_table
 from tests.dictionary.samples import DICTIONARY_TEXT, MODEL_TEXT, TRUE_VALUES, generate_trips
 
 FILE_COUNT = 5
@@ -35,6 +37,30 @@ def test_draft_declares_columns_that_are_constant_in_every_diary(
     profiles = [profile_file(create_settings(None), path) for path in write_files(tmp_path, trips)]
     columns = draft_dictionary(profiles, (), has_all_diaries).columns
     assert [column.name for column in columns if column.per_resident] == expected
+
+
+@pytest.mark.parametrize(
+    ("labels", "extra_name", "expected_codes"),
+    [
+        ([-1, 0, 1, 2], "size", (-1,)),
+        ([99, 1, 2, 3], "size", (99,)),
+        ([0, 1, 2, 3], "size", (0,)),
+        ([0, 1, 2, 3], "walk_tt", ()),
+        ([4, 1, 2, 3], "size", ()),
+        ([-1, 0, 1, 1], "size", ()),
+    ],
+)
+def test_draft_tells_a_code_for_no_answer_from_a_mode(tmp_path, labels, extra_name, expected_codes):
+    names = [f"{mode}_{name}" for mode in ("bus", "car", "rail") for name in ("av", "tt")]
+    rows = [f"{row},{labels[row and 1 + row % 3]}{',1' * 7}" for row in range(300)]
+    path = tmp_path / "survey.csv"
+    path.write_text("\n".join([",".join(["resident_id", "choice", *names, extra_name]), *rows]))
+    dictionary = draft_dictionary([profile_file(create_settings(None), path)], ())
+    assert dictionary.find_column("choice").missing_values == expected_codes
+    assert len(dictionary.modes) == len(set(labels)) - len(expected_codes)
+    table = read_table(create_settings(None, dictionary), [path])
+    assert table.diaries.trip_count == 300 - len(expected_codes)
+    check_expression(parse_data_expression(f"choice != {labels[0]}", ()), dictionary)
 
 
 def test_availability_and_no_path_codes_apply_to_a_fit(tmp_path, trips):

@@ -39,6 +39,7 @@ def draft_command(
     """
     from choiceledger.dictionary.errors import DictionaryError
     from choiceledger.dictionary.files import format_dictionary
+    from choiceledger.dictionary.naming import format_label
     from choiceledger.node.inputs.drafting import draft_dictionary
     from choiceledger.node.inputs.errors import InputProblems
     from choiceledger.node.inputs.settings import read_settings
@@ -56,6 +57,10 @@ def draft_command(
     dictionary = draft_dictionary(profiles, settings.mapping.modes)
     output_path.write_text(format_dictionary(dictionary), "utf-8")
     advice = "Add meanings and units, review ranges and codes, then publish it."
+    choice = dictionary.find_column(dictionary.choice_column)
+    if choice and choice.missing_values:
+        codes = ", ".join(map(format_label, choice.missing_values))
+        advice += f"\nChoices read as no answer: {codes}. If one is a mode, move it to [modes]."
     for cause, count in skipped_counts.items():
         advice += f"\nTrips skipped ({cause}): {count:,}"
     _print_summary(output_path, dictionary, advice, as_json, skipped_trips=dict(skipped_counts))

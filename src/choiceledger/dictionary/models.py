@@ -97,7 +97,11 @@ def check_expression(expression: Expression, dictionary: Dictionary) -> None:
         case Operation("equal" | "not_equal", (Column(name), other) | (other, Column(name))) if (
             literal := _format_literal(other)
         ):
-            _check_label(literal, get_column(name, dictionary))
+            column = get_column(name, dictionary)
+            # A trip without a choice is never used, so a filter such as choice != 0 is harmless.
+            is_choice = name.casefold() == dictionary.choice_column.casefold()
+            if not (is_choice and compute_label_key(literal) in column.missing_values):
+                _check_label(literal, column)
         case Operation(_, operands):
             for operand in operands:
                 check_expression(operand, dictionary)

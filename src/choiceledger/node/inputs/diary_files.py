@@ -21,7 +21,7 @@ from choiceledger.dictionary.naming import (
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.model.structure import normalize_label
 from choiceledger.node.inputs.errors import InputError, InputProblems
-from choiceledger.node.inputs.mapping import list_names
+from choiceledger.node.inputs.mapping import CHOICE_COLUMN, list_names
 from choiceledger.node.inputs.modes import invert_labels
 from choiceledger.node.inputs.settings import ImportSettings
 from choiceledger.node.inputs.sorter import TripBlock
@@ -30,7 +30,6 @@ from choiceledger.node.inputs.units import compute_unit_factor
 from choiceledger.node.inputs.values import ColumnEncoder, ValueParser
 from choiceledger.node.store import TRIP_ID_COLUMN
 
-CHOICE_COLUMN = "choice"
 ERASED_ROW = -1
 UNKNOWN_MODE_CAUSE = "unknown or missing mode"
 

@@ -6,7 +6,7 @@ import decimal
 import math
 import re
 import statistics
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any
 
 from choiceledger.dictionary.constraints import compute_label_key
@@ -15,8 +15,8 @@ from choiceledger.dictionary.naming import find_availability_keys, find_column_m
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.dictionary.tables import MAX_INTEGER_RANGE
 from choiceledger.model.errors import ModelError
-from choiceledger.node.inputs.diary_files import CHOICE_COLUMN
 from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.mapping import CHOICE_COLUMN
 from choiceledger.node.inputs.plausibility import compute_quantiles, find_codes, is_no_path_code
 from choiceledger.node.inputs.profiles import BIN_RATIO, CANDIDATE_CODES, ColumnProfile, FileProfile
 
@@ -29,6 +29,8 @@ _MAX_DEVIATION_RATIO = 5 / statistics.NormalDist().inv_cdf(0.75)
 _RANGE_MARGIN = 1.5
 # A text column with more distinct values is free text.
 _MAX_CATEGORY_SIZE = 64
+# A choice of 0 on a larger share of the trips is a mode.
+_MAX_ZERO_CODE_SHARE = 0.01
 _WEIGHT_NAME = re.compile("weight|wgt|wt|expansion")
 
 
@@ -47,15 +49,22 @@ def draft_dictionary(
             holders.setdefault(key, []).append(profile)
     if not holders:
         raise InputError("the diary files are empty, so no data dictionary can be drafted")
+    choice_codes: list[float] = []
     if not mode_names and CHOICE_COLUMN in holders:
         agreed, disputed = _partition_labels(holders[CHOICE_COLUMN], CHOICE_COLUMN)
-        mode_names = agreed + [
+        choice_codes = _find_choice_codes(holders)
+        named = [
             label for label in disputed if any(find_column_mode(key, [label]) for key in holders)
+        ]
+        mode_names = [
+            each for each in agreed + named if compute_label_key(each) not in choice_codes
         ]
     columns = {
         key: _draft_column(files, key) if key != CHOICE_COLUMN or not mode_names else {}
         for key, files in holders.items()
     }
+    if choice_codes:
+        columns[CHOICE_COLUMN] = {"missing_values": choice_codes}
     for key, fields in columns.items():
         if fields.get("minimum") == 0 and (has_all_diaries or _WEIGHT_NAME.search(key)):
             fields["per_resident"] = all(each.columns[key].is_per_resident for each in holders[key])
@@ -81,6 +90,37 @@ def explain_draft() -> Iterator[None]:
     except (InputError, ModelError) as error:
         origin = "data dictionary drafted from most of the files"
         raise type(error)(str(error).replace("data dictionary", origin, 1)) from None
+
+
+def _find_choice_codes(holders: Mapping[str, Sequence[FileProfile]]) -> list[float]:
+    """Return the numbers in the choice column that mean no answer, such as -1 or 99."""
+    counts = collections.Counter[str | float]()
+    for file in holders[CHOICE_COLUMN]:
+        for label, count in file.columns[CHOICE_COLUMN].label_counts.items():
+            counts[compute_label_key(label)] += count
+    numbers = sorted(label for label in counts if isinstance(label, float))
+    codes = [number for number in numbers if number in CANDIDATE_CODES]
+    others = [number for number in numbers if number not in codes]
+    is_centred = bool(codes and others) and -numbers[0] == numbers[-1]
+    if is_centred or len(counts) - len(codes) < 2:
+        return []
+    codes = [code for code in codes if code < 0 or code >= 2 * max(others, default=0)]
+    # A rare 0 beside 1 to N is no mode if the header describes exactly N.
+    is_rare = 0 < counts[0.0] < _MAX_ZERO_CODE_SHARE * counts.total()
+    if is_rare and others == list(range(_count_header_modes(holders) + 1)):
+        codes.append(0.0)
+    return sorted(codes)
+
+
+def _count_header_modes(keys: Collection[str]) -> int:
+    """Count the modes with an availability, and any others that share an attribute with one."""
+    available_modes = find_availability_keys(keys)
+    modes = set(available_modes)
+    for key in keys:
+        if mode := find_column_mode(key, available_modes):
+            pattern = "(.+)".join(map(re.escape, key.split(mode, 1)))
+            modes.update(match[1] for other in keys if (match := re.fullmatch(pattern, other)))
+    return len(modes)
 
 
 def _partition_labels(files: Sequence[FileProfile], key: str) -> tuple[list[str], list[str]]:

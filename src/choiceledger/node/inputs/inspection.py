@@ -12,8 +12,9 @@ from choiceledger.dictionary.naming import compute_column_key, format_label
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.model.structure import normalize_label
 from choiceledger.model.weights import RELATIVE_TOLERANCE
-from choiceledger.node.inputs.diary_files import CHOICE_COLUMN, DiaryFile
+from choiceledger.node.inputs.diary_files import DiaryFile
 from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.mapping import CHOICE_COLUMN
 from choiceledger.node.inputs.modes import ModeColumns
 from choiceledger.node.inputs.profiles import CANDIDATE_CODES, ColumnProfile, FileProfile
 from choiceledger.node.inputs.sorter import TripBlock

@@ -10,14 +10,13 @@ from numpy.typing import NDArray
 from choiceledger.dictionary.naming import compute_column_key
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.node.inputs.diary_files import (
-    CHOICE_COLUMN,
     ERASED_ROW,
     UNKNOWN_MODE_CAUSE,
     DiaryFile,
     ImportContext,
 )
 from choiceledger.node.inputs.errors import InputError
-from choiceledger.node.inputs.mapping import LongFormat
+from choiceledger.node.inputs.mapping import CHOICE_COLUMN, LongFormat
 from choiceledger.node.inputs.modes import ModeResolver
 from choiceledger.node.inputs.sorter import ResidentSorter, TripBlock
 from choiceledger.node.inputs.table_files import Batch, format_location

@@ -10,6 +10,8 @@ import msgspec
 from choiceledger.dictionary.naming import compute_column_key
 from choiceledger.node.inputs.errors import InputError
 
+CHOICE_COLUMN = "choice"
+
 NameList = Annotated[list[str], msgspec.Meta(min_length=1)]
 # Stored label -> its other labels in the file.
 LabelTable = dict[str, list[str | int] | str | int]

@@ -11,7 +11,7 @@ from choiceledger.dictionary.errors import suggest_name
 from choiceledger.dictionary.naming import find_availability_keys, find_column_mode, format_mode_key
 from choiceledger.model.structure import normalize_label
 from choiceledger.node.inputs.errors import InputError
-from choiceledger.node.inputs.mapping import LabelTable
+from choiceledger.node.inputs.mapping import CHOICE_COLUMN, LabelTable
 from choiceledger.node.inputs.settings import ImportSettings
 
 
@@ -75,6 +75,8 @@ class ModeResolver:
         self._mapped_modes = invert_labels(settings.mapping.modes)
         modes = settings.dictionary.modes if settings.dictionary else ()
         self._declared_modes = {normalize_label(mode.name): mode.name for mode in modes}
+        choice = settings.definitions.get(CHOICE_COLUMN)
+        self._missing_codes = choice.missing_values if choice else ()
         for name in settings.mapping.modes:
             if modes and normalize_label(name) not in self._declared_modes:
                 raise InputError(
@@ -87,6 +89,8 @@ class ModeResolver:
         mode = None if label is None else self._find_mode(normalize_label(label))
         if mode is not None or self._unknown_modes == "skip":
             return mode
+        if label is not None and normalize_label(label) in self._missing_codes:
+            return None
         if label is None:
             raise ValueError(
                 'the mode is missing; unknown_modes = "skip" in the mapping file skips such trips'

@@ -14,13 +14,9 @@ from numpy.typing import NDArray
 
 from choiceledger.dictionary.errors import suggest_name
 from choiceledger.dictionary.naming import compute_column_key, format_label
-from choiceledger.node.inputs.diary_files import (
-    CHOICE_COLUMN,
-    UNKNOWN_MODE_CAUSE,
-    ImportContext,
-)
+from choiceledger.node.inputs.diary_files import UNKNOWN_MODE_CAUSE, ImportContext
 from choiceledger.node.inputs.errors import InputError
-from choiceledger.node.inputs.mapping import Locations, list_names
+from choiceledger.node.inputs.mapping import CHOICE_COLUMN, Locations, list_names
 from choiceledger.node.inputs.sorter import TripBlock
 from choiceledger.node.inputs.table_files import Batch, Cells
 from choiceledger.node.inputs.values import ColumnEncoder, ValueParser, parse_time

@@ -11,13 +11,13 @@ from choiceledger.dictionary.naming import (
     format_mode_key,
 )
 from choiceledger.node.inputs.diary_files import (
-    CHOICE_COLUMN,
     ERASED_ROW,
     UNKNOWN_MODE_CAUSE,
     DiaryFile,
     ImportContext,
 )
 from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.mapping import CHOICE_COLUMN
 from choiceledger.node.inputs.modes import ModeColumns, ModeResolver
 from choiceledger.node.inputs.sorter import TripBlock
 from choiceledger.node.inputs.table_files import Batch, Cells
