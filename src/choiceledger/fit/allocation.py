@@ -12,10 +12,11 @@ from choiceledger.fit.basis import (
 )
 from choiceledger.fit.inference import Inference
 from choiceledger.fit.matrices import estimate_matrix
+from choiceledger.fit.pooling import PooledDerivatives
 from choiceledger.fit.scaling import Scales
 from choiceledger.fit.statistics import NORM_BIN_EDGES
 from choiceledger.fit.tuning import TUNING
-from choiceledger.queries.blocks import Block
+from choiceledger.queries.blocks import Block, Release
 
 
 @dataclass(frozen=True)
@@ -38,10 +39,13 @@ class Allocation:
         return [item for item in blocks if item.cost > 0]
 
 
-def allocate_first_round() -> Allocation:
-    hessian = TUNING.max_hessian_share
+def allocate_first_round(search_hessian: Release | None, hessian_tolerance: float) -> Allocation:
+    """A precise Hessian is not repeated, since every iteration would wait for the slowest node."""
+    errors = estimate_matrix(search_hessian).compute_relative_errors() if search_hessian else np.inf
+    is_known = 2 * np.max(errors) < hessian_tolerance
     # These may remain the only outer products.
-    return Allocation(TUNING.scalar_share, hessian, 2 * hessian * TUNING.outer_product_share)
+    products = 2 * TUNING.max_hessian_share * TUNING.outer_product_share
+    return Allocation(TUNING.scalar_share, 0.0 if is_known else TUNING.max_hessian_share, products)
 
 
 def allocate_round(
@@ -65,6 +69,7 @@ def allocate_round(
     is_within_tolerance = (
         error + TUNING.third_derivative * distance < hessian_tolerance
         and all(2 * np.abs(step) < TUNING.max_drift * scales.units)
+        and not (last.search_hessian and _lacks_information(derivatives))
         and hessian.values[-1] < TUNING.max_condition_number * hessian.values[0]
     )
     # Outer products are shrunk toward their basis, and a heavy tail hides part of them.
@@ -82,3 +87,13 @@ def allocate_round(
         fraction *= 2
     product_weight = max(fraction, product_doubt * sampling_fraction)
     return Allocation(histogram, fraction, TUNING.outer_product_share * product_weight)
+
+
+def _lacks_information(derivatives: PooledDerivatives) -> bool:
+    """Return whether everyone's scores vary more, for some parameter, than the Hessian implies.
+
+    Nodes that missed the search may be the ones that inform that parameter.
+    """
+    basis, matrix = derivatives.basis, derivatives.negative_hessian.floor_matrix()
+    ratios = basis.compute_diagonal(derivatives.outer_products) / basis.compute_diagonal(matrix)
+    return bool(ratios.max() > TUNING.max_information_ratio)

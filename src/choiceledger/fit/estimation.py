@@ -9,6 +9,7 @@ from choiceledger.fit.allocation import Allocation, allocate_first_round, alloca
 from choiceledger.fit.basis import WhiteningBasis, create_score_block
 from choiceledger.fit.diagnostics import UNCONVERGED, convert_inference, create_failed_estimate
 from choiceledger.fit.inference import Inference, infer_optimum
+from choiceledger.fit.matrices import transform_release
 from choiceledger.fit.measurements import Measurement, measure_move, propose_last_move
 from choiceledger.fit.newton import compute_diagonal_ridge, compute_whitening_ridge, whiten_axes
 from choiceledger.fit.pooling import PooledDerivatives, merge_measurements
@@ -29,18 +30,26 @@ _REPLICATE_LAYER_COUNT = 3
 
 
 def estimate_optimum(
-    session: FitSession, scales: Scales, point: FloatArray, basis: WhiteningBasis
+    session: FitSession,
+    scales: Scales,
+    point: FloatArray,
+    basis: WhiteningBasis,
+    search_hessian: Release | None,
 ) -> Procedure[tuple[Inference, Estimate]]:
-    """Alternate rounds of measurement with inference from all of them."""
+    """Alternate rounds of measurement with inference from all of them.
+
+    A precise search_hessian, along the axes of basis, serves until the rounds measure their own.
+    """
     session.is_searching = False
     layer_count = basis.hessian_layer_count + session.precision.extra_layer_count
     basis = replace(basis, hessian_layer_count=layer_count)
-    schedule, allocation = EstimationSchedule(session), allocate_first_round()
+    schedule = EstimationSchedule(session)
+    allocation = allocate_first_round(search_hessian, session.precision.hessian_error)
     measurements: list[Measurement] = []
     is_separated = np.zeros(len(point), bool)
     while True:
         inference = yield from _run_round(
-            session, scales, point, basis, schedule, allocation, measurements
+            session, scales, point, basis, schedule, allocation, measurements, search_hessian
         )
         estimate = convert_inference(session.model, scales, inference, is_separated)
         session.standard_errors = estimate.standard_errors
@@ -103,6 +112,7 @@ def _run_round(
     schedule: EstimationSchedule,
     allocation: Allocation,
     measurements: list[Measurement],
+    search_hessian: Release | None,
 ) -> Procedure[Inference]:
     """Append one measurement. Spare iterations test further moves, and their scores join it."""
     repeat_counts = schedule.divide_iterations(allocation)
@@ -121,6 +131,11 @@ def _run_round(
         )
         if index:
             measurement = merge_measurements(measurements.pop(), measurement)
+        elif search_hessian and not measurements and not allocation.hessian:
+            transform = basis.convert_step(measurement.basis.axes.T)
+            measurement = replace(
+                measurement, search_hessian=transform_release(search_hessian, transform)
+            )
         measurements.append(measurement)
         inference = infer_optimum(scales, measurements, session.context.resident_count)
         point, blocks, draw_count = inference.point, [], MIN_DRAW_COUNT

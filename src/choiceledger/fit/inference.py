@@ -102,7 +102,7 @@ def _compute_gradient_covariance(
     remainder = min(loss, 1) * hessian.floor_matrix() @ extrapolation
     step_remainders = derivatives.nonlinearity.compute_remainders(step)
     covariance: FloatArray = (
-        score.variance * axes @ axes.T
+        axes @ score.covariance @ axes.T
         + np.outer(hidden_tail, hidden_tail)
         # The curvature that damping stands for is taken as uniform from zero to twice its value.
         + np.outer(withheld_gradient, withheld_gradient) / 3

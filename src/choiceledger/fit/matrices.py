@@ -122,13 +122,13 @@ def estimate_scalar(release: Release) -> tuple[float, float]:
 def transform_release(release: Release, transform: FloatArray) -> Release:
     """Return the release of transform @ matrix @ transform.T, with the noise of its worst entry."""
     size = len(transform)
-    layers = compute_sandwich_covariance(transform, _unpack_layers(release))
+    layers = compute_sandwich_covariance(transform, unpack_layers(release))
     packed = layers[:, *np.tril_indices(size)] * compute_triangle_weights(size)
     stretch = np.linalg.norm(transform, 2) ** 2
     return Release(packed, release.noise * stretch, release.knots)
 
 
-def _unpack_layers(release: Release) -> FloatArray:
+def unpack_layers(release: Release) -> FloatArray:
     weights = compute_triangle_weights(math.isqrt(2 * release.layers.shape[1]))
     return np.array([unpack_triangle(row) for row in release.layers / weights])
 
@@ -141,7 +141,7 @@ def estimate_matrix(release: Release, trusts_basis: bool = False) -> MatrixEstim
     trusts_basis, the first is also denoised, toward a multiple of the identity. That is a prior,
     so the Hessian behind an interval must not use it.
     """
-    layers, noise = _unpack_layers(release), release.noise
+    layers, noise = unpack_layers(release), release.noise
     size = layers.shape[1]
     trace_p_values = scipy.special.ndtr(-np.linalg.trace(layers) / noise / math.sqrt(size))
     spike_p_values = _compute_spike_p_values(np.linalg.eigvalsh(layers) / noise[:, None])[:, -1]

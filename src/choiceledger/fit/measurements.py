@@ -42,6 +42,7 @@ class Measurement:
         loss: the released mean log-likelihood of the incumbent minus that of centre, if the step
             rule rejected the move to centre, and otherwise 0.
         loss_noise: the standard deviation of the error in loss.
+        search_hessian: the search's last Hessian, if it stands in for one of this measurement's.
     """
 
     centre: FloatArray
@@ -50,10 +51,15 @@ class Measurement:
     absence_variance: float
     loss: float = 0.0
     loss_noise: float = 0.0
+    search_hessian: Release | None = None
+
+    @property
+    def hessian_release(self) -> Release:
+        return self.search_hessian or self.releases["hessian"]
 
     @cached_property
     def negative_hessian(self) -> MatrixEstimate:
-        return estimate_matrix(self.releases["hessian"])
+        return estimate_matrix(self.hessian_release)
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,7 @@
 """Anneals to the neighbourhood of the optimum, and finds a basis that whitens the Hessian there.
 
-A round measures one Hessian, and then tests moves in cheap iterations. Nothing measured here enters
-the reported estimate or its covariance.
+A round measures one matrix of curvatures, and then tests moves in cheap iterations. No gradient
+that is measured here enters the reported estimate.
 """
 
 import math
@@ -11,15 +11,23 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from choiceledger.fit.basis import WhiteningBasis, create_hessian_block, create_score_block
+from choiceledger.fit.basis import (
+    WhiteningBasis,
+    create_hessian_block,
+    create_outer_product_block,
+    create_score_block,
+)
+from choiceledger.fit.matrices import transform_release
 from choiceledger.fit.measurements import count_iterations, measure_move
 from choiceledger.fit.newton import measure_log_change
 from choiceledger.fit.scaling import SCALAR_LAYER_COUNT, Scales
+from choiceledger.fit.schedule import count_estimation_iterations
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.surrogate import Surrogate
 from choiceledger.fit.tuning import TUNING
-from choiceledger.queries.blocks import Block
+from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
+from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
 
 # A fit that cannot succeed stops before it has spent more than this.
 _MAX_UNDERFUNDED_SHARE = 1 / 4
@@ -27,15 +35,23 @@ _MAX_UNDERFUNDED_SHARE = 1 / 4
 _MAX_SEARCH_SHARE = 1 / 3
 # The simulation error of so few draws is still far below a search iteration's noise.
 _DRAW_COUNT = 8
+# A Hessian of more iterations than this takes longer than several moves.
+_MAX_QUICK_ITERATION_COUNT = 4
 
 
 @dataclass(frozen=True)
 class SearchResult:
-    """budget_deficit is the factor by which the budget is too small to go on, if above 1."""
+    """Where the estimation starts.
+
+    Attributes:
+        budget_deficit: the factor by which the budget is too small to go on, if above 1.
+        hessian: along the axes of basis, if the search arrived where it was measured.
+    """
 
     point: FloatArray
     basis: WhiteningBasis
     budget_deficit: float = 0.0
+    hessian: Release | None = None
 
 
 def search_optimum(session: FitSession, scales: Scales) -> Procedure[SearchResult]:
@@ -45,23 +61,58 @@ def search_optimum(session: FitSession, scales: Scales) -> Procedure[SearchResul
     hessian_norm = min(math.sqrt(size + size**2 / scales.trip_count), size)
     basis = WhiteningBasis(scales.basis, np.ones(size), hessian_norm)
     budget = _SearchBudget(session, scales, hessian_norm)
+    point, basis = yield from _approach_optimum(session, scales, point, basis, budget)
     while True:
         blocks = budget.start_round(basis)
         start = yield from measure_move(session, scales, point, basis, blocks, 1, _DRAW_COUNT)
         surrogate = Surrogate(scales, start)
-        yield from _anneal(session, scales, surrogate, budget)
+        yield from _anneal(session, scales, surrogate, budget, TUNING.max_round_move_count)
         point, basis = surrogate.propose_point(), surrogate.basis
         has_arrived = surrogate.is_whitened and _is_short(scales, basis, point - start.centre)
         is_done = has_arrived or budget.is_exhausted(has_hessian=True)
-        if (deficit := budget.check_funding(surrogate, is_done)) > 1 or is_done:
+        if (deficit := budget.check_funding(surrogate, is_done)) > 1:
             return SearchResult(point, basis, deficit)
+        if is_done:
+            point = yield from _use_spare_iterations(session, scales, surrogate)
+            transform = start.basis.convert_step(basis.axes.T)
+            hessian = transform_release(start.releases["hessian"], transform)
+            return SearchResult(point, basis, hessian=hessian if has_arrived else None)
+        if not _is_short(scales, basis, point - surrogate.centre):
+            # A Hessian costs too much to measure after a long move that may be rejected.
+            point = surrogate.centre
+
+
+def _approach_optimum(
+    session: FitSession,
+    scales: Scales,
+    point: FloatArray,
+    basis: WhiteningBasis,
+    budget: "_SearchBudget",
+) -> Procedure[tuple[FloatArray, WhiteningBasis]]:
+    """Steer by the scores' outer products, which need one iteration, until they are whitened."""
+    is_near = False
+    for _ in range(TUNING.max_product_round_count):
+        if not (blocks := budget.start_product_round(basis, is_near)):
+            break
+        start = yield from measure_move(session, scales, point, basis, blocks, 1, _DRAW_COUNT)
+        surrogate = Surrogate(scales, start)
+        yield from _anneal(session, scales, surrogate, budget, 1)
+        point, basis = surrogate.propose_point(), surrogate.basis
+        if is_near and surrogate.is_whitened:
+            break
+        is_near = _is_short(scales, basis, point - start.centre)
+    return point, basis
 
 
 def _anneal(
-    session: FitSession, scales: Scales, surrogate: Surrogate, budget: "_SearchBudget"
+    session: FitSession,
+    scales: Scales,
+    surrogate: Surrogate,
+    budget: "_SearchBudget",
+    max_move_count: int,
 ) -> Procedure[None]:
-    """Test the surrogate's moves until the drift ends, or its Hessian is due again."""
-    for _ in range(TUNING.max_round_move_count):
+    """Test the surrogate's moves until the drift ends, or its matrix is due again."""
+    for _ in range(max_move_count):
         point, basis = surrogate.propose_point(), surrogate.basis
         distance = basis.measure_distance(point - surrogate.centre)
         is_moving = surrogate.has_drift and distance > session.context.resident_count**-0.5
@@ -70,6 +121,24 @@ def _anneal(
         blocks = [budget.create_move_block(distance)]
         measurement = yield from measure_move(session, scales, point, basis, blocks, 1, _DRAW_COUNT)
         surrogate.add_measurement(measurement)
+
+
+def _use_spare_iterations(
+    session: FitSession, scales: Scales, surrogate: Surrogate
+) -> Procedure[FloatArray]:
+    """Go on annealing for the requested iterations that the estimation cannot need."""
+    spare_count = session.remaining_step_count - count_estimation_iterations(session)
+    batch_size = MAX_QUERIES_IN_FLIGHT * count_iterations(session, False)
+    move_count = int(max(spare_count, 0) // batch_size) if spare_count < math.inf else 0
+    for _ in range(move_count):
+        point, basis = surrogate.propose_point(is_shrunk=False), surrogate.basis
+        share = TUNING.spare_share / move_count
+        blocks = [create_score_block(len(point), share, scales.active_fraction)]
+        measurement = yield from measure_move(
+            session, scales, point, basis, blocks, MAX_QUERIES_IN_FLIGHT, _DRAW_COUNT
+        )
+        surrogate.add_measurement(measurement)
+    return surrogate.propose_point()
 
 
 def _is_short(scales: Scales, basis: WhiteningBasis, step: FloatArray) -> bool:
@@ -101,13 +170,39 @@ class _SearchBudget:
         self._share = session.precision.min_round_share / TUNING.round_share_growth
         # The norm is predicted too high and too low in alternate rounds.
         self._recent_norms: deque[float] = deque(maxlen=2)
+        self._min_hessian_share = 0.0
+
+    def start_product_round(self, basis: WhiteningBasis, is_near: bool) -> list[Block]:
+        """Return the blocks of a round that steers by outer products, or none if it would not pay.
+
+        With few trips a resident, clipping hides the products of a rare choice.
+        """
+        session, size = self._session, self._size
+        clip_norm = create_outer_product_block(basis, 1.0).first_knot * math.sqrt((size + 1) / 2)
+        share = session.compute_share(clip_norm, TUNING.search_hessian_error)
+        if (
+            count_iterations(session, True) <= _MAX_QUICK_ITERATION_COUNT
+            or self._scales.trip_count < size
+            or share > TUNING.max_round_share
+            or self.is_exhausted(has_hessian=True)
+        ):
+            return []
+        # A precise basis and a precise first Hessian may make that Hessian the only one.
+        self._min_hessian_share = TUNING.max_round_share
+        share = TUNING.max_round_share if is_near else max(share, self._share / 2)
+        return [
+            create_score_block(size, self._share / 2, self._scales.active_fraction),
+            create_outer_product_block(basis, share),
+        ]
 
     def start_round(self, basis: WhiteningBasis) -> list[Block]:
         """Return the blocks of a round's first measurement. Each round costs more than the last."""
         size, norm = self._size, basis.hessian_norm
         self._share = min(self._share * TUNING.round_share_growth, TUNING.max_round_share)
         hessian_share = _compute_hessian_share(self._session, size, norm)
-        hessian_share = min(max(hessian_share, self._share), TUNING.max_round_share)
+        hessian_share = min(
+            max(hessian_share, self._share, self._min_hessian_share), TUNING.max_round_share
+        )
         scalar_share = TUNING.scalar_share * hessian_share
         return [
             create_score_block(size, self._share, self._scales.active_fraction),

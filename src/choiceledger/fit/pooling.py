@@ -3,13 +3,13 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from itertools import compress
 
 import numpy as np
 import scipy
 
 from choiceledger.fit.basis import WhiteningBasis
-from choiceledger.fit.matrices import MatrixEstimate, estimate_matrix, transform_release
+from choiceledger.fit.curvature import pool_curvature
+from choiceledger.fit.matrices import MatrixEstimate
 from choiceledger.fit.measurements import Measurement, pool_releases
 from choiceledger.fit.nonlinearity import Nonlinearity, describe_nonlinearity
 from choiceledger.fit.scaling import Scales
@@ -74,15 +74,13 @@ def pool_measurements(scales: Scales, measurements: Sequence[Measurement]) -> Po
     basis, centre = measurements[-1].basis, measurements[-1].centre
     # Each maps derivatives along one measurement's axes to derivatives along the last axes.
     transforms = np.array([item.basis.convert_step(basis.axes.T) for item in measurements])
-    score_transforms = transforms * [[item.basis.score_scales] for item in measurements]
-    score_transforms /= basis.score_scales[:, None]
+    to_axes = transforms * [[item.basis.score_scales] for item in measurements]
     offsets = basis.convert_step(np.array([item.centre for item in measurements]) - centre)
     distances = np.linalg.norm(offsets / basis.score_scales, axis=1)
 
-    hessian = _pool_matrices(measurements, "hessian", transforms, distances)
-    hessian = _localize_hessian(scales, hessian, measurements, offsets)
+    curvature = pool_curvature(scales, measurements, transforms, offsets)
+    hessian, products = curvature.negative_hessian, curvature.products
     nonlinearity = describe_nonlinearity(scales, basis, hessian.floor_matrix())
-    products = _pool_matrices(measurements, "score_outer_product", score_transforms, distances)
     outer_products = compute_sandwich_covariance(
         np.diag(basis.score_scales), products.compose_matrix(np.maximum(products.values, 0))
     )
@@ -102,12 +100,14 @@ def pool_measurements(scales: Scales, measurements: Sequence[Measurement]) -> Po
     # The error of the Hessian grows with the distance over which it carries a gradient.
     error_variances = (offsets @ hessian.vectors) ** 2 @ hessian.variances
     hessian_errors = hessian.compose_matrix(error_variances[:, None])
-    to_axes = basis.score_scales[:, None] * score_transforms
+    changes = curvature.deviations @ offsets[..., None]
+    hessian_errors += changes @ changes.mT
     weights, remainder_covariance = _compute_weights(
         measurements, to_axes, variance, remainders, distances, hessian_errors
     )
     release, score_axes = _pool_scores(measurements, weights @ to_axes)
-    score, matrix = estimate_mean(release, heavy_tail_probability), hessian.floor_matrix()
+    shape = curvature.tail_shape.convert_to_axes(score_axes)
+    score, matrix = estimate_mean(release, heavy_tail_probability, shape), hessian.floor_matrix()
     mean_weights = np.linalg.trace(weights) / len(centre)
     return PooledDerivatives(
         basis=basis,
@@ -125,7 +125,7 @@ def pool_measurements(scales: Scales, measurements: Sequence[Measurement]) -> Po
         nonlinearity=nonlinearity,
         remainder_covariance=remainder_covariance,
         heavy_tail_probability=heavy_tail_probability,
-        hessian_measurements=[item for item in measurements if "hessian" in item.releases],
+        hessian_measurements=curvature.measurements,
     )
 
 
@@ -157,52 +157,6 @@ def _raise_toward(matrix: FloatArray, target: FloatArray, max_increase: float) -
         values + max_increase * np.sum(vectors**2, axis=0),
     )
     return compute_sandwich_covariance(target @ vectors, np.diag(raised))
-
-
-def _pool_matrices(
-    measurements: Sequence[Measurement], name: str, transforms: FloatArray, distances: FloatArray
-) -> MatrixEstimate:
-    """A matrix that was measured elsewhere has an error in proportion to the distance."""
-    indices = [index for index, item in enumerate(measurements) if name in item.releases]
-    releases = [
-        transform_release(measurements[index].releases[name], transforms[index])
-        for index in indices
-    ]
-    remainders = TUNING.third_derivative * distances[indices] / transforms.shape[1]
-    noise = np.array([item.sum_layers(2)[1] for item in releases])
-    return estimate_matrix(
-        pool_releases(releases, 1 / (noise**2 + remainders**2)), name != "hessian"
-    )
-
-
-def _localize_hessian(
-    scales: Scales, pooled: MatrixEstimate, measurements: Sequence[Measurement], offsets: FloatArray
-) -> MatrixEstimate:
-    """Along each parameter that has moved, use only the Hessians that were measured nearby."""
-    basis, matrix = measurements[-1].basis, pooled.floor_matrix()
-    nonlinearity = describe_nonlinearity(scales, basis, matrix)
-    has_hessian = ["hessian" in item.releases for item in measurements]
-    expected = np.vecdot(nonlinearity.steps, nonlinearity.gradient_changes)
-    ratios, variances = [], []
-    for item in compress(measurements, has_hessian):
-        hessian = item.negative_hessian
-        steps = item.basis.convert_step(nonlinearity.steps @ basis.axes.T)
-        squares = (steps @ hessian.vectors) ** 2 / expected[:, None]
-        ratios.append(squares @ hessian.floor_values())
-        variances.append(2 * np.vecdot(squares @ hessian.variances, squares))
-    changes = TUNING.curvature_slope * offsets[has_hessian] @ nonlinearity.gauges.T
-    local, overall = (
-        np.average(np.maximum(ratios, 1 / 16), 0, 1 / (variances + squares))
-        for squares in (changes**2, 0 * changes)
-    )
-    # The directions overlap, so their factors are combined by least squares.
-    values = pooled.floor_values()
-    directions = nonlinearity.steps @ pooled.vectors * np.sqrt(values / expected[:, None])
-    overlaps = (directions @ directions.T) ** 2 + np.eye(len(values)) / 16
-    amounts = np.linalg.solve(overlaps, np.log(local / overall))
-    logarithms, vectors = np.linalg.eigh(directions.T * amounts @ directions)
-    transform = vectors * np.exp(logarithms / 2) @ vectors.T * np.sqrt(values[:, None] / values)
-    return pooled.transform_matrix(transform)
 
 
 def _compute_weights(

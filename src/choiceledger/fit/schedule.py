@@ -16,6 +16,12 @@ from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
 LAST_MOVE_ATTEMPT_COUNT = 8
 
 
+def count_estimation_iterations(session: FitSession) -> int:
+    """Return the most iterations that the estimation and the last move can need."""
+    round_count = TUNING.estimation_round_count * count_iterations(session, True)
+    return round_count + len(SEPARATION_QUERY_SHARES) + LAST_MOVE_ATTEMPT_COUNT
+
+
 class EstimationSchedule:
     def __init__(self, session: FitSession) -> None:
         self._session, self._first_share = session, session.remaining_share

@@ -36,7 +36,7 @@ class _Gradient:
 
 
 class Surrogate:
-    """Starts from one measured Hessian, and learns from the first differences at each later move.
+    """Starts from one measured matrix, and learns from the first differences at each later move.
 
     Attributes:
         basis: whitens that Hessian. The later moves are measured in it.
@@ -45,9 +45,7 @@ class Surrogate:
 
     def __init__(self, scales: Scales, measurement: Measurement) -> None:
         self._scales, self._hessian_basis = scales, measurement.basis
-        self._hessian = hessian = estimate_matrix(
-            measurement.releases["hessian"], trusts_basis=True
-        )
+        self._hessian = hessian = _estimate_curvature(measurement)
         self._gradient = self._estimate_gradient(measurement)
         ridge = compute_whitening_ridge(scales, measurement.basis, hessian)
         self._matrix = hessian.floor_matrix(2) + ridge
@@ -80,9 +78,14 @@ class Surrogate:
         variances = self._gradient.variances / self._hessian.floor_values()
         return math.sqrt(np.mean(variances / self.basis.score_scales**2))
 
-    def propose_point(self) -> FloatArray:
-        """Return the model's maximum, within the bounds and the trust region."""
-        scales, basis, gradient = self._scales, self._hessian_basis, self._shrink_gradient()
+    def propose_point(self, is_shrunk: bool = True) -> FloatArray:
+        """Return the model's maximum, within the bounds and the trust region.
+
+        With is_shrunk, the part of the gradient that noise explains is ignored.
+        """
+        scales, basis = self._scales, self._hessian_basis
+        gradient = self._hessian.vectors @ self._gradient.values
+        gradient = self._shrink_gradient() if is_shrunk else gradient
         matrix = self._matrix + compute_step_penalty(scales, basis, self._hessian, gradient)
         bounds = scales.compute_lowest_move(self.centre) - self.centre, scales.upper - self.centre
         step = solve_newton_step(basis, matrix, gradient, *bounds)
@@ -141,10 +144,27 @@ class Surrogate:
         return gradient
 
 
+def _estimate_curvature(measurement: Measurement) -> MatrixEstimate:
+    """Return the negative Hessian, or else the scores' covariance, which equals it near a fit."""
+    releases = measurement.releases
+    if "hessian" in releases:
+        return estimate_matrix(releases["hessian"], trusts_basis=True)
+    products = estimate_matrix(releases["score_outer_product"], trusts_basis=True)
+    roots = np.sqrt(products.floor_values())
+    mean = estimate_mean(releases["score"]).values @ products.vectors / roots
+    # The two releases clip differently, so the mean's square may exceed the products.
+    mean *= min(1, math.sqrt((1 - _MIN_CURVATURE_RATIO) / (mean @ mean)))
+    factor = 1 / (1 + math.sqrt(1 - mean @ mean))
+    centring = np.eye(len(mean)) - factor * np.outer(roots * mean, mean / roots)
+    return products.transform_matrix(centring)
+
+
 def _predict_norms(
     measurement: Measurement, hessian: MatrixEstimate, axes: FloatArray, score: MeanEstimate
 ) -> WhiteningBasis:
     """Predict the norms of the residents' scores and Hessians along the newly whitened axes."""
+    if "hessian" not in measurement.releases:
+        return replace(measurement.basis, axes=axes, max_score_norm=score.max_norm)
     size, magnitudes = len(axes), np.abs(hessian.values)
     relative_norm, relative_variance = (
         max(estimate_scalar(measurement.releases[name])) / magnitudes.sum()

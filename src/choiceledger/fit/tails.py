@@ -3,12 +3,15 @@
 A far layer holds few residents and has much noise. Taking it at face value would swamp the mean,
 and ignoring it would bias the mean. So each layer is predicted from the one before,
 
-    layer[k + 1] = decay * (correlation * layer[k] + an isotropic innovation),
+    layer[k + 1] = decay * (correlation * layer[k] + an innovation),
 
 with the innovation sized so that the norm falls by the factor `decay`. The decay is lognormal
 around one value in a heavy tail and another in a light one, and a heavy tail may turn light at any
 layer. A Kalman filter averages over these cases and keeps two moments after each layer. Its
 variance includes what the noise hides, so intervals allow for residents who were not detected.
+
+The residents of a tail are those of a rare choice or attribute, so they lie in a few directions.
+The outer layers of the Hessian show which, and the innovations are larger along them.
 """
 
 import math
@@ -20,11 +23,14 @@ import scipy
 from choiceledger.fit.matrices import count_detected_layers
 from choiceledger.fit.statistics import NORM_BIN_EDGES
 from choiceledger.fit.tuning import TUNING
+from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.queries.blocks import Release
 from choiceledger.queries.radial_code import FloatArray
 
 # The layers up to about twice the root mean square norm hold most residents (Chebyshev).
 _BULK_LAYER_COUNT = 2
+# From this layer on, the innovations are concentrated no further.
+_MAX_SHAPE_INDEX = 5
 # Quadrature grids: the decay, and the index and scale of a multivariate t distribution.
 _DECAYS = np.geomspace(1 / 16, 2, 11)
 _TAIL_INDICES = np.geomspace(1, 16, 16)
@@ -32,21 +38,46 @@ _SCALES = np.geomspace(1 / 16, 2, 64)
 
 
 @dataclass(frozen=True)
+class TailShape:
+    """The parts of the negative Hessian that lie beyond its first knot, and beyond its second."""
+
+    outer: FloatArray
+    far: FloatArray
+
+    def convert_to_axes(self, score_axes: FloatArray) -> "TailShape":
+        """score_axes maps a release's values to the present axes."""
+        inverse = np.linalg.inv(score_axes).astype(np.float64)
+        return TailShape(*compute_sandwich_covariance(inverse, np.array([self.outer, self.far])))
+
+    def decompose(self) -> tuple[FloatArray, FloatArray, FloatArray]:
+        """Return orthogonal directions, the tail's relative weight along each, and far's values."""
+        values, vectors = np.linalg.eigh(self.outer)
+        values = values.clip(0) + 1e-9
+        far_values = np.vecdot(vectors.T @ self.far, vectors.T).clip(0)
+        return vectors, values + TUNING.isotropic_tail_ratio * values.mean(), far_values
+
+
+@dataclass(frozen=True)
 class MeanEstimate:
     """A posterior mean, and the release that it came from.
 
     Attributes:
-        variance: that of the independent error in each value.
+        covariance: that of the error in values.
         hidden_tail: the sum of the layers that noise hides, if each points as the estimate of the
             one before. It is the direction in which the mean is most uncertain.
         layer_count: the layers up to the last in which residents were detected.
     """
 
     values: FloatArray
-    variance: float
+    covariance: FloatArray
     hidden_tail: FloatArray
     release: Release
     layer_count: int
+
+    @property
+    def variance(self) -> float:
+        """The mean over the values."""
+        return float(np.diag(self.covariance).mean())
 
     @property
     def max_norm(self) -> float:
@@ -107,10 +138,14 @@ def estimate_heavy_tail_probability(
     return float(posterior[:, _TAIL_INDICES.round() <= 3].sum())
 
 
-def estimate_mean(release: Release, heavy_tail_probability: float = 0.0) -> MeanEstimate:
+def estimate_mean(
+    release: Release, heavy_tail_probability: float = 0.0, shape: TailShape | None = None
+) -> MeanEstimate:
     """The release's first knot should be near the root mean square of the residents' norms."""
-    layers, noise_variances = release.layers, release.noise**2
-    size, correlation = layers.shape[1], TUNING.layer_correlation
+    size, correlation = release.layers.shape[1], TUNING.layer_correlation
+    shape = shape or TailShape(np.eye(size), np.zeros((size, size)))
+    vectors, tail_weights, far_curvatures = shape.decompose()
+    layers, noise_variances = release.layers @ vectors, release.noise**2
     mean_squares = np.mean(layers**2, axis=1)
     p_values = scipy.special.chdtrc(size, size * mean_squares / noise_variances)
     layer_count = max(count_detected_layers(p_values), _BULK_LAYER_COUNT)
@@ -120,38 +155,49 @@ def estimate_mean(release: Release, heavy_tail_probability: float = 0.0) -> Mean
     class_weights = np.array([heavy_tail_probability, 1 - heavy_tail_probability])
     class_weights = class_weights + math.sqrt(TUNING.significance_level)
 
-    # The state is the latest layer and the running total; all values share one 2 x 2 covariance.
+    # Along each of vectors, the state is a column of the latest layer and the running total.
     # The second layer starts it, with a Wiener gain. Near the optimum it cancels the first.
     signal = max(mean_squares[1] - noise_variances[1], mean_squares[0] / 2)
     gain = signal / (signal + noise_variances[1])
-    state = gain * layers[1] + np.outer([0, 1], layers[0])
-    covariance = gain * noise_variances[1] + np.diag([0, noise_variances[0]])
-    transitions = np.zeros((len(_DECAYS), 2, 2))
-    transitions[:, :, 0], transitions[:, 1, 1] = correlation * _DECAYS[:, None], 1
+    state = (gain * layers[1, :, None] + np.outer(layers[0], [0, 1]))[..., None]
+    covariance = np.tile(gain * noise_variances[1] + np.diag([0, noise_variances[0]]), (size, 1, 1))
+    transitions = np.zeros((len(_DECAYS), 1, 2, 2))
+    transitions[..., 0], transitions[..., 1, 1] = correlation * _DECAYS[:, None, None], 1
     hidden_tail = np.zeros(size)
     for index in range(_BULK_LAYER_COUNT, len(layers)):
-        mean_square = np.mean(state[0] ** 2) + covariance[0, 0]
-        process_variances = _DECAYS**2 * (1 - correlation**2) * mean_square
+        mean_square = np.mean(state[:, 0, 0] ** 2 + covariance[:, 0, 0])
+        # The farther a layer, the fewer its directions.
+        shares = tail_weights ** ((min(index, _MAX_SHAPE_INDEX) - 1) / 2)
+        shares *= (1 - correlation**2) * mean_square / shares.mean()
+        # If a logit's curvature c comes from scores of norm r, their mean can be about c / r.
+        far_means = TUNING.far_score_ratio * far_curvatures / release.knots[index]
+        process_variances = np.outer(_DECAYS**2, shares) + heavy_tail_probability * far_means**2
         priors = class_weights[:, None] * decay_priors
         if index < layer_count and p_values[index] < TUNING.significance_level:
             # A group of outliers need not follow from the layers before it.
             process_variances[-1] += mean_squares[index]
             priors[0, -1] += 1 / len(_DECAYS)
         states = transitions @ state
-        covariances = transitions @ covariance @ transitions.mT + process_variances[:, None, None]
-        innovations = layers[index] - states[:, 0]
-        variances = covariances[:, 0, 0] + noise_variances[index]
-        gains = covariances[:, :, :1] / variances[:, None, None]
-        states += gains * innovations[:, None]
-        covariances -= gains * covariances[:, :1]
-        deviances = np.sum(innovations**2, axis=1) / variances + size * np.log(variances)
+        covariances = transitions @ covariance @ transitions.mT + process_variances[..., None, None]
+        innovations = layers[index, :, None, None] - states[..., :1, :]
+        variances = covariances[..., :1, :1] + noise_variances[index]
+        gains = covariances[..., :1] / variances
+        states += gains * innovations
+        covariances -= gains * covariances[..., :1, :]
+        deviances = np.sum(innovations**2 / variances + np.log(variances), axis=(1, 2, 3))
         posterior = priors * scipy.special.softmax(-deviances / 2)
         posterior /= posterior.sum()
         weights = posterior.sum(axis=0)
         heavy_weight = posterior[0].sum() * math.exp(-(2**index) / TUNING.tail_end_norm)
         class_weights = np.array([heavy_weight, 1 - heavy_weight])
-        hidden_tail += weights @ (_DECAYS * (1 - gains[:, 0, 0])) * state[0]
+        hidden_tail += (weights * _DECAYS) @ (1 - gains[..., 0, 0]) * state[:, 0, 0]
         state = np.tensordot(weights, states, 1)
-        covariances += (states - state) @ (states - state).mT / size
+        covariances += (states - state) @ (states - state).mT
         covariance = np.tensordot(weights, covariances, 1)
-    return MeanEstimate(state[1], float(covariance[1, 1]), hidden_tail, release, layer_count)
+    return MeanEstimate(
+        vectors @ state[:, 1, 0],
+        vectors * covariance[:, 1, 1] @ vectors.T,
+        vectors @ hidden_tail,
+        release,
+        layer_count,
+    )

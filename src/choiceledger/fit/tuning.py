@@ -35,8 +35,12 @@ class Tuning:
     search_tolerance: float = 0.2
 
     # The moves between two Hessians: their most, and their gradient's noise over their length.
-    max_round_move_count: int = 4
+    max_round_move_count: int = 5
     move_noise_ratio: float = 0.15
+    # The most rounds that steer by outer products, before the first Hessian.
+    max_product_round_count: int = 10
+    # Of all the iterations that are requested beyond what the fit needs.
+    spare_share: float = 0.05
     # The chance that noise passes for a gradient, or for a move's loss.
     drift_level: float = 0.01
     # The most for the gain of a move, and the temperature over that gain's standard deviation.
@@ -49,6 +53,8 @@ class Tuning:
     max_hessian_share: float = 0.3
     # Of the Hessian's cost; or of the round's, if tails are heavy and sampling error dominates.
     outer_product_share: float = 0.2
+    # The most by which a score's variance may exceed its curvature in the search's Hessian.
+    max_information_ratio: float = 1.25
     # The power of the Hessian by which each round whitens the basis.
     whitening_power: float = 0.5
     # This many last rounds keep their basis, so that their Hessians can be pooled without loss.
@@ -66,6 +72,10 @@ class Tuning:
     decay_log_stddev: float = 0.5
     layer_correlation: float = 0.7
     tail_end_norm: float = 28.0
+    # The weight of a direction in which the Hessian has no tail, over the mean of the others.
+    isotropic_tail_ratio: float = 0.4
+    # The standard deviation of a layer's mean, over the far curvature divided by the layer's knot.
+    far_score_ratio: float = 1.5
     # A layer with less signal than this multiple of its noise is marginal.
     marginal_signal_ratio: float = 4.0
 
