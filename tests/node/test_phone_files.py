@@ -13,6 +13,7 @@ from choiceledger.dictionary.files import read_dictionary
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.plausibility import check_plausibility
 from choiceledger.node.inputs.settings import read_settings
+from choiceledger.node.inputs.skim_codes import create_cost_skim, create_time_skim
 from choiceledger.node.tables import read_table
 from choiceledger.simulation.populations import PRESETS, generate_population, resize_population
 from choiceledger.simulation.synth import write_population
@@ -94,11 +95,52 @@ def test_first_matrix_of_a_sum_decides_whether_there_is_a_path(host):
     assert host.read_column("available_transit") == [0]
 
 
-@pytest.mark.parametrize("times", ["-999,-999", "-1,9", "21,9999", "21,-1", "1e20,0"])
+@pytest.mark.parametrize(
+    "times",
+    [
+        "-999,-999",
+        "-1,9",
+        "21,9999",
+        "21,-1",
+        "1e20,0",
+        "inf,9",
+        "1000000,9",
+        "21,999",
+        "21,9999.99",
+        "32767,9",
+    ],
+)
 def test_code_in_any_summand_means_no_path(host, times):
     replace_text(host, "skims.csv", "610,21,9", f"610,{times}")
     run_import()
     assert host.read_column("available_transit") == [0]
+
+
+@pytest.mark.parametrize(
+    ("values", "is_time", "expected_code_count"),
+    [
+        ([0, 2, -9], False, 1),
+        ([0, 2, -1, 9998, 9999], False, 3),
+        ([-2.5, -1, 4, -999], False, 1),
+        ([-1, 0, 1], False, 0),
+        ([250, 999, 10_000], False, 0),
+        ([300, 999, 1800], True, 0),
+        ([0, 60, 1800], True, 0),
+        ([5, 50, 999.99, 1e20], True, 2),
+        ([500, 5000, 99_900], True, 1),
+    ],
+)
+def test_codes_of_a_matrix_stand_apart_from_its_quantities(values, is_time, expected_code_count):
+    matrix = np.array([values], np.float32)
+    skim = create_time_skim(matrix, []) if is_time else create_cost_skim(matrix)
+    assert np.isnan(skim.read_cells(np.arange(len(values)))).sum() == expected_code_count
+
+
+def test_repeated_row_of_skims_is_read_once(host):
+    lines = (host.directory / "skims.csv").read_text().splitlines()
+    host.write_file("\n".join(lines + lines[1:]), "skims.csv")
+    run_import()
+    assert host.read_column("time_transit") == [30]
 
 
 @pytest.mark.parametrize("code", [1e20, 777.7])

@@ -10,21 +10,16 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.dictionary.constraints import match_codes
 from choiceledger.dictionary.naming import compute_column_key, format_label
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.mapping import NameList, Unit, list_names, read_settings_file
-from choiceledger.node.inputs.profiles import CANDIDATE_CODES
-from choiceledger.node.inputs.skim_files import Matrix, read_matrices
+from choiceledger.node.inputs.skim_codes import Skim, create_cost_skim, create_time_skim
+from choiceledger.node.inputs.skim_files import read_matrices
 from choiceledger.node.inputs.units import compute_unit_factor
-from choiceledger.node.inputs.values import widen_floats
 from choiceledger.node.inputs.zones import Zones
 
 _TIME_ATTRIBUTE = "time"
-# Network models write infinity as 1e20, or as the limit of int32 or float32.
-_MIN_INFINITE_VALUE = 999_999_999
-_NEGATIVE_CODES = CANDIDATE_CODES[CANDIDATE_CODES <= -99]
 
 
 class _Period(msgspec.Struct, forbid_unknown_fields=True):
@@ -72,7 +67,6 @@ class Network:
         self.period_names = list(file.periods)
         self.time_zone = self._find_time_zone(file)
         self._start_seconds, self._start_periods = self._order_periods(file.periods)
-        self._no_path_values = file.no_path
         modes = file.modes or self._infer_modes(file)
         self.mode_columns = {
             mode: {attribute.casefold(): f"{attribute}_{mode}" for attribute in attributes}
@@ -91,7 +85,7 @@ class Network:
                 self._factors[name] = self._compute_factor(name, unit, dictionary)
         for name in file.units.keys() - set(templates).union(*modes.values()):
             raise InputError(f"{skims_path}: {name} under [units] is not an attribute of a mode")
-        self._matrices = [self._read_period(file, name, templates) for name in file.periods]
+        self._skims = [self._read_period(file, name, templates) for name in file.periods]
 
     def find_periods(self, local_seconds: NDArray[np.float64]) -> NDArray[np.int64]:
         """Return the index of the period of each time, given in seconds since local midnight."""
@@ -107,15 +101,11 @@ class Network:
     ) -> dict[str, NDArray[np.float64]]:
         """Return each mode's attributes and availability by column key; NaN where unknown."""
         cells = origins * len(self.zones.indices) + destinations
-        period_rows = [np.flatnonzero(periods == index) for index in range(len(self._matrices))]
+        period_rows = [np.flatnonzero(periods == index) for index in range(len(self._skims))]
         columns = {name: np.zeros(len(cells)) for name in self._factors}
-        time_names = [names[_TIME_ATTRIBUTE] for names in self.mode_columns.values()]
-        for rows, matrices in zip(period_rows, self._matrices, strict=True):
-            for name, summands in matrices.items():
-                parts = [widen_floats(matrix.take(cells[rows])) for matrix in summands]
-                for index, part in enumerate(parts):
-                    part[self._find_codes(part, name in time_names, is_first=index == 0)] = np.nan
-                columns[name][rows] = sum(parts)
+        for rows, skims in zip(period_rows, self._skims, strict=True):
+            for name, summands in skims.items():
+                columns[name][rows] = sum(skim.read_cells(cells[rows]) for skim in summands)
         for mode, names in self.mode_columns.items():
             is_available = np.isfinite(columns[names[_TIME_ATTRIBUTE]])
             for name in names.values():
@@ -124,17 +114,6 @@ class Network:
                 columns[name] = np.where(is_available, values, np.nan)
             columns[f"available_{mode}"] = is_available.astype(np.float64)
         return {compute_column_key(name): values for name, values in columns.items()}
-
-    def _find_codes(
-        self, values: NDArray[np.float64], is_time: bool, is_first: bool
-    ) -> NDArray[np.bool_]:
-        """Return where one matrix holds no quantity. A sum or a unit would disguise its codes."""
-        is_code: NDArray[np.bool_] = np.abs(values) >= _MIN_INFINITE_VALUE
-        if not is_time:
-            return is_code | np.isin(values, _NEGATIVE_CODES)
-        # A later summand, such as a transfer time, may be zero on a path.
-        codes = [code for code in self._no_path_values if code or is_first]
-        return is_code | (values < 0) | match_codes(values, codes)
 
     def describe_pair(self, origin: int, destination: int) -> str:
         zone_ids = list(map(format_label, self.zones.indices))
@@ -192,11 +171,23 @@ class Network:
 
     def _read_period(
         self, file: _SkimsFile, period: str, templates: Mapping[str, list[str]]
-    ) -> dict[str, list[Matrix]]:
+    ) -> dict[str, list[Skim]]:
         names = {
             column: [template.replace("{period}", period) for template in summands]
             for column, summands in templates.items()
         }
         all_names = dict.fromkeys(name for summands in names.values() for name in summands)
         matrices = read_matrices(file.periods[period].file, all_names, self.zones, file.lookup)
-        return {column: [matrices[name] for name in summands] for column, summands in names.items()}
+        time_columns = [columns[_TIME_ATTRIBUTE] for columns in self.mode_columns.values()]
+
+        def create_skim(column: str, index: int, name: str) -> Skim:
+            if column not in time_columns:
+                return create_cost_skim(matrices[name])
+            # A later summand, such as a transfer time, may be zero on a path.
+            codes = [code for code in file.no_path if code or not index]
+            return create_time_skim(matrices[name], codes)
+
+        return {
+            column: [create_skim(column, *item) for item in enumerate(summands)]
+            for column, summands in names.items()
+        }

@@ -91,9 +91,10 @@ def _read_table(path: Path, names: Collection[str] | None, zones: Zones) -> dict
     if names is None:
         names = [name for key, name in table.column_names.items() if key not in _PAIR_KEYS]
     table.require_columns([*_PAIR_KEYS, *names])
-    zone_count, parser = len(zones.indices), ValueParser(table.delimiter)
+    zone_count = len(zones.indices)
+    parser = ValueParser(table.delimiter, missing_values=("inf", "infinity"))
     matrices = {name: np.full((zone_count, zone_count), np.nan) for name in names}
-    row_numbers = np.zeros((zone_count, zone_count), np.int64)
+    has_row = np.zeros((zone_count, zone_count), np.bool_)
     for batch in table.read_batches():
         origins, destinations = (
             batch.get_cells(key)
@@ -103,20 +104,19 @@ def _read_table(path: Path, names: Collection[str] | None, zones: Zones) -> dict
         )
         is_known = (origins >= 0) & (destinations >= 0)
         batch, pairs = batch.select_rows(is_known), (origins[is_known], destinations[is_known])
-        is_repeated = row_numbers[pairs] > 0
-        row_numbers[pairs] = batch.row_numbers
-        is_repeated |= row_numbers[pairs] != batch.row_numbers
-        if is_repeated.any():
-            raise InputError(
-                f"{path}, row {batch.row_numbers[is_repeated.argmax()]}: another row has the same "
-                "origin and destination; give each period its own file or columns"
-            )
+        is_repeated, has_row[pairs] = has_row[pairs], True
         for name, matrix in matrices.items():
             cells, encoder = batch.get_cells(compute_column_key(name)), ColumnEncoder()
-            matrix[pairs] = values = encoder.encode_cells(cells, parser, is_text=False)
+            values = encoder.encode_cells(cells, parser, is_text=False)
             if encoder.kind not in (None, "number"):
                 raise InputError(f"{cells.locate_cell(np.isnan(values).argmin())}: not a number")
-    _require_zones(path, zones, list((row_numbers + row_numbers.T).max(axis=0) > 0))
+            matrix[pairs] = np.where(is_repeated, matrix[pairs], values)
+            for index in np.flatnonzero(~np.isclose(matrix[pairs], values, 0, 0, True))[:1]:
+                raise InputError(
+                    f"{cells.locate_cell(index)}: another row has the same origin and destination, "
+                    "but another value; give each period its own file or columns"
+                )
+    _require_zones(path, zones, [row.any() for row in has_row | has_row.T])
     return dict(matrices)
 
 

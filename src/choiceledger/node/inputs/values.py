@@ -176,11 +176,9 @@ class ValueParser:
         else:
             return None
         numbers: NDArray[np.float64] = values.to_numpy(zero_copy_only=False)
-        if np.isinf(numbers).any():
-            return None
         if self._missing_numbers:
-            return np.where(np.isin(numbers, self._missing_numbers), np.nan, numbers)
-        return numbers
+            numbers = np.where(np.isin(numbers, self._missing_numbers), np.nan, numbers)
+        return None if np.isinf(numbers).any() else numbers
 
     def _remove_grouping(self, digits: str, grouping: str) -> str:
         """Remove thousands separators, unless the only one is really a decimal separator."""
