@@ -9,11 +9,14 @@ import pytest
 
 from benchmarks.cases.families import FAMILIES
 from benchmarks.cases.surveys import SURVEY_MODELS
-from choiceledger.model.families import create_likelihood, interpreter, posteriors
+from choiceledger.model.design import build_design
+from choiceledger.model.families import create_likelihood, interpreter
+from choiceledger.model.families.posteriors import create_posteriors
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.prediction import ChoicePredictor
 from choiceledger.model.specification import ModelError, parse_model
 
+RUN_COLUMNS = interpreter.run_columns
 each_family = pytest.mark.parametrize("family", FAMILIES.values(), ids=FAMILIES)
 
 
@@ -42,13 +45,14 @@ def test_short_probes_give_the_oracles_first_and_second_differences(family):
     expected = np.transpose([family.compute_log_likelihoods(diaries, x) for x in candidates])
     result = score_candidates(
         family.model,
-        diaries,
+        # Second differences use a subsample of the draws, so they are averaged over copies.
+        diaries.select_residents(np.tile(np.arange(3), 64)),
         [0.5 * family.truth, *candidates],
         anchors=[0, 1, 1, 1],
         draw_count=512,
     )
     for weights in (np.array([0, 1, -1]) / step, np.array([-2, 1, 1]) / step**2):
-        actual = result.differences[:, 1:] @ weights
+        actual = (result.differences[:, 1:] @ weights).reshape(-1, 3).mean(axis=0)
         np.testing.assert_allclose(actual, expected @ weights, rtol=0.01, atol=0.01)
 
 
@@ -112,6 +116,49 @@ def test_nonlinear_functions_match_numpy(utility, function):
     np.testing.assert_allclose(result.log_likelihoods + result.differences[0], expected, rtol=1e-11)
 
 
+@pytest.mark.parametrize(
+    "utility",
+    [
+        "a * boxcox(1 + X, b - 0.3)",
+        "a * X ** b",
+        "X / (a + b * X) - 2",
+        "log(a * X) * exp(-b)",
+        "(b - X) ** 3 / sqrt(a * X)",
+    ],
+)
+def test_gradient_program_matches_differences_despite_undefined_unavailable_terms(utility):
+    family = replace(
+        FAMILIES["two_level_nested"],
+        generating_values={"a.mu": 0.1, "a.sigma": 0.2, "b": 0.3, "theta": 0.6, "theta_outer": 0.7},
+        tables={"a": '{ distribution = "lognormal" }'},
+        utility=utility.replace("X", "cost_{0}"),
+    )
+    design = build_design(family.model, FAMILIES["nested"].generate_diaries([0, 5, 19]))
+    posteriors, points = create_posteriors(family.model, design), np.full((3, 1, 1), 0.4)
+    values = posteriors.differentiate_densities(family.truth, points)[..., 0]
+    steps = 1e-6 * np.eye(1 + len(family.truth))
+    above, below = (
+        posteriors.evaluate_densities(family.truth + x[:, 1:], (points + x[:, 0])[:, None])[:, 0]
+        for x in (steps, -steps)
+    )
+    assert np.isfinite(values).all()
+    np.testing.assert_allclose(values[:, 1:], (above - below) / 2e-6, rtol=1e-6, atol=1e-6)
+
+
+def test_retained_lattice_removes_the_bias_of_few_draws():
+    family = FAMILIES["correlated"]
+    diaries, copy_count = family.generate_diaries([130]), 4000
+    candidates = np.array([family.truth, 1.001 * family.truth, 0.999 * family.truth])
+    expected = [family.compute_log_likelihoods(diaries, x)[0] for x in candidates]
+    copies = diaries.select_residents(np.zeros(copy_count, np.int64))
+    likelihood = create_likelihood(family.model, copies, np.random.default_rng(0))
+    for _ in range(6):
+        result = likelihood.score_candidates(candidates, np.arange(copy_count), anchors=[0] * 3)
+    errors = result.differences[:, 1:] - np.subtract(expected[1:], expected[0])
+    for values in (errors @ [1, -1], errors @ [1, 1]):
+        assert abs(values.mean()) < 4 * values.std() / copy_count**0.5
+
+
 def test_undefined_utility_gives_zeros_on_a_node_and_an_error_in_a_pooled_fit():
     model, diaries = (
         parse_binary_model("b * log(a + X)"),
@@ -134,12 +181,14 @@ def test_nest_parameter_stays_in_its_range():
 def record_calls(diaries, monkeypatch):
     family, calls = FAMILIES["mixed_willingness_to_pay"], []
 
-    def record_call(program, inputs):
-        calls.append((program, inputs))
-        return interpreter.run_program(program, inputs)
+    def record_call(*arguments):
+        calls.append(arguments)
+        return RUN_COLUMNS(*arguments)
 
-    monkeypatch.setattr(posteriors, "run_program", record_call)
-    result = score_candidates(family.model, diaries, [family.truth] * 3, anchors=[0, 0, 2])
+    monkeypatch.setattr(interpreter, "run_columns", record_call)
+    wide = np.where(np.equal(family.model.parameter_names, "b_cost.sigma"), 2, family.truth)
+    candidates = [family.truth, 1.001 * family.truth, wide, 1.001 * wide, family.truth]
+    result = score_candidates(family.model, diaries, candidates, anchors=[0, 0, 2, 2, 4])
     return calls, result.log_likelihoods
 
 
@@ -149,16 +198,16 @@ def test_one_diarys_values_change_neither_the_work_nor_another_result(column, va
     diaries, records = FAMILIES["nested"].generate_diaries([3, 40]), []
     for _ in range(2):
         calls, log_likelihoods = record_calls(diaries, monkeypatch)
-        work = [(id(x), y.trip_ranges.tolist(), [item.shape for item in y]) for x, y in calls]
+        work = [(id(x[0]), x[-2].tolist(), x[-1], [*map(np.shape, x)]) for x in calls]
         records.append((work, log_likelihoods[0]))
         diaries.columns[column][3:] = value
     assert records[0] == records[1]
-    assert len(interpreter.run_program.signatures) == 1
+    assert len(RUN_COLUMNS.signatures) == 1
 
 
 def test_compiled_interpreter_does_not_branch_on_a_float(monkeypatch):
     # Code that came from the cache cannot be inspected.
-    function = numba.njit(error_model="numpy")(interpreter.run_program.py_func)
+    function = numba.njit(error_model="numpy")(RUN_COLUMNS.py_func)
     calls, _ = record_calls(FAMILIES["nested"].generate_diaries([1]), monkeypatch)
     function.compile(tuple(map(numba.typeof, calls[0])))
     code = function.inspect_llvm(function.signatures[0])

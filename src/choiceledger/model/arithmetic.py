@@ -73,6 +73,11 @@ def _compute_exponential(values: Array) -> Array:
     return mark_missing(np.exp(clip_values(values, -_MAX_EXPONENT, _MAX_EXPONENT)), values)
 
 
+def _add_logarithms(left: Array, right: Array) -> Array:
+    ratios = _compute_exponential(-np.abs(left - right))
+    return np.maximum(left, right) + _compute_logarithm(1 + ratios)
+
+
 def _compute_power(bases: Array, exponents: Array) -> Array:
     magnitudes = clip_values(np.abs(bases), MIN_MAGNITUDE, MAX_MAGNITUDE)
     limits = _MAX_EXPONENT / np.maximum(np.abs(np.log(magnitudes)), np.finfo(np.float64).epsneg)
@@ -100,6 +105,7 @@ def _combine_conditions(is_true: NDArray[np.bool], is_false: NDArray[np.bool]) -
 _GUARDED_FUNCTIONS: dict[str, Callable[..., Array]] = {
     "log": _compute_logarithm,
     "exp": _compute_exponential,
+    "logaddexp": _add_logarithms,
     "power": _compute_power,
     "boxcox": _compute_box_cox,
     "logical_and": lambda left, right: _combine_conditions(

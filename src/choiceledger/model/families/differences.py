@@ -8,7 +8,7 @@ from choiceledger.model.formulas import Array
 
 
 def compute_central_differences(
-    evaluate: Callable[[Array], Array], centre: Array, steps: Array, has_cross_terms: bool = True
+    evaluate: Callable[[Array], Array], centre: Array, steps: Array
 ) -> tuple[Array, Array, Array]:
     """Return log-likelihoods (n,), and per step scores (n, S) and negative Hessians (n, S, S).
 
@@ -16,7 +16,7 @@ def compute_central_differences(
     candidate as the anchor of all.
     """
     size = len(steps)
-    first, second = np.triu_indices(size if has_cross_terms else 0, 1)
+    first, second = np.triu_indices(size, 1)
     offsets = np.vstack([steps, steps[first] + steps[second]])
     values = evaluate(np.vstack([centre, centre + offsets, centre - offsets]))
     above, below = np.hsplit(values[:, 1:] - values[:, :1], 2)

@@ -4,42 +4,57 @@ Its tails are heavier than any posterior's, so the integrand vanishes smoothly a
 unit cube, where a lattice rule converges fastest. Its quantiles have a closed form.
 """
 
-import math
 from collections.abc import Sequence
 from functools import cache
 
 import numpy as np
 
 from choiceledger.fixed_costs import count_as_fixed_cost
-from choiceledger.model.families.graph import Apply, Operand
+from choiceledger.model.families.posteriors import Mode
 from choiceledger.model.formulas import Array
 
-PAIRS_PER_BLOCK = 4
-# Two blocks, whose defensive draws form an antithetic pair.
-MIN_DRAW_COUNT = 4 * PAIRS_PER_BLOCK
-
-_SCALE = 1.0
+# One in this many pairs is defensive: it is as wide as the prior, and bounds the weights of all.
+_DEFENSIVE_DIVISOR = 8
+# In standard deviations of the prior. Beyond it the posterior is negligible, and may overflow.
+_MAX_OFFSET = 12.0
 _MAX_MULTIPLIER_COUNT = 128
 _EPSILON = float(np.finfo(np.float64).eps)
 
 
-def create_draws(shifts: Array, draw_count: int) -> Array:
-    """Return `Inputs.draws` for shifts, shape (n, K) and uniform on [0, 1).
+def create_draws(shifts: Array, draw_count: int, modes: Sequence[Mode]) -> tuple[Array, Array]:
+    """Return the points (n, K, R), and the logarithm (n, R) of R times their mixture's density.
 
-    draw_count, a multiple of MIN_DRAW_COUNT, excludes the defensive draws.
+    shifts, shape (n, B, K) and uniform on [0, 1), give each resident B lattices, which share the
+    R = draw_count points. The modes take turns. Point R / 2 + i is the antithetic partner of point
+    i, and each lattice's pairs are adjacent.
     """
+    pair_count = draw_count // (2 * shifts.shape[1])
+    defensive_count = -(-pair_count // _DEFENSIVE_DIVISOR)
     main, defensive = (
-        _compute_quantiles((create_lattice(shifts.shape[1], count) + shifts[:, np.newaxis]) % 1)
-        for count in (draw_count // 2, draw_count // MIN_DRAW_COUNT)
+        _compute_quantiles(create_lattice(shifts.shape[2], count).T[:, None] + shifts.mT[..., None])
+        for count in (pair_count - defensive_count, defensive_count)
     )
-    defensive = np.concatenate([defensive, -defensive], axis=1)
-    return np.concatenate([main.reshape(*defensive.shape[:2], -1), defensive], axis=2)
+    row_count, size, lattice_count, _ = main.shape
+    parts = [main[..., index :: len(modes)] for index in range(len(modes))]
+    halves, origin = [], modes[0].points[..., None]
+    for mode, part in zip(modes, parts, strict=True):
+        offsets = mode.inverse_factors.mT @ part.reshape(row_count, size, -1)
+        halves.append((mode.points[..., None], offsets.reshape(part.shape)))
+    halves = [(x, np.clip(y, -_MAX_OFFSET, _MAX_OFFSET)) for x, y in [*halves, (origin, defensive)]]
+    points = np.stack(
+        [np.concatenate([x + sign * y for x, y in halves], axis=3) for sign in (1, -1)], axis=2
+    ).reshape(row_count, size, -1)
+    intensities = defensive.shape[3] * _compute_densities(points - modes[0].points)
+    for mode, part in zip(modes, parts, strict=True):
+        scales = part.shape[3] * np.einsum("nkk->nk", mode.factors).prod(axis=1, keepdims=True)
+        intensities += scales * _compute_densities(mode.factors.mT @ (points - mode.points))
+    return points, np.log(2 * lattice_count * intensities)
 
 
-def compute_density(apply: Apply, point: Sequence[Operand]) -> Operand:
-    """Return the density of the draws."""
-    product = math.prod(1.0 + value * value * (0.25 / _SCALE**2) for value in point)
-    return (0.375 / _SCALE) ** len(point) / (product * product * apply("sqrt", product))
+def _compute_densities(points: Array) -> Array:
+    products = (4 + points * points).prod(axis=1)
+    densities: Array = 12.0 ** points.shape[1] / (products * products * np.sqrt(products))
+    return densities
 
 
 @cache
@@ -61,8 +76,9 @@ def create_lattice(dimension: int, point_count: int) -> Array:
 
 
 def _compute_quantiles(fractions: Array) -> Array:
-    """Shaw (2006), Sampling Student's T distribution."""
+    """Take fractions modulo 1. Shaw (2006), Sampling Student's T distribution."""
+    fractions = fractions - np.floor(fractions)
     roots = np.sqrt(np.clip(4 * fractions * (1 - fractions), _EPSILON, 1))
-    magnitudes = 2 * _SCALE * np.sqrt(np.abs(np.cos(np.arccos(roots) / 3) / roots - 1))
+    magnitudes = 2 * np.sqrt(np.abs(np.cos(np.arccos(roots) / 3) / roots - 1))
     quantiles: Array = np.copysign(magnitudes, fractions - 0.5)
     return quantiles

@@ -1,17 +1,15 @@
-"""Records arithmetic on symbolic values, and turns it into instructions for `interpreter`.
+"""Records arithmetic on symbolic values, and differentiates it.
 
-A program has no branch, so its work cannot depend on a diary's values. Equal operations are
-recorded once, and each runs in the outermost loop that its operands allow.
+Equal operations are recorded once, and each belongs to the outermost loop that its operands allow.
+There is no branch, so the work cannot depend on a diary's values.
 """
 
 import math
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from enum import IntEnum, auto
 from typing import Any, NamedTuple
-
-import numpy as np
-from numpy.typing import NDArray
 
 # A number, an array or a `Value`.
 Operand = Any
@@ -20,61 +18,57 @@ Apply = Callable[..., Operand]
 
 # Below this argument, five terms of the series of expm1(x) / x are exact to 1e-13.
 _MAX_SERIES_ARGUMENT = 0.01
+_MIN_DIVISOR = 1e-60
 
 
 class Opcode(IntEnum):
-    """An instruction writes one register from the registers a, b and c, or from input number a."""
+    """An instruction writes one register from the registers a, b and c, or from input number i."""
 
     ADD = auto()
     SUBTRACT = auto()
     MULTIPLY = auto()
-    MULTIPLY_ADD = auto()  # a * b + c
     DIVIDE = auto()
     MAXIMUM = auto()
     SQRT = auto()
     EXP_DIFFERENCE = auto()  # exp(a - b)
     LOG = auto()
+    LOGADDEXP = auto()  # log(exp(a) + exp(b))
     SELECT = auto()  # b if a > 0, else c
     CLEAR = auto()
-    ACCUMULATE = auto()  # The target is a, and b is added to it.
     LOAD_CONSTANT = auto()
     LOAD_PARAMETER = auto()
-    LOAD_RESIDENT_INPUT = auto()
-    LOAD_DRAW = auto()
+    LOAD_INPUT = auto()
     LOAD_FEATURE = auto()
+    # Only in a graph. It becomes an addition of b whose target is a.
+    ACCUMULATE = auto()
+    # Only in a program.
+    MULTIPLY_ADD = auto()  # a * b + c
+    MULTIPLY_FEATURE = auto()  # a * feature i
+    MULTIPLY_FEATURE_ADD = auto()  # a * feature i + b
+    # The same, with the result of the previous instruction as b. That result is never stored.
+    CONTINUE_SUM = auto()
 
 
 class Stage(IntEnum):
-    """When an instruction runs: once per call, resident, block of draws, or trip in a block."""
+    """When an instruction runs: once for all rows, or for each row or trip."""
 
     CALL = 0
-    RESIDENT = 1
-    BEFORE_TRIPS = 2
-    TRIP = 3
-    AFTER_TRIPS = 4
+    BEFORE_TRIPS = 1
+    TRIP = 2
+    AFTER_TRIPS = 3
 
 
 _INPUT_STAGES = {
     Opcode.LOAD_CONSTANT: Stage.CALL,
     Opcode.LOAD_PARAMETER: Stage.CALL,
-    Opcode.LOAD_RESIDENT_INPUT: Stage.RESIDENT,
-    Opcode.LOAD_DRAW: Stage.BEFORE_TRIPS,
+    Opcode.LOAD_INPUT: Stage.BEFORE_TRIPS,
     Opcode.CLEAR: Stage.BEFORE_TRIPS,
     Opcode.LOAD_FEATURE: Stage.TRIP,
 }
+_PARTIAL_FUNCTIONS = Opcode.DIVIDE, Opcode.LOG, Opcode.SQRT
 
 
-class Program(NamedTuple):
-    """Stage s runs instructions[starts[s]:starts[s + 1]], each (opcode, target, a, b, c)."""
-
-    instructions: NDArray[np.uint32]
-    starts: NDArray[np.int64]
-    constants: NDArray[np.float64]
-    register_count: int
-    result_register: int
-
-
-class _Node(NamedTuple):
+class Node(NamedTuple):
     opcode: Opcode
     stage: Stage
     operands: tuple[int, ...] = ()
@@ -98,7 +92,7 @@ class Value:
     __radd__, __rmul__ = __add__, __mul__
 
     def __sub__(self, other: Operand) -> "Value":
-        return self.graph.apply_operator("subtract", self, other)
+        return self if other == 0 else self.graph.apply_operator("subtract", self, other)
 
     def __rsub__(self, other: Operand) -> "Value":
         return self.graph.apply_operator("subtract", other, self)
@@ -111,69 +105,95 @@ class Value:
 
 
 class Graph:
+    """constants maps each number to its input index."""
+
     def __init__(self) -> None:
-        self._nodes: list[_Node] = []
-        self._indexes: dict[_Node, int] = {}
-        self._constants: dict[float, int] = {}
+        self.nodes: list[Node] = []
+        self.constants: dict[float, int] = {}
+        self._indexes: dict[Node, int] = {}
 
     def load_input(self, opcode: Opcode, input_index: int) -> Value:
-        return self._add_node(_Node(opcode, _INPUT_STAGES[opcode], (), input_index))
+        return self._add_node(Node(opcode, _INPUT_STAGES[opcode], (), input_index))
 
     def apply_operator(self, operator: str, *operands: Operand) -> Value:
         """operator is that of an `Operation`, or the name of an `Opcode` in lower case."""
-        values = [self._convert_operand(operand) for operand in operands]
+        values = [self.convert_operand(operand) for operand in operands]
         if operator == "power":
             return self._expand_power(values[0], operands[1])
         if operator == "boxcox":
             return self._expand_box_cox(*values)
-        indexes, stage = tuple(item.index for item in values), max(item.stage for item in values)
         if operator == "exp":
-            argument = self._nodes[indexes[0]]
-            if argument.opcode != Opcode.SUBTRACT:
-                argument = self._nodes[(values[0] - 0.0).index]
-            return self._add_node(_Node(Opcode.EXP_DIFFERENCE, stage, argument.operands))
-        if operator == "add":
-            for first, second in (indexes, indexes[::-1]):
-                if (node := self._nodes[first]).opcode == Opcode.MULTIPLY and node.stage == stage:
-                    fused_operands = (*node.operands, second)
-                    return self._add_node(_Node(Opcode.MULTIPLY_ADD, stage, fused_operands))
-        return self._add_node(_Node(Opcode[operator.upper()], stage, indexes))
+            return self.apply_operator("exp_difference", values[0], 0.0)
+        indexes, stage = tuple(item.index for item in values), max(item.stage for item in values)
+        return self._add_node(Node(Opcode[operator.upper()], stage, indexes))
 
-    def sum_over_trips(self, value: Value) -> Value:
+    def convert_operand(self, operand: Operand) -> Value:
+        if isinstance(operand, Value):
+            return operand
+        input_index = self.constants.setdefault(float(operand), len(self.constants))
+        return self.load_input(Opcode.LOAD_CONSTANT, input_index)
+
+    def sum_over_trips(self, operand: Operand) -> Value:
+        value = self.convert_operand(operand)
         total = self.load_input(Opcode.CLEAR, value.index)
-        self._add_node(_Node(Opcode.ACCUMULATE, Stage.TRIP, (total.index, value.index)))
+        self._add_node(Node(Opcode.ACCUMULATE, Stage.TRIP, (total.index, value.index)))
         return replace(total, stage=Stage.AFTER_TRIPS)
 
-    def build_program(self, result: Value) -> Program:
-        """A register is reused after its value's last use, unless another stage reads it."""
-        order, last_uses = self._schedule_nodes(result), {}
-        for index, node in order:
-            for operand in node.operands:
-                last_uses[operand] = index if self._nodes[operand].stage == node.stage else None
-        registers: dict[int, int] = {}
-        free_registers, rows = list(reversed(range(len(order)))), []
-        for index, node in order:
-            sources = [registers[operand] for operand in node.operands] or [node.input_index]
-            is_in_place = node.opcode == Opcode.ACCUMULATE
-            registers[index] = sources[0] if is_in_place else free_registers.pop()
-            rows.append([node.opcode, registers[index], *sources, 0, 0][:5])
-            free_registers += {registers[i] for i in node.operands if last_uses[i] == index}
-        return Program(
-            np.array(rows, np.uint32),
-            np.searchsorted([node.stage for _, node in order], np.arange(len(Stage) + 1)),
-            np.array(list(self._constants), np.float64),
-            max(registers.values()) + 1,
-            registers[result.index],
-        )
+    def differentiate_sum(self, term: Value, variables: Sequence[Value]) -> list[Operand]:
+        """Return the derivatives of the sum of term over the trips, in reverse mode."""
+        nodes, varying = self.nodes[: term.index + 1], {item.index for item in variables}
+        for index, node in enumerate(nodes):
+            if not varying.isdisjoint(node.operands):
+                varying.add(index)
+        # An unavailable alternative's term may be undefined, and 0 times NaN is NaN.
+        has_undefined = any(x.opcode in _PARTIAL_FUNCTIONS and x.stage == Stage.TRIP for x in nodes)
+        adjoints: defaultdict[int, Operand] = defaultdict(float, {term.index: 1.0})
+        trip_adjoints: defaultdict[int, Operand] = defaultdict(float)
+        for index, node in reversed(list(enumerate(nodes))):
+            if index in trip_adjoints:
+                adjoints[index] += self.sum_over_trips(trip_adjoints[index])
+            if index not in adjoints or not node.operands:
+                continue
+            parts = self._differentiate_node(index, adjoints[index])
+            for operand, part in zip(node.operands, parts, strict=True):
+                if operand not in varying:
+                    continue
+                if node.stage != Stage.TRIP or nodes[operand].stage == Stage.TRIP:
+                    adjoints[operand] += part
+                elif has_undefined:
+                    trip_adjoints[operand] += self.apply_operator(
+                        "select", part * part + 1, part, 0
+                    )
+                else:
+                    trip_adjoints[operand] += part
+        return [adjoints[item.index] for item in variables]
 
-    def _schedule_nodes(self, result: Value) -> list[tuple[int, _Node]]:
-        """Return the nodes that result needs, by stage and then in the order of recording."""
-        required = {result.index}
-        for index, node in reversed(list(enumerate(self._nodes))):
-            if index in required or node.opcode == Opcode.ACCUMULATE:
-                required.update((index, *node.operands))
-        nodes = [(index, self._nodes[index]) for index in sorted(required)]
-        return sorted(nodes, key=lambda item: item[1].stage)
+    def _differentiate_node(self, index: int, adjoint: Operand) -> tuple[Operand, ...]:
+        """Return adjoint times the node's derivative by each of its operands."""
+        node, apply = self.nodes[index], self.apply_operator
+        result, a, *others = (Value(self, i, self.nodes[i].stage) for i in (index, *node.operands))
+        match node.opcode, *others:
+            case Opcode.ADD, _:
+                return adjoint, adjoint
+            case Opcode.SUBTRACT, _:
+                return adjoint, 0.0 - adjoint
+            case Opcode.MULTIPLY, b:
+                return adjoint * b, adjoint * a
+            case Opcode.DIVIDE, b:
+                return (part := adjoint / b), 0.0 - part * result
+            case Opcode.MAXIMUM, b:
+                return (part := apply("select", a - b, adjoint, 0.0)), adjoint - part
+            case (Opcode.SQRT,):
+                return (0.5 * adjoint / apply("maximum", result, _MIN_DIVISOR),)
+            case Opcode.EXP_DIFFERENCE, _:
+                return (part := adjoint * result), 0.0 - part
+            case (Opcode.LOG,):
+                return (adjoint / a,)
+            case Opcode.LOGADDEXP, _:
+                return (part := adjoint * apply("exp_difference", a, result)), adjoint - part
+            case Opcode.SELECT, _, _:
+                return 0.0, apply("select", a, adjoint, 0.0), apply("select", a, 0.0, adjoint)
+        raise AssertionError(f"{node.opcode!r} has no derivative")
 
     def _expand_power(self, base: Value, exponent: Operand) -> Value:
         """A positive integer exponent allows a negative base."""
@@ -185,21 +205,16 @@ class Graph:
         return result
 
     def _expand_box_cox(self, logarithm: Value, exponent: Value) -> Value:
-        argument, series = logarithm * exponent, self._convert_operand(1 / math.factorial(5))
+        argument, series = logarithm * exponent, self.convert_operand(1 / math.factorial(5))
         for order in (4, 3, 2, 1):
             series = series * argument + 1 / math.factorial(order)
-        quotient = (self.apply_operator("exp", argument) - 1.0) * (1.0 / exponent)
+        divisor = self.apply_operator("select", exponent * exponent - _MIN_DIVISOR, exponent, 1.0)
+        quotient = (self.apply_operator("exp", argument) - 1.0) * (1.0 / divisor)
         margin = _MAX_SERIES_ARGUMENT**2 - argument * argument
         return self.apply_operator("select", margin, logarithm * series, quotient)
 
-    def _convert_operand(self, operand: Operand) -> Value:
-        if isinstance(operand, Value):
-            return operand
-        input_index = self._constants.setdefault(float(operand), len(self._constants))
-        return self.load_input(Opcode.LOAD_CONSTANT, input_index)
-
-    def _add_node(self, node: _Node) -> Value:
+    def _add_node(self, node: Node) -> Value:
         if node not in self._indexes:
-            self._indexes[node] = len(self._nodes)
-            self._nodes.append(node)
+            self._indexes[node] = len(self.nodes)
+            self.nodes.append(node)
         return Value(self, self._indexes[node], node.stage)

@@ -1,181 +1,147 @@
 """Runs a `Program` on 64 lanes of float64. It is compiled once, whatever the model.
 
-Every instruction is a loop without branches over the lanes, which LLVM vectorizes. Subnormal
-numbers are flushed to zero, and `exp` and `log` are polynomials, so no value changes the time.
+The lanes hold 64 *columns* (candidates, draws or both) of one trip. Fewer columns leave room for up
+to 8 trips side by side, whose results are then added. Subnormal numbers are flushed to zero.
 """
 
-import math
 from functools import partial
-from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from choiceledger.model.compilation import compile_cached
-from choiceledger.model.families.graph import Opcode, Program, Stage
+from choiceledger.model.families.assembly import Program
+from choiceledger.model.families.graph import Opcode, Stage
+from choiceledger.model.families.instructions import GROUP_SIZE, LANE_COUNT, run_instruction
 from choiceledger.model.formulas import Array
-from choiceledger.model.kernel.simd import FLUSH_SUBNORMALS, exchange_float_mode
-
-LANE_COUNT = 64
+from choiceledger.model.kernel.simd import (
+    FLUSH_SUBNORMALS,
+    compile_function,
+    exchange_float_mode,
+    inline_function,
+)
 
 _CACHE_LINE_BYTES = 64
-_MAX_EXPONENT = 700.0
-# The Taylor series of exp(x) on |x| <= log(2) / 2, with relative error 1e-14.
-_EXP_COEFFICIENTS = tuple(1 / math.factorial(power) for power in reversed(range(12)))
-# log(m) = 2 atanh(s) with s = (m - 1) / (m + 1). These multiply s times the powers of s * s.
-_LOG_COEFFICIENTS = tuple(2 / (2 * power + 1) for power in reversed(range(9)))
-_SQRT_HALF_BITS = int(np.float64(math.sqrt(0.5)).view(np.int64))
-
-_inline = njit(_nrt=False, forceinline=True, error_model="numpy", fastmath={"contract"})
 
 
-class Inputs(NamedTuple):
-    """What the load instructions read, for n residents.
+def run_program(
+    program: Program,
+    parameters: Array,
+    inputs: Array,
+    features: Array,
+    trip_ranges: NDArray[np.int64],
+) -> Array:
+    """Return shape (n, result_count, L), for n rows and L columns.
 
-    Attributes:
-        parameters: shape (parameter_count, LANE_COUNT).
-        resident_inputs: shape (input_count, n, LANE_COUNT).
-        draws: shape (n, block_count, input_count).
-        features: shape (feature_count, trip_count).
-        trip_ranges: shape (n, 2), each resident's first trip and the one after their last.
+    Args:
+        parameters: shape (1 or L, parameter_count).
+        inputs: shape (n, input_count, L).
+        features: shape (trip_count + 1, feature_count). The last trip adds nothing to any sum.
+        trip_ranges: shape (n, 2), each row's first trip and the one after its last. If a row has
+            trips, every result must be linear in sums over them.
     """
-
-    parameters: Array
-    resident_inputs: Array
-    draws: Array
-    features: Array
-    trip_ranges: NDArray[np.int64]
+    width = min(max(1 << (inputs.shape[2] - 1).bit_length(), GROUP_SIZE), LANE_COUNT)
+    arrays = map(np.ascontiguousarray, (parameters, inputs, features, trip_ranges))
+    results: Array = run_columns(*program, *arrays, width)
+    return results[..., : inputs.shape[2]]
 
 
 @partial(compile_cached, nogil=True, error_model="numpy")
-def run_program(program: Program, inputs: Inputs) -> Array:
-    """Return the program's result, shape (n, block_count, LANE_COUNT)."""
-    row_count, block_count = inputs.draws.shape[:2]
-    results = np.empty((row_count, block_count, LANE_COUNT))
-    storage = np.empty((program.register_count + 1) * LANE_COUNT)
+def run_columns(
+    instructions: NDArray[np.uint32],
+    starts: NDArray[np.int64],
+    constants: Array,
+    register_count: int,
+    result_registers: NDArray[np.int64],
+    parameters: Array,
+    inputs: Array,
+    features: Array,
+    trip_ranges: NDArray[np.int64],
+    width: int,
+) -> Array:
+    """Evaluate width columns at a time. Spare lanes repeat the last column."""
+    row_count, _, column_count = inputs.shape
+    results = np.zeros((row_count, len(result_registers), -(-column_count // width) * width))
+    storage = np.empty((register_count + 1) * LANE_COUNT)
     start = -np.int64(storage.ctypes.data) % _CACHE_LINE_BYTES // storage.itemsize
     registers = storage[start : start - LANE_COUNT]
     float_mode = exchange_float_mode(FLUSH_SUBNORMALS)
-    _run_stage(program, inputs, registers, Stage.CALL.value, 0, 0)
-    for row in range(row_count):
-        _run_stage(program, inputs, registers, Stage.RESIDENT.value, row, 0)
-        for block in range(block_count):
+    for first_column in range(0, column_count, width):
+        for index in range(starts[Stage.CALL.value], starts[Stage.BEFORE_TRIPS.value]):
+            opcode, target, source = instructions[index, :3]
+            if opcode == Opcode.LOAD_CONSTANT.value:
+                _load_columns(
+                    registers[LANE_COUNT * target :], constants[source : source + 1], 0, 1
+                )
+            elif opcode == Opcode.LOAD_PARAMETER.value:
+                _load_columns(
+                    registers[LANE_COUNT * target :], parameters[:, source], first_column, width
+                )
+            else:
+                _run_trips(instructions[index : index + 1], registers, features, 0, 1, LANE_COUNT)
+        for row in range(row_count):
+            first_index = starts[Stage.BEFORE_TRIPS.value]
+            while instructions[first_index, 0] == Opcode.LOAD_INPUT.value:
+                _, target, source = instructions[first_index, :3]
+                _load_columns(
+                    registers[LANE_COUNT * target :], inputs[row, source], first_column, width
+                )
+                first_index += 1
             for stage in range(Stage.BEFORE_TRIPS.value, Stage.AFTER_TRIPS.value + 1):
-                _run_stage(program, inputs, registers, stage, row, block)
-            for lane in range(LANE_COUNT):
-                results[row, block, lane] = registers[program.result_register * LANE_COUNT + lane]
+                first_trip, end_trip = 0, 1
+                if stage == Stage.TRIP.value:
+                    first_trip, end_trip = trip_ranges[row, 0], trip_ranges[row, 1]
+                part = instructions[max(starts[stage], first_index) : starts[stage + 1]]
+                _run_trips(part, registers, features, first_trip, end_trip, width)
+            for index, register in enumerate(result_registers):
+                _add_columns(
+                    results[row, index, first_column:], registers[LANE_COUNT * register :], width
+                )
     exchange_float_mode(float_mode)
     return results
 
 
-@njit(_nrt=False, error_model="numpy", no_cpython_wrapper=True)
-def _run_stage(
-    program: Program, inputs: Inputs, registers: Array, stage: int, row: int, block: int
+@compile_function
+def _run_trips(
+    instructions: NDArray[np.uint32],
+    registers: Array,
+    features: Array,
+    first_trip: int,
+    end_trip: int,
+    width: int,
 ) -> None:
-    first_trip, end_trip = 0, 1
-    if stage == Stage.TRIP.value:
-        first_trip, end_trip = inputs.trip_ranges[row, 0], inputs.trip_ranges[row, 1]
-    for trip in range(first_trip, end_trip):
-        for index in range(program.starts[stage], program.starts[stage + 1]):
-            instruction = program.instructions[index]
-            opcode, source = instruction[0], instruction[2]
-            target = LANE_COUNT * np.int64(instruction[1])
-            if opcode < Opcode.LOAD_CONSTANT.value:
-                _run_arithmetic(instruction, registers)
-            elif opcode == Opcode.LOAD_FEATURE.value:
-                _fill_register(registers, target, inputs.features[source, trip])
-            elif opcode == Opcode.LOAD_DRAW.value:
-                _fill_register(registers, target, inputs.draws[row, block, source])
-            elif opcode == Opcode.LOAD_CONSTANT.value:
-                _fill_register(registers, target, program.constants[source])
-            elif opcode == Opcode.LOAD_PARAMETER.value:
-                for lane in range(LANE_COUNT):
-                    registers[target + lane] = inputs.parameters[source, lane]
-            else:
-                for lane in range(LANE_COUNT):
-                    registers[target + lane] = inputs.resident_inputs[source, row, lane]
+    step = LANE_COUNT // width
+    for trip in range(first_trip, end_trip, step):
+        arguments = trip, end_trip, step, len(features) - 1
+        trips = (
+            _find_trip(0, *arguments),
+            _find_trip(1, *arguments),
+            _find_trip(2, *arguments),
+            _find_trip(3, *arguments),
+            _find_trip(4, *arguments),
+            _find_trip(5, *arguments),
+            _find_trip(6, *arguments),
+            _find_trip(7, *arguments),
+        )
+        index = 0
+        while index < len(instructions):
+            index += run_instruction(instructions[np.uint64(index)], registers, features, trips)
 
 
-@_inline
-def _run_arithmetic(instruction: NDArray[np.uint32], values: Array) -> None:
-    opcode, target = instruction[0], LANE_COUNT * np.int64(instruction[1])
-    a = LANE_COUNT * np.int64(instruction[2])
-    b = LANE_COUNT * np.int64(instruction[3])
-    c = LANE_COUNT * np.int64(instruction[4])
-    if opcode == Opcode.ADD.value:
-        for i in range(LANE_COUNT):
-            values[target + i] = values[a + i] + values[b + i]
-    elif opcode == Opcode.SUBTRACT.value:
-        for i in range(LANE_COUNT):
-            values[target + i] = values[a + i] - values[b + i]
-    elif opcode == Opcode.MULTIPLY.value:
-        for i in range(LANE_COUNT):
-            values[target + i] = values[a + i] * values[b + i]
-    elif opcode == Opcode.MULTIPLY_ADD.value:
-        for i in range(LANE_COUNT):
-            values[target + i] = values[a + i] * values[b + i] + values[c + i]
-    elif opcode == Opcode.DIVIDE.value:
-        for i in range(LANE_COUNT):
-            values[target + i] = values[a + i] / values[b + i]
-    elif opcode == Opcode.MAXIMUM.value:
-        for i in range(LANE_COUNT):
-            values[target + i] = _select(
-                values[a + i] > values[b + i], values[a + i], values[b + i]
-            )
-    elif opcode == Opcode.SQRT.value:
-        for i in range(LANE_COUNT):
-            values[target + i] = np.sqrt(values[a + i])
-    elif opcode == Opcode.EXP_DIFFERENCE.value:
-        for i in range(LANE_COUNT):
-            values[target + i] = compute_exponential(values[a + i] - values[b + i])
-    elif opcode == Opcode.LOG.value:
-        for i in range(LANE_COUNT):
-            values[target + i] = _compute_logarithm(values[a + i])
-    elif opcode == Opcode.SELECT.value:
-        for i in range(LANE_COUNT):
-            values[target + i] = _select(values[a + i] > 0, values[b + i], values[c + i])
-    elif opcode == Opcode.ACCUMULATE.value:
-        for i in range(LANE_COUNT):
-            values[target + i] += values[b + i]
-    else:
-        _fill_register(values, target, 0.0)
+@inline_function
+def _find_trip(group: int, first_trip: int, end_trip: int, step: int, spare_trip: int) -> int:
+    trip = first_trip + group * step // (LANE_COUNT // GROUP_SIZE)
+    return trip if trip < end_trip else spare_trip
 
 
-@_inline
-def _fill_register(registers: Array, start: int, value: float) -> None:
+@inline_function
+def _load_columns(register: Array, values: Array, first_column: int, width: int) -> None:
     for lane in range(LANE_COUNT):
-        registers[start + lane] = value
+        register[lane] = values[np.uint64(min(first_column + (lane & width - 1), len(values) - 1))]
 
 
-@_inline
-def _select(condition: bool, if_true: float, if_false: float) -> float:
-    """Both values are evaluated before the call, so this compiles to a blend."""
-    return if_true if condition else if_false
-
-
-@_inline
-def compute_exponential(exponent: float) -> float:
-    """Return exp(exponent), with exponent limited to +-700. NaN is kept."""
-    limited = _select(exponent < -_MAX_EXPONENT, -_MAX_EXPONENT, exponent)
-    limited = _select(limited > _MAX_EXPONENT, _MAX_EXPONENT, limited)
-    # Adding 1.5 * 2**52 rounds to an integer, and 1023 makes its low bits a float64 exponent.
-    bias = 1.5 * 2**52 + 1023
-    biased = limited * (1 / math.log(2)) + bias
-    remainder, series = limited - (biased - bias) * math.log(2), _EXP_COEFFICIENTS[0]
-    for coefficient in _EXP_COEFFICIENTS[1:]:
-        series = series * remainder + coefficient
-    return float(series * np.int64(np.float64(biased).view(np.int64) << 52).view(np.float64))
-
-
-@_inline
-def _compute_logarithm(value: float) -> float:
-    """Return log(value), or NaN unless value is positive."""
-    # value = mantissa * 2**exponent, with the mantissa in [sqrt(1/2), sqrt(2)).
-    bits = np.float64(value).view(np.int64)
-    exponent = (bits - _SQRT_HALF_BITS) >> 52
-    mantissa = np.int64(bits - (exponent << 52)).view(np.float64)
-    ratio, series = (mantissa - 1) / (mantissa + 1), _LOG_COEFFICIENTS[0]
-    for coefficient in _LOG_COEFFICIENTS[1:]:
-        series = series * (ratio * ratio) + coefficient
-    return float(_select(value > 0, ratio * series + np.int32(exponent) * math.log(2), math.nan))
+@inline_function
+def _add_columns(totals: Array, register: Array, width: int) -> None:
+    for start in range(0, LANE_COUNT, width):
+        for lane in range(width):
+            totals[lane] += register[np.uint64(start + lane)]

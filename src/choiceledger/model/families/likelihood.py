@@ -1,32 +1,51 @@
 """The likelihood of any model on one node's diaries, through the generic evaluator."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from choiceledger.fixed_costs import count_as_fixed_cost
 from choiceledger.model.boundary import LogLikelihoods
 from choiceledger.model.design import build_design
 from choiceledger.model.diaries import Diaries
-from choiceledger.model.families.draws import MIN_DRAW_COUNT
-from choiceledger.model.families.integration import compute_log_likelihoods
+from choiceledger.model.families.correlated import compute_normal_moments
+from choiceledger.model.families.integration import (
+    NEWTON_STEP_COUNT,
+    Anchor,
+    Effort,
+    describe_anchor,
+    integrate_likelihoods,
+)
 from choiceledger.model.families.posteriors import create_posteriors
+from choiceledger.model.formulas import Array
+from choiceledger.model.mode_cache import ModeCache
 from choiceledger.model.specification import parse_model
 from choiceledger.model.structure import Model
+from choiceledger.transactions import defer_update
 
 # Short diaries are cheap and their posteriors skewed. Between these stored lengths, the draws
 # double as the length halves.
 _SHORT_TRIP_COUNT = 16
 _LONG_TRIP_COUNT = 128
 _MAX_WIDTH_FACTOR = 8
-_MAX_DRAW_COUNT = 4096
+_MIN_DRAW_COUNT, _MAX_DRAW_COUNT = 16, 4096
+# Of `draw_count`, for each antithetic pair at which probes are evaluated.
+_DRAWS_PER_PAIR = 16
+# The points that Newton's method evaluates from the mode of another anchor.
+_NEARBY_STEP_COUNT = 4
+
+# Each anchor, with the indexes of itself and its probes.
+_Groups = list[tuple[Anchor, NDArray[np.int64]]]
 
 
 class GenericLikelihood:
     """Implements `ResidentLikelihood`. The work depends only on the calls and the stored lengths.
 
-    Every call uses fresh draws. A resident's results are zeros without usable trips, or if any is
-    not finite. A simulated log-likelihood is too low by about half its variance.
+    A resident's draws are two lattices: a fresh one, and one that the previous call retained by
+    its weight (iterated sampling importance resampling). That removes the bias of the differences.
+    A resident's results are zeros without usable trips, or if any is not finite.
     """
 
     def __init__(self, model: Model, diaries: Diaries, generator: np.random.Generator) -> None:
@@ -39,6 +58,8 @@ class GenericLikelihood:
         self._posteriors, self._generator = create_posteriors(model, design), generator
         lengths = np.clip(stored_trip_counts, _SHORT_TRIP_COUNT, _LONG_TRIP_COUNT)
         self._draw_factors = 2 ** np.log2(_LONG_TRIP_COUNT / lengths).astype(np.int64)
+        shape = len(lengths), len(model.random_coefficients)
+        self._mode_cache, self._retained_shifts = ModeCache(*shape), generator.random(shape)
 
     @np.errstate(all="ignore")
     def score_candidates(
@@ -52,31 +73,81 @@ class GenericLikelihood:
         if candidates.shape[1:] != (len(model.parameters),):
             raise ValueError(f"{candidates.shape=} does not have {len(model.parameters)} columns")
         points = np.asarray(candidates, np.float64)
-        anchor_indexes = np.array(anchors) if len(anchors) else np.arange(len(candidates))
-        shifts = self._generator.random((len(rows), len(model.random_coefficients)))
-        required_counts = (
-            draw_count * _compute_width_factor(model, points[0]) * self._draw_factors[rows]
-        )
-        exponents = np.ceil(np.log2(np.clip(required_counts, MIN_DRAW_COUNT, _MAX_DRAW_COUNT)))
-        draw_counts = 2 ** exponents.astype(np.int64)
-        values = np.empty((len(rows), len(candidates)))
-        for count in np.unique(draw_counts).tolist():
-            is_member = draw_counts == count
-            posteriors = self._posteriors.select_rows(rows[is_member])
-            values[is_member] = compute_log_likelihoods(
-                posteriors, points, anchor_indexes, shifts[is_member], count
-            )
+        if groups := _group_candidates(model, points.tobytes(), tuple(anchors)):
+            values = self._integrate_rows(groups, rows, draw_count)
+        else:
+            values = self._posteriors.select_rows(rows).compute_log_likelihoods(points)
         is_valid = np.isfinite(values.sum(axis=1)) & (self.trip_counts[rows] > 0)
         values = np.where(is_valid[:, np.newaxis], values, 0.0)
         return LogLikelihoods(values - values[:, :1], values[:, 0])
 
+    def _integrate_rows(self, groups: _Groups, rows: NDArray[np.int64], draw_count: int) -> Array:
+        candidates = np.array([anchor.candidate for anchor, _ in groups])
+        modes, is_kept = self._mode_cache.find_starts(candidates, rows)
+        # A new anchor's search starts from a kept mode of another anchor, if there is one.
+        modes = np.where(
+            is_kept[..., None], modes, modes[np.arange(len(rows)), is_kept.argmax(1), None]
+        )
+        step_counts = np.where(
+            is_kept.any(axis=1, keepdims=True), _NEARBY_STEP_COUNT, NEWTON_STEP_COUNT
+        )
+        step_counts = np.where(is_kept, 1, step_counts)
+        counts = self._count_draws(groups[0][0], rows, draw_count)
+        uniforms = self._generator.random((len(rows), 2 + modes.shape[2]))
+        shifts = np.stack([self._retained_shifts[rows], uniforms[:, 2:]], axis=1)
+        values = np.empty((len(rows), sum(len(indexes) for _, indexes in groups)))
+        lattice_weights = np.empty((len(groups), len(rows), 2))
+        for index, (anchor, indexes) in enumerate(groups):
+            efforts = np.column_stack([step_counts[:, index], *counts])
+            for effort in set(map(Effort._make, efforts.tolist())):
+                members = np.flatnonzero((efforts == effort).all(axis=1))
+                posteriors = self._posteriors.select_rows(rows[members])
+                arguments = (
+                    modes[members, index].astype(float),
+                    shifts[members],
+                    uniforms[members, 0],
+                )
+                result = integrate_likelihoods(posteriors, anchor, effort, *arguments)
+                values[members[:, np.newaxis], indexes] = result.log_likelihoods
+                lattice_weights[index, members], modes[members, index] = result[1:]
 
-def _compute_width_factor(model: Model, candidate: NDArray[np.float64]) -> float:
-    """A wide lognormal distribution bends posteriors, so the draws grow with the variances."""
-    parameters = [parameter for item in model.coefficients for parameter in item.parameters]
-    values = model.name_values(candidate)
-    variance = sum(values[item.name] ** 2 for item in parameters if item.kind == "sigma")
-    return float(np.fmin(np.fmax(variance, 1), _MAX_WIDTH_FACTOR))
+        def update_states() -> None:
+            is_retained = uniforms[:, 1:2] < lattice_weights[0, :, :1]
+            self._retained_shifts[rows] = np.where(is_retained, shifts[:, 0], shifts[:, 1])
+            self._mode_cache.store_modes(candidates, rows, modes)
+
+        defer_update(update_states)
+        return values
+
+    def _count_draws(
+        self, anchor: Anchor, rows: NDArray[np.int64], draw_count: int
+    ) -> NDArray[np.int64]:
+        """Return `Effort.draw_count` and `Effort.pair_count`, by row."""
+        # A wide lognormal distribution bends posteriors, so the draws grow with the variances.
+        width = np.fmin(np.fmax(anchor.sigmas @ anchor.sigmas, 1), _MAX_WIDTH_FACTOR)
+        factors = width * self._draw_factors[rows]
+        draw_counts = np.clip(draw_count * factors, _MIN_DRAW_COUNT, _MAX_DRAW_COUNT)
+        pair_counts = np.maximum(draw_count / _DRAWS_PER_PAIR * np.sqrt(factors), 1)
+        counts: NDArray[np.int64] = 2 ** np.log2([1.5 * draw_counts, pair_counts]).astype(np.int64)
+        return counts
+
+
+@lru_cache(maxsize=4)
+@count_as_fixed_cost()
+def _group_candidates(model: Model, candidate_bytes: bytes, anchors: tuple[int, ...]) -> _Groups:
+    """The largest group is the first. There is none if no coefficient varies.
+
+    The result is cached, because a query's rows arrive in several calls.
+    """
+    candidates = np.frombuffer(candidate_bytes).reshape(-1, len(model.parameters))
+    if not compute_normal_moments(model, candidates)[..., 1:].any():
+        return []
+    indexes = np.arange(len(candidates))
+    owners = np.array(anchors) if anchors else indexes
+    groups = [np.r_[x, indexes[(owners == x) & (indexes != x)]] for x in np.unique(owners)]
+    return [
+        (describe_anchor(model, candidates[x]), x) for x in sorted(groups, key=len, reverse=True)
+    ]
 
 
 def compile_interpreter() -> None:

@@ -1,138 +1,135 @@
-"""Residents' posterior densities of z, and their modes, from finite differences in fixed steps.
+"""Residents' posterior densities of z, and their modes, by a fixed number of Newton steps.
 
-In shapes, n counts residents, K random coefficients and L candidates.
+In shapes, n counts residents, K random coefficients, P parameters and L columns.
 """
 
+import math
 from dataclasses import dataclass, replace
-from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.model.design import Design
-from choiceledger.model.families.graph import Program
-from choiceledger.model.families.interpreter import LANE_COUNT, Inputs, run_program
-from choiceledger.model.families.programs import build_density_program, stack_features
+from choiceledger.model.families.instructions import LANE_COUNT
+from choiceledger.model.families.interpreter import run_program
+from choiceledger.model.families.programs import (
+    Programs,
+    build_factor_program,
+    build_programs,
+    stack_features,
+)
 from choiceledger.model.formulas import Array
 from choiceledger.model.structure import Model
 
-_NEWTON_STEP_COUNT = 12
 # Both in standard deviations of the prior.
 _MAX_NEWTON_STEP = 1.5
-_DIFFERENCE_STEP = 0.01
+_DIFFERENCE_STEP = 1e-4
 
 
-class Modes(NamedTuple):
-    """Log-densities (n, L) at points (K, n, L), and precisions' Cholesky factors (K, K, n, L)."""
+class Mode(NamedTuple):
+    """A normal approximation of each posterior.
+
+    Attributes:
+        log_densities: shape (n,).
+        points: shape (n, K, 1).
+        factors: shape (n, K, K), the Cholesky factors of the precisions.
+        inverse_factors: their inverses.
+        cross_derivatives: shape (n, K, P), of the log-density by z and by the parameters.
+    """
 
     log_densities: Array
     points: Array
     factors: Array
+    inverse_factors: Array
+    cross_derivatives: Array
 
-    def replace_where(self, condition: NDArray[np.bool], other: "Modes") -> "Modes":
-        return Modes(*(np.where(condition, new, old) for new, old in zip(other, self, strict=True)))
-
-    def select_candidates(self, indexes: NDArray[np.int64] | slice) -> "Modes":
-        return Modes(*(values[..., indexes] for values in self))
+    def replace_where(self, condition: NDArray[np.bool], other: "Mode") -> "Mode":
+        return Mode(*(np.where(condition, x.T, y.T).T for x, y in zip(other, self, strict=True)))
 
 
 @dataclass(frozen=True)
 class Posteriors:
-    """features and trip_ranges are those of `Inputs`."""
+    """features and trip_ranges are those of `run_program`."""
 
     model: Model
+    programs: Programs
     features: Array
     trip_ranges: NDArray[np.int64]
 
     def select_rows(self, rows: NDArray[np.int64] | slice) -> "Posteriors":
         return replace(self, trip_ranges=self.trip_ranges[rows])
 
-    def find_modes(self, candidates: Array, starts: Array) -> Modes:
-        """Take damped Newton steps from starts, shape (K, L)."""
-        points = np.repeat(starts[:, np.newaxis], len(self.trip_ranges), axis=1)
-        best = Modes(
-            np.full(points.shape[1:], -np.inf), points, np.eye(len(points))[..., None, None]
-        )
-        steps = np.zeros_like(points)
-        for _ in range(_NEWTON_STEP_COUNT):
-            trial, gradients = self._expand_densities(candidates, best.points + steps)
-            new_steps = solve_factored(trial.factors, gradients)
-            new_steps /= np.maximum(np.abs(new_steps).max(axis=0) / _MAX_NEWTON_STEP, 1)
-            is_better = trial.log_densities > best.log_densities
-            best, steps = (
-                best.replace_where(is_better, trial),
-                np.where(is_better, new_steps, steps / 3),
-            )
-        return best
-
-    def compute_gradients(self, candidates: Array, points: Array) -> Array:
-        """Return forward differences of the log-densities at points (K, n, L)."""
-        offsets = _DIFFERENCE_STEP * np.eye(len(points) + 1, len(points), -1)
-        values = self.evaluate_densities(candidates, points + offsets[..., None, None])
-        gradients: Array = (values[1:] - values[0]) / _DIFFERENCE_STEP
-        return gradients
+    def compute_log_likelihoods(self, candidates: Array) -> Array:
+        """Return shape (n, L) at z = 0, for L candidates."""
+        shape = len(self.trip_ranges), len(self.model.random_coefficients), len(candidates)
+        program = self.programs.value
+        return run_program(program, candidates, np.zeros(shape), self.features, self.trip_ranges)[
+            :, 0
+        ]
 
     def evaluate_densities(self, candidates: Array, points: Array) -> Array:
-        """Return log-densities (S, n, L) at points (S, K, n, L)."""
-        set_count, count, row_count, _ = points.shape
-        values = self.run_lanes(
-            build_density_program(self.model),
-            np.tile(candidates, (set_count, 1)),
-            np.moveaxis(points, 0, 2).reshape(count, row_count, set_count * len(candidates)),
-            np.empty((row_count, 1, 0)),
+        """Return log-densities (n, S, L) at points (n, S, K, L). S is 1 or even."""
+        row_count, set_count, size, column_count = points.shape
+        point_count = min(set_count, 2)
+        values = run_program(
+            self.programs.pair if point_count == 2 else self.programs.value,
+            candidates,
+            points.reshape(-1, point_count * size, column_count),
+            self.features,
+            self.trip_ranges.repeat(set_count // point_count, axis=0),
         )
-        return values.reshape(row_count, set_count, -1).swapaxes(0, 1)
+        return values.reshape(row_count, set_count, column_count) + _compute_log_priors(points)
 
-    def run_lanes(self, program: Program, candidates: Array, inputs: Array, draws: Array) -> Array:
-        """Return shape (n, block_count, L), for any L. Spare lanes repeat the last candidate."""
-        results = []
-        for start in range(0, len(candidates), LANE_COUNT):
-            lanes = np.arange(start, start + LANE_COUNT)
-            parameters, values = (x.take(lanes, -1, mode="clip") for x in (candidates.T, inputs))
-            arguments = Inputs(parameters, values, draws, self.features, self.trip_ranges)
-            results.append(run_program(program, arguments))
-        return np.concatenate(results, axis=2)[..., : len(candidates)]
+    def differentiate_densities(self, candidate: Array, points: Array) -> Array:
+        """Return shape (n, 1 + K + P, L): log-densities at points (n, K, L), and gradients."""
+        program = self.programs.gradient
+        values = run_program(program, candidate[None], points, self.features, self.trip_ranges)
+        values[:, 0] += _compute_log_priors(points)
+        values[:, 1 : 1 + points.shape[1]] -= points
+        return values
 
-    def _expand_densities(self, candidates: Array, points: Array) -> tuple[Modes, Array]:
-        """Return the approximations at points (K, n, L), and the gradients there."""
-        count, axes = len(points), _DIFFERENCE_STEP * np.eye(len(points))
-        pairs = list(combinations(range(count), 2))
-        offsets = np.array([np.zeros(count), *axes, *-axes, *(axes[j] + axes[k] for j, k in pairs)])
-        values = self.evaluate_densities(candidates, points + offsets[..., None, None])
-        above, below, corners = np.split(values[1:] - values[0], [count, 2 * count])
-        precisions = np.zeros((count, *points.shape))
-        precisions[np.diag_indices(count)] = -(above + below)
-        for (j, k), corner in zip(pairs, corners, strict=True):
-            precisions[k, j] = above[j] + above[k] - corner
-        factors = factor_precisions(precisions / _DIFFERENCE_STEP**2)
-        return Modes(values[0], points, factors), (above - below) / (2 * _DIFFERENCE_STEP)
+    def find_mode(self, candidate: Array, starts: Array, step_count: int) -> Mode:
+        """Evaluate starts, shape (n, K, 1), and then damped Newton steps, step_count in all."""
+        size = starts.shape[1]
+        offsets = _DIFFERENCE_STEP * np.eye(size, size + 1, 1)
+        points, values = starts, self.differentiate_densities(candidate, starts + offsets)
+        fractions = np.ones((len(starts), 1, 1))
+        while True:
+            derivatives = (values[:, 1:, 1:] - values[:, 1:, :1]) / _DIFFERENCE_STEP
+            factors, inverses = factor_precisions(-derivatives[:, :size])
+            if (step_count := step_count - 1) == 0:
+                return Mode(values[:, 0, 0], points, factors, inverses, derivatives[:, size:].mT)
+            steps = inverses.mT @ (inverses @ values[:, 1 : 1 + size, :1])
+            lengths = np.abs(steps).max(axis=1, keepdims=True) / _MAX_NEWTON_STEP
+            trial_points = points + steps * (fractions / np.maximum(lengths, 1))
+            trial = self.differentiate_densities(candidate, trial_points + offsets)
+            is_better = trial[:, :1, :1] > values[:, :1, :1]
+            points, values = (
+                np.where(is_better, trial_points, points),
+                np.where(is_better, trial, values),
+            )
+            fractions = np.where(is_better, 1, fractions / 3)
 
 
 def create_posteriors(model: Model, design: Design) -> Posteriors:
     trip_ranges = np.column_stack([design.offsets[:-1], design.offsets[1:]]).astype(np.int64)
-    return Posteriors(model, stack_features(design), trip_ranges)
+    return Posteriors(model, build_programs(model), stack_features(model, design), trip_ranges)
 
 
 def factor_precisions(precisions: Array) -> Array:
-    """Return the Cholesky factors of lower triangles, with each pivot at least the prior's 1.
+    """Return shape (2, n, K, K), the results of `build_factor_program`."""
+    row_count, size, _ = precisions.shape
+    inputs = np.zeros((1, size * size, max(row_count, LANE_COUNT)))
+    inputs[0, :, :row_count] = precisions.reshape(row_count, -1).T
+    empty, trip_ranges = np.empty((1, 0)), np.zeros((1, 2), np.int64)
+    results = run_program(build_factor_program(size), empty, inputs, empty, trip_ranges)
+    return np.ascontiguousarray(
+        results[0, :, :row_count].reshape(2, size, size, -1).transpose(0, 3, 1, 2)
+    )
 
-    Unlike LAPACK, this does the same work for an indefinite matrix.
-    """
-    factors = np.zeros_like(precisions)
-    for k in range(len(factors)):
-        column = precisions[k:, k] - (factors[k:, :k] * factors[k, :k]).sum(axis=1)
-        column[0] = np.maximum(np.abs(column[0]), 1)
-        factors[k:, k] = column / np.sqrt(column[0])
-    return factors
 
-
-def solve_factored(factors: Array, vectors: Array) -> Array:
-    """Return x with factors @ factors.T @ x = vectors, along the leading axes."""
-    result = vectors.copy()
-    for k in range(len(result)):
-        result[k] = (result[k] - (factors[k, :k] * result[:k]).sum(axis=0)) / factors[k, k]
-    for k in reversed(range(len(result))):
-        solved = (factors[k + 1 :, k] * result[k + 1 :]).sum(axis=0)
-        result[k] = (result[k] - solved) / factors[k, k]
-    return result
+def _compute_log_priors(points: Array) -> Array:
+    squares: Array = np.einsum("...kl,...kl->...l", points, points)
+    squares += points.shape[-2] * math.log(math.tau)
+    return -0.5 * squares

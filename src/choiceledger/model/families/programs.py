@@ -1,125 +1,140 @@
-"""A model's two programs: a resident's posterior density, and importance sampling around its mode.
+"""A model's programs: a resident's log-likelihood at given random coefficients, and its gradient.
 
-Both are functions of z, one independent standard normal for each of the K random coefficients. They
-read the rows of `stack_features`.
+They are functions of z, one independent standard normal for each of the K random coefficients,
+which the inputs hold. They read the rows of `stack_features`.
 """
 
-import math
 from collections.abc import Sequence
-from functools import lru_cache
-from itertools import cycle
+from functools import cache, lru_cache
+from typing import NamedTuple
 
 import numpy as np
 
 from choiceledger.fixed_costs import count_as_fixed_cost
 from choiceledger.model.design import Design, build_terms
 from choiceledger.model.expressions import Expression, Number
+from choiceledger.model.families.assembly import Program, assemble_program
 from choiceledger.model.families.correlated import compute_coefficients
-from choiceledger.model.families.draws import PAIRS_PER_BLOCK, compute_density
-from choiceledger.model.families.graph import Graph, Opcode, Operand, Program, Value
-from choiceledger.model.families.nested import compute_log_probabilities, compute_logsum
+from choiceledger.model.families.graph import Graph, Opcode, Operand, Value
+from choiceledger.model.families.nested import compute_group_terms, list_groups
 from choiceledger.model.families.nonlinear import evaluate_term
 from choiceledger.model.formulas import UNAVAILABLE_UTILITY, Array
 from choiceledger.model.structure import Model
 
 
-def stack_features(design: Design) -> Array:
-    """Return the design's features, then its availabilities, then each choice's relative weight."""
-    choices = design.chosen == np.arange(len(design.available))[:, np.newaxis]
-    if design.relative_weights is not None:
-        choices = choices * design.relative_weights
-    return np.concatenate([design.features, design.available, choices], dtype=np.float64)
+def stack_features(model: Model, design: Design) -> Array:
+    """Return a row for each trip, and one for an unusable trip.
 
-
-@lru_cache(maxsize=4)
-@count_as_fixed_cost()
-def build_density_program(model: Model) -> Program:
-    """The result is log(likelihood x prior density) at z, which the resident inputs hold."""
-    builder = _DensityBuilder(model)
-    count = len(model.random_coefficients)
-    point = [builder.graph.load_input(Opcode.LOAD_RESIDENT_INPUT, k) for k in range(count)]
-    return builder.graph.build_program(builder.compute_log_density(point))
-
-
-@lru_cache(maxsize=4)
-@count_as_fixed_cost()
-def build_sampling_program(model: Model) -> Program:
-    """The result is the logarithm of an unbiased estimate of the likelihood from one block.
-
-    The resident inputs are three groups of a vector and a K x K matrix, by rows. Two are modes
-    with the Cholesky factors of their precisions. They share PAIRS_PER_BLOCK antithetic pairs. One
-    defensive draw is as wide as the prior, and bounds the weights of all. The third group is a map
-    of the draws, vector + z @ matrix, whose determinant the caller applies.
+    A row has the design's features, an offset of each utility for its availability, and for each
+    of `list_groups` the trip's relative weight if the group has its choice. The last is negated.
     """
-    builder, count = _DensityBuilder(model), len(model.random_coefficients)
-    graph, apply, axes = builder.graph, builder.graph.apply_operator, range(count)
-    indexes = np.arange(3 * (count + 1) * count).reshape(3, count + 1, count).tolist()
-    *components, (translation, *matrix) = (
-        [[graph.load_input(Opcode.LOAD_RESIDENT_INPUT, index) for index in row] for row in group]
-        for group in indexes
-    )
-
-    def compute_log_ratio(point: list[Value]) -> Value:
-        intensity = compute_density(apply, [point[k] - components[0][0][k] for k in axes])
-        for mode, *factor in components:
-            whitened = [sum(factor[j][k] * (point[j] - mode[j]) for j in axes[k:]) for k in axes]
-            scale = PAIRS_PER_BLOCK * math.prod(factor[k][k] for k in axes)
-            intensity += scale * compute_density(apply, whitened)
-        moved = [sum((point[j] * matrix[j][k] for j in axes), translation[k]) for k in axes]
-        return builder.compute_log_density(moved) - apply("log", intensity)
-
-    *pairs, defensive = (
-        [graph.load_input(Opcode.LOAD_DRAW, index * count + k) for k in axes]
-        for index in range(PAIRS_PER_BLOCK + 1)
-    )
-    log_ratios = [compute_log_ratio([components[0][0][k] + defensive[k] for k in axes])]
-    for offsets, (mode, *factor) in zip(pairs, cycle(components)):
-        for k in reversed(axes):
-            solved = sum(factor[j][k] * offsets[j] for j in axes[k + 1 :])
-            offsets[k] = (offsets[k] - solved) * (1 / factor[k][k])
-        log_ratios.append(compute_log_ratio([mode[k] + offsets[k] for k in axes]))
-        log_ratios.append(compute_log_ratio([mode[k] - offsets[k] for k in axes]))
-    return graph.build_program(compute_logsum(apply, log_ratios))
+    groups, indexes = list_groups(model), np.arange(len(model.alternatives))
+    signs = np.array([[index in group for group in groups] for index in indexes], np.float64)
+    signs[:, -1] = -1
+    first_offset, first_weight = len(design.features), len(design.features) + len(indexes)
+    rows = np.zeros((len(design.chosen) + 1, first_weight + len(groups)))
+    rows[:-1, :first_offset] = design.features.T
+    rows[:-1, first_offset:first_weight] = ~design.available.T * UNAVAILABLE_UTILITY
+    rows[:-1, first_weight:] = (design.chosen[:, np.newaxis] == indexes) @ signs
+    if design.relative_weights is not None:
+        rows[:-1, first_weight:] *= design.relative_weights[:, np.newaxis]
+    rows[-1, first_offset:first_weight] = UNAVAILABLE_UTILITY
+    return rows
 
 
-class _DensityBuilder:
+class Programs(NamedTuple):
+    """Each reads one point from its inputs, except that pair reads two.
+
+    Attributes:
+        value: its result is the log-likelihood.
+        pair: the log-likelihoods at both points, which share the terms that are not random.
+        gradient: the log-likelihood, and its derivatives by z and by the parameters.
+    """
+
+    value: Program
+    pair: Program
+    gradient: Program
+
+
+@lru_cache(maxsize=4)
+@count_as_fixed_cost()
+def build_programs(model: Model) -> Programs:
+    builder = _TermBuilder(model)
+    graph, points = builder.graph, [builder.load_point(index) for index in range(2)]
+    terms = [builder.compute_term(point) for point in points]
+    totals = [graph.sum_over_trips(term) for term in terms]
+    derivatives = graph.differentiate_sum(terms[0], [*points[0], *builder.parameters])
+    results = totals[:1], totals, [totals[0], *derivatives]
+    return Programs(*(assemble_program(graph, item) for item in results))
+
+
+@cache
+@count_as_fixed_cost()
+def build_factor_program(size: int) -> Program:
+    """The results are a precision's Cholesky factor and its inverse, each by rows.
+
+    Each pivot is at least the prior's 1. Unlike LAPACK, this does the same work for any matrix.
+    """
+    graph = Graph()
+    factor, inverse = np.zeros((2, size, size), object)
+    for k in range(size):
+        column = [graph.load_input(Opcode.LOAD_INPUT, j * size + k) for j in range(k, size)]
+        for i in range(k):
+            column = [x - y * factor[k, i] for x, y in zip(column, factor[k:, i], strict=True)]
+        magnitude = graph.apply_operator("maximum", column[0], 0.0 - column[0])
+        root = graph.apply_operator("sqrt", graph.apply_operator("maximum", magnitude, 1.0))
+        inverse[k, k] = 1.0 / root
+        factor[k:, k] = [root, *(item * inverse[k, k] for item in column[1:])]
+        for j in range(k):
+            inverse[k, j] = 0.0 - (factor[k, j:k] @ inverse[j:k, j]) * inverse[k, k]
+    return assemble_program(graph, [*factor.flat, *inverse.flat])
+
+
+class _TermBuilder:
     def __init__(self, model: Model) -> None:
         self.graph, self._model = Graph(), model
+        self.parameters = [
+            self.graph.load_input(Opcode.LOAD_PARAMETER, i) for i in range(len(model.parameters))
+        ]
         expressions = build_terms(model).expressions
         self._feature_count = len(expressions)
         self._feature_indexes = {item: index for index, item in enumerate(expressions)}
-        self._parameters = model.name_values(
-            self.graph.load_input(Opcode.LOAD_PARAMETER, i) for i in range(len(model.parameters))
-        )
 
-    def compute_log_density(self, point: Sequence[Value]) -> Value:
+    def load_point(self, index: int) -> list[Value]:
+        size = len(self._model.random_coefficients)
+        return [self.graph.load_input(Opcode.LOAD_INPUT, index * size + k) for k in range(size)]
+
+    def compute_term(self, point: Sequence[Value]) -> Operand:
+        """Return one trip's weighted log-probability of its choice."""
         model, apply = self._model, self.graph.apply_operator
         normals = {item.name: z for item, z in zip(model.random_coefficients, point, strict=True)}
-        coefficients = compute_coefficients(apply, model, self._parameters, normals)
-        utilities = [self._compute_utility(j, coefficients) for j in range(len(model.alternatives))]
-        log_probabilities, _ = compute_log_probabilities(apply, model, utilities, coefficients)
-        chosen: Operand = sum(
-            self.graph.load_input(Opcode.LOAD_FEATURE, index) * value
-            for index, value in enumerate(log_probabilities, self._feature_count + len(utilities))
+        coefficients = compute_coefficients(
+            apply, model, model.name_values(self.parameters), normals
         )
-        log_prior = -0.5 * sum((z * z for z in point), len(point) * math.log(math.tau))
-        return self.graph.sum_over_trips(chosen) + log_prior
+        utilities = [self._compute_utility(j, coefficients) for j in range(len(model.alternatives))]
+        terms = compute_group_terms(apply, model, utilities, coefficients)
+        return sum(
+            self.graph.load_input(Opcode.LOAD_FEATURE, index) * terms[group]
+            for index, group in enumerate(list_groups(model), self._feature_count + len(utilities))
+        )
 
     def _compute_utility(self, index: int, coefficients: dict[str, Operand]) -> Value:
-        """Terms without a random coefficient are added first, so that draws share their sum."""
+        """Terms without a random coefficient are added first, so that points share their sum."""
         apply, terms = self.graph.apply_operator, self._model.alternatives[index].utility
         random_names = {item.name for item in self._model.random_coefficients}
-        is_available = self.graph.load_input(Opcode.LOAD_FEATURE, self._feature_count + index)
-        utility = apply("select", is_available, 0.0, UNAVAILABLE_UTILITY)
+        utility = offset = self.graph.load_input(Opcode.LOAD_FEATURE, self._feature_count + index)
         for name in sorted(filter(None, terms), key=random_names.__contains__):
-            utility += coefficients[name] * self._read_feature(terms[name])
+            utility += coefficients[name] * self._load_feature(terms[name])
         if None in terms:
             # An unavailable alternative's features are zero, where the term may be undefined.
             term = evaluate_term(apply, terms[None], self._read_feature, coefficients)
-            utility += apply("select", is_available, term, 0.0)
+            utility += apply("select", offset + 1.0, term, 0.0)
         return utility
 
     def _read_feature(self, expression: Expression) -> Operand:
-        if isinstance(expression, Number):
-            return expression.value
+        return (
+            expression.value if isinstance(expression, Number) else self._load_feature(expression)
+        )
+
+    def _load_feature(self, expression: Expression) -> Value:
         return self.graph.load_input(Opcode.LOAD_FEATURE, self._feature_indexes[expression])

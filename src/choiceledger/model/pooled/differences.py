@@ -7,7 +7,12 @@ import numpy as np
 
 from choiceledger.model.design import Design
 from choiceledger.model.families.differences import compute_central_differences
-from choiceledger.model.families.integration import compute_log_likelihoods
+from choiceledger.model.families.integration import (
+    NEWTON_STEP_COUNT,
+    Effort,
+    describe_anchor,
+    integrate_likelihoods,
+)
 from choiceledger.model.families.posteriors import create_posteriors
 from choiceledger.model.formulas import Array
 from choiceledger.model.pooled.derivatives import RowDerivatives
@@ -29,22 +34,23 @@ def differentiate_design(
 ) -> Iterator[RowDerivatives]:
     """Yield the rows of design that have a weight, in chunks. values are the free parameters."""
     posteriors, all_rows = create_posteriors(model, design), np.flatnonzero(design.weights)
-    shifts = shifts[:, 1 : 1 + len(model.random_coefficients)]
+    size = len(model.random_coefficients)
+    effort = Effort(NEWTON_STEP_COUNT, draw_count, hessian_draw_count // 2)
 
-    def evaluate(rows: Indexes, count: int, candidates: Array) -> Array:
-        selected, anchors = posteriors.select_rows(rows), np.zeros(len(candidates), np.int64)
-        return compute_log_likelihoods(selected, candidates, anchors, shifts[rows], count)
+    def evaluate(rows: Indexes, candidates: Array) -> Array:
+        selected = posteriors.select_rows(rows)
+        if not size:
+            return selected.compute_log_likelihoods(candidates)
+        anchor, starts = describe_anchor(model, candidates), np.zeros((len(rows), size))
+        uniforms = shifts[rows, np.newaxis, 1 : 1 + size], shifts[rows, 0]
+        return integrate_likelihoods(selected, anchor, effort, starts, *uniforms).log_likelihoods
 
     for rows in np.array_split(
         all_rows, 1 + len(all_rows) * len(values) ** 2 // _MAX_ELEMENT_COUNT
     ):
         log_likelihoods, scores, hessians = compute_central_differences(
-            partial(evaluate, rows, hessian_draw_count), values, np.diag(steps)
+            partial(evaluate, rows), values, np.diag(steps)
         )
-        if draw_count != hessian_draw_count:
-            log_likelihoods, scores, _ = compute_central_differences(
-                partial(evaluate, rows, draw_count), values, np.diag(steps), has_cross_terms=False
-            )
         yield RowDerivatives(
             rows, log_likelihoods, scores / steps, hessians / np.outer(steps, steps)
         )
