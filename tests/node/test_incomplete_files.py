@@ -20,6 +20,9 @@ def host(tmp_path):
         ("r001,2,bus,NaN,1,30", "missing time_bus", "time_bus: the value is missing"),
         ("r001,2,bus,10,,30", "missing available_bus", "available_bus: the value is missing"),
         (",2,bus,10,1,30", "missing resident_id", "resident_id: the value is missing"),
+        (" ,2,bus,10,1,30", "missing resident_id", "resident_id: the value is missing"),
+        ("r001,NA,bus,10,1,30", "missing trip_id", "trip_id: the value is missing"),
+        ("r001,2,bus,.,1,30", "missing time_bus", "time_bus: the value is missing"),
     ],
 )
 def test_few_incomplete_trips_are_skipped_and_many_are_refused(host, row, cause, message):
@@ -34,16 +37,23 @@ def test_blank_covariate_is_stored_as_missing(host):
     assert host.read_column("income") == [30, None]
 
 
+def test_concatenated_files_may_repeat_their_header(host):
+    text = HEADER + TRIP + "\ufeff" + HEADER + "r001,2,bus,10,1,30\n"
+    assert host.import_files(text).trip_count == 2
+
+
 def test_repeated_row_is_one_trip_and_outranks_an_unlabelled_copy(host):
     for _ in range(2):
         assert host.import_files(HEADER + TRIP * 2 + TRIP.replace("bus", "")).trip_count == 1
 
 
 def test_long_file_drops_repeated_rows_and_trips_without_a_choice(host):
-    rows = "r001,1,a,1,5\nr001,1,b,,\n" * 2 + "r001,2,a,0,5\nr001,2,b,0,6\n"
+    rows = (
+        "r001,1,a,1,5\nr001,1,b,,\n" * 2 + "r001,2,a,0,5\nr001,2,b,0,6\nr001,3,a,1,5\nr001,3,,0,6\n"
+    )
     mapping = 'modes = {a = [], b = []}\nlong = {mode = "mode", chosen = "chosen"}'
     summary = host.import_files("resident_id,trip_id,mode,chosen,cost\n" + rows, mapping=mapping)
-    assert summary.skipped_trips == {"missing chosen": 1}
+    assert summary.skipped_trips == {"missing chosen": 1, "missing mode": 1}
     assert (host.read_column("cost_a"), host.read_column("cost_b")) == ([5], [None])
 
 

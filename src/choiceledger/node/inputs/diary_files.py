@@ -237,7 +237,7 @@ class DiaryFile:
             # In a long file, the trip would remain, with one mode fewer.
             for key in () if self.mapping.long else (*self._resident_keys, *self.trip_id_keys):
                 cells = batch.get_cells(key)
-                is_missing = cells.values.is_null(nan_is_null=True).to_numpy(zero_copy_only=False)
+                is_missing = cells.find_missing_cells()
                 if is_missing.any():
                     cause = f"missing {cells.column_name}"
                     self.skipped_counts[cause] += int(is_missing.sum())

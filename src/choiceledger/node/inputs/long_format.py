@@ -26,6 +26,7 @@ from choiceledger.node.store import TRIP_ID_COLUMN
 # Keys of a long block's own columns. No column of a file has a key with a space.
 _MODE_INDEX, _IS_CHOSEN, _IS_AVAILABLE = "mode index", "is chosen", "is available"
 _ONE_CHOICE_RULE = "exactly one of this trip's rows must be chosen"
+_MISSING_VALUE = "a value of this trip is missing"
 
 
 class LongDiaryFile(DiaryFile):
@@ -118,8 +119,10 @@ class LongDiaryFile(DiaryFile):
             lambda text: np.nan if self.parser.is_missing(text) else self.parser.parse_flag(text)
         )
 
-    def _find_mode_index(self, text: str) -> int:
-        mode = self._resolver.resolve_label(self.parser.parse_text(text))
+    def _find_mode_index(self, text: str) -> float:
+        if self.parser.is_missing(text):
+            return np.nan
+        mode = self._resolver.resolve_label(text)
         if mode is not None and mode not in self._modes:
             raise ValueError(f"list {mode} under [modes] in the mapping file")
         return -1 if mode is None else self._modes.index(str(mode))
@@ -192,18 +195,16 @@ class LongDiaryFile(DiaryFile):
         is_complete = self.skip_incomplete_trips(trips, missing_cells)
         for name, is_missing, problem in (
             (self._layout.chosen, ~find_trips(columns[_IS_CHOSEN] == 1), _ONE_CHOICE_RULE),
-            (
-                self._layout.available,
-                find_trips(np.isnan(columns[_IS_AVAILABLE])),
-                "a value of this trip is missing",
-            ),
+            (self._layout.available, find_trips(np.isnan(columns[_IS_AVAILABLE])), _MISSING_VALUE),
+            (self._layout.mode, find_trips(np.isnan(columns[_MODE_INDEX])), _MISSING_VALUE),
         ):
             for row_number in trips.row_numbers[is_missing & is_complete][:1]:
                 example = f"{format_location(self.table.path, row_number, str(name))}: {problem}"
                 self.skip_trips(trips, is_missing & is_complete, f"missing {name}", example)
             is_complete &= ~is_missing
         is_usable = is_complete[trip_indices]
-        cells = trip_indices * (len(self._modes) + 1) + columns[_MODE_INDEX].astype(np.intp) + 1
+        mode_indices = np.nan_to_num(columns[_MODE_INDEX]).astype(np.intp)
+        cells = trip_indices * (len(self._modes) + 1) + mode_indices + 1
         repeated_rows = np.flatnonzero(np.bincount(cells)[cells] > 1)
         contents = group.select_rows(repeated_rows).pack_rows(columns)
         is_usable[np.delete(repeated_rows, np.unique(contents, return_index=True)[1])] = False

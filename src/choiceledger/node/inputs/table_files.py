@@ -22,6 +22,10 @@ from choiceledger.node.inputs.errors import InputError
 
 MAX_COLUMN_COUNT = 2048
 MAX_TEXT_LENGTH = 1000
+# What R, pandas, SQL, Stata and spreadsheets write in place of a value.
+MISSING_TEXTS = frozenset(
+    {"", "na", "n/a", "<na>", "nan", "null", ".", "#n/a", "#null!", "#div/0!", "#value!", "#num!"}
+)
 
 _DELIMITERS = ",;\t|"
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
@@ -52,6 +56,14 @@ class Cells:
 
     def replace_values(self, texts: Sequence[str]) -> "Cells":
         return replace(self, values=pa.array(texts, pa.string()))
+
+    def find_missing_cells(self) -> NDArray[np.bool_]:
+        is_missing = self.values.is_null(nan_is_null=True)
+        if pa.types.is_string(self.values.type):
+            texts = pc.ascii_lower(pc.utf8_trim_whitespace(self.values))
+            is_missing = pc.or_(is_missing, pc.is_in(texts, pa.array(MISSING_TEXTS)))
+        flags: NDArray[np.bool_] = is_missing.to_numpy(zero_copy_only=False)
+        return flags
 
     def cast_matching(self, pattern: re.Pattern[str]) -> NDArray[np.float64] | None:
         """Return the cells as numbers if every one matches pattern, and otherwise None."""
@@ -296,9 +308,11 @@ class TableFile:
                 )
 
     def _drop_blank_rows(self, batch: Batch) -> Batch:
+        """Also drop repetitions of the header, which concatenated files have."""
         is_blank = np.ones(len(batch.records), bool)
-        for values in batch.records.columns:
+        for name, values in zip(self._header, batch.records.columns, strict=True):
             is_empty = pc.or_kleene(values.is_null(), pc.utf8_is_space(values))
+            is_empty = pc.or_kleene(is_empty, pc.equal(pc.utf8_trim(values, " \ufeff"), name))
             is_blank &= is_empty.to_numpy(zero_copy_only=False)
             if not is_blank.any():
                 break

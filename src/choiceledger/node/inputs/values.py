@@ -18,12 +18,11 @@ from numpy.typing import NDArray
 
 from choiceledger.model.diaries import BOOLEAN_LABELS
 from choiceledger.node.inputs.errors import InputError
-from choiceledger.node.inputs.table_files import Cells
+from choiceledger.node.inputs.table_files import MISSING_TEXTS, Cells
 from choiceledger.node.store import ColumnKind, StoredColumn
 
 MAX_LABEL_COUNT = 100_000
 
-_MISSING_TEXTS = frozenset({"", "na", "n/a", "#n/a", "nan", "null"})
 _NUMBER = re.compile(r"[-+]?(?:\d+[.,]?\d*|[.,]\d+)(?:[eE][-+]?\d+)?|[-+]?(?i:inf|infinity)")
 _GROUPED_NUMBER = re.compile(r"[-+]?[1-9]\d{0,2}([.,' ])\d{3}(?:\1\d{3})*(?!\1)(?:([.,])\d*)?")
 # A number with a unit, a currency or brackets: 12 min, $1.50, CHF 3, (0.8).
@@ -101,7 +100,7 @@ class ValueParser:
         self._delimiter = delimiter
         self._declared_separator = decimal_separator
         self._observed_separator = decimal_separator
-        self._missing_texts = _MISSING_TEXTS | {str(value).casefold() for value in missing_values}
+        self._missing_texts = MISSING_TEXTS | {str(value).casefold() for value in missing_values}
         self._missing_numbers = [
             float(text)
             for text in self._missing_texts
