@@ -26,6 +26,8 @@ FIRST_PORT = 7000
 POLL_INTERVAL_SECONDS = 0.1
 cluster_argument = click.argument("directory", type=click.Path(path_type=Path))
 preset_option = click.option("--preset", type=click.Choice(list(PRESETS)), default="metro")
+residents_option = click.option("--residents", "resident_count", type=int)
+nodes_option = click.option("--nodes", "node_count", type=int)
 
 
 @click.group(help=__doc__)
@@ -36,6 +38,8 @@ def main():
 @main.command("create")
 @cluster_argument
 @preset_option
+@residents_option
+@nodes_option
 @click.option("--operator-hosts", required=True, help="Comma-separated; a host may repeat.")
 @click.option("--relay-hosts", required=True, help="Comma-separated; a host may repeat.")
 @click.option("--population", "population_directory", required=True, help="Where to generate it.")
@@ -44,7 +48,15 @@ def main():
 @click.option("--frozen-fraction", default=0.0)
 @click.option("--no-nodes", is_flag=True, help="Leave the nodes to scripted_nodes.py.")
 def create_deployment(
-    directory, preset, operator_hosts, relay_hosts, population_directory, no_nodes, **behaviour
+    directory,
+    preset,
+    resident_count,
+    node_count,
+    operator_hosts,
+    relay_hosts,
+    population_directory,
+    no_nodes,
+    **behaviour,
 ):
     """Found the consortium and issue every credential."""
     ports = defaultdict(lambda: itertools.count(FIRST_PORT))
@@ -57,7 +69,7 @@ def create_deployment(
         for index, host in enumerate(operator_hosts.split(","))
     ]
     relay_addresses = [allocate_address(host) for host in relay_hosts.split(",")]
-    spec = PRESETS[preset]
+    spec = resize_population(PRESETS[preset], resident_count, node_count)
     node_names = [format_node_name(index) for index in range(0 if no_nodes else spec.node_count)]
     workload = Workload(population_directory, spec.resident_count, **behaviour)
     create_cluster(directory, workload, operators, relay_addresses, node_names)
@@ -82,17 +94,17 @@ def start_servers(directory, host):
 @click.argument("machine_index", type=int)
 @click.argument("machine_count", type=int)
 @preset_option
+@residents_option
+@nodes_option
 @click.option("--seed", default=1)
 @click.option("--allowance-factor", default=1.0, help="Scales allowances, to fund many fits.")
 @click.option("--largest-node-ratio", type=float)
-def start_nodes(
-    directory, machine_index, machine_count, preset, seed, allowance_factor, largest_node_ratio
-):
+def start_nodes(directory, machine_index, machine_count, preset, seed, allowance_factor, **sizes):
     """Generate, import and start this machine's share of the nodes."""
     from choiceledger.simulation.synth import write_population
 
     cluster = Cluster.load(directory)
-    spec = resize_population(PRESETS[preset], largest_node_ratio=largest_node_ratio)
+    spec = resize_population(PRESETS[preset], **sizes)
     start, stop = (spec.node_count * (machine_index + k) // machine_count for k in (0, 1))
     population_directory = Path(cluster.workload.population_directory)
     if not (population_directory / "residents.csv").exists():
