@@ -167,8 +167,10 @@ class ResidentStatistics:
 
     @cached_property
     def _values(self) -> LogLikelihoods:
+        statistic, probes = self.statistic, self.statistic.probes
+        needs_curvature = probes is None or probes.kind != "first_differences"
         return self.likelihood.score_candidates(
-            self.candidates, self.rows, self.statistic.draw_count, self.statistic.anchors
+            self.candidates, self.rows, statistic.draw_count, statistic.anchors, needs_curvature
         )
 
     @property

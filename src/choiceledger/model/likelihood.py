@@ -123,6 +123,7 @@ class LikelihoodEvaluator:
         rows: ArrayLike,
         draw_count: int = 16,
         anchors: Sequence[int] = (),
+        needs_curvature: bool = True,
     ) -> LogLikelihoods:
         """Evaluate candidates, shape (at most 64, parameter_count) in reported units, for rows.
 
@@ -133,7 +134,8 @@ class LikelihoodEvaluator:
         owners, groups = _group_candidates(len(candidates), tuple(anchors))
         if not _has_deviations(self._terms, _encode_array(candidates)):
             draw_count = 0
-        subsample_size = -(-draw_count // _SUBSAMPLE_DIVISOR)
+        # The control variates cancel the whole first-order error of a subsample of any size.
+        subsample_size = max(-(-draw_count // _SUBSAMPLE_DIVISOR), 2) if needs_curvature else 1
         totals, differences = np.zeros((2, np.size(rows), len(candidates)))
         for group, probes in groups:
             totals[:, group], differences[:, probes] = self._evaluate_rows(
@@ -252,7 +254,7 @@ class LikelihoodEvaluator:
         if not is_expansion:
             # Probes take most of the time, and the control variates gain from all the added draws.
             growth = np.sqrt(factor * self._draw_factors[rows] / _MAX_FACTOR_WITHOUT_GROWTH)
-            counts[1] = _round_up_to_power_of_2(max(hessian_draw_count, 2) * growth)
+            counts[1] = _round_up_to_power_of_2(np.maximum(hessian_draw_count * growth, 1))
         max_draw_count = MAX_DRAW_COUNT if random_count else 1
         draw_counts = np.minimum(counts[0], max_draw_count if draw_count else 0)
         iteration_counts = count_newton_iterations(draw_counts) * (random_count > 0)

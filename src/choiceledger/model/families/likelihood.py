@@ -68,6 +68,7 @@ class GenericLikelihood:
         rows: ArrayLike,
         draw_count: int = 16,
         anchors: Sequence[int] = (),
+        needs_curvature: bool = True,
     ) -> LogLikelihoods:
         model, rows = self._posteriors.model, np.asarray(rows, np.int64)
         if candidates.shape[1:] != (len(model.parameters),):
