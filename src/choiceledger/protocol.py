@@ -107,6 +107,13 @@ class Ping(WireMessage, frozen=True):
     sent_ms: float
 
 
+class LateNotice(WireMessage, frozen=True):
+    """A search query was cut off before the node's answer. That only reorders the node's work."""
+
+    job_id: str
+    query_index: int
+
+
 class RelayStatus(WireMessage, frozen=True):
     """The nodes of one relay.
 
@@ -314,7 +321,7 @@ class PartialSum(WireMessage, frozen=True):
 
 OperatorToRelay = View | OperatorList | SyncReply | QueryBatch | QueryCutoff
 RelayToOperator = RelayStatus | RelayedSyncRequest | QueryProgress | PartialSum
-RelayToNode = View | SyncReply | NodeQuery | Ping
+RelayToNode = View | SyncReply | NodeQuery | LateNotice | Ping
 NodeToRelay = NodeHeartbeat | SyncRequest | NodeAnswer | Ping
 
 encode_message = msgspec.msgpack.Encoder().encode

@@ -1,6 +1,7 @@
 """Which slow and silent nodes a query waits for."""
 
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from choiceledger.ledger import entries
@@ -76,3 +77,13 @@ def test_each_node_process_gets_the_job_once():
     wait_until_finished(system, job)
     assert sorted(recipients) == [f"node-{index}" for index in (0, 1, 2, 3, 4, 4, 5)]
     assert job.steps[-1].node_count == 6
+
+
+def test_late_node_skips_its_backlog_and_joins_later_search_queries():
+    system = start_system_with_slow_node(70)
+    system.draw_scoring_time_ms = lambda node: 330 if node.node_index == 0 else 100
+    submission = replace(system.create_job(40, 60_000, is_pipelined=True), seed=0)
+    system.commit_command(submission)
+    wait_until_finished(system, job := system.get_job(submission.job_id))
+    assert sum(step.late_count == 0 for step in job.steps[:-1]) >= 5
+    assert not system.list_entries(entries.QueryAbandoned)

@@ -29,6 +29,7 @@ from choiceledger.protocol import (
     HEARTBEAT_INTERVAL_MS,
     QUERY_VERSION,
     CommittedQuery,
+    LateNotice,
     NodeAnswer,
     NodeHeartbeat,
     NodeQuery,
@@ -54,7 +55,10 @@ Presence = Callable[[int], NDArray[np.bool_]]
 
 @dataclass
 class _Query:
-    """A query that may still be open. answer is None until it has been computed."""
+    """A query that may still be open. answer is None until it has been computed.
+
+    A deferred query is computed only when no other is left, and after the newer deferred ones.
+    """
 
     message: NodeQuery
     entry: QueryOpened
@@ -62,6 +66,7 @@ class _Query:
     included: NDArray[np.bool_] | None = None
     task: ScoringTask | None = None
     answer: NodeAnswer | None = None
+    is_deferred: bool = False
 
 
 class NodeCore:
@@ -122,6 +127,8 @@ class NodeCore:
             case NodeQuery():
                 self._accept_query(message)
                 self._leaderless_tick_count = 0
+            case LateNotice():
+                _skip_backlog(self._queries.get(message.job_id, {}), message.query_index)
             case Ping():
                 self._send(message)
             case SyncReply():
@@ -149,7 +156,7 @@ class NodeCore:
         self._send(self._heartbeat)
 
     def start_task(self) -> ScoringTask | None:
-        """Return the task of the oldest unanswered query of a job that has no task in progress."""
+        """Return the task of the next unanswered query of a job that has no task in progress."""
         query = next(filter(None, map(_find_next_query, self._queries.values())), None)
         if query is None:
             return None
@@ -170,7 +177,7 @@ class NodeCore:
         return query.task
 
     def needs_result(self, task: ScoringTask) -> bool:
-        """Return False once the task's query is answered or superseded, or its job has ended."""
+        """Return False once the task's query is answered, superseded or deferred, or its job has ended."""
         return self._find_unanswered_query(task) is not None
 
     def finish_task(self, task: ScoringTask, noised_sum: NDArray[np.int64] | None) -> None:
@@ -265,7 +272,20 @@ def _get_newest_query(queries: dict[int, _Query]) -> CommittedQuery:
 
 def _find_next_query(queries: dict[int, _Query]) -> _Query | None:
     unanswered = [queries[index] for index in sorted(queries) if not queries[index].answer]
-    return unanswered[0] if unanswered and not any(each.task for each in unanswered) else None
+    if not unanswered or any(each.task for each in unanswered):
+        return None
+    return next((each for each in unanswered if not each.is_deferred), unanswered[-1])
+
+
+def _skip_backlog(queries: dict[int, _Query], late_index: int) -> None:
+    """Continue with the newest search query: a node that kept the order would be late for all."""
+    late = queries.get(late_index)
+    if late is None or late.answer or late.is_deferred:
+        return
+    backlog = [queries[index] for index in sorted(queries) if not queries[index].answer]
+    for query in backlog[:-1]:
+        if query.entry.quorum_percent < 100:
+            query.is_deferred, query.task = True, None
 
 
 def _is_same_query(first: NodeQuery, second: NodeQuery) -> bool:

@@ -108,12 +108,17 @@ class Aggregation:
         self.reported_progress = progress
         return progress
 
-    def stop_waiting(self, is_silent: Callable[[str], bool], max_late_count: int) -> None:
-        """Do nothing if more residents would be late, as when a silent node has spoken again."""
+    def stop_waiting(self, is_silent: Callable[[str], bool], max_late_count: int) -> list[str]:
+        """Return the nodes that become late.
+
+        Do nothing if more residents would be late, as when a silent node has spoken again.
+        """
         parts = [part for part in self._iterate_responsive_parts(is_silent) if part.eligible_count]
-        if self.awaited and sum(part.eligible_count for part in parts) <= max_late_count:
-            self._late_positions = tuple(part.position for part in parts)
-            self.awaited = {}
+        if not self.awaited or sum(part.eligible_count for part in parts) > max_late_count:
+            return []
+        self._late_positions = tuple(part.position for part in parts)
+        self.awaited = {}
+        return [self.batch.nodes[position][0] for position in self._late_positions]
 
     def list_lagging_nodes(self, now_ms: float) -> list[str]:
         """Return the awaited nodes of a long query, unless it is long for most of its nodes."""

@@ -13,6 +13,7 @@ from choiceledger.consensus.entries import Member
 from choiceledger.consensus.timing import RunningClock
 from choiceledger.protocol import (
     QUERY_VERSION,
+    LateNotice,
     NodeAnswer,
     NodeHeartbeat,
     NodeQuery,
@@ -267,8 +268,11 @@ class RelayCore:
 
     def _handle_cutoff(self, cutoff: QueryCutoff) -> None:
         if aggregation := self._aggregations.get(cutoff.query_hash):
-            aggregation.stop_waiting(self._is_silent, cutoff.max_late_count)
+            late_names = aggregation.stop_waiting(self._is_silent, cutoff.max_late_count)
             self._report_if(not aggregation.awaited, aggregation)
+            batch = aggregation.batch
+            for name in late_names:
+                self._send_to_node(name, LateNotice(batch.job_id, batch.query.index))
 
     def _is_silent(self, name: str) -> bool:
         """A silent node stays ready until NODE_TIMEOUT_MS, so a mistake abandons no query."""

@@ -24,8 +24,13 @@ class Quorum:
         max_silent_count: int,
         eligible_counts: dict[str, int],
         now_ms: float,
+        depth: int,
     ) -> None:
-        """eligible_counts holds the number of eligible residents in each relay's batch."""
+        """eligible_counts holds the number of eligible residents in each relay's batch.
+
+        depth counts the queries that nodes compute in turn up to this one, and so share its time.
+        """
+        self._grace_fraction = _GRACE_FRACTION / depth
         self._minimum_node_count = entry.minimum_node_count
         self._minimum_cohort_size = minimum_cohort_size
         self._max_silent_count = max_silent_count
@@ -48,7 +53,7 @@ class Quorum:
             and total.awaited_count <= self._max_late_count
             and sum(self._silent_counts.values()) <= self._max_silent_count
         ):
-            grace_ms = max(_MIN_GRACE_MS, _GRACE_FRACTION * (now_ms - self._started_ms))
+            grace_ms = max(_MIN_GRACE_MS, self._grace_fraction * (now_ms - self._started_ms))
             self.cutoff_ms = min(self.cutoff_ms, now_ms + (grace_ms if total.awaited_count else 0))
         else:
             self.cutoff_ms = math.inf

@@ -122,6 +122,7 @@ class SumCollection:
             max(0, spare_count - unqueried_count),
             counts,
             ledger.now_ms,
+            sum(not each.seal and each.index <= query.index for each in job.queries),
         )
 
     @property
