@@ -134,3 +134,12 @@ def test_any_candidate_may_be_an_anchor_or_a_probe():
 def test_invalid_anchors_are_refused(anchors):
     with pytest.raises(ValueError, match="anchors"):
         score_all(create_evaluator(Problem([NORMAL], [3])), np.ones((3, 2)), 16, anchors)
+
+
+@pytest.mark.parametrize("taste", [NORMAL, LOGNORMAL])
+def test_first_differences_do_not_depend_on_the_size_of_the_subsample(taste):
+    problem = Problem([FIXED, taste], [2, 9, 30, 150])
+    candidates = create_probes(problem.truth, 1e-4)
+    actual = score_all(create_evaluator(problem), candidates, 16, [0] * 64, False).differences
+    expected = score_all(create_evaluator(problem), candidates, 16, [0] * 64, True).differences
+    assert 0 < measure_relative_error(actual, expected) < 1e-3
