@@ -177,7 +177,7 @@ class NodeCore:
         return query.task
 
     def needs_result(self, task: ScoringTask) -> bool:
-        """Return False once the task's query is answered, superseded or deferred, or its job has ended."""
+        """Return False once the query is answered, superseded or deferred, or its job has ended."""
         return self._find_unanswered_query(task) is not None
 
     def finish_task(self, task: ScoringTask, noised_sum: NDArray[np.int64] | None) -> None:
