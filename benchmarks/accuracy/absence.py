@@ -4,8 +4,8 @@
 
 200,000 residents live on 200 nodes. To keep a fit cheap they share 2,000 diaries, each resident
 taking the diary whose constant has the same rank. Offline residents stay so for the whole job.
-Nodes freeze and resume as on a local cluster: the leader notices a freeze after 3 s, and the job
-waits for an outage. `benchmarks.cluster.absence` runs the same populations. The methods are:
+Nodes freeze and resume as on a local cluster: the leader notices a freeze one query late, and the
+job waits for an outage. `benchmarks.cluster.absence` runs the same populations. The methods are:
 
     none      the mean over whoever is present
     weights   the nodes' presence weights and replicates, from a simulated history
@@ -38,7 +38,6 @@ from choiceledger.queries.absence import REPLICATE_COUNT
 from choiceledger.queries.blocks import BlockVectors, apply_weighting
 from choiceledger.queries.node_weights import calibrate_weights
 from choiceledger.queries.records import Classification, FitTask, TableDefinition, TabulationTask
-from choiceledger.relay.core import NODE_TIMEOUT_MS
 from choiceledger.simulation import absence
 from choiceledger.simulation.churn import STEP_MS, schedule_freezes
 from choiceledger.simulation.generating_model import Alternative, Coefficient, GeneratingModel, Term
@@ -117,7 +116,7 @@ class AbsentNodes(InProcessNodes):
         probabilities = dict(enumerate(population.frozen_probabilities.tolist()))
         self._freezes = schedule_freezes(probabilities, random.Random(seed))
         self._frozen_ms = np.zeros(options.nodes)
-        self.elapsed_seconds, self._waited_seconds = -2 * NODE_TIMEOUT_MS / 1000, 0
+        self.elapsed_seconds, self._waited_seconds = -options.query_seconds, 0
         self._advance_time(-self.elapsed_seconds)
         self._histories = []
         node_probabilities = np.split(population.offline_probabilities, population.starts[1:-1])
@@ -162,7 +161,7 @@ class AbsentNodes(InProcessNodes):
         if self._histories:
             percents = np.array([each.absence_percent for each in self._histories], float)
             self._calibration = calibrate_weights(
-                sizes, percents, self._frozen_ms <= NODE_TIMEOUT_MS
+                sizes, percents, self._frozen_ms <= 1000 * self._query_seconds
             )
         is_reachable = np.repeat(self._frozen_ms <= 1000 * window_seconds, sizes)
         offline_count = self.allows_replicates * int((is_offline & is_reachable).sum())

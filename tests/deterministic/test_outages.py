@@ -83,8 +83,13 @@ def test_small_consortium_waits_for_one_node_only_until_it_is_listed_as_absent(s
     system.wait_until(lambda: not system.promises.reference.registry.absence_times_ms, "return")
 
 
-@pytest.mark.parametrize("is_leader_replaced", [False, True])
-def test_present_unreliable_nodes_stand_for_an_absent_one(system, monkeypatch, is_leader_replaced):
+@pytest.mark.parametrize(
+    ("delay_ms", "is_leader_replaced"), [(0, False), (10_000, False), (10_000, True)]
+)
+def test_present_unreliable_nodes_stand_for_an_absent_one(
+    system, monkeypatch, delay_ms, is_leader_replaced
+):
+    """Without a delay, the paused node's relay reports it as ready until the job has ended."""
     for node in system.nodes[:3]:
         node.core.presence_history = PresenceHistory(PresenceRecord(1, 7000, 3000))
         node.core.presence_history.set_residents([""] * len(node.store.residents))
@@ -92,16 +97,16 @@ def test_present_unreliable_nodes_stand_for_an_absent_one(system, monkeypatch, i
     system.nodes[0].pause()
     if is_leader_replaced:
         system.find_leader().crash()
-    system.run_for(10_000)
-    weights, compute_node_factors = {}, WeightCalibration.compute_node_factors
+    system.run_for(delay_ms)
+    last_weights, compute_node_factors = {}, WeightCalibration.compute_node_factors
 
     def record_weight(calibration, percent):
-        weights[percent], _ = factors = compute_node_factors(calibration, percent)
+        last_weights[percent], _ = factors = compute_node_factors(calibration, percent)
         return factors
 
     monkeypatch.setattr(WeightCalibration, "compute_node_factors", record_weight)
-    wait_until_finished(system, submit_job(system, outage_limits=entries.OutageLimits(10, 5)))
-    assert weights == pytest.approx({0: 29 / 30, 30: 1.5 * 29 / 30}, rel=0.02)
+    wait_until_finished(system, submit_job(system, 2, outage_limits=entries.OutageLimits(10, 5)))
+    assert last_weights == pytest.approx({0: 29 / 30, 30: 1.5 * 29 / 30}, rel=0.02)
 
 
 def test_failed_fit_reports_that_its_cohort_changed(system):

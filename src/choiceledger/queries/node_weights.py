@@ -16,7 +16,7 @@ from choiceledger.queries.radial_code import FloatArray
 
 MAX_WEIGHT = 5.0
 MAX_ABSENCE_PERCENT = 80
-# The part of an absence that passes before the leader knows of it: about 3 s of a minute.
+# The part of an absence that passes before the leader knows of it: a query of 3 s, in a minute.
 _UNDETECTED_SHARE = 0.05
 
 

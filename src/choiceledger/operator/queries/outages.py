@@ -108,13 +108,14 @@ class OutageGate:
         percent = 100 if _has_waited(job, time_ms) else job.outage_tolerance_percent
         return eligible_count * min(percent, limits.limit_percent) // 100
 
-    def compute_calibration(self, job: Job) -> WeightCalibration:
-        """Return the weights by which the nodes that a query awaits stand for the others."""
-        is_awaited = self._fleet.find_ready_nodes(job.job_id)
-        if is_awaited.all():
+    def compute_calibration(self, job: Job, silent_indices: NDArray[np.intp]) -> WeightCalibration:
+        """Return the weights by which the nodes that will probably answer stand for the others."""
+        is_present = self._fleet.find_ready_nodes(job.job_id)
+        is_present[silent_indices] = False
+        if is_present.all():
             return WeightCalibration()
         counts, percents = self._get_eligible_counts(job), self._fleet.get_absence_percents()
-        return calibrate_weights(counts, percents, is_awaited)
+        return calibrate_weights(counts, percents, is_present)
 
     def _must_wait(
         self, job: Job, missing_counts: MissingCounts, eligible_count: int, time_ms: int

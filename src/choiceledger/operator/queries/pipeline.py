@@ -88,6 +88,8 @@ class QueryPipeline:
         # Consecutive queries that had too few nodes or residents, and those that lacked only nodes.
         self._undersized_query_count = self._node_shortage_count = 0
         self._outage = OutageGate(context.ledger, context.fleet, self.propose_entry)
+        # Those of the last seal. A frozen node stays ready for seconds, which can be a whole fit.
+        self._silent_indices = np.zeros(0, np.intp)
         self._opened_ms = 0.0
         # When the next query may open, unless more nodes become ready before.
         self._resume_ms = 0.0
@@ -144,7 +146,7 @@ class QueryPipeline:
                 elif not run.is_sealing:
                     arguments = context.send_to_relay, job, query, predecessor_index
                     count = self._outage.count_spare_residents(job, query.eligible_count, time_ms)
-                    calibration = self._outage.compute_calibration(job)
+                    calibration = self._outage.compute_calibration(job, self._silent_indices)
                     run.sums = SumCollection(
                         self._ledger, self._fleet, *arguments, count, calibration
                     )
@@ -272,6 +274,7 @@ class QueryPipeline:
             self.propose_entry(seal)
             run.shares.announce_seal(seal)
             run.is_sealing, run.sums = True, None
+            self._silent_indices = sums.list_silent_nodes()
             self._undersized_query_count = self._node_shortage_count = 0
             latency_ms = time_ms - query.entry.time_ms
             self._target_depth = choose_depth(run.depth, latency_ms, job.submission.timeout_ms)
@@ -310,7 +313,7 @@ class QueryPipeline:
     def _abandon_queries(self, oldest_query: Query, reason: str) -> None:
         logger.info("Abandoning query %d: %s", oldest_query.index, reason)
         self.propose_entry(entries.QueryAbandoned(oldest_query.index, reason))
-        self._runs = {}
+        self._runs, self._silent_indices = {}, np.zeros(0, np.intp)
 
     def _void_query(self, job: Job, query: Query, reason: str) -> None:
         logger.warning("Voiding query %d: %s", query.index, reason)

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Collection
 
 import numpy as np
+from numpy.typing import NDArray
 
 from choiceledger.ledger.absences import Absences, classify_absences
 from choiceledger.ledger.cohorts import (
@@ -144,6 +145,12 @@ class SumCollection:
         return classify_absences(
             eligible & ~included, resident_nodes, self._has_answered, self._is_late
         )
+
+    def list_silent_nodes(self) -> NDArray[np.intp]:
+        """Return the indices of the nodes that were queried, and neither answered nor were late."""
+        queried = [each.node_indices for each in self._assignments.values()]
+        indices = np.concatenate([np.zeros(0, np.intp), *queried])
+        return indices[~(self._has_answered | self._is_late)[indices]]
 
     def tick(self) -> None:
         now_ms = self._ledger.now_ms
