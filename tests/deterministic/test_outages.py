@@ -17,9 +17,9 @@ DEFAULT_LIMITS = entries.OutageLimits()
 
 
 @pytest.fixture
-def system(monkeypatch):
-    """Each of the 30 nodes holds 3.3% of the residents."""
-    monkeypatch.setattr(fixtures, "NODE_SIZES", (40,) * 30)
+def system(monkeypatch, request):
+    """By default, each of 30 nodes holds 3.3% of the residents."""
+    monkeypatch.setattr(fixtures, "NODE_SIZES", (40,) * getattr(request, "param", 30))
     monkeypatch.setattr(fixtures, "get_residents", fixtures.get_residents.__wrapped__)
     return start_system()
 
@@ -83,13 +83,14 @@ def test_small_consortium_waits_for_one_node_only_until_it_is_listed_as_absent(s
     system.wait_until(lambda: not system.promises.reference.registry.absence_times_ms, "return")
 
 
+@pytest.mark.parametrize("system", [50], indirect=True)
 @pytest.mark.parametrize(
-    ("delay_ms", "is_leader_replaced"), [(0, False), (10_000, False), (10_000, True)]
+    ("delay_ms", "is_leader_replaced"), [(1200, False), (10_000, False), (10_000, True)]
 )
 def test_present_unreliable_nodes_stand_for_an_absent_one(
     system, monkeypatch, delay_ms, is_leader_replaced
 ):
-    """Without a delay, the paused node's relay reports it as ready until the job has ended."""
+    """After the short delay, the paused node is silent, but still counts as ready."""
     for node in system.nodes[:3]:
         node.core.presence_history = PresenceHistory(PresenceRecord(1, 7000, 3000))
         node.core.presence_history.set_residents([""] * len(node.store.residents))
@@ -106,7 +107,7 @@ def test_present_unreliable_nodes_stand_for_an_absent_one(
 
     monkeypatch.setattr(WeightCalibration, "compute_node_factors", record_weight)
     wait_until_finished(system, submit_job(system, 2, outage_limits=entries.OutageLimits(10, 5)))
-    assert last_weights == pytest.approx({0: 29 / 30, 30: 1.5 * 29 / 30}, rel=0.02)
+    assert last_weights == pytest.approx({0: 0.98, 30: 1.5 * 0.98}, rel=0.02)
 
 
 def test_failed_fit_reports_that_its_cohort_changed(system):

@@ -150,7 +150,7 @@ class SumCollection:
         """Return the indices of the nodes that were queried, and neither answered nor were late."""
         queried = [each.node_indices for each in self._assignments.values()]
         indices = np.concatenate([np.zeros(0, np.intp), *queried])
-        return indices[~(self._has_answered | self._is_late)[indices]]
+        return indices.compress(~(self._has_answered | self._is_late)[indices])
 
     def tick(self) -> None:
         now_ms = self._ledger.now_ms
