@@ -207,11 +207,60 @@ little or no margin. Dividing a long diary's word by its length covered only 87%
 only raises the threshold. Never clipping below the range was not built: by calculation, it would give the *value* of a
 change in `town` 15 times its noise.
 
+### Unequal diaries, and how much width can be regained
+
+The cases above had one trip per resident. With diaries of 1, 1, 2 and 6 trips, the word's cap at 1.5 mean diaries lost a part
+of the long outliers, and a detected group was read at a bound that shrank them. The word now saturates at one mean diary and
+is multiplied by 1.5, and a detected group's interval is extended by half of what the group added. The word's noise now adds to
+the mean's in quadrature. Coverage of a mean in a range up to 2,000, over 300 seeds, with the median standard error:
+
+| Residents at 2,000, of 6,000 | Before | Quadrature and a one-sided limit alone | Now |
+|---|---|---|---|
+| 0 | 98%, 3.1 | 98%, 2.6 | 98%, 3.0 |
+| 30 | 91%, 4.7 | 87%, 4.2 | 96%, 5.2 |
+| 60 | 78%, 6.3 | 69%, 5.9 | 90%, 7.4 |
+| 100 | 65%, 7.4 | 65%, 7.3 | 89%, 18 |
+| 200 | 40%, 7.4 | 40%, 7.4 | 94%, 30 |
+
+The same seeds guided these changes. The remaining misses go with a pilot that underestimates the mean diary, here by a quarter.
+With one trip each, and for a scenario, coverage is 95% to 100%.
+
+In `town`, the mean distance by car, as one of four tables, has a standard error of 0.227 km (was 0.256), and as the only
+table the overall mean has 0.067 (was 0.074). The one-sided limit gave 0.193, and was dropped for the coverage above. The word has
+a noise of 16 residents. With a job's whole budget it would have 5.6, by calculation, so even then the upper limit would lie
+0.27 km above the mean by car. Giving the word priority, as for long diaries, would narrow the margin 1.7 times by calculation. It
+was not built, because it removes the outliers from every other sum of the job.
+
+### Comparisons
+
+`compare` had no such allowance. A log-likelihood has no range, so one resident's difference is assumed to be at most 1.5 per trip
+of the mean diary. No word is added: the radial code's upper layers give the sum at that bound too. The error includes the gap
+between the two sums and its noise, and the value includes the gap once that is three times its noise. With 10,000 residents of 10
+trips at epsilon 1, over 60 seeds, where the models differ slightly for everybody and strongly for a group:
+
+| Group | Exact difference | Before: value, noise, coverage | Now |
+|---|---|---|---|
+| 0 | 0.3 | 0.2, 0.5, 100% | 0.2, 262, 100% |
+| 30 | 199 | 0.4, 0.5, 2% | 0.4, 311, 100% |
+| 60 | 417 | 0.8, 0.6, 22% | 0.6, 404, 97% |
+| 120 | 842 | 603, 170, 77% | 723, 513, 90% |
+| 250 | 1,734 | 1,393, 480, 87% | 1,608, 542, 100% |
+
+The lowest coverage in 42 such cases was 90% (was 0%). The price is that a difference below about 25 per trip of the mean diary is
+within its noise. `clipped_difference` and the p-values keep their precision.
+
 ## Weights that vary within a diary
 
-A flag in the dictionary could refuse such a fit at no charge, but existing and hand-written dictionaries lack it, and would
-go on averaging. A second word in the count of 500 needs no flag. Such a resident moves from the first word to the second, so
-the count has no more noise than before.
+The first fix counted, in a second word of the count of 500, the residents whose weights vary, and stopped the fit if that
+count stood out of its noise. Below about 650 such diaries at epsilon 1, it went on averaging them. It also refused models for which
+trip weights have a meaning. It was deleted.
+
+| Option | Result |
+|---|---|
+| Weight each trip's log-probability, without random coefficients (chosen) | One factor in the generic evaluator. With 16,000 residents at epsilon 2 and walks weighted twice, `asc_walk` was 1.252 (s.e. 0.014) against the pooled 1.257; unweighted it is 0.586. Such a fit took 4 s on a local cluster, against 3 s unweighted |
+| The same inside a mixed logit's integral | Not built. It is a pseudo-likelihood, biased for short diaries (Rabe-Hesketh and Skrondal 2006) |
+| Require `per_resident` in the dictionary for those models (chosen) | Refused at no charge, from public information. Existing dictionaries need the flag |
+| Give weight zero to a stored diary that contradicts the flag | Rejected: it selects on the choices that made the weights vary. Imports refuse such a diary, and a node tells its host of one that was stored earlier |
 
 ## Calibration
 

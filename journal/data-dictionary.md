@@ -83,3 +83,8 @@ Parquet batches four times as large cut the reading of 7.5 million trips on 8 th
 | `missing_values` | Other likely codes, in `dictionary draft` only. `local up` and `pooled` stop and suggest a mapping |
 
 A draft cannot tell miles from kilometres, or notice an error that most files share.
+
+Drafts of Optima and Swissmetro had a fourth mode, which was the code for no answer: -1 and 0. A usual code that is negative, or
+twice the other numbers, is now a missing value of the choice column. So is a 0 on under 1% of the trips, beside 1 to N, if the
+header describes exactly N modes. Both surveys now draft three modes. A draft of all diaries declares `per_resident` for every
+non-negative number that is constant in each diary, and a pilot's draft only for one that is named like a weight.

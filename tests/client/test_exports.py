@@ -77,6 +77,10 @@ def test_nests_are_exported_as_activitysim_settings(tmp_path):
     nest = {"name": "transit", "coefficient": "theta", "alternatives": ["bus", "rail"]}
     expected = {"name": "root", "coefficient": 1, "alternatives": ["drive", nest]}
     assert json.loads(nest_path.read_text().partition("NESTS:")[2]) == expected
+    plain = FitResult(
+        create_details(text.partition("nests")[0].replace(", theta = {}", ""), [-1], [0.1])
+    )
+    assert plain.export_coefficients(path) == list(tmp_path.iterdir()) == [path]
 
 
 def test_coefficient_file_needs_every_value(tmp_path):

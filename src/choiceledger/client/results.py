@@ -16,7 +16,7 @@ from choiceledger.client.errors import JobError
 from choiceledger.client.ratios import Ratio, RatioStatistic, compute_ratio
 from choiceledger.client.reporting import activitysim, tables
 from choiceledger.client.reporting.formatting import format_p_value, format_table
-from choiceledger.client.reporting.output_files import write_output_file
+from choiceledger.client.reporting.output_files import remove_output_file, write_output_file
 from choiceledger.client.restrictions import list_inaccuracies, restrict_estimate
 from choiceledger.model.restrictions import RestrictionError
 from choiceledger.model.specification import parse_model
@@ -157,10 +157,16 @@ class ModelEstimates:
             self.reference,
         )
         main = Path(path)
-        paths = [main.parent / f"{main.stem}{suffix}" if suffix else main for suffix in texts]
-        for output_path, text in zip(paths, texts.values(), strict=True):
-            write_output_file(output_path, text, "a coefficient file", activitysim.SIGNATURE)
-        return paths
+        paths = {"": main} | {
+            suffix: main.parent / f"{main.stem}{suffix}" for suffix in activitysim.EXTRA_SUFFIXES
+        }
+        for suffix, output_path in paths.items():
+            if text := texts.get(suffix):
+                write_output_file(output_path, text, "a coefficient file", activitysim.SIGNATURE)
+            else:
+                # An earlier export's file would apply another model's nests or draws.
+                remove_output_file(output_path, activitysim.SIGNATURE)
+        return [paths[suffix] for suffix in texts]
 
     def _require_usable(self) -> None:
         if not (self.job.converged or self.job.partly_converged):

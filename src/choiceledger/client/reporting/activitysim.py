@@ -23,6 +23,7 @@ from choiceledger.model.structure import Model, Nest
 SIGNATURE = "# Coefficients exported by choiceledger"
 
 _ANNOTATION_SUFFIX, _NEST_SUFFIX = "_annotate_persons.csv", "_nests.yaml"
+EXTRA_SUFFIXES = _ANNOTATION_SUFFIX, _NEST_SUFFIX
 
 
 def format_files(

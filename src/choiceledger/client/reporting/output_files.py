@@ -30,6 +30,12 @@ def write_output_file(path: str | os.PathLike[str], text: str, kind: str, signat
     write_file_atomically(output_path, text.encode(), 0o666)
 
 
+def remove_output_file(path: Path, signature: str) -> None:
+    """Remove path if its content matches signature, as in `write_output_file`."""
+    if _is_replaceable(path.expanduser(), signature):
+        path.expanduser().unlink()
+
+
 def _is_replaceable(path: Path, signature: str) -> bool:
     if not path.is_file():
         return False
