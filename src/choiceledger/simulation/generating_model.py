@@ -4,6 +4,7 @@ Choices are simulated without the model parser or the likelihood kernels, so a f
 the true values checks both.
 """
 
+import json
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Literal
@@ -70,12 +71,16 @@ class Alternative:
 
 @dataclass(frozen=True)
 class GeneratingModel:
-    """labels holds, for each drawn text column, the labels that its values index."""
+    """labels holds, for each drawn text column, the labels that its values index.
+
+    nests maps a nest's name to its alternatives. Its parameter is the coefficient theta_NAME.
+    """
 
     coefficients: Mapping[str, Coefficient] = field(hash=False)
     alternatives: tuple[Alternative, ...]
     draw_columns: ColumnSampler
     labels: Mapping[str, tuple[str, ...]] = field(default_factory=dict, hash=False)
+    nests: Mapping[str, tuple[str, ...]] = field(default_factory=dict, hash=False)
 
     def format_model_text(self) -> str:
         """Return the model file. It has no starting values, which would give the answer away."""
@@ -90,6 +95,9 @@ class GeneratingModel:
                 lines.append(f'available = "{alternative.availability_column}"')
             utility = " + ".join(term.format_expression() for term in alternative.terms)
             lines.append(f'utility = "{utility}"')
+        for name, members in self.nests.items():
+            lines += ["", f"[nests.{name}]", f'parameter = "theta_{name}"']
+            lines.append(f"alternatives = {json.dumps(members)}")
         return "\n".join(lines) + "\n"
 
     def get_true_values(self) -> dict[str, float]:
@@ -136,6 +144,11 @@ class GeneratingModel:
             for name, coefficient in self.coefficients.items()
         }
         utilities = generator.gumbel(size=(len(self.alternatives), int(trip_counts.sum())))
+        for name, members in self.nests.items():
+            theta = self.coefficients[f"theta_{name}"].location
+            rows = np.array([alternative.name in members for alternative in self.alternatives])
+            shared_terms = _draw_nest_terms(generator, theta, utilities.shape[1])
+            utilities[rows] = theta * utilities[rows] + shared_terms
         for utility, alternative in zip(utilities, self.alternatives, strict=True):
             for term in alternative.terms:
                 factor = 1.0 if term.column is None else columns[term.column]
@@ -145,3 +158,16 @@ class GeneratingModel:
             if alternative.availability_column:
                 utility[columns[alternative.availability_column] == 0] = -np.inf
         return utilities
+
+
+def _draw_nest_terms(
+    generator: np.random.Generator, theta: float, count: int
+) -> NDArray[np.float64]:
+    """Draw theta times the logarithm of a positive stable variable (Kanter 1975).
+
+    Adding theta times a Gumbel variable to it gives a standard Gumbel variable (Cardell 1997).
+    """
+    angles = np.pi * (1 - generator.random(count))
+    ratios = np.sin((1 - theta) * angles) / generator.exponential(size=count)
+    terms = np.sin(theta * angles) ** theta * ratios ** (1 - theta) / np.sin(angles)
+    return np.asarray(np.log(terms))

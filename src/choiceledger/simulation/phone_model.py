@@ -111,6 +111,7 @@ PHONE_MODEL = GeneratingModel(
         "b_rain": Coefficient(-0.8),
         "b_work_transit": Coefficient(0.5),
         "b_low_income_transit": Coefficient(0.6),
+        "theta_active": Coefficient(0.6),
     },
     alternatives=(
         dataclasses.replace(create_mode("drive", ()), availability_column="has_car"),
@@ -127,4 +128,5 @@ PHONE_MODEL = GeneratingModel(
     ),
     draw_columns=draw_phone_columns,
     labels={name: tuple(shares) for name, shares in (_TRIP_SHARES | _RESIDENT_SHARES).items()},
+    nests={"active": ("bike", "walk")},
 )
