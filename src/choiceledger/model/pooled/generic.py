@@ -23,8 +23,8 @@ _DIFFERENCE_STEP = 1e-3
 _PROVISIONAL_UNIT = 1e-5
 _TOLERANCE = 1e-4
 # A Hessian takes about as many times a score's candidates as there are parameters.
-_MIN_HESSIAN_DRAW_COUNT = 32
-_DRAWS_PER_HESSIAN_DRAW = 16
+_MIN_HESSIAN_DRAW_COUNT = 8
+_DRAWS_PER_HESSIAN_DRAW = 32
 
 
 def formulate_generic_model(model: Model, objective: Objective) -> Formulation:
