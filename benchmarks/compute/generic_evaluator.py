@@ -9,6 +9,7 @@ square error of the mean score, in sampling standard errors at 400,000 residents
 """
 
 import time
+from functools import partial
 
 import click
 import numpy as np
@@ -37,7 +38,7 @@ def load_case(name):
     return survey.format_model(), _NEST.format("cycle"), diaries, values
 
 
-def time_calls(likelihood, centre, draw_count):
+def time_calls(likelihood, centre, draw_count, needs_curvature=True):
     """Return the least CPU milliseconds of a call with a new move, and of a resumed call."""
     generator, seconds = np.random.default_rng(0), np.zeros((15, 2))
     for row in seconds:
@@ -46,18 +47,21 @@ def time_calls(likelihood, centre, draw_count):
         arguments = np.vstack([centre, move, probes]), np.arange(RESIDENT_COUNT), draw_count
         for index in range(2):
             start_time = time.thread_time()
-            likelihood.score_candidates(*arguments, [0] + [1] * 63)
+            likelihood.score_candidates(*arguments, [0] + [1] * 63, needs_curvature)
             row[index] = time.thread_time() - start_time
     return (1000 * seconds.min(axis=0)).round(1)
 
 
 def differentiate(likelihood, centre, axes, draw_count):
-    def evaluate(candidates):
+    def evaluate(needs_curvature, candidates):
         arguments = candidates, np.arange(RESIDENT_COUNT), draw_count, [0] * len(candidates)
-        return likelihood.score_candidates(*arguments).differences
+        return likelihood.score_candidates(*arguments, needs_curvature).differences
 
-    _, scores, hessians = compute_central_differences(evaluate, centre, 0.005 * axes)
-    return scores / 0.005, hessians / 0.005**2
+    first, second = (
+        compute_central_differences(partial(evaluate, needs_curvature), centre, 0.005 * axes)
+        for needs_curvature in (False, True)
+    )
+    return first[1] / 0.005, second[2] / 0.005**2
 
 
 @click.command(help=__doc__)
@@ -77,10 +81,10 @@ def main(names, repeats):
                 (GenericLikelihood, nested),
             )
         )
-        for draw_count in (8, 16):
+        for options in ((8, False), (16, False), (16, True)):
             click.echo(
-                f"{name}, {draw_count} draws: tuned {time_calls(tuned, centre, draw_count)} ms, "
-                f"nested {time_calls(nested_generic, np.append(centre, 0.8), draw_count)} ms"
+                f"{name}, draws and curvature {options}: tuned {time_calls(tuned, centre, *options)}"
+                f" ms, nested {time_calls(nested_generic, np.append(centre, 0.8), *options)} ms"
             )
         if not repeats:
             continue

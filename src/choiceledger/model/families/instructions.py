@@ -155,6 +155,21 @@ def _emit_features(builder: Any, rows: list[Any], index: Any) -> Any:
 
 
 @intrinsic
+def prefetch_element(_: Any, values: Any, index: Any) -> Any:
+    """Start to load values.flat[index] into the cache. index may be out of bounds."""
+
+    def lower(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        data = context.make_array(signature.args[0])(context, builder, arguments[0]).data
+        operands = [builder.gep(data, arguments[1:]), *map(ir.IntType(32), (0, 2, 1))]
+        function_type = ir.FunctionType(ir.VoidType(), [item.type for item in operands])
+        function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
+        builder.call(function, operands)
+        return context.get_dummy_value()
+
+    return types.void(values, types.int64), lower
+
+
+@intrinsic
 def run_instruction(_: Any, instruction: Any, registers: Any, features: Any, trips: Any) -> Any:
     """Run an instruction of `_EMITTERS` and those that continue its sum, and return their number.
 

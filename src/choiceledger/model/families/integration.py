@@ -6,6 +6,7 @@ journal/generic-evaluator.md has the gain of each part.
 In shapes, n counts residents, K random coefficients, L candidates and B lattices.
 """
 
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -41,11 +42,11 @@ class Anchor(NamedTuple):
 
 
 class Effort(NamedTuple):
-    """draw_count is a multiple of 8 B. Probes are evaluated at pair_count antithetic pairs."""
+    """draw_count is a multiple of 8 B. A subsample_size of 1 suits first differences only."""
 
     newton_step_count: int
     draw_count: int
-    pair_count: int
+    subsample_size: int
 
 
 class Integrals(NamedTuple):
@@ -86,13 +87,17 @@ def integrate_likelihoods(
     uniforms: Array,
 ) -> Integrals:
     """starts are like `Integrals.modes`. shifts (n, B, K) and uniforms (n,) are on [0, 1)."""
-    mode = posteriors.find_mode(anchor.candidate, starts[..., np.newaxis], effort.newton_step_count)
+    change_count, probe_count = anchor.probes.changes.shape
+    find_mode = partial(posteriors.find_mode, anchor.candidate)
+    mode = find_mode(starts[..., np.newaxis], effort.newton_step_count)
     modes, inverses = [mode], mode.inverse_factors
-    if (anchor.sigmas > _MAX_UNIMODAL_SIGMA).any():
-        modes = _add_second_mode(posteriors, anchor, mode)
+    if (is_wide := anchor.sigmas[:, np.newaxis] > _MAX_UNIMODAL_SIGMA).any():
+        # The likelihood is flat while a lognormal coefficient is negligible, so a search from
+        # z = 0 can miss a distant mode.
+        upper = find_mode(np.where(is_wide, _SECOND_START, mode.points), NEWTON_STEP_COUNT)
+        modes = _order_modes(mode, upper)
         inverses = _factor_secant_precisions(posteriors, anchor.candidate, modes[0])
-    covariances, (change_count, probe_count) = inverses.mT @ inverses, anchor.probes.changes.shape
-    thresholds = (uniforms[:, np.newaxis] + np.arange(effort.pair_count)) / effort.pair_count
+    covariances = inverses.mT @ inverses
 
     def integrate_rows(rows: slice) -> tuple[Array, Array]:
         selected = posteriors.select_rows(rows)
@@ -108,24 +113,20 @@ def integrate_likelihoods(
         if probe_count:
             motion = covariances[rows], components[0].cross_derivatives
             sample = Sample(points, values, weights, log_weights, *motion)
-            results[:, 1:] += compute_differences(selected, anchor.probes, sample, thresholds[rows])
+            results[:, 1:] += compute_differences(
+                selected, anchor.probes, sample, effort.subsample_size, uniforms[rows]
+            )
         return results, weights.reshape(len(points), 2, shifts.shape[1], -1).sum(axis=(1, 3))
 
-    row_size = max(change_count, 2 * effort.pair_count) * max(effort.draw_count, probe_count)
+    row_size = max(change_count, effort.subsample_size) * max(effort.draw_count, probe_count)
     count = max(_MAX_ELEMENT_COUNT // row_size, 1)
     chunks = [integrate_rows(slice(start, start + count)) for start in range(0, len(starts), count)]
     log_likelihoods, lattice_weights = map(np.concatenate, zip(*chunks, strict=True))
     return Integrals(log_likelihoods, lattice_weights, mode.points[..., 0])
 
 
-def _add_second_mode(posteriors: Posteriors, anchor: Anchor, lower: Mode) -> list[Mode]:
-    """Return the highest mode, and another or the same one.
-
-    The likelihood is flat while a lognormal coefficient is negligible, so a search from z = 0 can
-    miss a distant mode. A second search starts from above.
-    """
-    starts = np.where(anchor.sigmas[:, None] > _MAX_UNIMODAL_SIGMA, _SECOND_START, lower.points)
-    upper = posteriors.find_mode(anchor.candidate, starts, NEWTON_STEP_COUNT)
+def _order_modes(lower: Mode, upper: Mode) -> list[Mode]:
+    """Return the highest mode, and the other or the same one."""
     gains = upper.log_densities - lower.log_densities
     first, second = lower.replace_where(gains > 0, upper), lower.replace_where(gains <= 0, upper)
     return [first, second.replace_where(np.abs(gains) > _NEGLIGIBLE_LOG_RATIO, first)]

@@ -12,7 +12,12 @@ from numpy.typing import NDArray
 from choiceledger.model.compilation import compile_cached
 from choiceledger.model.families.assembly import Program
 from choiceledger.model.families.graph import Opcode, Stage
-from choiceledger.model.families.instructions import GROUP_SIZE, LANE_COUNT, run_instruction
+from choiceledger.model.families.instructions import (
+    GROUP_SIZE,
+    LANE_COUNT,
+    prefetch_element,
+    run_instruction,
+)
 from choiceledger.model.formulas import Array
 from choiceledger.model.kernel.simd import (
     FLUSH_SUBNORMALS,
@@ -123,6 +128,9 @@ def _run_trips(
             _find_trip(6, *arguments),
             _find_trip(7, *arguments),
         )
+        start, size = (trip + 2 * step) * features.shape[1], step * features.shape[1]
+        for offset in range(0, size, _CACHE_LINE_BYTES // features.itemsize):
+            prefetch_element(features, start + offset)
         index = 0
         while index < len(instructions):
             index += run_instruction(instructions[np.uint64(index)], registers, features, trips)

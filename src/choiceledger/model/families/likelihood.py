@@ -75,14 +75,16 @@ class GenericLikelihood:
             raise ValueError(f"{candidates.shape=} does not have {len(model.parameters)} columns")
         points = np.asarray(candidates, np.float64)
         if groups := _group_candidates(model, points.tobytes(), tuple(anchors)):
-            values = self._integrate_rows(groups, rows, draw_count)
+            values = self._integrate_rows(groups, rows, draw_count, needs_curvature)
         else:
             values = self._posteriors.select_rows(rows).compute_log_likelihoods(points)
         is_valid = np.isfinite(values.sum(axis=1)) & (self.trip_counts[rows] > 0)
         values = np.where(is_valid[:, np.newaxis], values, 0.0)
         return LogLikelihoods(values - values[:, :1], values[:, 0])
 
-    def _integrate_rows(self, groups: _Groups, rows: NDArray[np.int64], draw_count: int) -> Array:
+    def _integrate_rows(
+        self, groups: _Groups, rows: NDArray[np.int64], draw_count: int, needs_curvature: bool
+    ) -> Array:
         candidates = np.array([anchor.candidate for anchor, _ in groups])
         modes, is_kept = self._mode_cache.find_starts(candidates, rows)
         # A new anchor's search starts from a kept mode of another anchor, if there is one.
@@ -94,6 +96,7 @@ class GenericLikelihood:
         )
         step_counts = np.where(is_kept, 1, step_counts)
         counts = self._count_draws(groups[0][0], rows, draw_count)
+        counts[1] = 2 * counts[1] if needs_curvature else 1
         uniforms = self._generator.random((len(rows), 2 + modes.shape[2]))
         shifts = np.stack([self._retained_shifts[rows], uniforms[:, 2:]], axis=1)
         values = np.empty((len(rows), sum(len(indexes) for _, indexes in groups)))
@@ -123,7 +126,7 @@ class GenericLikelihood:
     def _count_draws(
         self, anchor: Anchor, rows: NDArray[np.int64], draw_count: int
     ) -> NDArray[np.int64]:
-        """Return `Effort.draw_count` and `Effort.pair_count`, by row."""
+        """Return the numbers of draws and of antithetic pairs in the subsample, by row."""
         # A wide lognormal distribution bends posteriors, so the draws grow with the variances.
         width = np.fmin(np.fmax(anchor.sigmas @ anchor.sigmas, 1), _MAX_WIDTH_FACTOR)
         factors = width * self._draw_factors[rows]

@@ -79,9 +79,9 @@ def describe_probes(model: Model, anchor: Array, candidates: Array) -> Probes:
 
 
 def compute_differences(
-    posteriors: Posteriors, probes: Probes, sample: Sample, thresholds: Array
+    posteriors: Posteriors, probes: Probes, sample: Sample, size: int, uniforms: Array
 ) -> Array:
-    """Return shape (n, L). thresholds (n, S / 2) select antithetic pairs by cumulative weight."""
+    """Return shape (n, L). uniforms (n,) select the subsample, whose size is 1 or even."""
     # A draw moves by velocities @ changes, where each entry's change is multiplied by its factor.
     # A coefficient that is not random moves the mode too, as an income term does a random constant.
     shifts = sample.covariances @ (sample.cross_derivatives * probes.is_shifting)
@@ -90,7 +90,7 @@ def compute_differences(
     factors = sample.points.take(probes.columns - 1, axis=1)
     factors[:, probes.columns == 0] = 1
 
-    selection, log_shares = _select_pairs(sample, thresholds)
+    selection, log_shares = _select_subsample(sample, size, uniforms)
     points = selection @ sample.points.mT
     moved = np.repeat(velocities[:, np.newaxis], points.shape[1], axis=1)
     moved[..., shifts.shape[2] :] *= (selection @ factors.mT)[:, :, np.newaxis]
@@ -106,21 +106,25 @@ def compute_differences(
     return differences
 
 
-def _select_pairs(sample: Sample, thresholds: Array) -> tuple[Array, Array]:
+def _select_subsample(sample: Sample, size: int, uniforms: Array) -> tuple[Array, Array]:
     """Return indicators (n, S, R) of the subsample, and the logarithms (n, S) of its weights.
 
-    Multiplying by indicators reads every draw, whereas an index would depend on the diary.
+    It is a systematic resample of antithetic pairs, or a single draw. Multiplying by indicators
+    reads every draw, whereas an index would depend on the diary.
     """
-    row_count, pair_count = thresholds.shape
-    totals = np.cumsum(sample.weights.reshape(row_count, 2, -1).sum(axis=1), axis=1)
-    is_selected = totals[:, np.newaxis] > (thresholds * totals[:, -1:])[..., np.newaxis]
-    indicators = np.zeros((row_count, pair_count, 2, 2, totals.shape[1]))
+    row_count, member_count = len(uniforms), min(size, 2)
+    count = size // member_count
+    totals = np.cumsum(sample.weights.reshape(row_count, member_count, -1).sum(axis=1), axis=1)
+    thresholds = (uniforms[:, np.newaxis] + np.arange(count)) / count * totals[:, -1:]
+    is_selected = totals[:, np.newaxis] > thresholds[..., np.newaxis]
     is_selected[..., 1:] ^= is_selected[..., :-1].copy()
-    indicators[:, :, 0, 0] = indicators[:, :, 1, 1] = is_selected
-    selection = indicators.reshape(row_count, 2 * pair_count, -1)
-    logarithms = (selection @ sample.log_weights[..., np.newaxis]).reshape(row_count, -1, 2)
-    logarithms -= compute_softmax(logarithms, axis=2)[1][..., np.newaxis] + np.log(pair_count)
-    return selection, logarithms.reshape(row_count, -1)
+    indicators = np.zeros((row_count, count, member_count, member_count, totals.shape[1]))
+    for member in range(member_count):
+        indicators[:, :, member, member] = is_selected
+    selection = indicators.reshape(row_count, size, -1)
+    logarithms = (selection @ sample.log_weights[..., np.newaxis]).reshape(row_count, count, -1)
+    logarithms -= compute_softmax(logarithms, axis=2)[1][..., np.newaxis] + np.log(count)
+    return selection, logarithms.reshape(row_count, size)
 
 
 def _correct_cumulants(

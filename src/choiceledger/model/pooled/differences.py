@@ -35,7 +35,7 @@ def differentiate_design(
     """Yield the rows of design that have a weight, in chunks. values are the free parameters."""
     posteriors, all_rows = create_posteriors(model, design), np.flatnonzero(design.weights)
     size = len(model.random_coefficients)
-    effort = Effort(NEWTON_STEP_COUNT, draw_count, hessian_draw_count // 2)
+    effort = Effort(NEWTON_STEP_COUNT, draw_count, hessian_draw_count)
 
     def evaluate(rows: Indexes, candidates: Array) -> Array:
         selected = posteriors.select_rows(rows)
