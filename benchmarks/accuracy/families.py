@@ -28,36 +28,32 @@ from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rh
 from choiceledger.queries.records import FitTask
 
 LONDON_HOUSEHOLD_COUNT = 5891
+# Each edit of a model file is a pattern and its replacement.
 _NEST = (
-    '[parameters.theta]\n[nests.public]\nparameter = "theta"\nalternatives = ["walk", "transit"]\n'
+    r"\Z",
+    '[parameters.theta]\n[nests.public]\nparameter = "theta"\nalternatives = ["walk", "transit"]\n',
 )
-_TIME_TERM = r"(b_time_\w+) \* \(([^)]+)\)"
-_MAIN_TIME_TERM = r"(b_time_(?:walk|cycle|drive)) \* \(([^)]+)\)"
-# A survey specification, a pattern in its model file, the replacement, and further tables.
+_BOX_COX = r"(b_time_(?:walk|cycle|drive)) \* \(([^)]+)\)", r"\1 * boxcox(\2, power)"
+_PRODUCTS = r"(b_time_\w+) \* \(([^)]+)\)", r"b_cost * \1 * (\2)"
+_LOGNORMAL = "b_time_drive = {", r'\g<0>distribution = "lognormal"'
+_CORRELATION = "b_asc_drive = {", r'\g<0>correlation = ["b_asc_pt"], '
 LONDON_CASES = {
-    "london_nested": ("london_logit", "^", "", _NEST),
-    "london_box_cox": (
-        "london_logit",
-        _MAIN_TIME_TERM,
-        r"\1 * boxcox(\2, power)",
-        "[parameters.power]\n",
-    ),
-    "london_willingness_to_pay": ("london_logit", _TIME_TERM, r"b_cost * \1 * (\2)", ""),
-    "london_nested_mixed": ("london_normal", "^", "", _NEST),
-    "london_correlated": (
-        "london_normal",
-        "b_asc_drive = {",
-        r'\g<0>correlation = ["b_asc_pt"], ',
-        "",
-    ),
+    "london_nested": ("london_logit", _NEST),
+    "london_box_cox": ("london_logit", _BOX_COX, (r"\Z", "[parameters.power]\n")),
+    "london_willingness_to_pay": ("london_logit", _PRODUCTS),
+    "london_lognormal_willingness_to_pay": ("london_logit", _PRODUCTS, _LOGNORMAL),
+    "london_nested_mixed": ("london_normal", _NEST),
+    "london_correlated": ("london_normal", _CORRELATION),
 }
 
 
 @cache
 def load_london_case(name, resident_count, epsilon):
     """Return the model file, the survey's diaries and the estimand."""
-    survey_name, pattern, replacement, tables = LONDON_CASES[name]
-    text = re.sub(pattern, replacement, SURVEYS[survey_name]().format_model()) + tables
+    survey_name, *edits = LONDON_CASES[name]
+    text = SURVEYS[survey_name]().format_model()
+    for pattern, replacement in edits:
+        text = re.sub(pattern, replacement, text)
     diaries = select_diaries(survey_name, np.arange(LONDON_HOUSEHOLD_COUNT))
     rho_units = convert_epsilon_to_rho_units(epsilon, DEFAULT_DELTA)
     fraction = count_capped_residents(rho_units, resident_count) / resident_count

@@ -82,10 +82,9 @@ def main(names, repeats):
             )
         )
         for options in ((8, False), (16, False), (16, True)):
-            click.echo(
-                f"{name}, draws and curvature {options}: tuned {time_calls(tuned, centre, *options)}"
-                f" ms, nested {time_calls(nested_generic, np.append(centre, 0.8), *options)} ms"
-            )
+            nested_times = time_calls(nested_generic, np.append(centre, 0.8), *options)
+            times = f"tuned {time_calls(tuned, centre, *options)} ms, nested {nested_times} ms"
+            click.echo(f"{name}, draws and curvature {options}: {times}")
         if not repeats:
             continue
         expansion = tuned.expand_log_likelihoods(
