@@ -93,11 +93,11 @@ ten trips and more than 10% of it. Both limits were chosen without measuring.
 
 ## Codes in skims
 
-A fixed list of codes missed those of other network models. Of 41 files of skims with one network, 11 left an absent path
+A fixed list of codes missed those of other network models. Of 40 files of skims with one network, 12 left an absent path
 available (999, 9998, 9999.99, 32767, 1,000,000 and others), and a toll of -9, added to the fuel cost, halved the cost coefficient
 (-0.16 for -0.31) without a message. A code in a single cost matrix stopped the import with a remedy that cannot name a skim's
 column. Skims are public, so `skim_codes.py` now judges each matrix as a whole: a usual code counts if it is twice every quantity
-in its matrix. 39 of the files now give the expected model. Tables in `.zip` and `.xz` are still refused.
+in its matrix. 38 of the files now give the expected model. Tables in `.zip` and `.xz` are still refused.
 
 ## Times and memory at c26afe9
 

@@ -78,6 +78,14 @@ def test_column_declared_per_resident_must_not_vary_within_a_diary(host, trips):
     import_trips(host, trips[:100], dictionary=dictionary)
 
 
+def test_small_negative_number_is_no_code_if_the_dictionary_permits_lower_values(host, trips):
+    column = ColumnDefinition("temperature", minimum=-30)
+    trips["temperature"] = np.arange(300) % 25 - 2
+    import_trips(host, trips, dictionary=replace(DICTIONARY, columns=(*DICTIONARY.columns, column)))
+    with pytest.raises(InputError, match="-2 looks like a missing-value code"):
+        import_trips(host, trips, 'unknown_modes = "keep"', dictionary=None)
+
+
 def test_chosen_mode_must_have_a_path(host, trips):
     trips.loc[0, ["choice", "time_transit"]] = ["transit", 99999]
     with pytest.raises(InputError, match="row 2, column time_transit: transit is chosen"):

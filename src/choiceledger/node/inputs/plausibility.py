@@ -86,8 +86,12 @@ def find_codes(column: ColumnProfile) -> tuple[float, ...]:
         return ()
     # Effects coding and centred scales reach as far below zero as above it.
     is_centred = column.lowest[0] == -column.highest[0] > -10
+    # A dictionary may permit negative quantities, such as temperatures.
+    minimum = column.definition and column.definition.minimum
 
     def is_code(code: float, count: int) -> bool:
+        if max(minimum or 0, -10) < code < 0:
+            return False
         if code < 0 <= edges[0]:
             return not is_centred
         extreme = edges[-1] if code > 0 else -edges[0]
