@@ -67,6 +67,7 @@ class _NodeDriver:
         credentials: Credentials,
         presence: Presence | None,
         trip_capacity: int | None,
+        core_share: float,
     ) -> None:
         self._presence_path = directory / PRESENCE_FILE_NAME
         self._store = DiaryStore(directory)
@@ -77,7 +78,7 @@ class _NodeDriver:
         self._dictionary_monitor = DictionaryMonitor(directory)
         self._trip_capacity = trip_capacity
         self._capacity_dither = _derive_capacity_dither(credentials)
-        self.shards = shards = self._start_shards()
+        self.shards = shards = self._start_shards(core_share)
         self._core = NodeCore(
             credentials.identity.name,
             credentials,
@@ -143,13 +144,13 @@ class _NodeDriver:
         if self._link:
             self._link.send(encode_message(message))
 
-    def _start_shards(self) -> ShardPool | None:
+    def _start_shards(self, core_share: float) -> ShardPool | None:
         """A host that fixes the trip capacity gets no shards, whose capacities follow the store."""
         if self._trip_capacity is not None:
             return None
         diaries = self._store.load_snapshot().diaries
         trip_capacity = compute_trip_capacity(diaries.offsets, self._capacity_dither)
-        shard_count = compute_shard_count(diaries.resident_count, trip_capacity)
+        shard_count = compute_shard_count(diaries.resident_count, trip_capacity, core_share)
         del diaries  # A shard would keep its copy even after an erasure.
         if shard_count == 1:
             return None
@@ -203,11 +204,13 @@ async def run_node(
     relay_addresses: Sequence[str] | None = None,
     presence: Presence | None = None,
     trip_capacity: int | None = None,
+    core_share: float = 1.0,
 ) -> None:
     """Run until cancelled.
 
     The node starts at the first of relay_addresses, or at a random relay of its credentials.
     Its answers take as long as trip_capacity trips would; by default, its trip count rounded up.
+    Its shards use at most core_share of the machine's cores.
     """
     credentials = Credentials.load(directory, Role.NODE)
     addresses = list(relay_addresses or credentials.relay_addresses)
@@ -218,7 +221,7 @@ async def run_node(
     with lock_directory(directory):
         preload_node()
         retain_freed_memory()
-        driver = _NodeDriver(directory, credentials, presence, trip_capacity)
+        driver = _NodeDriver(directory, credentials, presence, trip_capacity, core_share)
         if not driver.shards:
             await driver.worker.call_in_thread(warm_up_thread)
         logger.info("Node %s is running", credentials.identity.name)

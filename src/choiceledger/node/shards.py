@@ -69,12 +69,12 @@ class _Discard(NamedTuple):
     import_counter: int
 
 
-def compute_shard_count(resident_count: int, trip_capacity: int) -> int:
+def compute_shard_count(resident_count: int, trip_capacity: int, core_share: float) -> int:
     """Return 1 except on Linux, where a process that has loaded NumPy can fork safely."""
     useful_count = min(
         math.ceil(trip_capacity / _SHARD_TRIP_CAPACITY), resident_count // _MIN_SHARD_RESIDENT_COUNT
     )
-    return max(1, min(useful_count, count_cores()))
+    return max(1, min(useful_count, math.ceil(core_share * count_cores())))
 
 
 class ShardPool:

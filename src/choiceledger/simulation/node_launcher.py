@@ -27,6 +27,9 @@ from choiceledger.transport.identity import Role
 # processes by session, niceness has no effect across sessions; there the nodes share this
 # program's session and each operator and relay has its own, with the same result.
 _NODE_NICENESS = 10
+# A node may have shards for this many times the mean node's share of the cores. More would find no
+# free core, and each costs as much memory as a node.
+_MAX_CORE_SHARE_RATIO = 20
 
 
 def _preload_transport(cluster: Cluster) -> None:
@@ -48,7 +51,9 @@ def _fork_nodes(cluster: Cluster, names: list[str]) -> str | None:
     return None
 
 
-def _run_forked_node(cluster: Cluster, name: str, relay_addresses: list[str]) -> None:
+def _run_forked_node(
+    cluster: Cluster, name: str, relay_addresses: list[str], core_share: float
+) -> None:
     with cluster.get_log_path(name).open("ab") as log:
         os.dup2(log.fileno(), sys.stdout.fileno())
         os.dup2(log.fileno(), sys.stderr.fileno())
@@ -56,7 +61,8 @@ def _run_forked_node(cluster: Cluster, name: str, relay_addresses: list[str]) ->
     path = cluster.get_offline_probabilities_path(name)
     probabilities = np.load(path) if path.exists() else ()
     model = PresenceModel(cluster.workload.offline_fraction, offline_probabilities=probabilities)
-    run_process(run_node(cluster.get_data_directory(name), relay_addresses, model.sample_presence))
+    directory = cluster.get_data_directory(name)
+    run_process(run_node(directory, relay_addresses, model.sample_presence, core_share=core_share))
 
 
 def _list_relay_addresses(cluster: Cluster, node_index: int) -> list[str]:
@@ -73,8 +79,10 @@ def _run_launcher(cluster: Cluster) -> None:
     indices = {node.name: index for index, node in enumerate(cluster.select_processes(Role.NODE))}
     preload_node()
     _preload_transport(cluster)
-    if name := _fork_nodes(cluster, sys.stdin.read().split()):
-        _run_forked_node(cluster, name, _list_relay_addresses(cluster, indices[name]))
+    names = sys.stdin.read().split()
+    if name := _fork_nodes(cluster, names):
+        core_share = min(_MAX_CORE_SHARE_RATIO / len(names), 1)
+        _run_forked_node(cluster, name, _list_relay_addresses(cluster, indices[name]), core_share)
         os._exit(0)  # Finalizing the interpreter would copy every shared page.
 
 
