@@ -621,3 +621,22 @@ The machine was shared, with a load of 50 to 110 on 32 cores. These ran on c26af
 | The recorder has no connection limit or second address | Stricter |
 | `test_numerical_error_is_logged_and_reported` | **No.** It corrupted every step with a move and accepted a stop at any later step. It again corrupts one step, now the first or the last, and requires the stop at that step. Of a fit's 23 steps, 17 stop it at once and 6 at the next step, which ends their batch |
 | `test_noise.py` lost its assertion that values come from random positions of a batch | Yes for what remains. The shuffle went with the sequential sampler. Values of a batch are exchangeable, and the tests of a fresh batch of 128 and of exact probabilities remain or are new |
+
+### The rehearsal on separate machines
+
+Commit 036d6e3 ran on 10 machines, with 40,000 residents of `town`'s model on 80 nodes, and the fault plan below.
+
+**The first history failed with `progress.stalled` and `P2.replay` (5 times), through an error of the harness.** It had copied an
+operator's old disk back without `fsync`, so the power loss of all operators 90 s later truncated its credentials. The other four
+then waited for it, as documented, and the last 300 s had no leader. The step lists of five jobs were requested in that time, so they were
+empty. The operator was wiped by hand, all five exports were then equal, and `audit verify` accepted them. `hosts.py` now syncs the copy.
+The first 265 s had 1,134 steps and 10 rejected moves. Steps took 0.35 s, and only one fit finished, so the final run has smaller nodes.
+
+**A second history on that ledger had 126 `P4.ready_node` reports, an error of the new check.** Three nodes were frozen throughout its
+60 s, and the check took the largest count of ready nodes for all of them. It now counts the ledger's nodes. That history had outage limits of 10%, so
+that it did not wait, while first 3.8% and then 6.7% of the residents were frozen. Its two converged fits had `asc_transit.mean` 1.6 and 1.5 standard
+errors low, and a largest z-score of 1.8.
+
+**The deterministic simulation found a fault of the product**, in 1 of 4,500 seeds with 3 operators (112158), and none in 4,500 with 5.
+The ledger's clock was 854 s ahead when one query was abandoned. After the clock's correction, the researcher stayed rate limited for
+five minutes, because the state machine discarded a refill time only if it lay over 20 minutes ahead. Before that, 600 seeds of each kind had passed at c26afe9.

@@ -37,7 +37,7 @@ def check_coverage(history: History, replay: Replay, violations: Violations) -> 
 def check_unreachable_nodes(history: History, replay: Replay, violations: Violations) -> None:
     """A step may count residents as unreachable only if some poll shows a node as not ready."""
     polls = history.select_successes("status")
-    node_count = max((poll.body["ready_node_count"] for poll in polls), default=0)
+    node_count = len(np.unique(replay.columns["node"]))
     outage_times = [poll.start for poll in polls if poll.body["ready_node_count"] < node_count]
     commit_indices = list(itertools.accumulate((p.body["commit_index"] for p in polls), max))
     for step in (step for job in replay.jobs.values() for step in job.steps):

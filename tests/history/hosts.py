@@ -7,6 +7,7 @@ and then `start` with the machine's host name. Partitions and power losses need 
 import contextlib
 import dataclasses
 import json
+import os
 import shutil
 import signal
 import time
@@ -51,6 +52,7 @@ def main() -> None:
 @click.option("--population", "population_directory", required=True, help="Where to generate it.")
 @click.option("--preset", type=click.Choice(["town", "city"]), default="town")
 @click.option("--residents", "resident_count", type=int)
+@click.option("--node-count", type=int)
 @click.option("--seed", default=1)
 @click.option("--first-port", default=7000)
 def create_consortium(
@@ -150,6 +152,7 @@ def replace_disk(directory: Path, name: str, copy: Path | None) -> None:
     shutil.rmtree(cluster.get_data_directory(name))
     if copy:
         shutil.copytree(copy, cluster.get_data_directory(name))
+    os.sync()  # Otherwise a later power loss would truncate the copied files.
 
 
 def _signal_processes(cluster: Cluster, names: list[str], number: int) -> list[psutil.Process]:
@@ -164,7 +167,9 @@ def _read_layout(directory: Path) -> dict:
 
 
 def _create_spec(options: dict) -> PopulationSpec:
-    spec = resize_population(PRESETS[options["preset"]], options["resident_count"])
+    spec = resize_population(
+        PRESETS[options["preset"]], options["resident_count"], options["node_count"]
+    )
     return dataclasses.replace(spec, absence=_ABSENCE, epsilon=spec.epsilon * _ALLOWANCE_FACTOR)
 
 
