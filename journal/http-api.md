@@ -69,3 +69,16 @@ python -m tests.cluster.handshake_flood
 | Handshakes on the HTTPS port, from 100 addresses | 172 to 247 ms | 0.59 s | 0 of 102 |
 | The same from 4,000 addresses | 1.1 to 1.6 s | 2.1 s | 23 of 25 |
 | The same from the resident's own address | 1.3 to 1.4 s | 1.5 s | 0 of 22 |
+
+Five rows were measured again at dcabd54, in three runs on 6 cores of a 32-core machine with a load average of 60 to 70.
+
+| Flood | Median | Slowest | Failed |
+|---|---|---|---|
+| None | 31 to 42 ms | 0.17 s | 0 of 338 |
+| Handshakes on the HTTPS port, from one address | 0.18 to 0.22 s | 0.33 s | 0 of 120 |
+| From 100 addresses | 0.73 to 1.1 s | 2.8 s | 0 of 30 |
+| From 4,000 addresses | 3.8 s | 3.8 s | 9 of 9 |
+| From the resident's own address | 3.8 s | 3.8 s | 9 of 9 |
+
+The last row is worse than before. The HTTPS port now queues a source's connections in order, so that a burst loses none. At this
+load, 4,000 of them take longer than a client waits for its handshake, and the revocation ends with an error.
