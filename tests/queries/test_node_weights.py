@@ -31,6 +31,10 @@ def test_absent_node_without_a_reported_history_counts_as_unreliable():
     assert compute_factors([0], unknown) == pytest.approx(compute_factors([0]))
 
 
+def test_weights_are_equal_if_no_relay_reports_a_history():
+    assert compute_factors([0], np.full(13, np.nan))[0][1:] == pytest.approx(1)
+
+
 def test_capped_weights_still_add_up_to_the_present_residents():
     weights, _ = compute_factors([1, 2, 3])
     assert weights[0] == pytest.approx(MAX_WEIGHT)

@@ -52,19 +52,19 @@ class WeightCalibration(msgspec.Struct, frozen=True, array_like=True):
 def calibrate_weights(
     resident_counts: NDArray[np.intp], absence_percents: FloatArray, is_present: NDArray[np.bool_]
 ) -> WeightCalibration:
-    """All arguments are by node. An absent node's percent is NaN if it is unknown."""
+    """All arguments are by node. A percent is NaN if it is unknown."""
     is_included = is_present & (resident_counts > 0)
     counts, absent_counts = resident_counts[is_included], resident_counts[~is_present]
     if not (counts.any() and absent_counts.any()):
         return WeightCalibration()
-    percents, absent_percents = absence_percents[is_included], absence_percents[~is_present]
+    percents = np.nan_to_num(absence_percents[is_included])
     odds = percents / (100 - percents)
     mean_excess, mean_odds = absent_counts.sum() / counts.sum(), np.average(odds, weights=counts)
     slope = 0.0
     if np.ptp(percents):
         # A node of which only its absence is known is drawn in proportion to the odds.
         default_percent = np.average(percents, weights=counts * odds)
-        absent_percents = np.nan_to_num(absent_percents, nan=default_percent)
+        absent_percents = np.nan_to_num(absence_percents[~is_present], nan=default_percent)
         target = np.average(absent_percents.clip(max=percents.max()), weights=absent_counts)
         covariance = np.average((odds - mean_odds) * percents, weights=counts)
         slope = mean_excess * (target - np.average(percents, weights=counts)) / covariance
