@@ -231,6 +231,15 @@ a noise of 16 residents. With a job's whole budget it would have 5.6, by calcula
 0.27 km above the mean by car. Giving the word priority, as for long diaries, would narrow the margin 1.7 times by calculation. It
 was not built, because it removes the outliers from every other sum of the job.
 
+### Elasticities
+
+Elasticities had no allowance. With a toll of 4 for 30 or 100 of 6,000 residents, and of 0.01 or 0.3 for the others, their intervals
+covered 0% to 60% of 40 seeds. They now share the word, and assume that a trip's probability changes by at most 0.5 per unit of
+the column's logarithm. The same cases cover 95% to 100%. In `town`, the standard errors of eight elasticities rose by 13% to 28%.
+
+Surplus, revenue and distance keep their assumed range of 32 times the mean magnitude. With a toll that is 400 times the others',
+a change in surplus covered 65% to 75%.
+
 ### Comparisons
 
 `compare` had no such allowance. A log-likelihood has no range, so one resident's difference is assumed to be at most 1.5 per trip

@@ -5,7 +5,7 @@ import pytest
 from scipy import special
 
 from choiceledger.analysis.table_syntax import parse_table
-from choiceledger.queries.records import PredictionTask, TabulationTask
+from choiceledger.queries.records import ElasticityTask, FittedModel, PredictionTask, TabulationTask
 from tests.analysis.support import FIT, compute_coverage, create_diaries, index_rows, run_seeds
 
 
@@ -34,6 +34,17 @@ def test_mean_without_outliers_keeps_its_precision_and_its_lower_limit():
     lower, value, upper = np.median([(row.lower, row.value, row.upper) for row in rows], axis=0)
     assert [lower, value] == pytest.approx([1, 1], abs=0.03)
     assert upper < 1 + 60 * 2000 / 6000
+
+
+@pytest.mark.parametrize("member_count", [30, 100])
+def test_interval_covers_an_elasticity_that_few_residents_raise(member_count):
+    diaries = create_diaries(np.tile([1, 1, 2, 6], 1500))
+    tolls = diaries.columns["toll"] = np.where(diaries.columns["row"] < member_count, 4, 0.01)
+    shares = special.expit(1 - (diaries.columns["fare"] + tolls) / 2)
+    expected = -(shares * (1 - shares)) @ tolls / 2 / shares.sum()
+    fit = FittedModel(FIT.model_text.replace("* fare", "* (fare + toll)"), FIT.values)
+    estimates = run_seeds(ElasticityTask((fit,), ("toll",)), diaries)
+    assert compute_coverage(estimates, "elasticity.bus.toll", expected) > 0.85
 
 
 @pytest.mark.parametrize("member_count", [20, 60, 200])

@@ -28,6 +28,9 @@ from choiceledger.queries.records import ElasticityTask, Estimate, JobContext
 # Elasticities are central differences over this relative change of a column.
 _RELATIVE_STEP = 0.005
 _MAX_EXPECTED_ELASTICITY = 16.0
+# Of a probability, per unit of a column's logarithm: p (1 - p) times a term of the utility. It
+# takes a term of 2 at even odds to reach this.
+_MAX_TRIP_RESPONSE = 0.5
 
 
 class Elasticities(ModelAnalysis):
@@ -42,6 +45,8 @@ class Elasticities(ModelAnalysis):
                 self.create_ratio(f"response to {column}", "share"),
                 unit=_MAX_EXPECTED_ELASTICITY,
                 shared_axes=(),
+                limits=(-_MAX_TRIP_RESPONSE, _MAX_TRIP_RESPONSE),
+                limits_residuals=True,
             )
             for column in task.columns
         ]

@@ -38,6 +38,7 @@ class Ratio:
         cost: the ratio's part of the budget, relative to the other ratios' costs.
         limits: if given, the range of one trip's value, and intervals allow for `outliers` in it.
             If it is UNLIMITED, the range and the unit follow from the values' mean magnitude.
+        limits_residuals: whether limits is the range of one trip's residual instead.
     """
 
     name: str
@@ -53,6 +54,7 @@ class Ratio:
     gradient_count: int = 0
     cost: float = 1.0
     limits: Limits | None = None
+    limits_residuals: bool = False
 
     @property
     def cell_count(self) -> int:

@@ -151,7 +151,7 @@ class RatioSurvey:
                 bound = self._planner.get_bound(Part.RESIDUALS, ratio)
                 self._ranges[ratio] = outliers.create_residual_range(
                     limits,
-                    self.estimates[ratio.name].values,
+                    self.estimates[ratio.name].values * (not ratio.limits_residuals),
                     mean_size,
                     math.inf if ratio.name in self._planner.default_names else bound,
                 )
