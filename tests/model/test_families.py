@@ -133,7 +133,9 @@ def test_gradient_program_matches_differences_despite_undefined_unavailable_term
         tables={"a": '{ distribution = "lognormal" }'},
         utility=utility.replace("X", "cost_{0}"),
     )
-    design = build_design(family.model, FAMILIES["nested"].generate_diaries([0, 5, 19]))
+    diaries = FAMILIES["nested"].generate_diaries([0, 5, 19])
+    diaries.columns["choice"][0] = np.nan
+    design = build_design(family.model, diaries)
     posteriors, points = create_posteriors(family.model, design), np.full((3, 1, 1), 0.4)
     values = posteriors.differentiate_densities(family.truth, points)[..., 0]
     steps = 1e-6 * np.eye(1 + len(family.truth))

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from choiceledger.model.families.draws import create_draws
+from choiceledger.model.families.interpreter import flush_subnormals
 from choiceledger.model.families.posteriors import Mode, Posteriors, factor_precisions
 from choiceledger.model.families.probes import Probes, Sample, compute_differences, describe_probes
 from choiceledger.model.formulas import Array, compute_softmax
@@ -78,6 +79,7 @@ def describe_anchor(model: Model, candidates: Array) -> Anchor:
 
 
 @np.errstate(all="ignore")
+@flush_subnormals()
 def integrate_likelihoods(
     posteriors: Posteriors,
     anchor: Anchor,

@@ -1,9 +1,11 @@
 """Runs a `Program` on 64 lanes of float64. It is compiled once, whatever the model.
 
 The lanes hold 64 *columns* (candidates, draws or both) of one trip. Fewer columns leave room for up
-to 8 trips side by side, whose results are then added. Subnormal numbers are flushed to zero.
+to 8 trips side by side, whose results are then added.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import partial
 
 import numpy as np
@@ -29,6 +31,21 @@ from choiceledger.model.kernel.simd import (
 _CACHE_LINE_BYTES = 64
 
 
+@contextmanager
+def flush_subnormals() -> Iterator[None]:
+    """Make this thread treat subnormal numbers, on which processors are slow, as zero."""
+    previous_mode = _exchange_mode(FLUSH_SUBNORMALS)
+    try:
+        yield
+    finally:
+        _exchange_mode(previous_mode)
+
+
+@compile_cached
+def _exchange_mode(mode: int) -> int:
+    return int(exchange_float_mode(mode))
+
+
 def run_program(
     program: Program,
     parameters: Array,
@@ -46,8 +63,10 @@ def run_program(
             trips, every result must be linear in sums over them.
     """
     width = min(max(1 << (inputs.shape[2] - 1).bit_length(), GROUP_SIZE), LANE_COUNT)
-    arrays = map(np.ascontiguousarray, (parameters, inputs, features, trip_ranges))
-    results: Array = run_columns(*program, *arrays, width)
+    # Any other layout would be another signature, and compile inside a query.
+    arrays = (np.require(x, requirements="CW") for x in (parameters, inputs, features, trip_ranges))
+    with flush_subnormals():
+        results: Array = run_columns(*program, *arrays, width)
     return results[..., : inputs.shape[2]]
 
 
@@ -70,7 +89,6 @@ def run_columns(
     storage = np.empty((register_count + 1) * LANE_COUNT)
     start = -np.int64(storage.ctypes.data) % _CACHE_LINE_BYTES // storage.itemsize
     registers = storage[start : start - LANE_COUNT]
-    float_mode = exchange_float_mode(FLUSH_SUBNORMALS)
     for first_column in range(0, column_count, width):
         for index in range(starts[Stage.CALL.value], starts[Stage.BEFORE_TRIPS.value]):
             opcode, target, source = instructions[index, :3]
@@ -102,7 +120,6 @@ def run_columns(
                 _add_columns(
                     results[row, index, first_column:], registers[LANE_COUNT * register :], width
                 )
-    exchange_float_mode(float_mode)
     return results
 
 

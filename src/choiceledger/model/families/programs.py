@@ -27,6 +27,7 @@ def stack_features(model: Model, design: Design) -> Array:
 
     A row has the design's features, an offset of each utility for its availability, and for each
     of `list_groups` the trip's relative weight if the group has its choice. The last is negated.
+    An unusable trip has no available alternative and no choice.
     """
     groups, indexes = list_groups(model), np.arange(len(model.alternatives))
     signs = np.array([[index in group for group in groups] for index in indexes], np.float64)
@@ -34,8 +35,11 @@ def stack_features(model: Model, design: Design) -> Array:
     first_offset, first_weight = len(design.features), len(design.features) + len(indexes)
     rows = np.zeros((len(design.chosen) + 1, first_weight + len(groups)))
     rows[:-1, :first_offset] = design.features.T
-    rows[:-1, first_offset:first_weight] = ~design.available.T * UNAVAILABLE_UTILITY
-    rows[:-1, first_weight:] = (design.chosen[:, np.newaxis] == indexes) @ signs
+    rows[:-1, first_offset:first_weight] = (
+        ~(design.available & design.is_usable).T * UNAVAILABLE_UTILITY
+    )
+    is_chosen = (design.chosen == indexes[:, np.newaxis]) & design.is_usable
+    rows[:-1, first_weight:] = is_chosen.T @ signs
     if design.relative_weights is not None:
         rows[:-1, first_weight:] *= design.relative_weights[:, np.newaxis]
     rows[-1, first_offset:first_weight] = UNAVAILABLE_UTILITY
