@@ -2,7 +2,8 @@
 
 `nested`, `nonlinear` and `correlated` each state a family's formula once, for any kind of value.
 Predictions apply them to arrays. `programs` applies them to the symbolic values of `graph`, which
-records them as instructions for `interpreter`. `likelihood` integrates over random coefficients.
+records and differentiates them, and `assembly` turns them into instructions for `interpreter`.
+`likelihood` integrates over random coefficients, through `proposals`, `draws` and `probes`.
 """
 
 import numpy as np

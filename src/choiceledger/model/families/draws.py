@@ -4,13 +4,11 @@ Its tails are heavier than any posterior's, so the integrand vanishes smoothly a
 unit cube, where a lattice rule converges fastest. Its quantiles have a closed form.
 """
 
-from collections.abc import Sequence
 from functools import cache
 
 import numpy as np
 
 from choiceledger.fixed_costs import count_as_fixed_cost
-from choiceledger.model.families.posteriors import Mode
 from choiceledger.model.formulas import Array
 
 # One in this many pairs is defensive: it is as wide as the prior, and bounds the weights of all.
@@ -21,12 +19,14 @@ _MAX_MULTIPLIER_COUNT = 128
 _EPSILON = float(np.finfo(np.float64).eps)
 
 
-def create_draws(shifts: Array, draw_count: int, modes: Sequence[Mode]) -> tuple[Array, Array]:
+def create_draws(
+    shifts: Array, draw_count: int, modes: Array, factors: Array, inverse_factors: Array
+) -> tuple[Array, Array]:
     """Return the points (n, K, R), and the logarithm (n, R) of R times their mixture's density.
 
     shifts, shape (n, B, K) and uniform on [0, 1), give each resident B lattices, which share the
-    R = draw_count points. The modes take turns. Point R / 2 + i is the antithetic partner of point
-    i, and each lattice's pairs are adjacent.
+    R = draw_count points. Point R / 2 + i is the antithetic partner of point i, and each lattice's
+    pairs are adjacent. The other arguments have a first axis for the modes, which take turns.
     """
     pair_count = draw_count // (2 * shifts.shape[1])
     defensive_count = -(-pair_count // _DEFENSIVE_DIVISOR)
@@ -36,18 +36,18 @@ def create_draws(shifts: Array, draw_count: int, modes: Sequence[Mode]) -> tuple
     )
     row_count, size, lattice_count, _ = main.shape
     parts = [main[..., index :: len(modes)] for index in range(len(modes))]
-    halves, origin = [], modes[0].points[..., None]
-    for mode, part in zip(modes, parts, strict=True):
-        offsets = mode.inverse_factors.mT @ part.reshape(row_count, size, -1)
-        halves.append((mode.points[..., None], offsets.reshape(part.shape)))
+    halves, origin = [], modes[0][..., None]
+    for mode, inverse, part in zip(modes, inverse_factors, parts, strict=True):
+        offsets = inverse.mT @ part.reshape(row_count, size, -1)
+        halves.append((mode[..., None], offsets.reshape(part.shape)))
     halves = [(x, np.clip(y, -_MAX_OFFSET, _MAX_OFFSET)) for x, y in [*halves, (origin, defensive)]]
     points = np.stack(
         [np.concatenate([x + sign * y for x, y in halves], axis=3) for sign in (1, -1)], axis=2
     ).reshape(row_count, size, -1)
-    intensities = defensive.shape[3] * _compute_densities(points - modes[0].points)
-    for mode, part in zip(modes, parts, strict=True):
-        scales = part.shape[3] * np.einsum("nkk->nk", mode.factors).prod(axis=1, keepdims=True)
-        intensities += scales * _compute_densities(mode.factors.mT @ (points - mode.points))
+    intensities = defensive.shape[3] * _compute_densities(points - modes[0])
+    for mode, factor, part in zip(modes, factors, parts, strict=True):
+        scales = part.shape[3] * np.einsum("nkk->nk", factor).prod(axis=1, keepdims=True)
+        intensities += scales * _compute_densities(factor.mT @ (points - mode))
     return points, np.log(2 * lattice_count * intensities)
 
 

@@ -64,7 +64,7 @@ def run_program(
     """
     width = min(max(1 << (inputs.shape[2] - 1).bit_length(), GROUP_SIZE), LANE_COUNT)
     # Any other layout would be another signature, and compile inside a query.
-    arrays = (np.require(x, requirements="CW") for x in (parameters, inputs, features, trip_ranges))
+    arrays = (np.require(x, None, ["C", "W"]) for x in (parameters, inputs, features, trip_ranges))
     with flush_subnormals():
         results: Array = run_columns(*program, *arrays, width)
     return results[..., : inputs.shape[2]]

@@ -1,7 +1,7 @@
 """The likelihood of any model on one node's diaries, through the generic evaluator."""
 
 from collections.abc import Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -12,13 +12,18 @@ from choiceledger.model.design import build_design
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.families.correlated import compute_normal_moments
 from choiceledger.model.families.integration import (
-    NEWTON_STEP_COUNT,
     Anchor,
     Effort,
     describe_anchor,
     integrate_likelihoods,
 )
 from choiceledger.model.families.posteriors import create_posteriors
+from choiceledger.model.families.proposals import (
+    NEWTON_STEP_COUNT,
+    Proposals,
+    create_layout,
+    find_proposals,
+)
 from choiceledger.model.formulas import Array
 from choiceledger.model.mode_cache import ModeCache
 from choiceledger.model.specification import parse_model
@@ -35,6 +40,7 @@ _MIN_DRAW_COUNT, _MAX_DRAW_COUNT = 16, 4096
 _DRAWS_PER_PAIR = 16
 # The points that Newton's method evaluates from the mode of another anchor.
 _NEARBY_STEP_COUNT = 4
+_MAX_PROPOSAL_COUNT = 1 << 13
 
 # Each anchor, with the indexes of itself and its probes.
 _Groups = list[tuple[Anchor, NDArray[np.int64]]]
@@ -58,8 +64,10 @@ class GenericLikelihood:
         self._posteriors, self._generator = create_posteriors(model, design), generator
         lengths = np.clip(stored_trip_counts, _SHORT_TRIP_COUNT, _LONG_TRIP_COUNT)
         self._draw_factors = 2 ** np.log2(_LONG_TRIP_COUNT / lengths).astype(np.int64)
-        shape = len(lengths), len(model.random_coefficients)
-        self._mode_cache, self._retained_shifts = ModeCache(*shape), generator.random(shape)
+        self._cache = ModeCache(
+            len(lengths), create_layout(model).itemsize // np.float32().itemsize
+        )
+        self._retained_shifts = generator.random((len(lengths), len(model.random_coefficients)))
 
     @np.errstate(all="ignore")
     def score_candidates(
@@ -75,7 +83,10 @@ class GenericLikelihood:
             raise ValueError(f"{candidates.shape=} does not have {len(model.parameters)} columns")
         points = np.asarray(candidates, np.float64)
         if groups := _group_candidates(model, points.tobytes(), tuple(anchors)):
-            values = self._integrate_rows(groups, rows, draw_count, needs_curvature)
+            chunks = np.array_split(rows, 1 + len(rows) * len(groups) // _MAX_PROPOSAL_COUNT)
+            values = np.concatenate(
+                [self._integrate_rows(groups, x, draw_count, needs_curvature) for x in chunks]
+            )
         else:
             values = self._posteriors.select_rows(rows).compute_log_likelihoods(points)
         is_valid = np.isfinite(values.sum(axis=1)) & (self.trip_counts[rows] > 0)
@@ -85,55 +96,56 @@ class GenericLikelihood:
     def _integrate_rows(
         self, groups: _Groups, rows: NDArray[np.int64], draw_count: int, needs_curvature: bool
     ) -> Array:
-        candidates = np.array([anchor.candidate for anchor, _ in groups])
-        modes, is_kept = self._mode_cache.find_starts(candidates, rows)
-        # A new anchor's search starts from a kept mode of another anchor, if there is one.
-        modes = np.where(
-            is_kept[..., None], modes, modes[np.arange(len(rows)), is_kept.argmax(1), None]
-        )
-        step_counts = np.where(
-            is_kept.any(axis=1, keepdims=True), _NEARBY_STEP_COUNT, NEWTON_STEP_COUNT
-        )
-        step_counts = np.where(is_kept, 1, step_counts)
-        counts = self._count_draws(groups[0][0], rows, draw_count)
-        counts[1] = 2 * counts[1] if needs_curvature else 1
-        uniforms = self._generator.random((len(rows), 2 + modes.shape[2]))
+        anchors = [anchor for anchor, _ in groups]
+        proposals = self._find_proposals(anchors, rows)
+        efforts = self._count_draws(anchors[0], rows, draw_count)
+        efforts[:, 1] = 2 * efforts[:, 1] if needs_curvature else 1
+        uniforms = self._generator.random((len(rows), 2 + self._retained_shifts.shape[1]))
         shifts = np.stack([self._retained_shifts[rows], uniforms[:, 2:]], axis=1)
         values = np.empty((len(rows), sum(len(indexes) for _, indexes in groups)))
         lattice_weights = np.empty((len(groups), len(rows), 2))
-        for index, (anchor, indexes) in enumerate(groups):
-            efforts = np.column_stack([step_counts[:, index], *counts])
-            for effort in set(map(Effort._make, efforts.tolist())):
-                members = np.flatnonzero((efforts == effort).all(axis=1))
-                posteriors = self._posteriors.select_rows(rows[members])
-                arguments = (
-                    modes[members, index].astype(float),
-                    shifts[members],
-                    uniforms[members, 0],
-                )
-                result = integrate_likelihoods(posteriors, anchor, effort, *arguments)
-                values[members[:, np.newaxis], indexes] = result.log_likelihoods
-                lattice_weights[index, members], modes[members, index] = result[1:]
-
-        def update_states() -> None:
-            is_retained = uniforms[:, 1:2] < lattice_weights[0, :, :1]
-            self._retained_shifts[rows] = np.where(is_retained, shifts[:, 0], shifts[:, 1])
-            self._mode_cache.store_modes(candidates, rows, modes)
-
-        defer_update(update_states)
+        for effort in set(map(Effort._make, efforts.tolist())):
+            members = np.flatnonzero((efforts == effort).all(axis=1))
+            posteriors = self._posteriors.select_rows(rows[members])
+            for index, (anchor, indexes) in enumerate(groups):
+                arguments = proposals[members, index], shifts[members], uniforms[members, 0]
+                results = integrate_likelihoods(posteriors, anchor, effort, *arguments)
+                values[members[:, np.newaxis], indexes], lattice_weights[index, members] = results
+        is_retained = uniforms[:, 1:2] < lattice_weights[0, :, :1]
+        retained = np.where(is_retained, shifts[:, 0], shifts[:, 1])
+        defer_update(partial(self._retained_shifts.__setitem__, rows, retained))
         return values
+
+    def _find_proposals(self, anchors: list[Anchor], rows: NDArray[np.int64]) -> Proposals:
+        """A new anchor's search starts from a kept mode of another anchor, if there is one."""
+        candidates = np.array([anchor.candidate for anchor in anchors])
+        proposals, is_kept = self._cache.find_starts(candidates, rows)
+        size, has_start = self._retained_shifts.shape[1], is_kept.any(axis=1)
+        starts = proposals[np.arange(len(rows)), is_kept.argmax(axis=1), :size, np.newaxis]
+        for index, (candidate, sigmas, _) in enumerate(anchors):
+            for flags, count in ((has_start, _NEARBY_STEP_COUNT), (~has_start, NEWTON_STEP_COUNT)):
+                if len(members := np.flatnonzero(flags & ~is_kept[:, index])):
+                    posteriors = self._posteriors.select_rows(rows[members])
+                    proposals[members, index] = find_proposals(
+                        posteriors, candidate, sigmas, starts[members].astype(np.float64), count
+                    )
+        # Only as many anchors as the cache keeps may stay in memory until the query ends.
+        defer_update(
+            partial(self._cache.store_modes, candidates[:2], rows, proposals[:, :2].copy())
+        )
+        return proposals
 
     def _count_draws(
         self, anchor: Anchor, rows: NDArray[np.int64], draw_count: int
     ) -> NDArray[np.int64]:
-        """Return the numbers of draws and of antithetic pairs in the subsample, by row."""
+        """Return shape (row_count, 2): the numbers of draws and of pairs in the subsample."""
         # A wide lognormal distribution bends posteriors, so the draws grow with the variances.
         width = np.fmin(np.fmax(anchor.sigmas @ anchor.sigmas, 1), _MAX_WIDTH_FACTOR)
         factors = width * self._draw_factors[rows]
         draw_counts = np.clip(draw_count * factors, _MIN_DRAW_COUNT, _MAX_DRAW_COUNT)
         pair_counts = np.maximum(draw_count / _DRAWS_PER_PAIR * np.sqrt(factors), 1)
         counts: NDArray[np.int64] = 2 ** np.log2([1.5 * draw_counts, pair_counts]).astype(np.int64)
-        return counts
+        return counts.T
 
 
 @lru_cache(maxsize=4)

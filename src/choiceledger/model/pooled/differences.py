@@ -8,12 +8,12 @@ import numpy as np
 from choiceledger.model.design import Design
 from choiceledger.model.families.differences import compute_central_differences
 from choiceledger.model.families.integration import (
-    NEWTON_STEP_COUNT,
     Effort,
     describe_anchor,
     integrate_likelihoods,
 )
 from choiceledger.model.families.posteriors import create_posteriors
+from choiceledger.model.families.proposals import NEWTON_STEP_COUNT, find_proposals
 from choiceledger.model.formulas import Array
 from choiceledger.model.pooled.derivatives import RowDerivatives
 from choiceledger.model.pooled.kernel import Indexes
@@ -35,15 +35,16 @@ def differentiate_design(
     """Yield the rows of design that have a weight, in chunks. values are the free parameters."""
     posteriors, all_rows = create_posteriors(model, design), np.flatnonzero(design.weights)
     size = len(model.random_coefficients)
-    effort = Effort(NEWTON_STEP_COUNT, draw_count, hessian_draw_count)
+    effort = Effort(draw_count, hessian_draw_count)
 
     def evaluate(rows: Indexes, candidates: Array) -> Array:
         selected = posteriors.select_rows(rows)
         if not size:
             return selected.compute_log_likelihoods(candidates)
-        anchor, starts = describe_anchor(model, candidates), np.zeros((len(rows), size))
+        anchor, starts = describe_anchor(model, candidates), np.zeros((len(rows), size, 1))
+        proposals = find_proposals(selected, values, anchor.sigmas, starts, NEWTON_STEP_COUNT)
         uniforms = shifts[rows, np.newaxis, 1 : 1 + size], shifts[rows, 0]
-        return integrate_likelihoods(selected, anchor, effort, starts, *uniforms).log_likelihoods
+        return integrate_likelihoods(selected, anchor, effort, proposals, *uniforms)[0]
 
     for rows in np.array_split(
         all_rows, 1 + len(all_rows) * len(values) ** 2 // _MAX_ELEMENT_COUNT
