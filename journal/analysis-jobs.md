@@ -267,7 +267,7 @@ trip weights have a meaning. It was deleted.
 | Option | Result |
 |---|---|
 | Weight each trip's log-probability, without random coefficients (chosen) | One factor in the generic evaluator. With 16,000 residents at epsilon 2 and walks weighted twice, `asc_walk` was 1.252 (s.e. 0.014) against the pooled 1.257; unweighted it is 0.586. Such a fit took 4 s on a local cluster, against 3 s unweighted |
-| The same inside a mixed logit's integral | Not built. It is a pseudo-likelihood, biased for short diaries (Rabe-Hesketh and Skrondal 2006) |
+| The same inside a mixed logit's integral | Not built. It is a pseudo-likelihood whose result depends on the scale of the weights within a diary |
 | Require `per_resident` in the dictionary for those models (chosen) | Refused at no charge, from public information. Existing dictionaries need the flag |
 | Give weight zero to a stored diary that contradicts the flag | Rejected: it selects on the choices that made the weights vary. Imports refuse such a diary, and a node tells its host of one that was stored earlier |
 
