@@ -69,10 +69,8 @@ class ResidualRange:
         if unclipped_noise < noise:
             unclipped, unclipped_noise = means, noise
         tails = unclipped - bounds.sum_to_bound(residuals, self.min_bound)[0]
-        signed_tails, chi_square = (
-            np.outer(tails, [-1, 1]),
-            np.square(tails / unclipped_noise).sum(),
-        )
+        signed_tails = np.outer(tails, [-1, 1])
+        chi_square = np.square(tails / unclipped_noise).sum()
         if scipy.special.chdtrc(len(tails), chi_square) < _TAIL_P_VALUE:
             return unclipped, unclipped_noise, (_MAX_SIZE_RATIO - 1) * signed_tails.clip(0)
         # The outliers may belong to another ratio of the job.

@@ -29,7 +29,8 @@ class ResidentLikelihood(Protocol):
         skipped_trip_counts: stored trips minus usable trips.
         filtered_trip_counts: the skipped trips whose filter is false.
         null_log_likelihoods: with equal probabilities for the available alternatives.
-        weights: the residents' survey weights. No log-likelihood includes them.
+        weights: the residents' survey weights, which no log-likelihood includes. If trips have
+            their own, this is their mean, and log-likelihoods include their ratios to it.
     """
 
     trip_counts: NDArray[np.int64]

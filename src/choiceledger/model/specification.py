@@ -154,7 +154,7 @@ def _parse_max_weight(table: _ModelTable) -> float:
     if table.max_weight is None:
         return 1.0 if table.weight is None else math.inf
     if table.weight is None:
-        raise ModelError("'max_weight' requires 'weight', the column of residents' weights")
+        raise ModelError("'max_weight' requires 'weight', the column of weights")
     if not 0 < table.max_weight < 1e15:
         raise ModelError(f"max_weight = {table.max_weight} is not a positive number below 1e15")
     return table.max_weight
