@@ -160,8 +160,9 @@ class AbsentNodes(InProcessNodes):
         )
         if self._histories:
             percents = np.array([each.absence_percent for each in self._histories], float)
+            is_present = self._frozen_ms <= 1000 * self._query_seconds
             self._calibration = calibrate_weights(
-                sizes, percents, self._frozen_ms <= 1000 * self._query_seconds
+                sizes, percents, is_present, entries.DEFAULT_OUTAGE_TOLERANCE_PERCENT
             )
         is_reachable = np.repeat(self._frozen_ms <= 1000 * window_seconds, sizes)
         offline_count = self.allows_replicates * int((is_offline & is_reachable).sum())

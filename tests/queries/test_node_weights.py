@@ -14,7 +14,7 @@ PERCENTS = np.array([30.0] * 4 + [0] * 9)
 def compute_factors(absent_indices, percents=PERCENTS, counts=COUNTS):
     """Return each node's weight and replicate factor, which are 0 if it is absent."""
     is_present = ~np.isin(np.arange(len(counts)), absent_indices)
-    calibration = calibrate_weights(counts, percents, is_present)
+    calibration = calibrate_weights(counts, percents, is_present, outage_percent=5)
     factors = [calibration.compute_node_factors(int(each)) for each in np.nan_to_num(percents)]
     return np.transpose(factors) * is_present
 
@@ -41,11 +41,18 @@ def test_capped_weights_still_add_up_to_the_present_residents():
     assert weights @ COUNTS == pytest.approx(9100)
 
 
-def test_replicates_have_the_variance_of_the_error_when_a_large_node_is_absent():
-    counts, percents = np.r_[2000, np.full(200, 100)], np.zeros(201)
-    weights, factors = compute_factors([0], percents, counts)
-    error_variance = np.square(weights * counts / 20_000 - counts / 22_000).sum()
-    assert np.square(weights * factors * counts / 20_000).sum() == pytest.approx(error_variance)
+@pytest.mark.parametrize(
+    ("absent_counts", "independent_counts"),
+    [([600, 100, 100], [600, 100, 100]), ([600, 600, 600], [1800])],
+)
+def test_replicates_have_the_variance_of_the_error_and_treat_an_outage_as_one_node(
+    absent_counts, independent_counts
+):
+    counts = np.r_[absent_counts, np.full(200, 100)]
+    weights, factors = compute_factors([0, 1, 2], np.zeros(203), counts)
+    shares = weights * counts / 20_000
+    errors = np.r_[shares[3:] - 100 / counts.sum(), independent_counts / counts.sum()]
+    assert np.square(factors * shares).sum() == pytest.approx(errors @ errors)
 
 
 @pytest.mark.parametrize("value", [-1e9, 0, 1e9, math.nan])

@@ -50,9 +50,16 @@ class WeightCalibration(msgspec.Struct, frozen=True, array_like=True):
 
 
 def calibrate_weights(
-    resident_counts: NDArray[np.intp], absence_percents: FloatArray, is_present: NDArray[np.bool_]
+    resident_counts: NDArray[np.intp],
+    absence_percents: FloatArray,
+    is_present: NDArray[np.bool_],
+    outage_percent: int,
 ) -> WeightCalibration:
-    """All arguments are by node. A percent is NaN if it is unknown."""
+    """The arrays are by node. An absence percent is NaN if it is unknown.
+
+    Nodes with over outage_percent of the residents are rarely absent by coincidence. They may be
+    alike, as in one region, so the replicates treat them as one node.
+    """
     is_included = is_present & (resident_counts > 0)
     counts, absent_counts = resident_counts[is_included], resident_counts[~is_present]
     if not (counts.any() and absent_counts.any()):
@@ -73,5 +80,7 @@ def calibrate_weights(
         slope = np.clip(slope, *(excess_range - mean_excess) / (odds.max() - mean_odds))
     intercept = mean_excess - slope * mean_odds
     excess = np.maximum(intercept + slope * odds, 0)
+    if 100 * absent_counts.sum() > outage_percent * resident_counts.sum():
+        absent_counts = absent_counts.sum(keepdims=True)
     size_ratio = np.square(absent_counts).sum() / (excess @ np.square(counts))
     return WeightCalibration(*map(float, (1 / (1 + mean_excess), intercept, slope, size_ratio)))

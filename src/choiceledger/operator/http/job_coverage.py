@@ -55,7 +55,7 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
 def _describe_bias(missing_share: float, resident_count: int) -> str:
     """The sampling error of a mean is the residents' standard deviation over sqrt(n)."""
     return (
-        "The intervals do not allow for a difference between them and the others: one standard "
+        "The intervals may not cover a difference between them and the others: one standard "
         f"deviation would bias the result by {missing_share * math.sqrt(resident_count):.1f} "
         "times its sampling error"
     )

@@ -115,7 +115,9 @@ class OutageGate:
         if is_present.all():
             return WeightCalibration()
         counts, percents = self._get_eligible_counts(job), self._fleet.get_absence_percents()
-        return calibrate_weights(counts, percents, is_present)
+        return calibrate_weights(
+            counts, percents, is_present, entries.DEFAULT_OUTAGE_TOLERANCE_PERCENT
+        )
 
     def _must_wait(
         self, job: Job, missing_counts: MissingCounts, eligible_count: int, time_ms: int
