@@ -257,6 +257,7 @@ async def maintain_link(
     while True:
         address, host, port = next(endpoints)
         link = _TlsLink(handler, is_peer_allowed, receive_buffer)
+        started_at, attempt_seconds = loop.time(), 0.0
         try:
             await loop.create_connection(
                 lambda: link,  # noqa: B023 - called before the next iteration.
@@ -276,12 +277,14 @@ async def maintain_link(
                 logged_failures.clear()
         except OSError as error:
             failure = str(error) or type(error).__name__
+            # An attempt that timed out has waited already, so a partition's end shows sooner.
+            attempt_seconds = loop.time() - started_at
         finally:
             link.close()
         if logged_failures.get(address) != failure:
             logged_failures[address] = failure
             logger.warning("No link to the %s at %s: %s", expected_role, address, failure)
-        await asyncio.sleep(random.uniform(backoff_seconds / 2, backoff_seconds))
+        await asyncio.sleep(random.uniform(backoff_seconds / 2, backoff_seconds) - attempt_seconds)
         backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
 
 
