@@ -38,7 +38,7 @@ def load_case(name):
     return survey.format_model(), _NEST.format("cycle"), diaries, values
 
 
-def time_calls(likelihood, centre, draw_count, needs_curvature=True):
+def time_calls(likelihood, centre, draw_count, needs_second_order=True):
     """Return the least CPU milliseconds of a call with a new move, and of a resumed call."""
     generator, seconds = np.random.default_rng(0), np.zeros((15, 2))
     for row in seconds:
@@ -47,19 +47,19 @@ def time_calls(likelihood, centre, draw_count, needs_curvature=True):
         arguments = np.vstack([centre, move, probes]), np.arange(RESIDENT_COUNT), draw_count
         for index in range(2):
             start_time = time.thread_time()
-            likelihood.score_candidates(*arguments, [0] + [1] * 63, needs_curvature)
+            likelihood.score_candidates(*arguments, [0] + [1] * 63, needs_second_order)
             row[index] = time.thread_time() - start_time
     return (1000 * seconds.min(axis=0)).round(1)
 
 
 def differentiate(likelihood, centre, axes, draw_count):
-    def evaluate(needs_curvature, candidates):
+    def evaluate(needs_second_order, candidates):
         arguments = candidates, np.arange(RESIDENT_COUNT), draw_count, [0] * len(candidates)
-        return likelihood.score_candidates(*arguments, needs_curvature).differences
+        return likelihood.score_candidates(*arguments, needs_second_order).differences
 
     first, second = (
-        compute_central_differences(partial(evaluate, needs_curvature), centre, 0.005 * axes)
-        for needs_curvature in (False, True)
+        compute_central_differences(partial(evaluate, needs_second_order), centre, 0.005 * axes)
+        for needs_second_order in (False, True)
     )
     return first[1] / 0.005, second[2] / 0.005**2
 

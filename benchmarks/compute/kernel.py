@@ -173,9 +173,13 @@ def main() -> None:
     def score_probes(*arguments):
         return evaluator.score_candidates(*arguments, anchors=[0] + [1] * 63)
 
+    def score_first_differences(*arguments):
+        return evaluator.score_candidates(*arguments, [0] + [1] * 63, needs_second_order=False)
+
     calls = [
         (evaluator.score_candidates, candidates[:LINE_SEARCH_CANDIDATE_COUNT], (4,)),
         *((score_probes, candidates, (count,)) for count in (8, 16)),
+        (score_first_differences, candidates, (16,)),
         *((evaluator.compute_scores, axes, (count,)) for count in (16, 32)),
         *(
             (evaluator.expand_log_likelihoods, axes, counts)
@@ -194,8 +198,9 @@ def main() -> None:
         per_candidate, operation_count = count_operations(model, *draw_counts)
         if method == evaluator.score_candidates:
             operation_count = per_candidate * len(values)
-        elif method == score_probes:
-            per_probe = count_probe_operations(model, draw_counts[0] // 4)
+        elif method in (score_probes, score_first_differences):
+            subsample_size = draw_counts[0] // 4 if method == score_probes else 1
+            per_probe = count_probe_operations(model, subsample_size)
             operation_count += per_candidate + (len(values) - 2) * per_probe
         result = {
             "method": method.__name__,

@@ -26,7 +26,9 @@ class Probit:
         self.null_log_likelihoods = -np.log(2) * self.trip_counts
         self.perturbation = 0
 
-    def score_candidates(self, candidates, rows, draw_count=16, anchors=(), needs_curvature=True):
+    def score_candidates(
+        self, candidates, rows, draw_count=16, anchors=(), needs_second_order=True
+    ):
         values = special.log_ndtr(self.attributes[rows] @ candidates.T).sum(axis=1)
         values += self.perturbation
         return LogLikelihoods(values - values[:, :1], values[:, 0])

@@ -168,9 +168,9 @@ class ResidentStatistics:
     @cached_property
     def _values(self) -> LogLikelihoods:
         statistic, probes = self.statistic, self.statistic.probes
-        needs_curvature = probes is None or probes.kind != "first_differences"
+        needs_second_order = probes is None or probes.kind != "first_differences"
         return self.likelihood.score_candidates(
-            self.candidates, self.rows, statistic.draw_count, statistic.anchors, needs_curvature
+            self.candidates, self.rows, statistic.draw_count, statistic.anchors, needs_second_order
         )
 
     @property

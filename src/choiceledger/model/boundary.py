@@ -45,12 +45,12 @@ class ResidentLikelihood(Protocol):
         rows: ArrayLike,
         draw_count: int = 16,
         anchors: Sequence[int] = (),
-        needs_curvature: bool = True,
+        needs_second_order: bool = True,
     ) -> LogLikelihoods:
         """Evaluate candidates, shape (at most 64, parameter_count) in reported units, for rows.
 
         anchors[i] is the index of a candidate that is its own anchor and lies within a short probe
         of candidate i. The two may share their draws, and their difference must keep its relative
         precision. Without anchors, the candidates may be at any distance from one another.
-        Without needs_curvature, a difference's second-order term may have more simulation noise.
+        Without needs_second_order, a difference's second-order term may have more simulation noise.
         """

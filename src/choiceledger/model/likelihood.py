@@ -123,7 +123,7 @@ class LikelihoodEvaluator:
         rows: ArrayLike,
         draw_count: int = 16,
         anchors: Sequence[int] = (),
-        needs_curvature: bool = True,
+        needs_second_order: bool = True,
     ) -> LogLikelihoods:
         """Evaluate candidates, shape (at most 64, parameter_count) in reported units, for rows.
 
@@ -135,7 +135,7 @@ class LikelihoodEvaluator:
         if not _has_deviations(self._terms, _encode_array(candidates)):
             draw_count = 0
         # The control variates cancel the whole first-order error of a subsample of any size.
-        subsample_size = max(-(-draw_count // _SUBSAMPLE_DIVISOR), 2) if needs_curvature else 1
+        subsample_size = max(-(-draw_count // _SUBSAMPLE_DIVISOR), 2) if needs_second_order else 1
         totals, differences = np.zeros((2, np.size(rows), len(candidates)))
         for group, probes in groups:
             totals[:, group], differences[:, probes] = self._evaluate_rows(

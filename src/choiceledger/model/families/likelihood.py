@@ -76,7 +76,7 @@ class GenericLikelihood:
         rows: ArrayLike,
         draw_count: int = 16,
         anchors: Sequence[int] = (),
-        needs_curvature: bool = True,
+        needs_second_order: bool = True,
     ) -> LogLikelihoods:
         model, rows = self._posteriors.model, np.asarray(rows, np.int64)
         if candidates.shape[1:] != (len(model.parameters),):
@@ -85,7 +85,7 @@ class GenericLikelihood:
         if groups := _group_candidates(model, points.tobytes(), tuple(anchors)):
             chunks = np.array_split(rows, 1 + len(rows) * len(groups) // _MAX_PROPOSAL_COUNT)
             values = np.concatenate(
-                [self._integrate_rows(groups, x, draw_count, needs_curvature) for x in chunks]
+                [self._integrate_rows(groups, x, draw_count, needs_second_order) for x in chunks]
             )
         else:
             values = self._posteriors.select_rows(rows).compute_log_likelihoods(points)
@@ -94,12 +94,12 @@ class GenericLikelihood:
         return LogLikelihoods(values - values[:, :1], values[:, 0])
 
     def _integrate_rows(
-        self, groups: _Groups, rows: NDArray[np.int64], draw_count: int, needs_curvature: bool
+        self, groups: _Groups, rows: NDArray[np.int64], draw_count: int, needs_second_order: bool
     ) -> Array:
         anchors = [anchor for anchor, _ in groups]
         proposals = self._find_proposals(anchors, rows)
         efforts = self._count_draws(anchors[0], rows, draw_count)
-        efforts[:, 1] = 2 * efforts[:, 1] if needs_curvature else 1
+        efforts[:, 1] = 2 * efforts[:, 1] if needs_second_order else 1
         uniforms = self._generator.random((len(rows), 2 + self._retained_shifts.shape[1]))
         shifts = np.stack([self._retained_shifts[rows], uniforms[:, 2:]], axis=1)
         values = np.empty((len(rows), sum(len(indexes) for _, indexes in groups)))
