@@ -603,7 +603,7 @@ Not checked: the stricter wait of a small consortium, `job continue`, nodes abse
 
 ### Runs on one machine
 
-The machine was shared, with a load of 50 to 110 on 32 cores. These ran on c26afe9 or its reorganized successors.
+The machine was shared, with a load of 50 to 200 on 32 cores. Unless stated, these ran on c26afe9 or its reorganized successors.
 
 | History | Result |
 |---|---|
@@ -611,6 +611,7 @@ The machine was shared, with a load of 50 to 110 on 32 cores. These ran on c26af
 | `town`, 331 s: a kill, a pause, an old and an empty disk, outages of a third, 3.5% and 6.8% | No violation in 1,080 steps. The 3 converged fits had a largest z-score of 1.3 |
 | `town`, a planted fault: a third of the residents frozen throughout, and outage limits of 45% | Reported, as intended. `asc_transit.mean` was 19 to 24 standard errors low in all 4 fits, and its standard deviation 8 to 10 |
 | `small`, 2 faults | No violation |
+| `town` on 80 nodes at fb44c5d, after the rehearsal below, with the faults of the 331 s run | No violation in 1,218 steps, 805 of them with late nodes. The 4 converged fits had a largest z-score of 2.1 |
 
 ### Second readings
 
