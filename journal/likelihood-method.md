@@ -245,3 +245,62 @@ points, and summing weights as differences from candidate 0 cut the noise to 0.0
 
 Numba's cache key covers only the file of the entry point, so an edit elsewhere silently ran old code.
 The key now includes a digest of the whole package.
+
+## Analytic scores and Hessians as built
+
+The inputs are first differences of every alternative's log-probability between a probe and the centre.
+At one draw, a trip's score is the chosen alternative's difference minus the probability-weighted mean of
+all the differences, and its information is their covariance. The log-sum cancels from both, so the
+kernel evaluates only utilities at the probes. This combination **equals the directional derivative**,
+at any probe length. The part of a probe that differs by draw enters through that draw's gradient and
+information in the random coefficients.
+
+The resident's score is the posterior mean of the draws' scores. The negative Hessian is their mean
+information minus the covariance of their scores (Louis 1982). The draws move with each probe as the
+posterior does, which keeps the simulation error small for any diary length and for standard deviations
+down to zero.
+
+A draw costs several times as much in the Hessian as in the score. So the Hessians of `--proposer newton` use one quarter of the
+draws, selected by weight (`hessian_draw_count`), which leaves their expectation unchanged. The noisiest entries, those
+of each random coefficient's own two parameters, have a control variate from all the draws.
+
+## Simulation errors by case at c26afe9
+
+    python -m benchmarks.accuracy.kernel_error --differences --repeats 25
+    python -m benchmarks.accuracy.kernel_error --hessian-draws 4 --repeats 200
+
+The table shows scores and Hessians taken from `score_candidates` at `draw_count=16`, by central differences of lengths
+0.002 and 0.005. Figures in brackets are those of `expand_log_likelihoods`, from the second command.
+
+- *Bias* is the shift of the estimate, in sampling standard errors at 400,000 residents.
+- *Variance* is one call's simulation variance over the sampling variance.
+- *Hessian* is the relative error of the mean Hessian.
+- *Hessian noise* is one resident's whitened error relative to the identity. Residents' exact Hessians differ by 1.7 to 4.5
+  in that unit, in the eight cases measured.
+
+The first three are for the worst parameter or direction, so they include the noise of this measurement and of its reference.
+With 600 or more expansions and 20 reference calls, the biases were 0.16 ± 0.09 for Electricity and 0.08 ± 0.07 for `metro`.
+
+| Case | Reference | Bias | Variance | Hessian | Hessian noise |
+|---|---|---|---|---|---|
+| Swissmetro, normal time | Quadrature | 0.03 ± 0.03 | 0.01% | 0.2% (0.0%) | 0.17 (0.06) |
+| Swissmetro, lognormal cost and a normal constant | Quadrature | 0.04 ± 0.04 | 0.02% | 1.1% (0.1%) | 0.69 (0.20) |
+| Swissmetro, 3 normal coefficients | 4,096 draws | 0.07 ± 0.06 | 0.02% | 0.7% (0.2%) | 0.64 (0.18) |
+| Electricity, 6 normal coefficients | 4,096 draws | 0.66 ± 0.54 | 0.55% | 2.7% (0.6%) | 1.25 (0.55) |
+| London, sigma 2.5 and two normal constants | 4,096 draws | 0.14 ± 0.09 | 0.68% | 3.7% (0.8%) | 3.79 (1.79) |
+| Normal constants with standard deviations 8 and 4, 3 trips | Quadrature | 0.11 ± 0.05 | 0.05% | 1.3% (0.1%) | 0.85 (0.20) |
+| One trip | Quadrature | 0.01 ± 0.02 | 0.00% | 0.4% (0.0%) | 0.39 (0.08) |
+| Times of 99,999 with a normal coefficient | Quadrature | 0.16 ± 0.12 | 0.06% | 1.7% (0.1%) | 0.45 (0.14) |
+| Sigma 2.5 and two normal constants, 4 trips | Quadrature | 0.12 ± 0.14 | 0.04% | 2.0% (0.8%) | 2.67 (0.65) |
+| The same, 150 trips | 4,096 draws | 0.36 ± 0.19 | 0.72% | 1.6% (1.5%) | 0.66 (0.35) |
+| Two wide normal coefficients, 150 trips | 4,096 draws | 0.08 ± 0.19 | 0.04% | 0.1% (0.1%) | 0.08 (0.07) |
+| 6 usable trips of 150, wide constants | 4,096 draws | 0.54 ± 0.56 | 0.62% | 1.9% (0.8%) | 0.88 (0.41) |
+| 3,000 trips | 4,096 draws | 0.20 ± 0.20 | 0.01% | 0.1% (0.0%) | 0.01 (0.01) |
+| `town` | 4,096 draws | 0.14 ± 0.13 | 0.05% | 0.3% (0.1%) | 0.12 (0.08) |
+| `metro` | 4,096 draws | 0.77 ± 0.29 | 0.52% | 4.7% (1.0%) | 0.44 (0.40) |
+
+`--probe-length` compares the differences themselves with quadrature. In five cases, their mean error was below 0.0001 times
+the probe's length, up to a length of 0.02. At a length of 0.1 it reached about 0.001 times that length, with a sigma of 2.5.
+
+The least accurate cases known have Hessian errors of 4 to 5% at `draw_count=16`: 150 trips with a sigma
+of 1 to 1.4, and 6 random coefficients with 12 usable trips of 150. Quadrupling the draws leaves about 1%.
