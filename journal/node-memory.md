@@ -43,5 +43,19 @@ dominate, but they take about 100 bytes a trip, or 3 MiB. The median idle node a
 Python and the libraries write after the fork. A query's scratch memory adds about 5, and the shards 9. A library that a
 node first imports after the fork is paid for in every node: `scipy.linalg` cost 6 MiB each.
 
-Not built: no shards on a crowded machine, which would make the largest nodes the critical path, and several simulated
-nodes in one process, which could no longer be killed or frozen singly.
+Not built: several simulated nodes in one process, which could no longer be killed or frozen singly.
+
+## No shards on a crowded machine
+
+I had expected that without shards the largest nodes would become the critical path. But 2,000 nodes keep 32 cores busy
+anyway, and each shard adds a calibration and a Python call to every query. The launcher now gives a node shards for at most 20
+times the mean node's share of the cores. `python -m benchmarks.cluster.single_machine --preset metro --idle-seconds 3`, one run
+each on an otherwise idle 32-core machine:
+
+| | Memory, GiB | Fit, s | Iterations | Nodes' CPU time, s |
+|---|---|---|---|---|
+| With shards, `ad8fab9` | 65.3 | 172 | 43 | 4,777 |
+| Without, as in `049aa06` | 58.4 | 131 | 42 | 3,684 |
+
+The first run's cores also waited 163 s for their host, against 3 s, so part of the difference in time is not the shards'.
+The 44 ms of CPU time per node and query are about twice those of a node that has its core's caches to itself.

@@ -175,3 +175,23 @@ shards, seven of the jobs had 5,700 to 8,600 queries for each pair. The upper 95
 points for 20 pairs, and 5.4 for one. On the idle machine, that pair's was 0.9 with 16,000 queries.
 The eighth job had only 200 queries, in an earlier run, and bounds of up to 15. Other processors
 are not measured. [journal/timing-review.md](timing-review.md) has every figure.
+
+## At 049aa06
+
+The run length was fixed beforehand at 480 s. On one otherwise idle 32-core machine, at a load of 26, 24 consortia ran
+`long_sum` and 20 the other seven cases, half of each with shards. Cells are the advantage and its upper 95% bound, in points.
+
+| Case | Queries per pair | `length` | `overlong` | `values` |
+|---|---|---|---|---|
+| `column_kind` | 1,480 | -1.9 (0.6) | -2.4 (0.1) | -1.2 (1.1) |
+| `extreme_start` | 1,628 | 1.5 (3.5) | -0.6 (2.8) | 1.7 (4.5) |
+| `filter` | 1,776 | 1.2 (4.7) | -1.1 (3.6) | -3.5 (0.3) |
+| `long_sum` | 282 to 288 | -2.5 (3.5) | -0.8 (6.0) | 0.9 (9.0) |
+| `predict` | 1,332 | -1.3 (1.7) | -0.9 (2.9) | -2.0 (1.0) |
+| `special_values` | 1,480 | -2.2 (-0.7) | 0.5 (2.8) | -1.0 (0.5) |
+| `tabulate` | 1,184 | -0.7 (2.3) | -0.9 (2.1) | -2.5 (1.0) |
+| `text_labels` | 1,480 | 0.3 (2.7) | 0.3 (3.1) | -0.5 (2.4) |
+
+No advantage differs from 0, but 8 of the 24 bounds exceed 3, and no pair has the bar's 10,000 queries. First steps alone had
+bounds of up to 13.8, from 148 queries. Two mean shifts lay just outside their 95% margins, as about one of 24 should:
+9.0 ± 6.7 ms of 445 for `column_kind` with `length`, and 7.2 ± 7.1 ms of 388 for `special_values` with `values`.
