@@ -35,11 +35,14 @@ _NEST = (
 )
 _BOX_COX = r"(b_time_(?:walk|cycle|drive)) \* \(([^)]+)\)", r"\1 * boxcox(\2, power)"
 _PRODUCTS = r"(b_time_\w+) \* \(([^)]+)\)", r"b_cost * \1 * (\2)"
+_ELASTICITY = r"b_cost \* \([^)]+\)", r"\g<0> * (60 * dur_walking) ** power"
+_POWER = r"\Z", "[parameters.power]\n"
 _LOGNORMAL = "b_time_drive = {", r'\g<0>distribution = "lognormal"'
 _CORRELATION = "b_asc_drive = {", r'\g<0>correlation = ["b_asc_pt"], '
 LONDON_CASES = {
     "london_nested": ("london_logit", _NEST),
-    "london_box_cox": ("london_logit", _BOX_COX, (r"\Z", "[parameters.power]\n")),
+    "london_box_cox": ("london_logit", _BOX_COX, _POWER),
+    "london_elasticity": ("london_logit", _ELASTICITY, _POWER),
     "london_willingness_to_pay": ("london_logit", _PRODUCTS),
     "london_lognormal_willingness_to_pay": ("london_logit", _PRODUCTS, _LOGNORMAL),
     "london_nested_mixed": ("london_normal", _NEST),

@@ -52,3 +52,18 @@ def test_nested_products_become_linear():
     )
     np.testing.assert_allclose(mapping.convert_to_search(np.array([5.0, 3, 2])), [30, 6, 2])
     np.testing.assert_allclose(mapping.convert_to_reported(np.array([30.0, 6, 2])), [5, 3, 2])
+
+
+def test_corrected_reference_straightens_the_ridge_and_keeps_the_tangent():
+    mapping = create_mapping("b * x ** power", "0", "b = {}, power = {}", {"b": 4.0})
+    # Only b * exp(3 * power) is well determined, so the reference of 4 leaves a slope of b.
+    point, ridge = np.array([-0.5, -1.0]), np.array([-0.5, 1.0])
+    corrected = mapping.correct_references(point, np.column_stack([ridge, [1e-4, 0]]))
+    nearby = point + 1e-5 * np.eye(3, 2)
+    np.testing.assert_allclose(
+        corrected.convert_to_reported(nearby), mapping.convert_to_reported(nearby), rtol=1e-8
+    )
+    points = point + np.outer([-2, 0, 1], ridge)
+    b, power = (reported := corrected.convert_to_reported(points)).T
+    np.testing.assert_allclose(b * np.exp(3 * power), -0.5 * np.e, rtol=1e-6)
+    np.testing.assert_allclose(corrected.convert_to_search(reported), points, atol=1e-12)

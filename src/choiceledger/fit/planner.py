@@ -46,6 +46,7 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         advice = diagnostics.advise_epsilon(session.context.rho_units, search.budget_deficit)
         return stop_early(f"{_TOO_NOISY} (stopped early; {advice})")
     scales, point, basis = scales.straighten_coordinates(search.point, search.basis)
+    session.search_axes = basis.axes
     inference, estimate = yield from estimate_optimum(session, scales, point, basis, search.hessian)
     if (releases := (yield from commit_estimate(session, scales, inference))) is None:
         return stop_early(diagnostics.UNCONVERGED)

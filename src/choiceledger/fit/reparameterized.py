@@ -55,7 +55,7 @@ def run_reparameterized_fit(
         procedure = run_fit(inner, _convert_task(mapping, task))
         outcome = yield from _run_procedure(mapping, procedure, inner, session)
         if isinstance(outcome, Estimate):
-            return _convert_estimate(mapping, outcome, inner.incumbent)
+            return outcome
         excluded_names |= outcome
 
 
@@ -117,6 +117,9 @@ def _run_procedure(
 
     plan, model = next(procedure), outer.model
     while True:
+        if inner.search_axes is not None:
+            mapping = mapping.correct_references(inner.incumbent, inner.search_axes)
+            inner.search_axes = None
         reported = convert_plan(plan)
         for move in () if plan.is_search else plan.moves:
             values = reported.get_candidates()[move.candidate_index]
@@ -136,8 +139,7 @@ def _run_procedure(
         try:
             plan = procedure.send(replace(result, plan=plan))
         except StopIteration as stop:
-            estimate: Estimate = stop.value
-            return estimate
+            return _convert_estimate(mapping, stop.value, inner.incumbent)
 
 
 def _convert_estimate(

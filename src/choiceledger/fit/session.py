@@ -35,6 +35,7 @@ class FitSession:
         has_derivatives: whether nodes differentiate, instead of evaluating the probes.
         is_first_start: whether the job had no steps yet, so that it began at the null model.
         is_searching: whether queries only steer, and so need not wait for slow nodes.
+        search_axes: those of the basis with which the search ended.
         standard_errors: the latest that are known, for reads of a running job.
         independent_plans: the queries that will follow the current one, whatever its result.
     """
@@ -48,6 +49,7 @@ class FitSession:
     remaining_share: float = 1.0
     mean_weight: float = 1.0
     is_searching: bool = True
+    search_axes: FloatArray | None = None
     standard_errors: tuple[float | None, ...] = ()
     independent_plans: Sequence[QueryPlan] = ()
     cohort_size: int = field(init=False)

@@ -10,6 +10,7 @@ it keeps its unit, its start and a bound of zero. A constant also takes up the l
 term, so that the search sees boxcox(time / typical_time, power).
 """
 
+import copy
 import math
 from collections import defaultdict
 from collections.abc import Collection, Mapping
@@ -27,6 +28,10 @@ from choiceledger.model.structure import Coefficient, Model, Parameter
 # Keeps a logarithm or a quotient finite where a cofactor is zero.
 _MIN_RATIO = 1e-12
 _ROUNDING = 1e-9
+# Of the logarithm of a typical x. It limits the noise of a coefficient near zero.
+_MAX_CORRECTION = 3.0
+# In whitened units.
+_DIFFERENCE_STEP = 1e-5
 
 
 class _Term(NamedTuple):
@@ -103,8 +108,10 @@ class Reparameterization:
         """
         self._coefficients = {item.name: item for item in model.coefficients}
         self._products = [item for item in products if item.name not in excluded_names]
-        self._log_references = defaultdict(float, log_references)
-        names = {item.name for item in self._products}
+        self._log_references = dict(log_references)
+        names, size = {item.name for item in self._products}, len(model.parameters)
+        # The search parameters u stand for u + offsets + u @ slopes; see `correct_references`.
+        self._offsets, self._slopes = np.zeros(size), np.zeros((size, size))
         self.model = model.replace_parameters(
             lambda item: _relax_bounds(item) if item.name.partition(".")[0] in names else item
         )
@@ -113,13 +120,42 @@ class Reparameterization:
         result = parameters + self._compute_shifts(parameters)
         for product in self._products:
             self._scale_coefficient(result, product, self._compute_ratio(parameters, product))
-        return result
+        unskewed: Array = (result - self._offsets) @ np.linalg.inv(
+            np.eye(len(self._slopes)) + self._slopes
+        )
+        return unskewed
 
     def convert_to_reported(self, parameters: Array) -> Array:
-        result = parameters.copy()
+        result = parameters + self._offsets + parameters @ self._slopes
         for product in self._products:
             self._scale_coefficient(result, product, 1 / self._compute_ratio(result, product))
         return result - self._compute_shifts(result)
+
+    def correct_references(self, point: Array, axes: Array) -> "Reparameterization":
+        """Return a map that equals this one at point to the first order, and is straighter there.
+
+        axes, as columns, whiten the likelihood's curvature. If a coefficient still changes along
+        the ridge of its exponent, the trips that inform them do not have the typical x.
+        """
+        other, names = copy.copy(self), self.model.parameter_names
+        other._log_references = self._log_references.copy()
+        for product in (item for item in self._products if item.name in self._log_references):
+            location, exponent = (
+                self._coefficients[name or ""].location for name in (product.name, product.exponent)
+            )
+            index, ridge = names.index(location.name), axes @ axes[names.index(exponent.name)]
+            slope = ridge[index] / ridge[names.index(exponent.name)]
+            change = slope if location.kind == "mu" else slope / (point[index] or math.inf)
+            other._log_references[product.name] -= np.clip(
+                change, -_MAX_CORRECTION, _MAX_CORRECTION
+            )
+        steps = _DIFFERENCE_STEP * np.linalg.norm(axes, axis=1)
+        points = point + np.vstack([np.diag(steps), -np.diag(steps), 0 * steps])
+        reported = self.convert_to_reported(points)
+        changes = other.convert_to_search(reported) - self.convert_to_search(reported)
+        other._slopes = np.subtract(*np.split(changes[:-1], 2)) / (2 * steps[:, np.newaxis])
+        other._offsets = changes[-1] - point @ other._slopes
+        return other
 
     def _compute_median(self, parameters: Array, name: str) -> Array:
         coefficient = self._coefficients[name]
@@ -135,7 +171,7 @@ class Reparameterization:
         if product.exponent:
             value, origin = (self._compute_median(x, product.exponent) for x in (parameters, start))
             ratio *= apply_to_parameters(
-                "exp", (value - origin) * self._log_references[product.name]
+                "exp", (value - origin) * self._log_references.get(product.name, 0.0)
             )
         return np.where(np.abs(ratio) < _MIN_RATIO, _MIN_RATIO, ratio)
 
@@ -155,7 +191,7 @@ class Reparameterization:
                 assert product.exponent
                 exponent = self._compute_median(parameters, product.exponent)
                 exponent = np.where(np.abs(exponent) < _ROUNDING, _ROUNDING, exponent)
-                level = np.expm1(exponent * self._log_references[product.name]) / exponent
+                level = np.expm1(exponent * self._log_references.get(product.name, 0.0)) / exponent
                 for factor_name in sorted({product.name, *product.multipliers}):
                     level = level * self._compute_median(parameters, factor_name)
                 index = self.model.parameter_names.index(self._coefficients[name].location.name)
