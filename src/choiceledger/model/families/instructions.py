@@ -29,16 +29,16 @@ _MAX_EXPONENT = 700.0
 _SQRT_HALF_BITS = int(np.float64(math.sqrt(0.5)).view(np.int64))
 
 
-def _fit_polynomial(function: Callable[[Array], Array], lower: float, upper: float) -> list[float]:
-    """Return the 8 or 9 coefficients, in ascending order, of an interpolant within 1e-12."""
-    series = Chebyshev.interpolate(function, 7 if lower == 0 else 9, (lower, upper))
+def _fit_polynomial(function: Callable[[Array], Array], degree: int, *domain: float) -> list[float]:
+    """Return an interpolant's coefficients in ascending order. Those below err by under 1e-12."""
+    series = Chebyshev.interpolate(function, degree, domain)
     return [float(item) for item in series.convert(kind=Polynomial).coef]
 
 
 # exp(0) is exactly 1, so an alternative without a rival has a probability of exactly 1.
-_EXP_COEFFICIENTS = [1.0, *_fit_polynomial(np.exp, -math.log(2) / 2, math.log(2) / 2)[1:]]
+_EXP_COEFFICIENTS = [1.0, *_fit_polynomial(np.exp, 9, -math.log(2) / 2, math.log(2) / 2)[1:]]
 # log((1 + s) / (1 - s)) / s, by the powers of s * s, for |s| <= 1 / 3.
-_LOG_COEFFICIENTS = _fit_polynomial(lambda x: 2 * np.arctanh(np.sqrt(x)) / np.sqrt(x), 0, 1 / 9)
+_LOG_COEFFICIENTS = _fit_polynomial(lambda x: 2 * np.arctanh(np.sqrt(x)) / np.sqrt(x), 7, 0, 1 / 9)
 
 
 def _emit_intrinsic(builder: Any, name: str, *vectors: Any) -> Any:
