@@ -15,7 +15,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [likelihood-method](likelihood-method.md) | Residents occupy SIMD lanes, with no branch on a diary value. The speed target was missed by a factor of 3.5 |
 | [model-families](model-families.md) | One branch-free interpreter evaluates nested, nonlinear and correlated models. Box-Cox intervals cover only 80% |
 | [pooled-estimator](pooled-estimator.md) | The non-private reference uses float64 and analytic derivatives, independently of the kernel |
-| [absence](absence.md) | Presence weights and replicates cut the bias from selective absence from up to 14.6 standard errors to under 0.1 |
+| [absence](absence.md) | Presence weights, calibrated to each query's absent nodes, cut the bias from selective absence from up to 15 standard errors to under 0.2 |
 | [restricted-models](restricted-models.md) | Smaller models are derived from one fit at no charge, and marked inaccurate if rejected at p below 0.001 |
 | [analysis-jobs](analysis-jobs.md) | One procedure for ratios of sums serves every table and forecast |
 | [client-commands](client-commands.md) | One fit and BIC choose among eight specifications, so a study fits in rho 0.157 instead of 2.01 |

@@ -5,6 +5,9 @@ all 200,000 residents on 200 nodes, at epsilon 1, for a mixed logit of 4 paramet
 
 ## Weights against a waiting window
 
+This section and the next three describe the first design, in which a node's weight was its inverse presence.
+[Calibration](#calibrated-node-weights) replaced that, and the [last section](#results) has the current figures.
+
 Each cell gives, for the transit constant's mean, the mean error in reported standard errors and the coverage.
 
 | Absence | Nothing, 20 seeds | Window of 120 s, 20 seeds | Weights and replicates, 60 seeds |
@@ -48,3 +51,84 @@ fits take about a minute, so they share their frozen nodes and are not independe
 The ten parameters other than that constant's mean and standard deviation covered in all 20 fits. With so few unreliable nodes,
 the one or two that remain cannot show the variance of the rest. Not tried: waiting whenever the absent share is well above
 its usual value, which the leader's tally already knows.
+
+## Calibrated node weights
+
+**The mechanism of the miss.** The cluster did not differ from the harness. Its ten fits were one draw of five nodes, and a weight of
+1 / presence is right only on average over such draws. The harness at the same size (one set of diaries, 200 seeds) shows it:
+
+| Unreliable nodes' residents absent | Seeds | Coverage of the constant's mean | Mean error in s.e. | Worst |
+|---|---|---|---|---|
+| Under 15% | 67 | 100% | 0.9 | 1.4 |
+| 15% to 45% | 81 | 100% | 0.0 | 0.7 |
+| 45% to 60% | 25 | 96% | -1.0 | -2.2 |
+| Over 60% | 27 | 48% | -2.9 | -13.1 |
+| All | 200 | 93% | -0.2 | -13.1 |
+
+The error was predictable from which nodes were absent, and the leader knows that. Even a complete fleet gave an error, because
+the unreliable nodes kept their weight of 1.43. Tabulations on 200 nodes had the same pattern: 95% overall, 78% at 45% to 60% (300 seeds).
+
+**The change.** A node reports its percentage of absence in its heartbeat. For each query the leader chooses a weight that is linear
+in a node's odds, such that the weighted cohort has the eligible population's size and mean percentage (`queries/node_weights.py`).
+The replicates' factors follow from those weights and from the absent nodes' actual sizes. The tally no longer carries absent shares.
+The harness now runs the local cluster's freeze process between queries, and waits as a job does.
+
+| Change, each on top of the previous | Before | After |
+|---|---|---|
+| Calibration; harness at 50 nodes, 200 seeds. The harness changed with it | 93%, RMS error 0.031, worst 13.1 s.e. | 100%, 0.0048, 2.2 |
+| The same on a running cluster of 50 nodes, 10 fits | 2 of 10 (consecutive, on `town`) | 10 of 10, 40 s apart; worst 0.2 |
+| A node that missed the last seal counts as absent; running cluster of 200 nodes | 9 of 10, worst 4.1 | 30 of 30 on two new populations, worst 0.3 |
+| The same in the harness, 60 seeds, new ones afterwards | RMS error 0.0048 | 0.0013 |
+| Over 5% absent, the replicates treat the absent nodes as one; an outage of the 8.3% who like transit least, one run each | 4.3 s.e. off | 2.0 |
+
+The second mechanism was found by logging each seal against its calibration in 30 fits. They differed only after a freeze: a relay reports
+a frozen node as ready for 3 s, and all estimation queries of a small fit take 2 s. The query during which a node freezes still lacks it,
+and a term of 5% of each node's odds in the replicates allows for that.
+
+Reasoned and not built:
+
+- **Scaling all odds by the current over the usual absent share.** It needs no report from nodes, but during an outage of reliable
+  nodes the unreliable ones would stand for all of them.
+- **Waiting while absence is well above its usual level.** It costs up to two minutes, and leaves the error of ordinary draws.
+- **Treating every unusual absence as one node.** A replicate also holds the sampling variance within nodes. By arithmetic, 3% of
+  `metro`'s nodes frozen without a history would widen the intervals by 70%.
+- **The window as a job option.** A query's nodes are fixed when it opens, so a window would need new messages for the nodes that return in it.
+
+## Other corrections
+
+- With `--iterations`, the last round's budget was divided among its moves before the replicates took their part. They now
+  take it first. With 400 iterations, 30 of 30 fits covered with unreliable nodes.
+- A `count` table was a weighted share times the cohort's size, and so too low by the absent share. It is now a total over the eligible
+  residents, and the mean diary size is weighted. Sizes are centred on their mean to leave room for the weights, which by arithmetic
+  raises that block's noise by at most a factor of 2. Without those weights, the transit trips under 8% offline covered 62% (60 seeds).
+
+## Results
+
+At fb44c5d, on seeds from 3000, which were fixed before the run and not used earlier. The first cluster row is at dc65f20. A cell has
+the lowest coverage of the four parameters, and their largest mean error in standard errors.
+
+| Absence | Fit in the harness, 60 seeds | Fit on a cluster of 200 nodes, 10 fits | Tabulated share, 60 seeds | Nothing, 20 seeds | Window of 120 s, 20 seeds |
+|---|---|---|---|---|---|
+| 3% offline, by preference | 100%, 0.17 | 100%, 0.29 | 98%, 0.06 | 0%, 5.4 | 90%, 1.5 |
+| 8% offline, by preference | 100%, 0.14 | 100%, 0.40 | 98%, 0.11 | 0%, 14.8 | 0%, 3.8 |
+| 3% of nodes frozen, neighbourhoods | 95%, 0.18 | 100%, 0.33 | 95%, 0.08 | 80%, 0.3 | 100%, 0.2 |
+| A tenth of the nodes unreliable | 100%, 0.06 | 100%, 0.22 | 100%, 0.02 | 0%, 8.8 | 85%, 1.0 |
+
+The largest single errors were 2.5 s.e. in the harness's fits, 1.8 on the cluster and 2.8 in tabulations. Counts of trips covered in all 60 seeds.
+A window makes a fit take 500 s instead of 8. The cluster's fits were 60 s apart where nodes freeze, and 10 s otherwise.
+
+**Cost.** With uniform dropouts and 3% of nodes frozen, `metro`'s model, 400,000 residents and 2,000 nodes ran in the harness with and without
+weights and replicates (8 seeds, a scratch driver, 2,000 shared diaries). The intervals widened by 0.6% on average and by 1.6% for the worst of 40
+parameters. The fits took 52.8 steps against 52.5 and 2.6% more words, and never waited. Weighting took under 8 ms of CPU time per node and fit.
+No running `metro` was timed with and without them. With 4 parameters on 200 nodes, the standard deviation's interval widened by 7.8% and the others by at most
+2% (60 seeds).
+
+**Beyond the four cases** (tabulations at 0dd2eaa, 100 seeds each). Three kinds of absence at once, and node probabilities that vary continuously with the
+preference, covered 96% to 100%, also with a largest node of 11 times the mean, or with half an hour of history, which left a mean error of 0.5 s.e.
+
+**What remains.**
+
+- With only three unreliable nodes, coverage was 96% to 97%, but the worst errors were 5.6 and 9.0 s.e. Too few of them may be present to stand for the rest.
+- The replicates include the difference between unreliable nodes and the others, which the weights remove. In that case the constant's standard
+  error is 0.015, although its RMS error is 0.0013 and its standard error without absence is 0.003. A node cannot subtract the difference, because it does not know it.
+- A region with under 5% of the residents counts as independent nodes.

@@ -50,6 +50,26 @@ No job's spending changed between 8 s into an outage and its end.
 
 The last row is six standard errors off. Below the limit, the warning is a small consortium's only protection.
 
+## Measurements with the derivative-free search
+
+`python -m benchmarks.cluster.outages --residents 60000 --nodes 60 --seed 3000`, at fb44c5d, on a shared machine with a load of up to 290 on 32 cores.
+The third of the residents whose nodes like transit most was stopped with SIGSTOP for 60 s. No job's spending changed between 8 s into an outage and its end,
+and none of these jobs had an unreachable resident in any step.
+
+| Job | Steps before the outage | Seconds from the return to a step | Result | Without an outage | All residents |
+|---|---|---|---|---|---|
+| Fit, the constant's mean (s.e. 0.0055) | 0, 4, 8, 12, 13 of 16 | 0.49 to 0.79 | 0.3803 to 0.3891 | 0.3835 | 0.3868 |
+| Tabulated share (0.0012) | 0, 1, 2 of 3 | 0.09 to 0.16 | 0.5688 to 0.5699 | 0.5686 | 0.5692 |
+| Predicted share (0.001) | 0, 1, 2 of 3 | 0.09 to 0.28 | 0.5681 to 0.5683 | 0.5682 | |
+
+When the region stayed away, the job's reason gave its share, its number of nodes and the `job continue` command. The fit then gave 0.203, with
+a warning that it omits 33.1%. An outage of 7.8% waited 120 s and warned. Both warnings now say that the intervals may not cover the difference,
+and how large a bias one standard deviation would cause. With the outage's nodes [treated as one](absence.md#calibrated-node-weights), an
+outage of 8.3% ended 2.0 standard errors off. A small consortium has no replicates, so its intervals do not widen.
+
+A network partition ends more slowly than a freeze. On separate machines, one took 4.4 s from the heal to a step. A node sent no SYN for up to 2 s
+between attempts, because the backoff followed the connection timeout. The timeout now counts toward the backoff, which by arithmetic saves up to 1 s.
+
 ## The rules as built
 
 It rejects a seal, of a search query too, whose unreachable share exceeds the job's limit at the query's opening. The
