@@ -11,7 +11,7 @@ from choiceledger.fit.diagnostics import UNCONVERGED, convert_inference, create_
 from choiceledger.fit.inference import Inference, infer_optimum
 from choiceledger.fit.matrices import transform_release
 from choiceledger.fit.measurements import Measurement, measure_move, propose_last_move
-from choiceledger.fit.newton import compute_diagonal_ridge, compute_whitening_ridge, whiten_axes
+from choiceledger.fit.newton import compute_whitening_ridge, scale_scores, whiten_axes
 from choiceledger.fit.pooling import PooledDerivatives, merge_measurements
 from choiceledger.fit.scaling import SCALAR_LAYER_COUNT, Scales, create_unusable_block
 from choiceledger.fit.schedule import LAST_MOVE_ATTEMPT_COUNT, EstimationSchedule
@@ -19,7 +19,6 @@ from choiceledger.fit.separation import find_separated_parameters
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import MIN_DRAW_COUNT
 from choiceledger.fit.tuning import TUNING
-from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.queries.absence import REPLICATE_SHARE
 from choiceledger.queries.blocks import Block, Release, add_replicates, split_replicates
 from choiceledger.queries.radial_code import FloatArray
@@ -152,19 +151,5 @@ def _whiten_scores(scales: Scales, derivatives: PooledDerivatives, power: float)
     ridge = compute_whitening_ridge(scales, basis, hessian)
     axes, _ = whiten_axes(basis, hessian, ridge, power)
     covariance = derivatives.score_covariance + derivatives.compute_tail_products()[0]
-    # The scores of a variance have one long side, which must lie within the second knot.
-    floors, indices = (
-        np.zeros(len(axes)),
-        list(scales.coordinates.indices),
-    )
-    floors[indices] = TUNING.extreme_variance_score**2 / len(axes)
-    covariance = covariance + compute_diagonal_ridge(scales, basis, covariance, floors)
-    covariance = compute_sandwich_covariance(basis.convert_step(axes.T), covariance)
-    # Every operator must find the same eigenvectors, so ties are broken and signs are fixed.
-    variances, vectors = np.linalg.eigh(covariance + np.diag(np.linspace(0, 1e-3, len(axes))))
-    return replace(
-        basis,
-        axes=axes @ (vectors * np.copysign(1, vectors.sum(axis=0))),
-        score_scales=np.sqrt(np.maximum(variances, 1)),
-        max_score_norm=derivatives.score.max_norm,
-    )
+    basis = replace(basis, max_score_norm=derivatives.score.max_norm)
+    return scale_scores(scales, basis, axes, covariance)

@@ -1,5 +1,7 @@
 """Newton steps on a measured quadratic model, within the bounds and a trust region."""
 
+from dataclasses import replace
+
 import numpy as np
 import scipy
 
@@ -103,3 +105,21 @@ def whiten_axes(
     """Return the nearest axes that whiten that power of hessian + ridge, and its eigenvalues."""
     values, vectors = np.linalg.eigh(hessian.floor_matrix() + ridge)
     return basis.axes @ (vectors / np.sqrt(values**power) @ vectors.T), values
+
+
+def scale_scores(
+    scales: Scales, basis: WhiteningBasis, axes: FloatArray, covariance: FloatArray
+) -> WhiteningBasis:
+    """Rotate axes so that the scores, which have covariance along basis, are uncorrelated."""
+    # The scores of a variance have one long side, which must lie within the second knot.
+    floors = np.zeros(len(axes))
+    floors[list(scales.coordinates.indices)] = TUNING.extreme_variance_score**2 / len(axes)
+    covariance = covariance + compute_diagonal_ridge(scales, basis, covariance, floors)
+    covariance = compute_sandwich_covariance(basis.convert_step(axes.T), covariance)
+    # Every operator must find the same eigenvectors, so ties are broken and signs are fixed.
+    variances, vectors = np.linalg.eigh(covariance + np.diag(np.linspace(0, 1e-3, len(axes))))
+    return replace(
+        basis,
+        axes=axes @ (vectors * np.copysign(1, vectors.sum(axis=0))),
+        score_scales=np.sqrt(np.maximum(variances, 1)),
+    )

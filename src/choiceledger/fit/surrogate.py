@@ -13,6 +13,7 @@ from choiceledger.fit.newton import (
     compute_step_penalty,
     compute_trusted_fraction,
     compute_whitening_ridge,
+    scale_scores,
     solve_newton_step,
     whiten_axes,
 )
@@ -54,6 +55,8 @@ class Surrogate:
         ridge += compute_step_penalty(scales, measurement.basis, hessian, self._shrink_gradient())
         axes, values = whiten_axes(measurement.basis, hessian, ridge)
         self.basis = _predict_norms(measurement, hessian, axes, self._gradient.score)
+        if "hessian" in measurement.releases:
+            self.basis = scale_scores(scales, self.basis, axes, np.diag(self.basis.score_scales**2))
         ridged_values = hessian.values + np.diag(hessian.vectors.T @ ridge @ hessian.vectors)
         # Noise alone spreads the eigenvalues by twice its relative size, in both directions.
         noise_factor = math.exp(4 * hessian.compute_relative_errors().max())
