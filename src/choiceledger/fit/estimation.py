@@ -45,7 +45,7 @@ def estimate_optimum(
     schedule = EstimationSchedule(session)
     allocation = allocate_first_round(search_hessian, session.precision.hessian_error)
     measurements: list[Measurement] = []
-    is_separated = np.zeros(len(point), bool)
+    is_separated, is_tested = np.zeros(len(point), bool), False
     while True:
         inference = yield from _run_round(
             session, scales, point, basis, schedule, allocation, measurements, search_hessian
@@ -56,13 +56,14 @@ def estimate_optimum(
             if len(measurements) == 1:
                 estimate = create_failed_estimate(session.model, UNCONVERGED)
             return inference, estimate
-        point = np.maximum(inference.point, scales.compute_lowest_move(measurements[-1].centre))
+        point = _choose_next_point(scales, inference, len(measurements) == 1)
         allocation = allocate_round(
             scales, inference, session.precision.hessian_error, schedule.forecast_noise(inference)
         )
         schedule.finish_round(inference, allocation)
         basis = _whiten_scores(scales, inference.derivatives, schedule.whitening_power)
-        if schedule.is_last_round:
+        if schedule.is_separation_test_due and not is_tested:
+            is_tested = True
             is_separated = yield from find_separated_parameters(
                 session, scales, inference, schedule.reserved_step_count
             )
@@ -139,6 +140,21 @@ def _run_round(
         inference = infer_optimum(scales, measurements, session.context.resident_count)
         point, blocks, draw_count = inference.point, [], MIN_DRAW_COUNT
     return inference
+
+
+def _choose_next_point(scales: Scales, inference: Inference, is_first_round: bool) -> FloatArray:
+    """Go only halfway to an estimate that noise has moved.
+
+    Measurements that lie close together can be pooled, and a Hessian that clipping has halved would
+    make whole steps oscillate.
+    """
+    derivatives = inference.derivatives
+    step = np.maximum(inference.point, scales.compute_lowest_move(derivatives.centre))
+    step -= derivatives.centre
+    noise = TUNING.noise_step_ratio * math.sqrt(derivatives.score.variance)
+    distance = derivatives.basis.measure_distance(step)
+    noise_fraction = 0.0 if is_first_round else noise**2 / (noise**2 + distance**2)
+    return derivatives.centre + (1 - noise_fraction / 2) * step
 
 
 def _whiten_scores(scales: Scales, derivatives: PooledDerivatives, power: float) -> WhiteningBasis:

@@ -37,6 +37,12 @@ class EstimationSchedule:
         return len(self._weights) == 1
 
     @property
+    def is_separation_test_due(self) -> bool:
+        """The test needs a drift to judge, and enough budget to detect a few dozen residents."""
+        is_late = len(self._weights) == 2 and self._session.remaining_share < 1 / 3
+        return is_late or self.is_last_round
+
+    @property
     def whitening_power(self) -> float:
         """The power of the Hessian by which this round's basis is whitened."""
         return TUNING.whitening_power * (len(self._weights) > TUNING.fixed_basis_round_count)

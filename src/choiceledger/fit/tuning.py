@@ -59,6 +59,8 @@ class Tuning:
     whitening_power: float = 0.5
     # This many last rounds keep their basis, so that their Hessians can be pooled without loss.
     fixed_basis_round_count: int = 3
+    # A round's step is shortened by a quarter if it is this many times its noise.
+    noise_step_ratio: float = 4.0
     # A typical third derivative of the whitened log-likelihood.
     third_derivative: float = 0.5
     # The change in the logarithm of the Hessian along a parameter, per unit that it moves.
