@@ -33,6 +33,8 @@ _INDICATOR_STDDEV = 1 / 2
 LOGNORMAL_UTILITY_RANGE = np.array([0.05, 4])
 # Scores vanish at a standard deviation of zero, so derivatives are measured no closer to it.
 _MIN_CENTRE_COORDINATE = 0.04
+# A larger start would saturate a lognormal coefficient's utilities.
+_MAX_START_FACTOR = 3
 
 
 @dataclass(frozen=True)
@@ -41,6 +43,7 @@ class Scales:
 
     Attributes:
         lowest_centre: the lower bounds of the points at which derivatives are measured.
+        rough_lowest: the search lowers a variance beneath this only in a whitened basis.
         units: a change that alters a typical utility by about 1, or a lognormal coefficient or a
             standard deviation by a factor of e.
         is_logarithmic: whether the coordinate is a logarithm.
@@ -55,6 +58,7 @@ class Scales:
     coordinates: Coordinates
     lower: FloatArray
     lowest_centre: FloatArray
+    rough_lowest: FloatArray
     upper: FloatArray
     start: FloatArray
     units: FloatArray
@@ -67,11 +71,14 @@ class Scales:
     active_fraction: float
     unusable: Release
 
-    def compute_lowest_move(self, centre: FloatArray) -> FloatArray:
-        """Return the lower bounds of a move from centre. Differences are noisy near a variance of
-        zero, so noise alone must not take one there."""
+    def compute_lowest_move(self, centre: FloatArray, is_rough: bool = False) -> FloatArray:
+        """Return the lower bounds of a move from centre. is_rough applies rough_lowest.
+
+        Differences are noisy near a variance of zero, so noise alone must not take one there.
+        """
         lowest, indices = self.lowest_centre.copy(), list(self.coordinates.indices)
-        lowest[indices] = np.maximum(lowest, centre / 3)[indices]
+        floors = np.maximum(centre / 3, is_rough * np.minimum(centre, self.rough_lowest))
+        lowest[indices] = np.maximum(lowest, floors)[indices]
         return lowest
 
     def straighten_coordinates(
@@ -127,8 +134,10 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
         tuple(own_variances[is_stddev].tolist()),
     )
     start_stddevs = TUNING.start_utility / np.where(is_lognormal, 1, stddevs)
+    # The fewer the trips, the more skewed the scores of a small variance, which clipping biases.
+    factor = np.clip(TUNING.skewed_trip_count * active_fraction / trip_count, 1, _MAX_START_FACTOR)
     start = np.select(
-        [is_stddev, is_lognormal], [start_stddevs, np.log(TUNING.start_utility / stddevs)]
+        [is_stddev, is_lognormal], [factor * start_stddevs, np.log(TUNING.start_utility / stddevs)]
     )
     for index, item in enumerate(model.parameters):
         value = task.start_values.get(item.name, item.value if item.has_start else start[index])
@@ -147,6 +156,7 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
         coordinates=coordinates,
         lower=lower,
         lowest_centre=lowest_centre,
+        rough_lowest=coordinates.convert_to_point(start_stddevs * np.sqrt(factor**2 - 1)),
         upper=upper,
         start=np.clip(coordinates.convert_to_point(start), lowest_centre, upper),
         units=np.select([is_stddev, is_lognormal], [2, 1], 1 / stddevs),

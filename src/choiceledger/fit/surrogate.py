@@ -90,7 +90,8 @@ class Surrogate:
         gradient = self._hessian.vectors @ self._gradient.values
         gradient = self._shrink_gradient() if is_shrunk else gradient
         matrix = self._matrix + compute_step_penalty(scales, basis, self._hessian, gradient)
-        bounds = scales.compute_lowest_move(self.centre) - self.centre, scales.upper - self.centre
+        lowest = scales.compute_lowest_move(self.centre, is_rough=not self.is_whitened)
+        bounds = lowest - self.centre, scales.upper - self.centre
         step = solve_newton_step(basis, matrix, gradient, *bounds)
         basis, score = self._gradient.measurement.basis, self._gradient.score
         fraction = compute_trusted_fraction(scales, basis, score, np.diag(basis.score_scales), step)
