@@ -68,7 +68,7 @@ class Tuning:
     # The change in the logarithm of the Hessian along a parameter, per unit that it moves.
     curvature_slope: float = 2.0
     # The score for a log variance of one of the residents who inform it most.
-    extreme_variance_score: float = 2.8
+    extreme_variance_score: float = 2.5
 
     # The prior for the layers of a tail. The norm is in first knots.
     heavy_tail_decay: float = 0.72
