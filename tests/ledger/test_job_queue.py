@@ -191,9 +191,10 @@ def test_cancelling_open_queries_counts_toward_the_rate_limit(ledger):
     assert errors == [None] * ABANDONED_QUERY_BURST_COUNT + [ErrorCode.STALE]
 
 
-def test_query_abandoned_under_a_wrong_clock_does_not_block_the_researcher(ledger):
+@pytest.mark.parametrize("wrong_ms", [854_000, 10**12])
+def test_query_abandoned_under_a_wrong_clock_does_not_block_the_researcher(ledger, wrong_ms):
     ledger.submit_job()
-    assert [abandon_query(ledger, time_ms=time_ms) for time_ms in (10**12, 0, 0)] == [None] * 3
+    assert [abandon_query(ledger, time_ms=time_ms) for time_ms in (wrong_ms, 0, 0)] == [None] * 3
 
 
 def test_queued_job_sees_the_reservation_of_a_job_that_the_same_entry_started(ledger):

@@ -25,6 +25,8 @@ class FormatRules:
             instead of those on reachable nodes.
         has_dictionary: a job can be checked against a data dictionary.
         omits_undetermined_errors: a fit gives no standard error to a parameter that failed.
+        forgets_clock_errors: a rate limit that a fast clock recorded cannot outlast one interval
+            by much, instead of by a whole window.
     """
 
     has_job_limits: bool = True
@@ -36,11 +38,16 @@ class FormatRules:
     floor_counts_unreachable: bool = False
     has_dictionary: bool = True
     omits_undetermined_errors: bool = True
+    forgets_clock_errors: bool = True
 
 
 _FORMAT_3 = FormatRules()
 _FORMAT_2 = replace(
-    _FORMAT_3, shares_job_slots=False, counts_all_absences=False, floor_counts_unreachable=True
+    _FORMAT_3,
+    shares_job_slots=False,
+    counts_all_absences=False,
+    floor_counts_unreachable=True,
+    forgets_clock_errors=False,
 )
 _FORMAT_1 = replace(
     _FORMAT_2,

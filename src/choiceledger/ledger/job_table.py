@@ -319,8 +319,11 @@ class JobTable:
 
     def _compute_refill_delay_ms(self, job: Job, time_ms: int) -> int:
         delay_ms = self.refill_times_ms.get(job.submission.researcher, time_ms) - time_ms
-        # A much longer delay than one window was recorded under a clock that was wrong.
-        return delay_ms if 0 < delay_ms <= 2 * _ABANDONED_QUERY_WINDOW_MS else 0
+        # A longer delay than one window was recorded under a clock that was ahead.
+        tolerance_ms = _ABANDONED_QUERY_WINDOW_MS
+        if job.rules.forgets_clock_errors:
+            tolerance_ms = ABANDONED_QUERY_INTERVAL_MS // 2
+        return delay_ms if 0 < delay_ms <= _ABANDONED_QUERY_WINDOW_MS + tolerance_ms else 0
 
     def _require_limits(self, entry: entries.JobSubmitted, rules: FormatRules) -> None:
         job_limit = MAX_ACTIVE_JOB_COUNT if rules.has_job_limits else MAX_STARTED_JOB_COUNT
