@@ -1,0 +1,58 @@
+"""A well-funded fit of many parameters makes few queries that wait for every node."""
+
+import numpy as np
+import pytest
+
+from benchmarks.accuracy.harness import ResampledNodes, run_job
+from choiceledger.fit.statistics import decode_statistic
+from choiceledger.model.diaries import Diaries
+from choiceledger.model.pooled import fit_pooled
+from choiceledger.model.specification import parse_model
+from choiceledger.queries.records import FitTask
+
+DIARY_COUNT, COPY_COUNT, TRIP_COUNT, PARAMETER_COUNT = 2000, 100, 30, 20
+LATE_DIARY_COUNT = DIARY_COUNT // 10
+
+
+def run_large_fit(late_attribute_factor, seed):
+    """The late residents' first attribute is late_attribute_factor times that of the others."""
+    generator = np.random.default_rng(seed)
+    attributes = generator.normal(0, 0.3, (PARAMETER_COUNT, DIARY_COUNT * TRIP_COUNT))
+    attributes[0, : LATE_DIARY_COUNT * TRIP_COUNT] *= late_attribute_factor
+    utilities = np.linspace(-0.5, 1, PARAMETER_COUNT) @ attributes
+    columns = {f"x{index}": values for index, values in enumerate(attributes)}
+    columns["choice"] = 1.0 * (utilities + generator.logistic(size=len(utilities)) > 0)
+    diaries = Diaries(TRIP_COUNT * np.arange(DIARY_COUNT + 1), columns)
+    indices = range(PARAMETER_COUNT)
+    task = FitTask(f"""
+        choice = "choice"
+        parameters = {{ {", ".join(f"b{index} = {{}}" for index in indices)} }}
+        [alternatives]
+        0.utility = "0"
+        1.utility = "{" + ".join(f"b{index} * x{index}" for index in indices)}"
+    """)
+    nodes = ResampledNodes(task, diaries, np.repeat(np.arange(DIARY_COUNT), COPY_COUNT), seed)
+    result = run_job(task, nodes, 2.0, seed, late_rows=np.arange(LATE_DIARY_COUNT * COPY_COUNT))
+    assert result.estimate.converged, result.estimate.warnings
+    pooled = fit_pooled(parse_model(task.model_text), diaries, thread_count=1)
+    assert np.abs((result.parameters - pooled.estimates) / result.standard_errors).max() < 2
+    ratios = result.standard_errors / pooled.standard_errors * np.sqrt(COPY_COUNT)
+    assert ratios.min() > 0.9 and ratios.max() < 1.4
+    return result.steps
+
+
+def has_block(step, name):
+    return any(block.name == name for block in decode_statistic(step.plan.statistic).blocks)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_search_steers_by_outer_products_and_supplies_the_hessian(seed):
+    steps = run_large_fit(1.0, seed)
+    assert any(has_block(step, "score_outer_product") for step in steps if step.plan.is_search)
+    assert all(step.plan.is_search for step in steps if has_block(step, "hessian"))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_hessian_is_measured_again_if_late_nodes_inform_a_parameter(seed):
+    steps = run_large_fit(4.0, seed)
+    assert not all(step.plan.is_search for step in steps if has_block(step, "hessian"))
