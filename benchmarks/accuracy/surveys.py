@@ -6,7 +6,7 @@ The true parameters are the survey's own optimum, by quadrature. The error ratio
 square over parameters of (estimate - truth) / sampling standard error, so a non-private fit has
 about 1. The width is the reported standard error in the same unit. A gross error is a converged fit
 with a parameter more than 5 reported standard errors from the truth. The last line tests every
-coefficient's coverage of the estimand, the optimum with the most extreme residents capped.
+coefficient's and value of time's coverage of the optimum with the most extreme residents capped.
 """
 
 import os
@@ -28,8 +28,10 @@ from benchmarks.accuracy.survey_fits import fit_on_cluster
 from benchmarks.cases.survey_corpus import SURVEYS
 from benchmarks.cases.survey_quadrature import Likelihood
 from choiceledger.analysis.registry import forecast_precision
+from choiceledger.client.ratios import RatioError, compute_ratio
 from choiceledger.fit.convergence import INTERVAL_Z
 from choiceledger.fit.estimand import count_capped_residents
+from choiceledger.fit.matrices import unpack_triangle
 from choiceledger.fit.tuning import TUNING, Tuning
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.likelihood import compile_kernels
@@ -83,12 +85,40 @@ def compute_estimand(name, resident_count, epsilon):
     return shifts * math.sqrt(resident_count) / reference.unit_errors
 
 
+def compute_value_of_time(name, values, covariance):
+    """Return the median's interval, or None if it is undefined. Arrays are in the model's order."""
+    model = parse_model(load_specification(name)[0].format_model())
+    times = [item.name for item in model.coefficients if item.name.startswith(("b_time", "b_ivt"))]
+    try:
+        ratio = compute_ratio(model, values, covariance, (times[0], "b_cost"), 1, "median", 0.95)
+    except (IndexError, RatioError):
+        return None
+    return ratio.lower, ratio.upper
+
+
+def count_covering_ratios(records, shifts):
+    name, resident_count = records[0]["name"], records[0]["resident_count"]
+    survey, reference = load_specification(name)
+    target = reference.optimum + shifts * reference.unit_errors / math.sqrt(resident_count)
+    order = [
+        reference.names.index(key) for key in parse_model(survey.format_model()).parameter_names
+    ]
+    intervals = [item["value_of_time"] for item in records if item.get("value_of_time")]
+    if not intervals:
+        return {}
+    value = compute_value_of_time(name, target[order], np.diag(1e-9 * target[order]) ** 2)[0]
+    total = sum(lower <= value <= upper for lower, upper in intervals)
+    return {f"the value of time of {name} at {resident_count}": (total, len(intervals))}
+
+
 def count_covering_fits(records, shifts):
     name, resident_count = records[0]["name"], records[0]["resident_count"]
     z = [(item["errors"] - shifts) / item["widths"] for item in records if item["converged"]]
     totals = np.sum(np.abs(np.reshape(z, (-1, len(shifts)))) < INTERVAL_Z, axis=0)
     pairs = zip(load_specification(name)[1].names, totals, strict=True)
-    return {f"{key} of {name} at {resident_count}": (total, len(z)) for key, total in pairs}
+    return {
+        f"{key} of {name} at {resident_count}": (total, len(z)) for key, total in pairs
+    } | count_covering_ratios(records, shifts)
 
 
 def run_trial(name, resident_count, seed, epsilon, use_cluster, overrides):
@@ -117,6 +147,9 @@ def run_trial(name, resident_count, seed, epsilon, use_cluster, overrides):
             "forecast": [forecast.standard_error_ratio, forecast.heavy_tail_error_ratio],
             "forecast_warnings": forecast.warnings,
         }
+        if result.estimate.converged:
+            covariance = unpack_triangle(np.frombuffer(result.estimate.covariance, "<f8"))
+            record["value_of_time"] = compute_value_of_time(name, result.parameters, covariance)
     estimates, errors = np.array([values[key] for key in reference.names], float).T
     sampling_errors = reference.unit_errors / math.sqrt(resident_count)
     return record | {
