@@ -51,5 +51,76 @@ Cells are converged / error ratio or distance / width / coverage / worst coeffic
 | `swissmetro_uncentred:20000` | 40 of 40 / 2.3 / 3.3 / 100% / 97% | 100 of 100 / 2.5 / 3.2 / 100% / 99% |
 | `town` | 20 of 20 / 0.8 / 1.4 / 97% / 85% | 30 of 30 / 0.9 / 1.5 / 96% / 90% |
 
-Open: `canada` and `london_normal` (`b_charge`) converge less often with 20,000 residents. `small` and `town` are not back to 1.06 and 0.75.
-Estimation Hessians wait for every node, and steering by outer products was not tried.
+## Coefficients that did not cover
+
+Three coefficients of that version missed: `b_wkempden_bike` of `mtc` with 200,000 residents (12 of 32), the standard deviation of `rare_mode`'s
+constant (70% to 83%), and London's `b_cost.mu` (83% to 88%). Tuning used seeds 0 to 79, with 16 to 64 in a row below, so differences under 10 points
+of coverage are noise. Each row adds to the kept ones above it.
+
+**`mtc`.** Two mechanisms. Fourteen sampling errors above the optimum, a few residents of dense zones raise the whitened curvature to 38 or more. That
+measurement was pooled as if it were near, and threw later steps 200 to 400 errors away. And three respondents (120 residents) hold 8 sampling errors
+of the gradient in score layers 4 and 5, which an isotropic prior shrank to nothing although the Hessian showed their direction.
+
+| Change | Error ratio / that coefficient's coverage | Kept |
+|---|---|---|
+| None | 3.5 / 65% | |
+| Discount a measurement by its Hessian's measured disagreement | 3.4 / 55%; the excursions shrink | Yes |
+| Tail innovations in proportion to the Hessian beyond its first layer (squared: 3.3 / 78%) | 2.9 / 84% | Yes |
+| The local Hessian's weights follow the pool's, instead of counting a steep Hessian twice | 2.9 / 89% | Yes |
+| A nonlinearity gauge from the far Hessian | 2.8 / 93%, and no gain beside the far term below | No |
+| Shorten axes in full, lengthen them by half | 2.9 / 80% | No |
+| Innovations in proportion to the previous layer's own components; a lower correlation | 3.1 / 65%; 2.9 / 73%, with 4 gross errors on `swissmetro_rich` | No |
+| A more concentrated shape in farther layers | 2.7 / 83% | Yes |
+| A far term, curvature over knot, times 0.5; times 1.5 | 2.8 / 81%; 2.4 / 91% | 1.5 |
+| Half steps once noise explains them (only after a reversal: 2.5 / 86%) | 2.1 / 88%, 24 of 24 converge | Yes |
+
+The far term first applied everywhere. Two seeded tests failed, and rightly: over 24 seeds it doubled a filtered logit's distance (0.58 to 1.12) and a
+standard deviation's error. Scaling it by the decay lost `mtc` again (74%). It now applies to heavy tails and linear parameters only (0.59).
+A larger cap would not have helped: capping 200 residents moves that coefficient by only 0.7 errors.
+
+**`rare_mode`.** Without noise, the step from 0.83 toward the true 1.0 was 0.07 by the second layer and 0.27 by the fourth. The floor on a variance's
+score scale was too low, and absent from the search, which fell to 0.15 and then crept back.
+
+| Floor | Coverage of the worse of the constant's two parameters |
+|---|---|
+| 1.7, 2.5 or 3.4, from the first estimation round | 73% each: the bias shrinks, but three seeds of 15 stay trapped |
+| 2.5 or 3.4, in the search too | 94% or more; 88% |
+
+I first took 2.8. It widened a lognormal's `sigma` by 14% and failed a seeded test, against 8% at 2.5, so it is 2.5.
+
+**London.** The search took `sigma` from 0.5 to its lower bound of 0.19 within two moves, left it there for a fifth of the budget, and the estimation
+then crept up the ridge toward 2.5.
+
+| Change | Coverage of `b_cost.mu` | `small` (1.2 before) |
+|---|---|---|
+| Whole steps along logarithmic coordinates; 1.5 times; 2 times | 86%; 81%; over 94%, but 18 of 21 converge | 1.20; 1.33; 1.50 |
+| No fall of a variance before the basis is whitened; starting at 1.0; at 1.5 | 67%; 90%; over 95% | 1.33; 1.88; 3.05 |
+| A start at one diary's own error (0.94); with that floor | 77%; 86% | 1.31; 1.38 |
+| A start and floor from 2 / trips of that variance (0.62) | 71% | 1.25 |
+| A start of 0.5 × 10 / trips, between 0.5 and 1.5, with the excess as the floor (kept) | 96% | Unaffected by construction |
+
+**Convergence.** `canada_rich`'s `b_ivt_air` flipped by 25 errors in every round, because clipping halves its Hessian. Half steps took six cases from 91% to 98%
+converged. `canada`'s 74 bus riders failed the separation test for lack of budget, so the test runs one round earlier: 81% to 92% converge, and the
+error ratio rises from 1.78 to 1.95. A Hessian that follows a long move is now measured at the last accepted point, after two `mtc` searches of 32 went on from
+rejected moves. Skipping the Hessian after a rejection instead wasted whole rounds on `metro`.
+
+These changed nothing beyond noise on 11 specifications (error ratio 2.34; `small` 1.18): rising round budgets (2.53; 1.26), a Hessian share of 0.2 (2.45; 1.27), six rounds
+(2.41; 1.24), a first knot of 0.7 (2.46), a layer correlation of 0.8 (2.38), half the third derivative (2.35) and a curvature slope of 1.3 (2.36).
+`small` is not back to 1.06: the search and the matrices leave the scores about half of its budget.
+
+## Fewer iterations
+
+Counts are for 5,000 of `metro`'s diaries, resampled to 368,000 residents, with 1 to 4 seeds.
+
+| Change | Iterations | That wait for every node |
+|---|---|---|
+| None | 107 to 139 | 21 to 22 |
+| Steer by outer products, straight into the estimation, with 0, 1 or 2 moves between them | 105, 74, 59 | 95, 57, 39 |
+| Steer until a move is short, then one Hessian round or more | 57 to 80 | 21 |
+| The search's last Hessian serves the estimation | 57 to 80 | 4 |
+| Steer until a precise matrix of products is whitened | 42 to 62 | 4 to 5 |
+
+Products made `mtc` worse (3.25 against 2.43), as the design expects of rare choices, so they steer only where residents have more trips than the model has parameters.
+The design has the estimation check every diagonal entry of a quorum's Hessian with second differences. The scores' outer products, which the first estimation query
+releases anyway, do that for no further query: their diagonal was 0.92 to 1.06 times the Hessian's. A misspecified model fails the check, which costs only time.
+The check is one-sided, so an interval can be up to a tenth too narrow if the late nodes know nothing of its parameter.
