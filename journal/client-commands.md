@@ -43,6 +43,21 @@ seconds.
 Only skipping the collection at exit was kept, since the threshold's gain is within the noise. What
 remains is mostly the import of httpx, cryptography, NumPy, SciPy and Matplotlib.
 
+The commands for appraisal were timed later. Cells are median seconds, on the command line and in Python. `town` had five repeats at
+a load of 22. `city` stood in for `metro`, with three repeats on 10 cores at a load of 99.
+
+| Command | `town` | `city` |
+|---|---|---|
+| `plan` | 0.66, 0.01 | 0.57, 0.02 |
+| `predict` with three scenarios | 2.65, 2.18 | 6.30, 6.29 |
+| The same with an appraisal by segment | 6.90, 6.09 | 19.35, 16.65 |
+| `calibrate` | 1.47, 1.11 | 5.29, 6.01 |
+| `job ratio` | 0.75, 0.07 | 1.77, 0.27 |
+| `job export` | 0.73, 0.01 | 0.54, 0.01 |
+| `job report` | 2.44, 1.05 | 3.87, 1.67 |
+
+The worst gap on `town` is still that of `job report`, and it was left. On `city`, the appraisal's ranges overlap (16.4 to 21.6 and 16.4 to 17.6).
+
 ## Coverage of the worked study
 
 On 20 fresh populations, each in its own cluster, the study chose the generating specification every
@@ -57,6 +72,20 @@ time (`python -m benchmarks.accuracy.phone_study --seeds 20 --first-seed 101`). 
 | Screened terms | 80 | 96.2% |
 | Parameters derived by `job restrict` | 240 | 97.9% |
 | Parameters of the final fit | 240 | 97.9% |
+
+With a nest, calibration and an appraisal, at the same rho of 0.1568, seeds 1 to 20 chose the generating specification every time,
+in 67 to 171 s each on a loaded machine. An earlier single run had covered 9 of 12 parameters. That looks like chance: these final fits
+covered 11 to 13 of 13.
+
+| 95% intervals of | Count | Covered the true value | Worst of 20 |
+|---|---|---|---|
+| Tables | 940 | 95.0% | 16 |
+| Forecasts and appraisal | 1,180 | 97.6% | 17 |
+| Observed minus predicted shares | 640 | 93.0% | 15 |
+| Screened terms | 80 | 90.0% | 16 |
+| Parameters derived by `job restrict` | 260 | 96.5% | |
+| Parameters of the final fit | 260 | 95.8% | 16, the nest parameter, with a mean error of -0.6 standard errors |
+| Calibrated parameters | 260 | 96.5% | 16, the same |
 
 ## `plan` with a filter
 

@@ -217,9 +217,26 @@ Hessian's noise, but 16 and 64 Hessian draws give the same errors, and lattice p
 nothing. Holding a wide lognormal coefficient constant as the draws move made the errors stable at the last stage, and
 saved no time. The cause was the ridge: each stage took one Newton step along it, and the error grows along it. Cheap
 passes now iterate to 0.04 standard errors, and the fit ends at 1,024 draws after 25 s of user CPU time. It gives
--2.887 ± 0.272, where 16,384 draws give -2.929 ± 0.298.
+-2.887 ± 0.272, where 16,384 draws give -2.929 ± 0.298. Four runs of the command on 4 cores, at a load of 20 to 28, took 14.7 to
+17.9 s, and 37 to 45 s of CPU time. The first run after an installation took 27 s.
 
 ## Capped influence
 
 `capped_fraction` is solved by reweighted Newton steps. With 0.5% capped, it converged on all 14 surveys of the corpus
 and London's three models. Its bound is an order statistic, not an interpolation, so copies of a survey share its estimate.
+
+## References
+
+`pytest tests/model/test_pooled*.py` checks the rows marked *, and skips them if the surveys' files are absent.
+The mixed logits' references come from dense quadrature or from `benchmarks/accuracy/survey_optima.py`, without the
+package's code.
+
+| Model | Log-likelihood | Reference | Largest difference, in s.e. | Clustered s.e. / reference |
+|---|---|---|---|---|
+| Swissmetro, multinomial * | -5331.252 | -5331.252 | 0.00 | 1.00 |
+| Swissmetro, 1 normal coefficient * | -4359.41 | -4359.41 | 0.01 | 1.00 to 1.01 |
+| Swissmetro, 3 normal * | -3571.67 | -3571.72 | 0.01 | 1.00 to 1.01 |
+| Swissmetro, 1 normal and 1 lognormal | -4416.32 | -4416.34 | 0.01 | 0.97 to 1.00 |
+| Electricity, multinomial * | -4958.649 | -4958.649 | 0.00 | 1.00 |
+| Electricity, 6 normal * | -3878.87 | -3878.86 | 0.00 | 1.00 |
+| Optima, weighted multinomial * | -1323.19 | -1323.19 | 0.00 | 1.00 |
