@@ -90,3 +90,4 @@ Each entry records a design decision, the options and their measurements. Figure
 | [first-release-performance](first-release-performance.md) | The measurements of release 0.1.0, with its missed targets |
 | [second-release-performance](second-release-performance.md) | The measurements of release 0.2.0, with its missed targets |
 | [annealing-at-scale](annealing-at-scale.md) | On 12 node hosts, the default fit of `metro` takes 69 to 89 s, and `newton` 20 to 25 s |
+| [standard-setting](standard-setting.md) | On 486 one-core hosts, the default fit of `metro` takes 23 to 27 s against a target of 15. Its dependent moves take half |

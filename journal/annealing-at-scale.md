@@ -5,7 +5,7 @@ Its time and its accuracy there were unknown.
 
 ## The runs
 
-`metro` at `9b49525` on 20 machines; [performance.md](../docs/performance.md#community-links) has the setting. The six fits
+`metro` at `9b49525` on 20 machines; twelve eight-core hosts had fibre or cable links, with an MTU of 60,000. The six fits
 ran in this order, on one population and one ledger. The first began about 40 s after the last node host had started.
 Each was timed by `benchmarks.cluster.timed_fit.time_fit`; the accepted moves and the largest z come from the job and steps that
 it returns. A z is an estimate's error against the generating value, over its standard error.
@@ -41,7 +41,7 @@ worst 35,000.
 ## Not run
 
 The target of 15 s is for 486 one-core hosts, which were not run. By arithmetic they would miss it too: 110 iterations in
-15 s leave 0.14 s for each, and the largest node needs [0.56 to 0.84 s](../docs/likelihood.md#a-whole-query) on one core,
+15 s leave 0.14 s for each, and the largest node needs 0.56 to 0.84 s on one core,
 so 24 iterations that include it take 13 to 20 s by themselves.
 
 DSL and cellular links, an MTU of 1,500, busy hosts, operator and relay faults and a fit of 2,000 iterations were not run

@@ -82,6 +82,11 @@ Freezing a relay host made one step take 5.75 s. The host carried an eighth of t
 after 1.2 s and could seal none until enough of its 250 nodes had moved. That wait was not traced. The simulation has only 7 nodes, and had
 predicted 1.2 s in all.
 
+## 4 million residents
+
+With `--residents 4000000 --nodes 2000 --largest-node-ratio 3`, enrolment took under 3 minutes, and two fits 67.1 and 60.8 s. The first
+spent 9.4 s on the scales, 25.9 s on 15 moves, 15.6 s on the Hessian and 14.0 s on 4 queries for everyone. Their audit's result was not collected.
+
 ## Limits of the runs
 
 Each condition ran once to three times, on one population and one ledger, and fits were compared with the generating values but not with

@@ -195,3 +195,21 @@ The run length was fixed beforehand at 480 s. On one otherwise idle 32-core mach
 No advantage differs from 0, but 8 of the 24 bounds exceed 3, and no pair has the bar's 10,000 queries. First steps alone had
 bounds of up to 13.8, from 148 queries. Two mean shifts lay just outside their 95% margins, as about one of 24 should:
 9.0 ± 6.7 ms of 445 for `column_kind` with `length`, and 7.2 ± 7.1 ms of 388 for `special_values` with `values`.
+
+## At fb44c5d, on one-core machines
+
+486 one-core virtual machines each ran one whole consortium without shards, with `--seconds 50` and every case but `long_sum`. That
+was fixed beforehand, and gave 483 rounds.
+
+| Case | Queries per pair | `length` | `overlong` | `values` |
+|---|---|---|---|---|
+| `column_kind` | 9,660 | -0.35 (1.24) | 0.52 (2.10) | 0.28 (1.69) |
+| `extreme_start` | 10,626 | 0.93 (2.93) | 0.38 (2.83) | -0.03 (1.98) |
+| `filter` | 11,592 | -1.45 (0.65) | -0.77 (0.65) | -1.61 (0.74) |
+| `predict` | 8,690 | -0.03 (1.58) | 1.11 (2.44) | 0.34 (1.13) |
+| `special_values` | 9,660 | 0.43 (1.85) | 0.73 (1.99) | -0.33 (0.83) |
+| `tabulate` | 7,728 | 0.14 (2.14) | -0.26 (0.95) | -1.35 (-0.16) |
+| `text_labels` | 9,660 | 1.05 (2.33) | -0.15 (1.11) | 0.19 (1.21) |
+
+All 21 bounds are below 3, and every mean shift is within its margin. For first steps alone, with 966 to 2,898 queries, 7 of 12 bounds
+exceed 3, up to 7.2. Sharing one core with the operator and the client adds noise, which hides small leaks.
