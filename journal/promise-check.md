@@ -623,6 +623,10 @@ The machine was shared, with a load of 50 to 200 on 32 cores. Unless stated, the
 | `test_numerical_error_is_logged_and_reported` | **No.** It corrupted every step with a move and accepted a stop at any later step. It again corrupts one step, now the first or the last, and requires the stop at that step. Of a fit's 23 steps, 17 stop it at once and 6 at the next step, which ends their batch |
 | `test_noise.py` lost its assertion that values come from random positions of a batch | Yes for what remains. The shuffle went with the sequential sampler. Values of a batch are exchangeable, and the tests of a fresh batch of 128 and of exact probabilities remain or are new |
 
+The fault tests that changed between c26afe9 and 15daaa1 were read too. `test_outages.py`, `test_stragglers.py` and the test of a wrong clock
+only gained assertions or cases, and the cluster tests changed only in names and messages. Two tests of presence history lost their assertions on
+replicates together with that mechanism. `test_node_weights.py` replaces them with the exact variance, which is as strict.
+
 ### The rehearsal on separate machines
 
 Commit 036d6e3 ran on 10 machines, with 40,000 residents of `town`'s model on 80 nodes, and the fault plan below.
@@ -640,4 +644,65 @@ errors low, and a largest z-score of 1.8.
 
 **The deterministic simulation found a fault of the product**, in 1 of 4,500 seeds with 3 operators (112158), and none in 4,500 with 5.
 The ledger's clock was 854 s ahead when one query was abandoned. After the clock's correction, the researcher stayed rate limited for
-five minutes, because the state machine discarded a refill time only if it lay over 20 minutes ahead. Before that, 600 seeds of each kind had passed at c26afe9.
+five minutes, because the state machine discarded a refill time only if it lay over 20 minutes ahead. 600 seeds of each kind passed at c26afe9, and 900 at e8f659e.
+
+### The final check at 15daaa1
+
+**It failed: one converged fit was 4.5 standard errors from the pooled fit, and one simulation seed broke an invariant.** The source
+was frozen, so neither is fixed, and no run was repeated.
+
+The consortium had 5 operators with 4 cores each, 2 relays, and 3 hosts with 8 cores each for 80 nodes: 10 virtual machines with the recorder.
+Their traffic passed through tunnels, and their speeds vary. The population was 20,000 residents of `town`'s model (`hosts.py create --seed 2`).
+Three tenths of the variance of `asc_transit` lay between nodes, and residents with a high constant were offline more often.
+All jobs had the default outage limits. The recorder used one address and no connection limit:
+
+    record --seconds 570 --iterations 1000 --iterations 400 --iterations 120 --tabulations --burst-size 100 --read-burst-size 500
+
+| Seconds | Fault | Time without a step, if over 2 s |
+|---|---|---|
+| 20, 33, 47, 287, 362 | The leader is killed, twice together with its successor | |
+| 60 to 70 | The leader's consensus process is paused | |
+| 73 to 81, 87 to 95 | Two-way partitions of two operators, the second with a relay and its nodes | 9.0 s in the second |
+| 101 to 135 | Three one-way partitions | |
+| 141 to 148 | A three-way partition | 7.9 s |
+| 154 | Power loss of one operator | |
+| 167 to 187 | Two operators are cut off and the others killed. One returns on its disk from second 10, ahead of the rest | 15.1 s |
+| 200 | An operator returns on an empty disk | |
+| 212 to 237 | The third of the residents with the highest constants is cut off, and the leader is killed meanwhile | 26.5 s, until 1.4 s after the heal |
+| 250 | Power loss of a relay | |
+| 262, restarts at 266 | Power loss of all operators | 7.2 s |
+| 302, restarts at 308 | Power loss of all operators and nodes | 13.6 s |
+| 337 to 563 | Reliable nodes of that region are frozen, with 3.8% of the residents | |
+| 387 to 563 | They become 6.9%, and the leader and its successor are killed during the wait | 123.7 s, and 35.2 s for the jobs that started later |
+
+| Measure | Result |
+|---|---|
+| Ledger | 5 equal exports of 42,530 entries, which `audit verify` accepts; 18 terms |
+| Steps | 2,842, with up to 14 queries in flight. 129 had opened in an earlier term, and 2,066 had late nodes |
+| Steps with moves; those that rejected all | 368; 28 |
+| Successful reads of jobs; of records | 138,910; 47,072 |
+| Answered revocations | 13,384: median 0.63 s, slowest 4.5 s. Another 402 met no serving operator. The recorder lagged by up to 2.2 s |
+| Next step after a leader's kill; after its pause | 0.22 to 0.53 s in 7 kills outside outages; 1.3 s. The earlier 3.45 s did not recur |
+
+**`P2.estimate`: a fault of the product.** All nine finished fits said `converged`. The other parameters' z-scores were at most 2.2.
+
+| Iterations | Unreachable in the last steps | Standard error of `asc_transit.mean` | Its z-score |
+|---|---|---|---|
+| 120 (four fits), 400 | 0 | 0.014 to 0.015 | -0.1 to -1.5 |
+| 120; 400 | 3.8% | 0.015; 0.019 | -2.0; -1.8 |
+| 1,000 | 6.9% | 0.018 | -2.4 |
+| 120 | 6.9% | 0.014 | **-4.5** |
+
+The last fit waited two minutes, went on, and carried the outage warning, all as documented. But its standard error is that of a fit without an
+outage, so the replicates added nothing. They are probably too noisy at this size and epsilon to detect the variance between nodes; that was not tested.
+Going on after the wait is thus still a way to a wrong answer that says `converged`.
+
+**`P4.allowance`, twice: an error of the checker.** A resident raised the allowance 200-fold while queries of a fit were open, and a tabulation
+then spent part of the increase. The checker compared the total with the allowance at those queries' opening. The allowance in force was never exceeded.
+An open query's limit now follows a raise, but never a reduction, and `P4.ineligible` still judges its funding as of its opening.
+
+**The deterministic simulation** ran seeds 200,000 to 219,999 on ten other machines, at about 1.8 and 1.2 s of a core each with 5 and 3 operators.
+All 20,000 passed with 3 operators, and 19,999 with 5. The rehearsal's fault was fixed by then.
+Seed 212317 fails with `a researcher had too many free queries`: 25 unpaid queries within 11 s, where the checker allows the burst of 20 and
+one overshoot by the quota of 4 jobs. It fails under the former refill rule too. Several jobs can open a query on the same last token, and the bucket's
+cap forgives the excess, so each token that a seal returns can probably buy several. No sum is released by such a query, but its duration shows.

@@ -62,7 +62,10 @@ class Step:
 
 @dataclass
 class Query:
-    """The per-resident arrays are as of the opening entry."""
+    """The per-resident arrays are as of the opening entry, except that allowances follow a raise.
+
+    Other jobs may spend a raised allowance before this query is sealed.
+    """
 
     job: "Job"
     index: int
@@ -265,6 +268,9 @@ class Replay:
         self.columns["scope"][row] = self._scopes.setdefault(scope, len(self._scopes))
         self.columns["expiry_ms"][row] = 2**63 - 1 if expiry_ms is None else expiry_ms
         self.columns["allowance"][row] = allowance
+        for query in (query for job in self._active.values() for query in job.queries):
+            if row < len(query.allowances):
+                query.allowances[row] = max(query.allowances[row], allowance)
         self.columns["is_revoked"][row] = False
         self.columns["version"][row] += 1
 

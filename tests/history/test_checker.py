@@ -546,6 +546,15 @@ def test_20_abandoned_queries_are_within_the_rate_limit(directory):
     assert not check_history(history)[0]
 
 
+@pytest.mark.parametrize(("allowance", "expected_allowance"), [(5, 10), (20, 20)])
+def test_open_query_follows_only_a_raised_allowance(allowance, expected_allowance):
+    replay, query = Replay(Violations(), 0), SimpleNamespace(allowances=np.array([10]))
+    replay.delta, replay._active["job"] = 1e-7, SimpleNamespace(queries=[query])
+    replay._add_rows(1)
+    replay._write_rule(0, {"epsilon_allowance": 1}, allowance)
+    assert query.allowances[0] == expected_allowance
+
+
 def test_every_check_has_a_falsification():
     source = "".join(Path(__file__).with_name(f"{m}.py").read_text() for m in CHECKER_MODULES)
     codes = set(re.findall(r'"((?:P\d|progress)\.\w+)"', source))
