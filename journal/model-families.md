@@ -103,6 +103,7 @@ London's Box-Cox model converged in 7 of 10 fits. Rows marked * ran before the l
 | `london_nested` | 40 | 99.2% | 38 | 2.1 |
 | `bounded_willingness_to_pay` | 40 | 94.5% | 36 | 2.9 |
 | `london_elasticity` | 37 | 99.2% | 36 | 5.1 |
+| `london_nested_mixed` | 40 | 98.1% | 37 | 3.4 |
 | `london_correlated` * | 40 | 99.6% | 39 | 2.2 |
 | `correlated` * | 40 | 94.4% | 36 | 3.3 |
 | `nested_mixed` * | 40 | 94.6% | 36 | 2.7 |
@@ -110,4 +111,5 @@ London's Box-Cox model converged in 7 of 10 fits. Rows marked * ran before the l
 
 No coefficient's coverage is rejected. The one error of 5.1 is in the case whose typical value had to be corrected. London with a
 lognormal willingness to pay ran on 4 seeds only, of which all converged and covered. In one of them the cost coefficient changed sign
-during the search, which flips the effect of time, and sigma rose to 3.6 before both came back.
+during the search, which flips the effect of time, and sigma rose to 3.6 before both came back. `mixed_willingness_to_pay` also ran on 4 seeds only: all
+converged, and 27 of 28 intervals covered.
