@@ -635,6 +635,7 @@ Commit 036d6e3 ran on 10 machines, with 40,000 residents of `town`'s model on 80
 operator's old disk back without `fsync`, so the power loss of all operators 90 s later truncated its credentials. The other four
 then waited for it, as documented, and the last 300 s had no leader. The step lists of five jobs were requested in that time, so they were
 empty. The operator was wiped by hand, all five exports were then equal, and `audit verify` accepted them. `hosts.py` now syncs the copy.
+After a partition of a third of the nodes, the first step came 4.4 s after the heal, against a target of 3 s.
 The first 265 s had 1,134 steps and 10 rejected moves. Steps took 0.35 s, and only one fit finished, so the final run has smaller nodes.
 
 **A second history on that ledger had 126 `P4.ready_node` reports, an error of the new check.** Three nodes were frozen throughout its
@@ -668,7 +669,7 @@ All jobs had the default outage limits. The recorder used one address and no con
 | 154 | Power loss of one operator | |
 | 167 to 187 | Two operators are cut off and the others killed. One returns on its disk from second 10, ahead of the rest | 15.1 s |
 | 200 | An operator returns on an empty disk | |
-| 212 to 237 | The third of the residents with the highest constants is cut off, and the leader is killed meanwhile | 26.5 s, until 1.4 s after the heal |
+| 212 to 237 | The third of the residents with the highest constants is cut off, and the leader is killed meanwhile | 26.5 s, until 1.7 s after the heal |
 | 250 | Power loss of a relay | |
 | 262, restarts at 266 | Power loss of all operators | 7.2 s |
 | 302, restarts at 308 | Power loss of all operators and nodes | 13.6 s |
@@ -700,9 +701,17 @@ Going on after the wait is thus still a way to a wrong answer that says `converg
 **`P4.allowance`, twice: an error of the checker.** A resident raised the allowance 200-fold while queries of a fit were open, and a tabulation
 then spent part of the increase. The checker compared the total with the allowance at those queries' opening. The allowance in force was never exceeded.
 An open query's limit now follows a raise, but never a reduction, and `P4.ineligible` still judges its funding as of its opening.
+The same history, checked again, has only the `P2.estimate` violation.
+
+**A second history on that ledger had no further violation.** It lasted 230 s, with one fit at a time (`--iterations 1500 --burst-size 30`) and 14 kills of
+a leader. It had 1,780 steps, of which 22 rejected their moves and 47 had opened in an earlier term; 41,388 reads of jobs; and 2,331 answered revocations, the slowest
+in 3.3 s. The fit that finished converged, with a largest z-score of 1.4. The next step came 0.19 to 0.56 s after a kill, except for a gap of 10.1 s
+when three successive leaders were killed within a second, which left no majority until their restart.
 
 **The deterministic simulation** ran seeds 200,000 to 219,999 on ten other machines, at about 1.8 and 1.2 s of a core each with 5 and 3 operators.
 All 20,000 passed with 3 operators, and 19,999 with 5. The rehearsal's fault was fixed by then.
 Seed 212317 fails with `a researcher had too many free queries`: 25 unpaid queries within 11 s, where the checker allows the burst of 20 and
 one overshoot by the quota of 4 jobs. It fails under the former refill rule too. Several jobs can open a query on the same last token, and the bucket's
 cap forgives the excess, so each token that a seal returns can probably buy several. No sum is released by such a query, but its duration shows.
+
+Not covered on separate machines: a model of 40 parameters, over 40,000 residents, slow links, clock errors, old disks of nodes, and changes of operators.
