@@ -51,9 +51,12 @@ def test_short_probes_give_the_oracles_first_and_second_differences(family):
         anchors=[0, 1, 1, 1],
         draw_count=512,
     )
-    for weights in (np.array([0, 1, -1]) / step, np.array([-2, 1, 1]) / step**2):
-        actual = (result.differences[:, 1:] @ weights).reshape(-1, 3).mean(axis=0)
-        np.testing.assert_allclose(actual, expected @ weights, rtol=0.01, atol=0.01)
+    first, second = np.array([0, 1, -1]) / step, np.array([-2, 1, 1]) / step**2
+    copies = result.differences[:, 1:].reshape(-1, 3, 3)
+    for values in copies:
+        np.testing.assert_allclose(values @ first, expected @ first, rtol=0.01, atol=0.01)
+    actual = copies.mean(axis=0) @ second
+    np.testing.assert_allclose(actual, expected @ second, rtol=0.01, atol=0.01)
 
 
 @each_family
