@@ -270,7 +270,7 @@ class OperatorCore:
 
     def _create_heartbeat(self) -> PeerHeartbeat:
         fleet, ready_nodes = self._tasks.fleet if self._tasks else None, None
-        if fleet and fleet.is_settled:
+        if fleet and fleet.is_roster_stable:
             node_indices = [each.node_indices for each in fleet.get_assignments().values()]
             ready_nodes = encode_indices(np.concatenate(node_indices or [np.zeros(0, np.intp)]))
         return PeerHeartbeat(

@@ -28,7 +28,7 @@ class PeerHeartbeat(WireMessage, frozen=True):
         format_version: the highest ledger format that the sender reads.
         state: the sender's readiness, for monitoring.
         snapshot_index: the index of the snapshot that the sender can supply, or 0.
-        ready_nodes: from a leader whose fleet has settled, a Roaring bitmap of node indexes.
+        ready_nodes: from a leader whose roster is stable, a Roaring bitmap of node indexes.
     """
 
     time_ms: int

@@ -94,7 +94,7 @@ class Fleet:
         self._absence_percents: dict[str, int] = {}
 
     @property
-    def is_settled(self) -> bool:
+    def is_roster_stable(self) -> bool:
         now_ms, ready_count = self._ledger.now_ms, self.summary.ready_node_count
         return (
             50 * ready_count >= 49 * self._ledger.state.registry.counted_node_count

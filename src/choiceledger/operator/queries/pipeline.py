@@ -159,7 +159,7 @@ class QueryPipeline:
     def _take_over_query(self, job: Job, query: Query, time_ms: int) -> _QueryRun | None:
         if query.seal:
             return _QueryRun(len(job.queries), is_sealing=True)
-        if not self._fleet.is_settled or self._find_resumption_failure(job, query, time_ms):
+        if not self._fleet.is_roster_stable or self._find_resumption_failure(job, query, time_ms):
             return None
         self._opened_ms = self._ledger.now_ms
         return _QueryRun(len(job.queries))
@@ -174,7 +174,7 @@ class QueryPipeline:
             # second seal would unmask the query for another cohort.
             return "the leader has restarted since the query opened"
         if (
-            self._fleet.is_settled
+            self._fleet.is_roster_stable
             and self._fleet.count_nodes_ready_since(query.index) < query.entry.minimum_node_count
         ):
             return "the leader changed and too few of its nodes are ready"
@@ -182,7 +182,7 @@ class QueryPipeline:
 
     def _prepare_first_query(self, job: Job, time_ms: int) -> bool:
         """Return whether a job without queries may open one. Otherwise it may be paused."""
-        if not (self._fleet.is_settled and self._outage.admit_query(job, time_ms)):
+        if not (self._fleet.is_roster_stable and self._outage.admit_query(job, time_ms)):
             return False
         changed_ms = max(self._fleet.arrival_ms, self._outage.ended_ms)
         if self._ledger.now_ms < self._resume_ms and changed_ms <= self._opened_ms:
@@ -206,7 +206,7 @@ class QueryPipeline:
             self.propose_entry(entries.JobFailed(job.job_id, reason, time_ms))
             return
         max_depth = min(self._target_depth, self._ledger.state.jobs.compute_query_limit(job))
-        if depth >= max_depth or not self._fleet.is_settled:
+        if depth >= max_depth or not self._fleet.is_roster_stable:
             return
         plan = self._context.planners.propose_query(job)
         if plan is None or not self._fleet.get_assignments():
