@@ -402,13 +402,16 @@ class Replay:
     def _get_refill_delay_ms(self, job: Job, time_ms: int) -> int:
         return max(0, self._refill_times_ms.get(job.entry.payload.researcher, 0) - time_ms)
 
+    def _take_token(self, job: Job, time_ms: int) -> None:
+        delay_ms = self._get_refill_delay_ms(job, time_ms)
+        max_delay_ms = max(delay_ms, _UNSEALED_BURST_COUNT * _UNSEALED_INTERVAL_MS)
+        self._refill_times_ms[job.entry.payload.researcher] = time_ms + min(
+            delay_ms + _UNSEALED_INTERVAL_MS, max_delay_ms
+        )
+
     def _end_queries(self, job: Job) -> None:
-        if unsealed := _list_unsealed_queries(job):
-            time_ms = unsealed[-1].opened.time_ms
-            self._refill_times_ms[job.entry.payload.researcher] = time_ms + min(
-                self._get_refill_delay_ms(job, time_ms) + _UNSEALED_INTERVAL_MS,
-                _UNSEALED_BURST_COUNT * _UNSEALED_INTERVAL_MS,
-            )
+        if (unsealed := _list_unsealed_queries(job)) and job.is_last_query_sealed:
+            self._take_token(job, unsealed[-1].opened.time_ms)
         _clear_queries(job)
 
     def _is_rate_limited(self, job: Job, time_ms: int) -> bool:
@@ -452,6 +455,8 @@ class Replay:
         query = Query(job, self._index, opened, is_revoked, consents, is_eligible, allowances)
         self.counts["overlapping queries"] += bool(job.queries)
         job.queries.append(query)
+        if not job.is_last_query_sealed:
+            self._take_token(job, opened.time_ms)
 
     def _seal_cohort(self, query: Query, seal: SimpleNamespace) -> None:
         job, charge = query.job, query.opened.plan["rho_units"]
@@ -462,9 +467,9 @@ class Replay:
         job.charged[members] += charges
         job.reserved[members] -= charges
         job.used[members] += charge
+        token_count = 1 if job.is_last_query_sealed else 2
+        self._refill_times_ms[job.entry.payload.researcher] -= token_count * _UNSEALED_INTERVAL_MS
         job.is_last_query_sealed = True
-        if job.entry.payload.researcher in self._refill_times_ms:
-            self._refill_times_ms[job.entry.payload.researcher] -= _UNSEALED_INTERVAL_MS
         job.spent += charge
         job.sealed_word_counts.append(query.opened.plan["word_count"])
         remaining = _compute_charge(job, job.entry.payload.rho_units - job.spent)

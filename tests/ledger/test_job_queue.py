@@ -191,6 +191,28 @@ def test_cancelling_open_queries_counts_toward_the_rate_limit(ledger):
     assert errors == [None] * ABANDONED_QUERY_BURST_COUNT + [ErrorCode.STALE]
 
 
+def test_concurrent_jobs_cannot_share_the_last_token(ledger):
+    for job_id in ("job", "second"):
+        ledger.submit_job(job_id, rho_units=30)
+    for _ in range(ABANDONED_QUERY_BURST_COUNT - 1):
+        abandon_query(ledger)
+    assert [ledger.open_query(each).error for each in ("job", "second")] == [None, ErrorCode.STALE]
+
+
+@pytest.mark.parametrize("step_count", [0, 1])
+def test_cancelling_an_old_query_returns_no_token(ledger, step_count):
+    for job_id in ("job", "old"):
+        ledger.submit_job(job_id, rho_units=30)
+    for _ in range(step_count):
+        ledger.run_step("old")
+    assert ledger.open_query("old").error is None
+    time_ms = 2 * ABANDONED_QUERY_INTERVAL_MS
+    for _ in range(ABANDONED_QUERY_BURST_COUNT):
+        assert abandon_query(ledger, time_ms=time_ms) is None
+    ledger.commit_entry(entries.JobCancelled("old", "lab", time_ms))
+    assert abandon_query(ledger, time_ms=time_ms) is ErrorCode.STALE
+
+
 @pytest.mark.parametrize("wrong_ms", [854_000, 10**12])
 def test_query_abandoned_under_a_wrong_clock_does_not_block_the_researcher(ledger, wrong_ms):
     ledger.submit_job()

@@ -27,6 +27,8 @@ class FormatRules:
         omits_undetermined_errors: a fit gives no standard error to a parameter that failed.
         forgets_clock_errors: a rate limit that a fast clock recorded cannot outlast one interval
             by much, instead of by a whole window.
+        takes_token_at_opening: a query that needs a token of the rate limit takes it when it opens,
+            instead of when it ends unsealed.
     """
 
     has_job_limits: bool = True
@@ -39,6 +41,7 @@ class FormatRules:
     has_dictionary: bool = True
     omits_undetermined_errors: bool = True
     forgets_clock_errors: bool = True
+    takes_token_at_opening: bool = True
 
 
 _FORMAT_3 = FormatRules()
@@ -48,6 +51,7 @@ _FORMAT_2 = replace(
     counts_all_absences=False,
     floor_counts_unreachable=True,
     forgets_clock_errors=False,
+    takes_token_at_opening=False,
 )
 _FORMAT_1 = replace(
     _FORMAT_2,

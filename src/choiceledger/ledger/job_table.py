@@ -287,20 +287,32 @@ class JobTable:
         self._ended_jobs.append(job)
         self._queue_check_ms = time_ms
 
-    def discard_queries(self, job: Job) -> None:
-        """End the job's queries. If any is unsealed, that counts toward the rate limit."""
-        unsealed_queries = job.unsealed_queries
-        job.clear_queries()
-        if unsealed_queries and job.rules.has_job_limits:
-            time_ms = unsealed_queries[-1].entry.time_ms
-            delay_ms = self._compute_refill_delay_ms(job, time_ms) + ABANDONED_QUERY_INTERVAL_MS
-            refill_time_ms = time_ms + min(delay_ms, _ABANDONED_QUERY_WINDOW_MS)
-            self.refill_times_ms[job.submission.researcher] = refill_time_ms
+    def take_token(self, job: Job, time_ms: int) -> None:
+        """Count a query that opens toward the rate limit, so that no other gets the same token."""
+        if _takes_token_at_opening(job):
+            self.refill_times_ms[job.submission.researcher] = self._compute_refill_time_ms(
+                job, time_ms
+            )
 
-    def refill_token(self, job: Job) -> None:
-        """Credit a sealed query, so that faults do not use up a paying researcher's tokens."""
-        if job.submission.researcher in self.refill_times_ms:
-            self.refill_times_ms[job.submission.researcher] -= ABANDONED_QUERY_INTERVAL_MS
+    def discard_queries(self, job: Job) -> None:
+        """End the job's queries. Unsealed ones take a token, unless they did at their opening."""
+        if job.unsealed_queries and job.rules.has_job_limits and not _takes_token_at_opening(job):
+            researcher = job.submission.researcher
+            refill_time_ms = self._compute_refill_time_ms(
+                job, job.unsealed_queries[-1].entry.time_ms
+            )
+            if job.rules.takes_token_at_opening:
+                # The tokens that were taken since that query opened stay taken.
+                refill_time_ms = max(refill_time_ms, self.refill_times_ms.get(researcher, 0))
+            self.refill_times_ms[researcher] = refill_time_ms
+        job.clear_queries()
+
+    def record_seal(self, job: Job) -> None:
+        """Return the query's token and add one, so that faults do not stop a paying researcher."""
+        if (researcher := job.submission.researcher) in self.refill_times_ms:
+            token_count = 2 if _takes_token_at_opening(job) else 1
+            self.refill_times_ms[researcher] -= token_count * ABANDONED_QUERY_INTERVAL_MS
+        job.is_last_query_sealed = True
 
     def finish_entry(self, entry_hash: bytes) -> None:
         """Start the jobs that the entry made room for, and archive those that it ended."""
@@ -316,6 +328,11 @@ class JobTable:
     def _decode_nodes(self, encoded: bytes) -> BitMap:
         node_count = len(self._registry.nodes)
         return create_bitmap(decode_indices(encoded, node_count)) if encoded else BitMap()
+
+    def _compute_refill_time_ms(self, job: Job, time_ms: int) -> int:
+        """Return when the bucket is full again, if job takes a token at time_ms."""
+        delay_ms = self._compute_refill_delay_ms(job, time_ms) + ABANDONED_QUERY_INTERVAL_MS
+        return time_ms + min(delay_ms, _ABANDONED_QUERY_WINDOW_MS)
 
     def _compute_refill_delay_ms(self, job: Job, time_ms: int) -> int:
         delay_ms = self.refill_times_ms.get(job.submission.researcher, time_ms) - time_ms
@@ -429,6 +446,10 @@ def describe_excess_refusals(
         f"most consenting residents would be refused for lack of allowance at epsilon "
         f"{entry.epsilon:g}; lower it (see `choiceledger plan`), or pass --allow-refusals"
     )
+
+
+def _takes_token_at_opening(job: Job) -> bool:
+    return job.rules.takes_token_at_opening and not job.is_last_query_sealed
 
 
 def _require_owner(job: Job, researcher: str) -> None:

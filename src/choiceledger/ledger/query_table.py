@@ -91,6 +91,7 @@ class QueryTable:
             job.outage_limits.limit_percent,
         )
         job.queries.append(query)
+        self._jobs.take_token(job, entry.time_ms)
 
     def seal_cohort(self, entry: entries.CohortSealed) -> None:
         """Check the cohort against eligibility at the opening index, and charge exactly it."""
@@ -125,9 +126,9 @@ class QueryTable:
         job.cohort_checksum += compute_cohort_checksum(changed[has_joined])
         job.cohort_checksum -= compute_cohort_checksum(changed[~has_joined])
         job.cohort_checksum %= 2**64
-        job.cohort, job.is_last_query_sealed = cohort, True
+        job.cohort = cohort
         self._jobs.funding.charge_cohort(job, plan.rho_units)
-        self._jobs.refill_token(job)
+        self._jobs.record_seal(job)
         for counts, rows in zip(job.absence_counts, absences, strict=True):
             if job.rules.counts_all_absences or rows is absences.late_rows:
                 counts[rows] += 1
