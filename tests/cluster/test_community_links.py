@@ -32,6 +32,9 @@ def test_fit_over_community_links_with_a_sharded_node(start_cluster, tmp_path):
     assert cluster.run_json("consortium", "limits", "--search-quorum", 80)["search_quorum"] == 80
     job_id = cluster.submit_job(iteration_count=5000)
     cluster.wait_for_cohort(job_id, 8000)
+    for shard in shards[:1]:
+        shard.kill()
+    cluster.wait_for_cohort(job_id, 8000)
     cluster.run_json("node", "erase", cluster.layout.get_data_directory("node-0"), "r0")
     cluster.wait_for_cohort(job_id, 7999)
 

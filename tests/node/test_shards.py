@@ -75,10 +75,22 @@ def test_shards_use_only_the_store_that_the_node_has(pool, counter_path):
     assert sum(pool.sum_slices(create_task([1], import_counter=2))) == compute_expected_sum([1])
 
 
-def test_lost_shard_gives_no_sum(pool):
+def test_node_computes_the_sums_of_killed_shards(pool):
+    for process_id in pool.process_ids:
+        os.kill(process_id, signal.SIGKILL)
+        assert sum(pool.sum_slices(create_task(range(10)))) == compute_expected_sum(range(10))
+        pool.discard_jobs([str(process_id)], 1)
+
+
+def test_shard_that_is_killed_between_slices_gives_no_sum(pool):
+    queries = [pool.sum_slices(create_task(range(10), job_id=each)) for each in ("job", "other")]
+    for slices in queries:
+        next(slices)
     os.kill(pool.process_ids[1], signal.SIGKILL)
-    with pytest.raises(ShardExitedError):
-        list(pool.sum_slices(create_task(range(10))))
+    for slices in queries:
+        with pytest.raises(ShardExitedError):
+            list(slices)
+    assert sum(pool.sum_slices(create_task(range(10)))) == compute_expected_sum(range(10))
 
 
 def test_stopped_shard_is_resumed_and_its_sum_counts(pool):
@@ -93,12 +105,12 @@ def test_stopped_shard_is_resumed_and_its_sum_counts(pool):
     assert total.result() == compute_expected_sum(range(10))
 
 
-def test_shard_that_cannot_be_resumed_stops_its_node(pool, monkeypatch):
-    os.kill(pool.process_ids[1], signal.SIGSTOP)
-    with monkeypatch.context() as patch, pytest.raises(ShardExitedError, match="not respond"):
-        patch.setattr(os, "kill", lambda *_: None)
-        wait_until(pool.check_heartbeats)
-    pool.kill_processes()
+def test_shard_that_cannot_be_resumed_is_replaced(pool, monkeypatch):
+    shard = psutil.Process(pool.process_ids[1])
+    shard.suspend()
+    monkeypatch.setattr(signal, "SIGCONT", 0)
+    wait_until(lambda: pool.check_heartbeats() or get_state(shard) == "stopped")
+    assert sum(pool.sum_slices(create_task(range(10)))) == compute_expected_sum(range(10))
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux has shards")

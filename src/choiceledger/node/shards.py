@@ -4,6 +4,8 @@ Row r of the store is row r // shard_count of shard r % shard_count, so no diary
 division, and each shard is padded as a node of its size would be. The shards advance in lockstep:
 no work on diaries outlasts a step of the node's worker. Their sums return over private pipes, and
 the node adds its noise once. Threads overran the padding; see journal/node-shards.md.
+
+If a shard's process exits, the node's worker thread scores that shard instead of waiting for it.
 """
 
 import contextlib
@@ -45,7 +47,7 @@ _MAX_SILENT_CHECK_COUNT = 24
 
 
 class ShardExitedError(ChoiceLedgerError):
-    """A shard's process has exited, so the node must restart."""
+    """A shard's process has exited between two slices of a query."""
 
 
 class _Start(NamedTuple):
@@ -69,6 +71,10 @@ class _Discard(NamedTuple):
     import_counter: int
 
 
+# None follows the last slice.
+_Reply = NDArray[np.int64] | Exception | None
+
+
 def compute_shard_count(resident_count: int, trip_capacity: int, core_share: float) -> int:
     """Return 1 except on Linux, where a process that has loaded NumPy can fork safely."""
     useful_count = min(
@@ -89,13 +95,17 @@ class ShardPool:
     ) -> None:
         self.process_ids: list[int] = []
         self._connections: list[Connection] = []
+        self._shards = [
+            _Shard(create_summer, load_snapshot, index, shard_count) for index in range(shard_count)
+        ]
+        self._exited_indices: set[int] = set()
+        self._is_killed = False
         self._last_discard: _Discard | None = None
         # Shared memory: for each shard, the number of checks since its last heartbeat.
         self._silent_counts = mmap.mmap(-1, shard_count)
-        for index in range(shard_count):
+        for index, shard in enumerate(self._shards):
             connection, child_connection = Pipe()
             if (process_id := os.fork()) == 0:
-                shard = _Shard(create_summer, load_snapshot, index, shard_count)
                 heartbeat = threading.Thread(target=self._send_heartbeats, args=(index,))
                 _run_shard(shard, child_connection, heartbeat, warm_up)
             child_connection.close()
@@ -104,37 +114,38 @@ class ShardPool:
 
     def kill_processes(self) -> None:
         """This also unblocks a thread that waits for a stopped shard, so that the node can exit."""
-        for process_id in self.process_ids:
-            os.kill(process_id, signal.SIGKILL)
+        self._is_killed = True
+        for index in range(len(self._shards)):
+            self._send_signal(index, signal.SIGKILL)
 
     def check_heartbeats(self) -> None:
-        """Resume a stopped shard, and raise ShardExitedError if one stays silent.
+        """Resume a stopped shard, and kill one that stays silent.
 
         Call this about once a second, from any thread.
         """
-        for index, process_id in enumerate(self.process_ids):
-            silent_count = self._silent_counts[index]
+        for index, silent_count in enumerate(self._silent_counts[:]):
             if silent_count >= _MAX_SILENT_CHECK_COUNT:
-                raise ShardExitedError("a shard's process does not respond; start the node again")
+                self._send_signal(index, signal.SIGKILL)
+                continue
             self._silent_counts[index] += 1
             if silent_count:
-                os.kill(process_id, signal.SIGCONT)
+                self._send_signal(index, signal.SIGCONT)
 
     def sum_slices(self, task: ScoringTask) -> Iterator[NDArray[np.int64]]:
         shard_count = len(self._connections)
         rows, shard_indices = np.divmod(task.rows, shard_count)
-        requests: dict[Connection, _Start | _Continue] = {
-            connection: _Start(
+        requests: dict[int, _Start | _Continue] = {
+            index: _Start(
                 task.entry,
                 task.job_payload,
                 task.store.import_counter,
                 rows[shard_indices == index],
                 task.weighting and task.weighting.select_rows(slice(index, None, shard_count)),
             )
-            for index, connection in enumerate(self._connections)
+            for index in range(shard_count)
         }
         while requests:
-            replies = _exchange_messages(requests)
+            replies = self._request_slices(requests)
             for reply in replies.values():
                 if isinstance(reply, Exception):
                     raise reply
@@ -147,26 +158,46 @@ class ShardPool:
         request = _Discard(tuple(active_job_ids), import_counter)
         if request != self._last_discard:
             self._last_discard = request
-            _exchange_messages(dict.fromkeys(self._connections, request))
+            self._send_requests(dict.fromkeys(range(len(self._shards)), request))
+            for index in self._exited_indices:
+                self._shards[index].discard_jobs(request)
+
+    def _request_slices(self, requests: Mapping[int, _Start | _Continue]) -> dict[int, _Reply]:
+        self._send_requests(requests)
+        replies: dict[int, _Reply] = {}
+        # This thread scores its own shards first, while the processes score theirs.
+        for index in sorted(requests, key=lambda index: index not in self._exited_indices):
+            with self._detect_exit(index):
+                replies[index] = self._connections[index].recv()
+            if index not in replies:
+                replies[index] = self._shards[index].create_reply(requests[index])
+        return replies
+
+    def _send_requests(self, requests: Mapping[int, object]) -> None:
+        for index, request in requests.items():
+            with self._detect_exit(index):
+                self._connections[index].send(request)
+
+    @contextlib.contextmanager
+    def _detect_exit(self, index: int) -> Iterator[None]:
+        try:
+            yield
+        except (EOFError, OSError) as error:
+            if self._is_killed:
+                raise ShardExitedError("the node is stopping") from error
+            if index not in self._exited_indices:
+                logger.warning("The process of shard %d has exited; the node now scores it", index)
+                self._exited_indices.add(index)
+
+    def _send_signal(self, index: int, signal_number: int) -> None:
+        if index not in self._exited_indices:
+            os.kill(self.process_ids[index], signal_number)
 
     def _send_heartbeats(self, index: int) -> NoReturn:
         """Runs in its own thread of a shard, so that no slice's duration counts as silence."""
         while True:
             self._silent_counts[index] = 0
             time.sleep(_HEARTBEAT_INTERVAL_SECONDS)
-
-
-def _exchange_messages(requests: Mapping[Connection, object]) -> dict[Connection, object]:
-    try:
-        for connection, request in requests.items():
-            connection.send(request)
-        return {
-            connection: connection.recv()
-            for connection, request in requests.items()
-            if not isinstance(request, _Discard)
-        }
-    except (EOFError, OSError) as error:
-        raise ShardExitedError("a shard's process has exited; start the node again") from error
 
 
 class _Shard:
@@ -195,8 +226,17 @@ class _Shard:
         with contextlib.suppress(StoreChangedError, StoreError):  # The next query reports it.
             self._get_store(request.import_counter)
 
-    def sum_slice(self, request: _Start | _Continue) -> NDArray[np.int64] | None:
+    def create_reply(self, request: _Start | _Continue) -> _Reply:
+        try:
+            return self._sum_slice(request)
+        except Exception as error:
+            error.add_note(traceback.format_exc())
+            return error
+
+    def _sum_slice(self, request: _Start | _Continue) -> NDArray[np.int64] | None:
         if isinstance(request, _Continue):
+            if request.job_id not in self._slices:
+                raise ShardExitedError("a shard's process has exited during the query")
             return next(self._slices[request.job_id], None)
         entry, job_payload, import_counter, rows, weighting = request
         task = ScoringTask(entry, job_payload, self._get_store(import_counter), rows, weighting)
@@ -224,13 +264,8 @@ def _run_shard(
             request = connection.recv()
             if isinstance(request, _Discard):
                 shard.discard_jobs(request)
-                continue
-            try:
-                reply: object = shard.sum_slice(request)
-            except Exception as error:
-                error.add_note(traceback.format_exc())
-                reply = error
-            connection.send(reply)
+            else:
+                connection.send(shard.create_reply(request))
     except (EOFError, ConnectionError):
         pass
     except Exception:

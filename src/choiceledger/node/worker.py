@@ -96,11 +96,11 @@ class ScoringWorker:
         task, steps = computation
         try:
             noised_sum = await self.call_in_thread(lambda: next(steps, None))
-        except (StoreError, ShardExitedError):
+        except StoreError:
             raise
         except Exception as error:
             # The cause stays in this node's log. The relay learns only that the node declined.
-            is_unexpected = not isinstance(error, StoreChangedError)
+            is_unexpected = not isinstance(error, StoreChangedError | ShardExitedError)
             logger.error("Declining a query: %s", error, exc_info=is_unexpected)
             self._core.finish_task(task, None)
             return
