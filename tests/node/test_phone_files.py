@@ -172,6 +172,17 @@ def test_later_export_removes_a_trip_that_is_now_skipped(host, old, new):
     assert host.read_column("choice") == ["drive", "walk"]
 
 
+@pytest.mark.parametrize("modes", ["", 'modes = {drive = "drive"}'])
+def test_later_export_without_identifiers_removes_a_relabelled_trip(host, modes):
+    replace_text(host, "own.toml", "locations", f'unknown_modes = "skip"\n{modes}\nlocations')
+    host.write_file(HEADER + TRIP + TRIP.replace("08:00", "12:00"), "own.csv")
+    run_import()
+    replace_text(host, "own.csv", "drive,2026-03-02 08", "not_a_trip,2026-03-02 08")
+    summary = run_import()
+    assert [summary[f"{kind}_trip_count"] for kind in ("new", "duplicate", "removed")] == [0, 1, 1]
+    assert host.read_column("period") == ["offpeak"]
+
+
 def test_omx_rows_follow_its_lookup(host):
     with h5py.File("day.omx", "w") as file:
         file["lookup/taz"] = [900, 205, 101]

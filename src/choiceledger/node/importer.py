@@ -30,6 +30,7 @@ class ImportSummary(msgspec.Struct, frozen=True):
             keeps the rule of a resident who is enrolled already.
         duplicate_trip_count: trips that the store or an earlier file already held.
         removed_trip_count: stored trips that were deleted, because their new version is skipped.
+        ambiguous_trip_count: rows without a trip identifier that may correct a trip that was kept.
         skipped_trip_count: trips left out for their mode, their location or a missing value.
         skipped_trips: the same trips, by cause.
         erased_trip_count: trips left out because their resident's diary is erased.
@@ -45,6 +46,7 @@ class ImportSummary(msgspec.Struct, frozen=True):
     new_trip_count: int
     duplicate_trip_count: int
     removed_trip_count: int
+    ambiguous_trip_count: int
     skipped_trip_count: int
     skipped_trips: dict[str, int]
     erased_trip_count: int
@@ -116,6 +118,7 @@ def import_diaries(
         new_trip_count=trip_count - retained_trip_count + merger.removed_trip_count,
         duplicate_trip_count=merger.input_trip_count - trip_count - merger.removed_trip_count,
         removed_trip_count=merger.removed_trip_count,
+        ambiguous_trip_count=merger.ambiguous_trip_count,
         skipped_trip_count=merger.skipped_counts.total(),
         skipped_trips=dict(merger.skipped_counts),
         erased_trip_count=merger.erased_trip_count,

@@ -1,6 +1,8 @@
 """Reads one diary file as blocks of trips, and checks each row."""
 
 import collections
+import contextlib
+import copy
 import hashlib
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -126,7 +128,7 @@ class DiaryFile:
         source_paths: stored key -> the file of a column that is joined to this one.
         resident_ids: resident row -> identifier, for the rows read so far.
         skipped_counts: cause -> the number of trips left out.
-        skipped_blocks: the residents and trip identifiers of those trips.
+        skipped_blocks: those trips' identifiers or, without any, the values that could be read.
         problems: the errors after which reading went on. The blocks are invalid if there are any.
     """
 
@@ -258,10 +260,21 @@ class DiaryFile:
     def encode_column(self, batch: Batch, key: str, encoder: ColumnEncoder) -> NDArray[np.float64]:
         """Return the stored values, or NaN after adding the column to problems."""
         with self.problems.collect_error(key):
-            return self._encode_cells(batch, key, encoder)
+            return self._encode_cells(batch, key, encoder, self.parser)
         return np.full(len(batch.row_numbers), np.nan)
 
-    def _encode_cells(self, batch: Batch, key: str, encoder: ColumnEncoder) -> NDArray[np.float64]:
+    def encode_skipped_rows(self, batch: Batch) -> dict[str, NDArray[np.float64]]:
+        """Return the columns that can be read. Skipped rows cause no error and store no label."""
+        columns = {}
+        for key in self.source_keys.keys() - {CHOICE_COLUMN}:
+            encoder, parser = copy.deepcopy((self.context.encoders[key], self.parser))
+            with contextlib.suppress(InputError):
+                columns[key] = self._encode_cells(batch, key, encoder, parser)
+        return columns
+
+    def _encode_cells(
+        self, batch: Batch, key: str, encoder: ColumnEncoder, parser: ValueParser
+    ) -> NDArray[np.float64]:
         source_key = self.source_keys[key]
         cells = batch.get_cells(source_key)
         if labels := self._stored_labels.get(source_key):
@@ -271,7 +284,7 @@ class DiaryFile:
         definition = self.find_definition(key)
         # A column that the store already holds as numbers or dates stays that way.
         is_text = encoder.kind in (None, "text") and _holds_text(definition)
-        values = encoder.encode_cells(cells, self.parser, is_text or source_key in self._text_keys)
+        values = encoder.encode_cells(cells, parser, is_text or source_key in self._text_keys)
         if encoder.kind != "number":
             return values
         if key in self._date_keys:
@@ -297,8 +310,8 @@ class DiaryFile:
         if example:
             self._incomplete_examples.setdefault(cause, example)
         if self.trip_id_keys:
-            identifiers = replace(block, columns={TRIP_ID_COLUMN: block.columns[TRIP_ID_COLUMN]})
-            self.skipped_blocks.append(identifiers.select_rows(is_skipped))
+            block = replace(block, columns={TRIP_ID_COLUMN: block.columns[TRIP_ID_COLUMN]})
+        self.skipped_blocks.append(block.select_rows(is_skipped))
 
     def skip_incomplete_trips(
         self, block: TripBlock, missing_cells: Mapping[str, NDArray[np.bool_]]

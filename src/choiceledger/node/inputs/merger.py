@@ -3,7 +3,7 @@
 With trip identifiers, a trip is its (resident, identifier), and its latest version wins: if a
 later file's version is skipped, the trip is removed. Without, a trip is its resident, its values
 and its ordinal among the equal rows of its source: two equal rows in one file are two trips, and
-importing that file again adds none.
+importing that file again adds none. `relabelling` decides which of them a later file removes.
 """
 
 import collections
@@ -22,8 +22,10 @@ from choiceledger.node.inputs.diary_files import DiaryFile, ImportContext
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.inspection import FileInspector
 from choiceledger.node.inputs.long_format import LongDiaryFile
+from choiceledger.node.inputs.mapping import CHOICE_COLUMN
 from choiceledger.node.inputs.phone_files import PhoneDiaryFile
 from choiceledger.node.inputs.profiles import FileProfile
+from choiceledger.node.inputs.relabelling import find_dated_rows, match_relabelled_trips
 from choiceledger.node.inputs.resident_attributes import AttributeJoiner
 from choiceledger.node.inputs.settings import ImportSettings
 from choiceledger.node.inputs.sorter import ResidentSorter, TripBlock
@@ -43,6 +45,7 @@ class TripMerger(ResidentSorter):
     Attributes:
         input_trip_count: the trips that all sources supplied, duplicates included.
         removed_trip_count: the stored trips whose latest version is skipped; set by read_groups.
+        ambiguous_trip_count: the rows that may be versions of trips that stay; set by read_groups.
     """
 
     def __init__(self, spill_directory: Path | None = None) -> None:
@@ -50,12 +53,14 @@ class TripMerger(ResidentSorter):
         self.input_trip_count = 0
         self.erased_trip_count = 0
         self.removed_trip_count = 0
+        self.ambiguous_trip_count = 0
         self.skipped_counts = collections.Counter[str]()
         self._spill_directory = spill_directory
         self._encoders: dict[str, ColumnEncoder] = collections.defaultdict(ColumnEncoder)
         self._sources: list[str] = []
         self._column_names: dict[str, str] = {}
         self._column_source = ""
+        self._joined_keys: set[str] = set()
         self._per_resident_columns: dict[str, ColumnDefinition] = {}
 
     def add_snapshot(
@@ -96,7 +101,9 @@ class TripMerger(ResidentSorter):
         file = _open_diary_file(path, context)
         blocks = map(file.select_stored_columns, file.read_blocks())
         if settings.mapping.resident_attributes and file.table.column_names:
+            own_keys = set(file.column_names)
             joiner = AttributeJoiner(settings.mapping.resident_attributes, file)
+            self._joined_keys = file.column_names.keys() - own_keys
             blocks = map(joiner.join_attributes, blocks)
         inspector = FileInspector(file)
         self._per_resident_columns = {
@@ -112,11 +119,11 @@ class TripMerger(ResidentSorter):
             file.check_incomplete_trips(self.input_trip_count - earlier_trip_count)
             check_profile(inspector.create_profile())
         file.problems.raise_errors()
-        if earlier_trip_count and TRIP_ID_COLUMN in self._column_names:
-            for block in file.skipped_blocks:
-                columns = dict.fromkeys(self._column_names, np.full(len(block), np.nan))
-                columns[_SOURCE_INDEX] = np.full(len(block), skipped_source_index, np.float64)
-                self.add_block(replace(block, columns=columns | block.columns))
+        for block in file.skipped_blocks if earlier_trip_count else ():
+            unknown = np.full(len(block), np.inf)  # It equals no stored value.
+            columns = {key: block.columns.get(key, unknown) for key in self._column_names}
+            columns[_SOURCE_INDEX] = np.full(len(block), skipped_source_index, np.float64)
+            self.add_block(replace(block, columns=columns))
         self.erased_trip_count += file.erased_trip_count
         self.skipped_counts += file.skipped_counts
         return inspector.create_profile()
@@ -218,15 +225,43 @@ class TripMerger(ResidentSorter):
         shared_rows = group.resident_rows[1:][changes_source & (np.diff(group.resident_rows) == 0)]
         indices = np.flatnonzero(np.isin(group.resident_rows, shared_rows))
         shared = group.select_rows(indices)
-        packed = shared.pack_rows(self._column_names)
-        rows = pa.Array.from_buffers(
-            pa.binary(packed.itemsize), len(packed), [None, pa.py_buffer(packed)]
-        )
-        contents = rows.dictionary_encode().indices.to_numpy().astype(np.int64)
+        contents = _encode_rows(shared, self._column_names)
         sources = shared.columns[_SOURCE_INDEX].astype(np.int64)
         ordinals = _count_earlier_occurrences(contents * len(self._sources) + sources)
-        is_repeated[indices] = _count_earlier_occurrences(contents * len(shared) + ordinals) > 0
+        _, trips = np.unique(contents * len(shared) + ordinals, return_inverse=True)
+        is_repeated[np.delete(indices, self._select_current_rows(shared, trips))] = True
         return is_repeated
+
+    def _select_current_rows(self, group: TripBlock, trips: NDArray[np.intp]) -> NDArray[np.intp]:
+        """Return the first row of each of trips, unless a later file skips that trip."""
+        keys = self._column_names.keys() - self._joined_keys - {CHOICE_COLUMN}
+        attributes, sources = _encode_rows(group, keys), group.columns[_SOURCE_INDEX]
+        is_dated = find_dated_rows(
+            group, (key for key in keys if self._encoders[key].kind == "time")
+        )
+        current = skipped = np.zeros(0, np.intp)
+        for source_index, source in enumerate(self._sources):
+            rows = np.flatnonzero(sources == source_index)
+            if source == _SKIPPED_SOURCE:
+                skipped = rows
+            elif len(rows) or len(skipped):
+                omitted = current[~np.isin(trips[current], trips[rows])]
+                added = rows[~np.isin(trips[rows], trips[current])]
+                removed, ambiguous_count = match_relabelled_trips(
+                    omitted, skipped, added, group.resident_rows, attributes, is_dated
+                )
+                self.removed_trip_count += int((group.row_numbers[removed] == 0).sum())
+                self.ambiguous_trip_count += ambiguous_count
+                current = np.append(current[~np.isin(current, removed)], added)
+        return current
+
+
+def _encode_rows(block: TripBlock, keys: Iterable[str]) -> NDArray[np.int64]:
+    """Return integers that are equal for rows with the same resident and values at keys."""
+    packed = block.pack_rows(keys)
+    buffers = [None, pa.py_buffer(packed)]
+    rows = pa.Array.from_buffers(pa.binary(packed.itemsize), len(packed), buffers)
+    return np.array(rows.dictionary_encode().indices, np.int64)
 
 
 def _open_diary_file(path: Path, context: ImportContext) -> DiaryFile:

@@ -1,6 +1,7 @@
 """Reads trips that have only a chosen mode, coordinates and a time, and adds the skims' values."""
 
 import contextlib
+import copy
 import dataclasses
 import datetime
 from collections.abc import Iterator
@@ -61,10 +62,7 @@ class PhoneDiaryFile(WideDiaryFile):
     def read_blocks(self) -> Iterator[TripBlock]:
         network, located_count = self._network, 0
         for batch, block in self.encode_batches():
-            origins, destinations = (
-                network.zones.locate_points(self._parse_coordinates(batch, names))
-                for names in (self._locations.origin, self._locations.destination)
-            )
+            origins, destinations = self._locate_trips(batch)
             is_located = (origins >= 0) & (destinations >= 0)
             self.skip_trips(block, ~is_located, OUTSIDE_ZONES_CAUSE)
             origins, destinations = origins[is_located], destinations[is_located]
@@ -107,6 +105,30 @@ class PhoneDiaryFile(WideDiaryFile):
                 f"{self.table.path}: no trip lies within the zones of {network.zones.path}; under "
                 "[locations] in the mapping file, longitude comes before latitude"
             )
+
+    def encode_skipped_rows(self, batch: Batch) -> dict[str, NDArray[np.float64]]:
+        network, columns = self._network, super().encode_skipped_rows(batch)
+        with contextlib.suppress(InputError):
+            origins, destinations = self._locate_trips(batch)
+            is_known, periods = (origins >= 0) & (destinations >= 0), np.zeros_like(origins)
+            if self._has_periods:
+                cells = batch.get_cells(compute_column_key(self._locations.departure))
+                periods = network.find_periods(seconds := self._parse_local_seconds(cells))
+                is_known &= ~np.isnan(seconds)
+                encoder = copy.deepcopy(self.context.encoders[PERIOD_COLUMN])
+                columns[PERIOD_COLUMN] = encoder.recode_values(
+                    periods.astype(np.float64), "text", network.period_names, str(network.path)
+                )
+            skims = network.look_up_trips(periods, origins * is_known, destinations * is_known)
+            columns |= {key: np.where(is_known, values, np.inf) for key, values in skims.items()}
+        return columns
+
+    def _locate_trips(self, batch: Batch) -> list[NDArray[np.int64]]:
+        """Return the zone indices of the origins and of the destinations, or -1 outside."""
+        return [
+            self._network.zones.locate_points(self._parse_coordinates(batch, names))
+            for names in (self._locations.origin, self._locations.destination)
+        ]
 
     def _requires_skim(self, key: str) -> bool:
         is_stored = key in self.column_names and self.context.settings.is_checked(key)

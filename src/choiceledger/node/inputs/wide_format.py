@@ -55,10 +55,17 @@ class WideDiaryFile(DiaryFile):
             block = TripBlock(resident_rows, batch.row_numbers, columns)
             if CHOICE_COLUMN in self.source_keys:
                 cells = batch.get_cells(self.source_keys[CHOICE_COLUMN])
+                earlier_block_count = len(self.skipped_blocks)
                 modes, mode_indices = self._resolve_modes(cells, block)
                 encoder = self.context.encoders[CHOICE_COLUMN]
                 columns[CHOICE_COLUMN] = encoder.encode_values(cells, modes, mode_indices)
                 is_included = ~np.isnan(columns[CHOICE_COLUMN])
+                if not (self.trip_id_keys or is_included.all()):
+                    skipped = block.select_rows(~is_included)
+                    skipped.columns.update(
+                        self.encode_skipped_rows(batch.select_rows(~is_included))
+                    )
+                    self.skipped_blocks[earlier_block_count:] = [skipped]
                 batch, block = batch.select_rows(is_included), block.select_rows(is_included)
             for key in self.source_keys:
                 if key != CHOICE_COLUMN:

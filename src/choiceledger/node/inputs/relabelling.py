@@ -1,0 +1,61 @@
+"""Finds the trips without identifiers whose mode a later file has changed.
+
+A skipped row that equals an earlier trip but for its mode may be that trip, or another day's. It is
+that trip if the file holds the resident's whole diary again, or if the two share a date.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.node.inputs.sorter import TripBlock
+
+
+def find_dated_rows(group: TripBlock, date_keys: Iterable[str]) -> NDArray[np.bool_]:
+    """A date that is constant in a diary, such as a date of birth, tells no trips apart."""
+    is_dated = np.zeros(len(group), np.bool_)
+    for key in date_keys:
+        has_date = np.isfinite(group.columns[key])
+        residents, dates = group.resident_rows[has_date], group.columns[key][has_date]
+        varying_residents = residents[1:][(np.diff(residents) == 0) & (np.diff(dates) != 0)]
+        is_dated |= has_date & np.isin(group.resident_rows, varying_residents)
+    return is_dated
+
+
+def match_relabelled_trips(
+    omitted: NDArray[np.intp],
+    skipped: NDArray[np.intp],
+    added: NDArray[np.intp],
+    residents: NDArray[np.int64],
+    attributes: NDArray[np.int64],
+    is_dated: NDArray[np.bool_],
+) -> tuple[NDArray[np.intp], int]:
+    """Return the omitted rows that one file now skips, and how many others it may have changed.
+
+    Args:
+        omitted: the rows of the earlier trips that the file does not repeat.
+        skipped: the file's skipped rows.
+        added: the file's rows that repeat no earlier trip.
+        residents: for every row, its resident.
+        attributes: for every row, an integer that identifies its resident and its values other
+            than the mode.
+    """
+    omitted_attributes = attributes[omitted]
+    is_matched = _count_matches(attributes[skipped], omitted_attributes) >= _count_matches(
+        omitted_attributes, omitted_attributes
+    )
+    is_diary_repeated = ~np.isin(residents[omitted], residents[omitted[~is_matched]])
+    is_removed = is_matched & (is_diary_repeated | is_dated[omitted])
+    # A skipped row may differ from its earlier version in any value.
+    candidates = np.append(
+        skipped[~np.isin(attributes[skipped], omitted_attributes[is_removed])],
+        added[np.isin(attributes[added], omitted_attributes[~is_removed])],
+    )
+    candidate_residents, counts = np.unique(residents[candidates], return_counts=True)
+    kept_counts = _count_matches(residents[omitted[~is_removed]], candidate_residents)
+    return omitted[is_removed], int(np.minimum(counts, kept_counts).sum())
+
+
+def _count_matches(values: NDArray[np.int64], targets: NDArray[np.int64]) -> NDArray[np.intp]:
+    return np.bincount(values, minlength=targets.max(initial=0) + 1)[targets]
