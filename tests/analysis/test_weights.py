@@ -67,6 +67,13 @@ def test_weight_on_only_one_trip_applies_to_the_whole_diary():
     assert [rows["residents"].value, rows["trips"].value] == pytest.approx([2100, 12600], rel=1e-3)
 
 
+def test_trip_without_its_own_weight_is_left_out():
+    diaries = create_weighted_diaries(700)
+    diaries.columns["weight"] = np.tile([3, 1, *[np.nan] * 4], 700)
+    rows = compute_rows(TabulationTask(TABLES, weight=WEIGHT), diaries)
+    assert rows["trips"].value == pytest.approx(2800, rel=1e-3)
+
+
 def test_weighted_tabulation_counts_its_residents_first():
     diaries = create_weighted_diaries(900)
     diaries.columns["weight"] *= diaries.columns["row"] < 499

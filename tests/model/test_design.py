@@ -122,14 +122,15 @@ def test_unusable_trips_are_neutral_and_counted_by_cause():
     }
 
 
-def test_resident_weight_is_the_capped_mean_of_its_valid_values():
+@pytest.mark.parametrize(("first", "second", "usable_count"), [(2.5, 2.5, 5), (2, 3, 2)])
+def test_resident_weight_is_the_capped_mean_of_its_valid_values(first, second, usable_count):
     model = parse_model('weight = "W"\nmax_weight = 5\n' + MODEL_TEXT)
     columns = dict.fromkeys(("mode", "has_car", "time_walk", "time_drive"), [1] * 9)
-    columns |= {"w": [2, NAN, 3, -1, np.inf, 40, 0, NAN, 2], "keep": [1] * 8 + [0]}
+    columns |= {"w": [first, NAN, second, -1, np.inf, 40, 0, NAN, 2], "keep": [1] * 8 + [0]}
     design = build_design(model, create_diaries([0, 5, 6, 6, 7, 8, 9], **columns))
     assert design.weights.tolist() == [2.5, 5, 0, 0, 0, 0]
-    assert design.usable_trip_counts.tolist() == [5, 1, 0, 0, 0, 0]
-    assert design.dropped_counts["zero or missing weight"] == 2
+    assert design.usable_trip_counts.tolist() == [usable_count, 1, 0, 0, 0, 0]
+    assert design.dropped_counts["zero or missing weight"] == 7 - usable_count
     assert "W" in model.column_names
 
 

@@ -1,3 +1,5 @@
+import gzip
+
 import pytest
 
 from choiceledger.node.inputs.errors import InputError
@@ -55,6 +57,18 @@ def test_long_file_drops_repeated_rows_and_trips_without_a_choice(host):
     summary = host.import_files("resident_id,trip_id,mode,chosen,cost\n" + rows, mapping=mapping)
     assert summary.skipped_trips == {"missing chosen": 1, "missing mode": 1}
     assert (host.read_column("cost_a"), host.read_column("cost_b")) == ([5], [None])
+
+
+def test_long_file_lists_a_missing_identifier_with_its_other_problems(host):
+    text = "resident_id,trip_id,mode,chosen,cost\n,1,b,0,6\nr001,1,a,1,$5\n"
+    mapping = 'modes = {a = [], b = []}\nlong = {mode = "mode", chosen = "chosen"}'
+    with pytest.raises(InputError, match=r"row 2, column resident_id: .*\n.*row 3, column cost"):
+        host.import_files(text, mapping=mapping)
+
+
+def test_compressed_file_may_have_an_upper_case_suffix(host):
+    path = host.write_file(gzip.compress((HEADER + TRIP).encode()), "TRIPS.CSV.GZ")
+    assert host.import_files(path).trip_count == 1
 
 
 def test_one_error_lists_the_problems_of_every_column_and_file(host):

@@ -104,6 +104,7 @@ def test_first_matrix_of_a_sum_decides_whether_there_is_a_path(host):
         "21,-1",
         "1e20,0",
         "inf,9",
+        "21,-inf",
         "1000000,9",
         "21,999",
         "21,9999.99",
@@ -134,6 +135,23 @@ def test_codes_of_a_matrix_stand_apart_from_its_quantities(values, is_time, expe
     matrix = np.array([values], np.float32)
     skim = create_time_skim(matrix, []) if is_time else create_cost_skim(matrix)
     assert np.isnan(skim.read_cells(np.arange(len(values)))).sum() == expected_code_count
+
+
+@pytest.mark.parametrize("code", [99, 255, 1440, 888.8])
+def test_unusual_code_on_many_pairs_must_be_declared(host, code):
+    times = np.random.default_rng(0).uniform(5, 45, (205, 205)).astype("f4")
+    times[::2] = code
+    zones = json.loads((host.directory / "zones.geojson").read_text())
+    zones["features"] += [zones["features"][0] | {"properties": {"zone": i}} for i in range(1, 9)]
+    host.write_file(json.dumps(zones), "zones.geojson")
+    with h5py.File("skims.omx", "w") as file:
+        file["data/time_drive"], file["data/time_bus"] = np.full_like(times, 20), times
+    with pytest.raises(InputError, match=rf"matrix time_bus: .*no_path = \[0, {code}\]"):
+        run_import(skims="skims.omx")
+    periods = 'periods.day = {start = 00:00:00, file = "skims.omx"}'
+    host.write_file(f"no_path = [0, {code}]\n{periods}", "skims.toml")
+    run_import()
+    assert host.read_column("available_bus") == [0]
 
 
 def test_repeated_row_of_skims_is_read_once(host):

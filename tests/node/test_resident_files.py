@@ -1,8 +1,8 @@
 import pytest
 
 from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.resident_files import read_residents
 from choiceledger.node.residents import ResidentRow
-from choiceledger.node.tables import read_residents
 from tests.node.hosts import EXAMPLES, Host
 
 CONTENT = (EXAMPLES / "residents.csv").read_text()
@@ -19,6 +19,15 @@ def test_example_rules():
             expires_at_ms=2_066_774_400_000,
         ),
     ]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [CONTENT.replace(",,\n", ",NA,NA\n"), CONTENT.replace(",,\n", ",NULL,\n"), CONTENT * 2],
+)
+def test_missing_value_markers_and_repeated_rows_change_no_rule(tmp_path, content):
+    expected = read_residents(EXAMPLES / "residents.csv")
+    assert read_residents(Host(tmp_path).write_file(content)) == expected
 
 
 def test_spreadsheet_export(tmp_path):
@@ -44,6 +53,7 @@ def test_spreadsheet_export(tmp_path):
         ("2035-06-30", "06/07/2035", "row 3, column expires_at: '06/07/2035' is not a date"),
         ("planning;research", '"planning, research"', "row 2, column purposes: separate"),
         ("planning;research", "p" * 201, "row 2, column purposes: .* is out of range"),
+        ("1.25,,", "1.25,#N/A,soon", "institutions: '#N/A' is a .*\n.*expires_at: 'soon'"),
         ("purposes", "goals", "no column purposes"),
         ("expires_at", "expiry", "has a column expiry; name it expires_at"),
         ("institutions", "public_key", "row 3, column public_key: expected 64 hexadecimal"),

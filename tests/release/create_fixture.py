@@ -1,4 +1,4 @@
-"""Writes a small consortium with release 9910925, and what that release reported about it.
+"""Writes a small consortium with release 9910925 or 564bd18, and what that release reported.
 
     cd RELEASE_CHECKOUT && PYTHONPATH=src:. python PATH/create_fixture.py ARCHIVE.tar.xz
 
@@ -46,7 +46,8 @@ def launch_cluster():
     authority._BACKDATING = datetime.timedelta(days=3650)
     defaults = consortium.Consortium.issue_credentials.__kwdefaults__
     defaults["lifetime_days"] = authority.AUTHORITY_LIFETIME_DAYS
-    cluster_module.find_free_ports = lambda count: range(FIRST_PORT, FIRST_PORT + count)
+    for name in ("find_free_ports", "reserve_ports"):
+        setattr(cluster_module, name, lambda count: range(FIRST_PORT, FIRST_PORT + count))
     population = write_small_population(
         Path("population"), resident_count=540, node_count=3, allowances={1: 5}, purposes={2: "x"}
     )
@@ -77,7 +78,11 @@ def create_history(cluster):
     run_job("predict", "predict", "fit", "--set", "cost_transit = 0.8 * cost_transit")
     run_job("elasticities", "elasticities", "fit", "cost_transit")
     run_job("compare", "compare", "fit", "mixed")
-    run_job("tiny", "fit", "population/model.toml", "--iterations", 1, epsilon=0.01)
+    if run_command("tabulate", "--help").returncode == 0:  # 9910925 lacks these commands.
+        run_job("tabulate", "tabulate", "count", "share choice", "mean time_drive(0, 2)")
+        run_job("screen", "screen", "fit", "--term", "b_far = transit: time_drive > 2")
+        run_job("validate", "validate", "fit")
+    run_job("tiny", "fit", "population/model.toml", "--iterations", 1, epsilon=0.05)
     launcher.stop_processes([cluster.get_pid_file("node-2").find_process()])
     for job_id in ("cancelled", "paused"):
         run_job(job_id, "fit", "population/model.toml", "--detach")
@@ -88,7 +93,8 @@ def create_history(cluster):
 
 def read_reports(cluster, link):
     run_json("audit", "export", "ledger.export")
-    job_ids = ("fit", "mixed", "predict", "elasticities", "compare", "tiny", "cancelled")
+    audit = run_json("audit", "verify", "ledger.export")
+    job_ids = [job["job_id"] for job in audit["jobs"] if job["job_id"] != "paused"]
     queries = run_command("audit", "queries", "ledger.export", "--job", "fit", "--resident", "r1")
     node_directory = cluster.get_data_directory("node-0")
     return {
@@ -101,7 +107,7 @@ def read_reports(cluster, link):
         "receipts": {
             path.name: run_json("consent", "verify", path) for path in Path("receipts").iterdir()
         },
-        "audit": run_json("audit", "verify", "ledger.export"),
+        "audit": audit,
         "queries": [json.loads(line) for line in queries.stdout.splitlines()],
         "store": run_json("node", "status", node_directory),
         "diary": run_json("node", "export", node_directory, "r0"),

@@ -1,4 +1,4 @@
-"""Opens a consortium that release 9910925 wrote (see create_fixture.py), and keeps using it."""
+"""Opens a consortium that each release wrote (see create_fixture.py), and keeps using it."""
 
 import fcntl
 import json
@@ -12,7 +12,6 @@ from choiceledger.simulation.workspace import open_workspace
 from tests.cluster.harness import RunningCluster, run_command
 from tests.cluster.population import PURPOSE
 
-ARCHIVE_PATH = Path(__file__).with_name("consortium-9910925.tar.xz")
 # Of 541 residents, r1 has too little allowance left, r2 another purpose, r3 an erased diary, and r4
 # has revoked.
 COHORT_SIZE = 537
@@ -31,10 +30,15 @@ def assert_includes(actual, expected):
     assert select_fields(actual, expected) == expected
 
 
+@pytest.fixture(params=["9910925", "564bd18"])
+def release(request):
+    return request.param
+
+
 @pytest.fixture
-def expected(tmp_path, monkeypatch):
+def expected(release, tmp_path, monkeypatch):
     """Unpack the consortium into the working directory, and return the release's reports."""
-    with tarfile.open(ARCHIVE_PATH) as archive:
+    with tarfile.open(Path(__file__).with_name(f"consortium-{release}.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("CHOICELEDGER_CONFIG", "cluster/client.toml")
@@ -44,7 +48,7 @@ def expected(tmp_path, monkeypatch):
 @pytest.fixture
 def cluster(expected, tmp_path):
     # The ledger fixes the ports, so copies of the consortium take turns.
-    lock_path = Path(tempfile.gettempdir()) / f"choiceledger-{ARCHIVE_PATH.name}.lock"
+    lock_path = Path(tempfile.gettempdir()) / "choiceledger-released-consortium.lock"
     with lock_path.open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         with open_workspace() as workspace:
@@ -82,15 +86,17 @@ def test_jobs_and_residents_read_as_in_the_release(cluster, expected):
             del record[key]
         for study in record["studies"] + record["refusals"]:
             study["state"] = study["state"].replace("paused", "failed")
+        record["reserved_fraction"] = 0.0
         assert_includes(cluster.get_consent(resident_id), record)
 
 
-def test_links_and_finished_fits_stay_usable(cluster, expected):
+def test_links_and_finished_fits_stay_usable(cluster, expected, release):
     cluster.run_json("consent", "revoke", "--link", expected["link"])
     budget = ("--purpose", PURPOSE, "--epsilon", 20)
     fit = cluster.run_json("fit", cluster.model_path, "--start-from", "fit", *budget)
     assert (fit["converged"], fit["cohort_size"]) == (True, COHORT_SIZE - 1)
-    assert any("no data dictionary" in warning for warning in fit["warnings"])
+    has_warning = any("no data dictionary" in warning for warning in fit["warnings"])
+    assert has_warning == (release == "9910925")
     for name, released in expected["jobs"]["fit"]["parameters"].items():
         tolerance = 5 * released["standard_error"]
         assert abs(fit["parameters"][name]["estimate"] - released["estimate"]) < tolerance

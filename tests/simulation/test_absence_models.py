@@ -38,7 +38,9 @@ def test_written_population_has_transit_users_offline_more_often(tmp_path):
 
 
 def test_probabilities_may_be_empty_or_have_decimal_commas(tmp_path):
-    (tmp_path / "residents.csv").write_text("Resident_ID;Offline_Probability\na;0,25\nb;\nc;0\n")
+    (tmp_path / "residents.csv").write_text(
+        "Resident_ID;Offline_Probability\na;0,25\nb;\nc;0\nd;NA\n"
+    )
     assert absence_files.read_offline_probabilities(tmp_path) == {"a": 0.25, "c": 0}
 
 

@@ -37,8 +37,8 @@ _UNSCALED = (
 _AT_BOUND = "at a bound: {} (the interval is one-sided)"
 _SENSITIVE = "sensitive to a few extreme residents: {} (look for outliers in the attributes)"
 _UNUSABLE = (
-    "about {:.0%} of the trips were left out: their choice matches no available alternative, or "
-    "a value is missing (check the labels and column names in the model)"
+    "about {:.0%} of the trips were left out: their choice matches no available alternative, "
+    "a value is missing, or their weight is 0 (check the labels and column names in the model)"
 )
 
 

@@ -18,15 +18,19 @@ def compute_trip_weights(
 ) -> NDArray[np.float64]:
     """Return shape (trip_count,), in [0, max_weight]; ones without weight_column.
 
-    A trip whose weight is missing, negative or infinite gets the mean of its diary's others, or 0.
+    A weight that is missing, negative or infinite becomes 0, unless its diary's others are equal:
+    they are then the resident's weight, which applies to every trip.
     """
     if weight_column is None:
         return np.ones(diaries.trip_count)
     values = ColumnReader(diaries).evaluate_expression(Column(weight_column))
     clipped = clip_values(values, 0, _MAX_WEIGHT)
     is_valid = clipped == values
-    means = np.repeat(average_by_resident(diaries, clipped, is_valid), np.diff(diaries.offsets))
-    weights = clipped * is_valid + means * ~is_valid
+    trip_counts = np.diff(diaries.offsets)
+    means = average_by_resident(diaries, clipped, is_valid)
+    deviations = np.abs(clipped - np.repeat(means, trip_counts))
+    is_constant = average_by_resident(diaries, deviations, is_valid) <= RELATIVE_TOLERANCE * means
+    weights = clipped * is_valid + np.repeat(means * is_constant, trip_counts) * ~is_valid
     return np.minimum(flush_to_zero(weights, _MIN_WEIGHT), max_weight)
 
 

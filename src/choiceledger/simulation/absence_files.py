@@ -48,7 +48,6 @@ def _read_node_column(
 def _read_column(path: Path, key: str, column: str, parse: _Parse[_Value]) -> dict[str, _Value]:
     """Return the values of an optional column by key, without the empty ones."""
     table = TableFile(path, key)
-    table.require_columns((key,))
     parser = ValueParser(table.delimiter)
     values: dict[str, _Value] = {}
     for batch in table.read_batches() if column in table.column_names else ():
@@ -61,7 +60,9 @@ def _read_column(path: Path, key: str, column: str, parse: _Parse[_Value]) -> di
 
 
 def _parse_probability(parser: ValueParser, text: str) -> float | None:
+    if parser.is_missing(text):
+        return None
     probability = parser.parse_number(text)
-    if text and (probability is None or not 0 <= probability <= 1):
+    if probability is None or not 0 <= probability <= 1:
         raise ValueError(f"expected a probability from 0 to 1; got {text!r}")
-    return probability if text else None
+    return probability

@@ -236,8 +236,7 @@ class DiaryFile:
     def read_batches(self) -> Iterator[tuple[Batch, NDArray[np.int64]]]:
         """Yield batches with each row's resident."""
         for batch in self.table.read_batches():
-            # In a long file, the trip would remain, with one mode fewer.
-            for key in () if self.mapping.long else (*self._resident_keys, *self.trip_id_keys):
+            for key in (*self._resident_keys, *self.trip_id_keys):
                 cells = batch.get_cells(key)
                 is_missing = cells.find_missing_cells()
                 if is_missing.any():
@@ -245,6 +244,8 @@ class DiaryFile:
                     self.skipped_counts[cause] += int(is_missing.sum())
                     example = f"{cells.locate_cell(is_missing.argmax())}: the value is missing"
                     self._incomplete_examples.setdefault(cause, example)
+                    if self.mapping.long:  # The row's trip would remain, with one mode fewer.
+                        self.problems.setdefault(cause, example)
                     batch = batch.select_rows(~is_missing)
             rows = self._parse_identifiers(batch, self._resident_keys, self._find_resident_row)
             yield batch, rows.astype(np.int64)

@@ -14,12 +14,18 @@ from choiceledger.dictionary.naming import compute_column_key, format_label
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.mapping import NameList, Unit, list_names, read_settings_file
-from choiceledger.node.inputs.skim_codes import Skim, create_cost_skim, create_time_skim
+from choiceledger.node.inputs.skim_codes import (
+    Skim,
+    create_cost_skim,
+    create_time_skim,
+    find_suspected_code,
+)
 from choiceledger.node.inputs.skim_files import read_matrices
 from choiceledger.node.inputs.units import compute_unit_factor
 from choiceledger.node.inputs.zones import Zones
 
 _TIME_ATTRIBUTE = "time"
+_DEFAULT_NO_PATH_VALUES = [0.0, 9999.0, 99999.0, 999999.0]
 
 
 class _Period(msgspec.Struct, forbid_unknown_fields=True):
@@ -40,7 +46,7 @@ class _SkimsFile(msgspec.Struct, forbid_unknown_fields=True):
 
     periods: dict[str, _Period]
     modes: dict[str, dict[str, str | NameList]] = {}
-    no_path: list[float] = msgspec.field(default_factory=lambda: [0, 9999, 99999, 999999])
+    no_path: list[float] | None = None
     units: dict[str, Unit] = {}
     time_zone: str | None = None
     zone_id: str | None = None
@@ -184,8 +190,15 @@ class Network:
             if column not in time_columns:
                 return create_cost_skim(matrices[name])
             # A later summand, such as a transfer time, may be zero on a path.
-            codes = [code for code in file.no_path if code or not index]
-            return create_time_skim(matrices[name], codes)
+            codes = _DEFAULT_NO_PATH_VALUES if file.no_path is None else file.no_path
+            skim = create_time_skim(matrices[name], [code for code in codes if code or not index])
+            if file.no_path is None and (code := find_suspected_code(skim, not index)):
+                raise InputError(
+                    f"{file.periods[period].file}, matrix {name}: {code:.12g} looks like a code "
+                    f"for no path; in the skims file, set no_path = [0, {code:.12g}], or "
+                    "no_path = [0] if it is a real time"
+                )
+            return skim
 
         return {
             column: [create_skim(column, *item) for item in enumerate(summands)]

@@ -1,7 +1,9 @@
 """Reads a residents file."""
 
 import difflib
+import functools
 import re
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -10,8 +12,8 @@ import msgspec
 from choiceledger.dictionary.naming import normalize_column_name
 from choiceledger.ledger.entries import Rule
 from choiceledger.node.inputs.diary_files import parse_identifier
-from choiceledger.node.inputs.errors import InputError
-from choiceledger.node.inputs.table_files import TableFile, format_location
+from choiceledger.node.inputs.errors import InputError, InputProblems
+from choiceledger.node.inputs.table_files import MISSING_TEXTS, TableFile, format_location
 from choiceledger.node.inputs.values import ValueParser, parse_time
 from choiceledger.node.residents import FORMULA_PREFIXES, ResidentRow
 
@@ -49,22 +51,36 @@ def read_residents(path: Path) -> list[ResidentRow]:
                     "is what it holds, and otherwise remove it"
                 )
 
-    residents = []
-    row_numbers: dict[tuple[str | None, str], int] = {}
+    first_rows: dict[tuple[str | None, str], tuple[int, ResidentRow]] = {}
     for batch in table.read_batches():
-        columns = {
-            field: batch.get_cells(key).parse_values(parse)
-            for key, (field, parse) in fields.items()
-            if key in table.column_names
-        }
+        columns, problems = {}, InputProblems()
+        for key in filter(table.column_names.get, fields):
+            field, parse = fields[key]
+            if key not in ("resident_id", "node", "epsilon_allowance"):
+                parse = functools.partial(_parse_optional_cell, parse)
+            with problems.collect_error(key):
+                columns[field] = batch.get_cells(key).parse_values(parse)
+        problems.raise_errors()
         for row_number, *values in zip(batch.row_numbers.tolist(), *columns.values(), strict=True):
             resident = ResidentRow(**dict(zip(columns, values, strict=True)))
-            first_row = row_numbers.setdefault((resident.node, resident.resident_id), row_number)
-            if first_row != row_number:
+            identity = resident.node, resident.resident_id
+            first_row, first = first_rows.setdefault(identity, (row_number, resident))
+            if first != resident:
                 location = format_location(path, row_number, "resident_id")
-                raise InputError(f"{location}: {resident.resident_id!r} is also in row {first_row}")
-            residents.append(resident)
-    return residents
+                raise InputError(
+                    f"{location}: {resident.resident_id!r} is also in row {first_row}, "
+                    "with other values"
+                )
+    return [resident for _, resident in first_rows.values()]
+
+
+def _parse_optional_cell(parse: Callable[[str], _Value], text: str) -> _Value:
+    """Read NA and the like as an empty cell. A failed formula may hide a restriction."""
+    if text.casefold() not in MISSING_TEXTS:
+        return parse(text)
+    if text.startswith("#"):
+        raise ValueError(f"{text!r} is a spreadsheet's error; correct it, or empty the cell")
+    return parse("")
 
 
 def _parse_resident_id(text: str) -> str:

@@ -22,6 +22,8 @@ _CODES = np.r_[CANDIDATE_CODES, 2**15 - 1, 2**16 - 1]
 # A usual code is at least the first of these times every quantity. Any other large time that is
 # the second times all others is a code too, such as 1,000,000.
 _CODE_GAP_RATIO, _TIME_GAP_RATIO = 2, 10
+# A matrix with fewer distinct values holds classes, such as half of each headway.
+_MIN_CONTINUOUS_VALUE_COUNT = 16
 
 
 @dataclass(frozen=True)
@@ -47,6 +49,24 @@ def create_time_skim(matrix: Matrix, no_path_values: Sequence[float]) -> Skim:
     if second and highest >= max(_MIN_LARGE_CODE, _TIME_GAP_RATIO * second):
         limit = highest / 2
     return Skim(matrix, 0, limit, no_path_values)
+
+
+def find_suspected_code(skim: Skim, is_first_summand: bool) -> float | None:
+    """Return the largest time if many pairs share it, and it stands apart from continuous values.
+
+    A later summand, such as a waiting time, needs a wider gap, since many paths share a headway.
+    """
+    matrix = skim.matrix
+    is_time = (matrix < skim.limit) & ~np.isin(matrix, np.array(skim.codes, matrix.dtype))
+    highest = matrix.max(where=is_time, initial=0)
+    is_lower = is_time & (matrix < highest)
+    ratio = _CODE_GAP_RATIO if is_first_summand else _TIME_GAP_RATIO
+    is_suspected = (
+        highest >= ratio * matrix.max(where=is_lower, initial=0) > 0
+        and np.count_nonzero(matrix == highest) >= len(matrix)
+        and len(np.unique(matrix[is_lower])) >= _MIN_CONTINUOUS_VALUE_COUNT
+    )
+    return float(str(highest)) if is_suspected else None
 
 
 def create_cost_skim(matrix: Matrix) -> Skim:

@@ -92,7 +92,7 @@ def _read_table(path: Path, names: Collection[str] | None, zones: Zones) -> dict
         names = [name for key, name in table.column_names.items() if key not in _PAIR_KEYS]
     table.require_columns([*_PAIR_KEYS, *names])
     zone_count = len(zones.indices)
-    parser = ValueParser(table.delimiter, missing_values=("inf", "infinity"))
+    parser = ValueParser(table.delimiter, missing_values=("inf", "infinity", "-inf", "-infinity"))
     matrices = {name: np.full((zone_count, zone_count), np.nan) for name in names}
     has_row = np.zeros((zone_count, zone_count), np.bool_)
     for batch in table.read_batches():

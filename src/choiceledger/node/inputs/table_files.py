@@ -28,6 +28,7 @@ MISSING_TEXTS = frozenset(
 )
 
 _DELIMITERS = ",;\t|"
+_COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _MAX_HEADER_ROW = 100
 _IDENTIFIER_REMEDY = '; for a diary, name another with resident_id = "COLUMN" in the mapping file'
@@ -202,7 +203,8 @@ class TableFile:
         if isinstance(error, UnicodeError) or "invalid UTF8" in str(error):
             return InputError(
                 f"{self.path} is neither Parquet nor {self._encoding.removesuffix('-sig')} text; "
-                "save it as CSV in UTF-8, or set a diary's encoding in the mapping file"
+                "unpack it if it is an archive, save it as CSV in UTF-8, or set a diary's encoding "
+                "in the mapping file"
             )
         return InputError(f"cannot read {self.path}: {str(error).splitlines()[0]}")
 
@@ -221,8 +223,8 @@ class TableFile:
                 row_number += len(records)
 
     def _open_stream(self) -> pa.NativeFile:
-        """Open the file, and decompress it if its name ends in .gz or .bz2."""
-        return pa.input_stream(self.path)
+        """Open the file, and decompress it if its suffix names a compression."""
+        return pa.input_stream(self.path, _COMPRESSIONS.get(self.path.suffix.casefold()))
 
     def _find_header(self) -> list[str]:
         """Return the first row that names the identifier column. Rows above it are a title."""
