@@ -122,6 +122,13 @@ def test_connection_that_is_dropped_before_its_handshake_is_repeated(operators):
     assert len(server.requests) == 1
 
 
+def test_client_waits_in_the_handshake_queue_of_a_busy_operator(operators):
+    server = operators.start_server("succeed")
+    server.get_request = lambda: server.is_released.wait(3.2) or server.socket.accept()
+    with operators.connect(server) as connection:
+        assert post_request(connection) == "o0"
+
+
 def test_pending_attempt_keeps_its_descriptor_until_it_ends(operators):
     server = operators.start_server("hang")
 

@@ -213,3 +213,25 @@ async def test_connection_goes_to_the_process_in_turn_unless_that_is_stalled(net
         await connect_in_turn(turn_index, expected_counts)
     asyncio.get_running_loop().remove_reader(servers[0].sockets[0])
     await connect_in_turn(0, [2, 3])
+
+
+@with_network
+async def test_recent_connection_precedes_only_an_excessive_backlog(network):
+    set_limits(network, MAX_HANDSHAKE_BATCH_SIZE=0, MAX_HANDSHAKE_COUNT_PER_SOURCE=1000)
+    [server] = await start_dedicated_listeners(network, 1)
+    open_silent_connections(network, server, ["127.0.0.1"] * 300)
+    await wait_until(lambda: server._queued_count == 300)
+    server._timer.cancel()
+    set_limits(network, MAX_HANDSHAKE_BATCH_SIZE=1)
+    server._loop = loop = mock.Mock(wraps=server._loop, call_later=mock.Mock())
+    for handshake_seconds, is_overloaded in ((0.02, False), (0.2, True)):
+        for _ in range(60):
+            previous_time = loop.time()
+            loop.time.return_value = previous_time + handshake_seconds
+            server._serve_queues(previous_time)
+        [recent] = open_silent_connections(network, server, ["127.0.0.1"])
+        queue, expected_count = server._queues["127.0.0.1"], server._queued_count + 1
+        await wait_until(lambda count=expected_count: server._queued_count == count)
+        assert server._start_next_handshake()
+        assert (queue[-1].connection.getpeername() != recent.getsockname()) == is_overloaded
+    await asyncio.sleep(0)

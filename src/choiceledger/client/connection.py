@@ -31,7 +31,10 @@ from choiceledger.transport.identity import Role
 
 # An operator answers within 8 s, and a revocation must be answered within 10 s.
 REQUEST_TIMEOUT_SECONDS = 9.0
-_CONNECT_TIMEOUT_SECONDS = 3.0
+# A handshake may wait in a busy operator's queue. Its timeout ends before the request's, so that
+# a request that was never sent is reported as refused.
+_MIN_CONNECT_TIMEOUT_SECONDS = 3.0
+_CONNECT_MARGIN_SECONDS = 1.0
 _MAX_CONNECT_COUNT = 3
 _HEDGE_DELAY_SECONDS = 0.4
 _RETRY_DELAY_SECONDS = 0.25
@@ -172,7 +175,7 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
 
         def run_attempt(name: str, address: str) -> None:
             try:
-                outcomes.put((name, self._send_request(request, name, address)))
+                outcomes.put((name, self._send_request(request, name, address, deadline)))
             except Exception as error:
                 outcomes.put((name, error))
 
@@ -191,7 +194,7 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
             if isinstance(outcome, _Failure):
                 failures.append(outcome)
                 failure_counts[name] += 1
-                has_time = deadline - time.monotonic() > _CONNECT_TIMEOUT_SECONDS
+                has_time = deadline - time.monotonic() > _MIN_CONNECT_TIMEOUT_SECONDS
                 if outcome.is_dropped and has_time and failure_counts[name] < _MAX_CONNECT_COUNT:
                     untried.append((name, addresses[name]))
                 continue
@@ -202,8 +205,14 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
         failures += [_Failure(False, True, f"{name} timed out") for name in pending_names]
         return None
 
-    def _send_request(self, request: _Request, name: str, address: str) -> bytes | _Failure:
-        timeout = httpx.Timeout(request.timeout_seconds, connect=_CONNECT_TIMEOUT_SECONDS)
+    def _send_request(
+        self, request: _Request, name: str, address: str, deadline: float
+    ) -> bytes | _Failure:
+        remaining_seconds = min(deadline - time.monotonic(), REQUEST_TIMEOUT_SECONDS)
+        connect_seconds = max(
+            _MIN_CONNECT_TIMEOUT_SECONDS, remaining_seconds - _CONNECT_MARGIN_SECONDS
+        )
+        timeout = httpx.Timeout(request.timeout_seconds, connect=connect_seconds)
         try:
             with self._pool.borrow_client(address) as client:
                 response = client.request(

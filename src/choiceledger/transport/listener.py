@@ -11,17 +11,21 @@ connection that has waited for QUEUE_TIMEOUT_SECONDS is closed, so that its clie
 A process that does nothing but serve its clients needs no interval. Its listener starts a few
 handshakes in every loop iteration, so they take the CPU time that open connections leave. Many of
 its clients may share one address, so a burst is queued for as long as a client waits, and clients
-that are slow to finish their handshakes do not block the others of their source.
+that are slow to finish their handshakes do not block the others of their source. If a source's
+backlog would outlast that wait, arrival order would serve every client too late. Its recent
+connections then go first, and the earlier ones get the remaining time.
 
 Several such processes can share the sockets. They take turns at accepting, because the kernel wakes
 them in a fixed order, and the first would otherwise get most connections.
 """
 
 import asyncio
+import bisect
 import collections
 import contextlib
 import errno
 import ipaddress
+import random
 import select
 import socket
 import ssl
@@ -49,6 +53,9 @@ DEDICATED_QUEUE_FACTOR = 4
 # A revocation's deadline. A client that gives up earlier leaves the queue without a handshake.
 DEDICATED_QUEUE_TIMEOUT_SECONDS = 10.0
 DEDICATED_BATCH_SIZE = 3
+# The longest backlog that is served in arrival order. A resident's client waits for 6 s.
+MAX_BACKLOG_SECONDS = 5.0
+RECENT_CONNECTION_SECONDS = 1.0
 # Long enough for a busy relay that all of its nodes dial at once.
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
 SHUTDOWN_TIMEOUT_SECONDS = 1.0
@@ -61,6 +68,7 @@ LAGGING_ACCEPT_DELAY_SECONDS = 0.25
 _LISTEN_BACKLOG = 4096
 _ACCEPT_BATCH_SIZE = 256
 _SCAN_BATCH_SIZE = 16
+_AVERAGED_HANDSHAKE_COUNT = 128
 _ACCEPT_RETRY_SECONDS = 0.1
 _RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
 
@@ -126,6 +134,8 @@ class TlsListener:
         self._queued_count = 0
         # The source of each unfinished handshake, oldest first.
         self._handshakes: dict[asyncio.Task[None], str] = {}
+        # A moving average of the time between two handshakes while connections wait.
+        self._interval_seconds = 0.0
         self._timer: asyncio.Handle | None = None
         for listening_socket in self.sockets:
             listening_socket.listen(_LISTEN_BACKLOG)
@@ -189,10 +199,11 @@ class TlsListener:
         self._queues.setdefault(source, collections.deque()).append(queued)
         self._queued_count += 1
 
-    def _take_connection(self, source: str) -> socket.socket:
-        """Dequeue the oldest connection of source, which moves to the end of the round robin."""
+    def _take_connection(self, source: str, index: int = 0) -> socket.socket:
+        """Dequeue a connection of source, which moves to the end of the round robin."""
         queue = self._queues.pop(source)
-        connection, _ = queue.popleft()
+        connection = queue[index].connection
+        del queue[index]
         self._queued_count -= 1
         if queue:
             self._queues[source] = queue
@@ -212,6 +223,9 @@ class TlsListener:
         started_count = sum(
             self._start_next_handshake() for _ in range(min(due_count, MAX_HANDSHAKE_BATCH_SIZE))
         )
+        if started_count:
+            excess_seconds = now - previous_time - started_count * self._interval_seconds
+            self._interval_seconds += excess_seconds / _AVERAGED_HANDSHAKE_COUNT
         delay_seconds = (
             0 if self._dedicated_process and started_count else HANDSHAKE_INTERVAL_SECONDS
         )
@@ -220,10 +234,12 @@ class TlsListener:
     def _start_next_handshake(self) -> bool:
         """Return False if no source may start one."""
         counts = collections.Counter(self._handshakes.values())
-        sources = (each for each in self._queues if self._select_connection(each, counts[each]))
-        if (source := next(sources, None)) is None:
+        for source in self._queues:
+            if (index := self._select_connection(source, counts[source])) is not None:
+                break
+        else:
             return False
-        connection = self._take_connection(source)
+        connection = self._take_connection(source, index)
         if _is_abandoned(connection):
             connection.close()
             return True
@@ -237,19 +253,30 @@ class TlsListener:
         task.add_done_callback(lambda _: self._handshakes.pop(task, None))
         return True
 
-    def _select_connection(self, source: str, handshake_count: int) -> bool:
-        """Rotate the queue of source to a connection that may start, or return False."""
+    def _select_connection(self, source: str, handshake_count: int) -> int | None:
+        """Return the index of a connection that may start in the queue of source, if any."""
         if handshake_count < MAX_HANDSHAKE_COUNT_PER_SOURCE:
-            return True
+            return self._find_next_index(source)
         # A source may take half of a dedicated process's capacity.
         source_limit = self._capacity_factor * MAX_HANDSHAKE_COUNT // 2
-        if self._dedicated_process and handshake_count < source_limit:
-            queue = self._queues[source]
-            for _ in range(min(len(queue), _SCAN_BATCH_SIZE)):
-                if has_first_record(queue[0].connection):
-                    return True
-                queue.rotate(-1)
-        return False
+        if not self._dedicated_process or handshake_count >= source_limit:
+            return None
+        queue = self._queues[source]
+        indices = range(len(queue))
+        # The random ones keep a run of silent connections from blocking those behind it.
+        candidates = (
+            *indices[self._find_next_index(source) :][:_SCAN_BATCH_SIZE],
+            *random.choices(indices, k=_SCAN_BATCH_SIZE),
+        )
+        return next((each for each in candidates if has_first_record(queue[each].connection)), None)
+
+    def _find_next_index(self, source: str) -> int:
+        queue = self._queues[source]
+        preceding_count = min(self._queued_count, len(queue) * len(self._queues))
+        if preceding_count * self._interval_seconds <= MAX_BACKLOG_SECONDS:
+            return 0
+        deadline = self._loop.time() - RECENT_CONNECTION_SECONDS + self._queue_timeout_seconds
+        return bisect.bisect(queue, deadline, key=lambda each: each.deadline) % len(queue)
 
     async def _select_context(self, connection: socket.socket) -> ssl.SSLContext:
         if isinstance(self._context, ssl.SSLContext):
