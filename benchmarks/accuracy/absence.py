@@ -10,6 +10,9 @@ job waits for an outage. `benchmarks.cluster.absence` runs the same populations.
     none      the mean over whoever is present
     weights   the nodes' presence weights and replicates, from a simulated history
     window    an estimation query stays open for --window-seconds, and includes whoever appears
+
+In the scenarios of OUTAGE_SHIFTS, the nodes with the highest constants are frozen throughout. They
+hold --outage-percent of the residents, and their presence history does not show the outage.
 """
 
 import argparse
@@ -27,6 +30,7 @@ from scipy import special, stats
 from benchmarks.accuracy.harness import InProcessNodes, run_job
 from choiceledger.fit.estimand import count_capped_residents
 from choiceledger.ledger import entries
+from choiceledger.ledger.absences import is_small_consortium
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
@@ -36,7 +40,7 @@ from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rh
 from choiceledger.privacy.units import QUANTIZED_NORM
 from choiceledger.queries.absence import REPLICATE_COUNT
 from choiceledger.queries.blocks import BlockVectors, apply_weighting
-from choiceledger.queries.node_weights import calibrate_weights
+from choiceledger.queries.node_weights import calibrate_weights, measure_imbalance
 from choiceledger.queries.records import Classification, FitTask, TableDefinition, TabulationTask
 from choiceledger.simulation import absence
 from choiceledger.simulation.churn import STEP_MS, schedule_freezes
@@ -52,7 +56,14 @@ SCENARIOS = {
     "neighbourhoods": (absence.AbsenceSpec(neighbourhood_share=0.1), 0.03),
     "unreliable": (absence.AbsenceSpec(unreliable_fraction=0.1), 0.0),
     "uniform": (absence.AbsenceSpec(), 0.03),
+    "few-unreliable": (absence.AbsenceSpec(unreliable_fraction=0.015), 0.0),
+    "churn": (absence.AbsenceSpec(neighbourhood_share=0.3), 0.03),
+    "outage": (absence.AbsenceSpec(offline_fraction=0.03, neighbourhood_share=0.3), 0.0),
+    "outage-churn": (absence.AbsenceSpec(neighbourhood_share=0.3), 0.03),
+    "outage-distinct": (absence.AbsenceSpec(), 0.0),
 }
+# What is added to the constants of the frozen nodes, in standard deviations.
+OUTAGE_SHIFTS = {"outage": 0.0, "outage-churn": 0.0, "outage-distinct": 1.0}
 MODES = ("drive", "transit")
 
 
@@ -90,32 +101,49 @@ class Population:
         )
         self.starts, _ = draw_layout(layout, seed)
         self.sizes = np.diff(self.starts)
+        traits = absence.draw_node_traits(spec, seed, node_count)
+        self.is_in_outage = np.zeros(node_count, bool)
+        if scenario in OUTAGE_SHIFTS:
+            self._select_outage(np.argsort(-traits.means), options.outage_percent / 100)
         deviations = np.concatenate(
             [
                 absence.draw_deviations(spec, seed, node_count, *item)
                 for item in enumerate(self.sizes)
             ]
         )
+        deviations += OUTAGE_SHIFTS.get(scenario, 0) * self.is_in_outage.repeat(self.sizes)
         self.diary_rows = deviations.argsort().argsort() * DIARY_COUNT // count
         self.offline_probabilities = absence.compute_offline_probabilities(spec, deviations)
         self.offline_probabilities += 0.03 * (scenario == "uniform")
-        traits = absence.draw_node_traits(spec, seed, node_count)
         self.frozen_probabilities = traits.frozen_probabilities + frozen_fraction
         self.region_indices = traits.region_indices
+
+    def _select_outage(self, order, share):
+        """Select the first nodes of order, and resize the nodes so that those hold share."""
+        total = self.sizes.sum()
+        node_count = 1 + np.abs(self.sizes[order].cumsum() / total - share).argmin()
+        self.is_in_outage[order[:node_count]] = True
+        actual = np.average(self.is_in_outage, weights=self.sizes)
+        sizes = self.sizes * np.where(self.is_in_outage, share / actual, (1 - share) / (1 - actual))
+        self.starts = np.rint(np.cumulative_sum(sizes, include_initial=True)).astype(np.int64)
+        self.sizes = np.diff(self.starts)
 
 
 class AbsentNodes(InProcessNodes):
     def __init__(self, task, diaries, scenario, method, seed, options):
         super().__init__(task, [diaries], seed)
-        self.resident_count, self.allows_replicates = options.residents, method == "weights"
+        self.resident_count = options.residents
         self._window_seconds = options.window_seconds * (method == "window")
         self._query_seconds = options.query_seconds
         self._generator = generator = np.random.default_rng([seed, 7])
         self._population = population = Population(scenario, seed, options)
+        is_small = is_small_consortium(population.sizes, options.nodes)
+        self.allows_replicates = method == "weights" and not is_small
+        self._tolerance_percent = 0 if is_small else entries.DEFAULT_OUTAGE_TOLERANCE_PERCENT
         self._is_offline = self._draw_offline_residents(0)
         probabilities = dict(enumerate(population.frozen_probabilities.tolist()))
         self._freezes = schedule_freezes(probabilities, random.Random(seed))
-        self._frozen_ms = np.zeros(options.nodes)
+        self._frozen_ms = OUTAGE_WAIT_MS * population.is_in_outage
         self.elapsed_seconds, self._waited_seconds = -options.query_seconds, 0
         self._advance_time(-self.elapsed_seconds)
         self._histories = []
@@ -136,11 +164,12 @@ class AbsentNodes(InProcessNodes):
         self.elapsed_seconds += seconds
         for _ in range(round(1000 * seconds / STEP_MS)):
             is_frozen = np.bincount(list(next(self._freezes)), minlength=len(self._frozen_ms))
+            is_frozen |= self._population.is_in_outage
             self._frozen_ms = is_frozen * (self._frozen_ms + STEP_MS)
 
     def _wait_for_outage(self):
         while np.average(self._frozen_ms > 0, weights=self._population.sizes) > 0.01 * (
-            entries.DEFAULT_OUTAGE_TOLERANCE_PERCENT
+            self._tolerance_percent
             if self._waited_seconds < OUTAGE_WAIT_MS / 1000
             else entries.DEFAULT_OUTAGE_LIMIT_PERCENT
         ):
@@ -161,11 +190,13 @@ class AbsentNodes(InProcessNodes):
         if self._histories:
             percents = np.array([each.absence_percent for each in self._histories], float)
             is_present = self._frozen_ms <= 1000 * self._query_seconds
-            self._calibration = calibrate_weights(
-                sizes, percents, is_present, entries.DEFAULT_OUTAGE_TOLERANCE_PERCENT
+            self._calibration = calibrate_weights(sizes, percents, is_present)
+            has_answered, percent = self._frozen_ms == 0, entries.DEFAULT_OUTAGE_TOLERANCE_PERCENT
+            self.imbalance = measure_imbalance(
+                sizes, percents, has_answered, self._calibration, percent
             )
         is_reachable = np.repeat(self._frozen_ms <= 1000 * window_seconds, sizes)
-        offline_count = self.allows_replicates * int((is_offline & is_reachable).sum())
+        offline_count = bool(self._histories) * int((is_offline & is_reachable).sum())
         return np.flatnonzero(is_reachable & ~is_offline), offline_count
 
     def sum_vectors(self, plan, cohort, thread_count=1):
@@ -267,6 +298,7 @@ def create_population_parser(description):
     parser.add_argument("--residents", type=int, default=200_000)
     parser.add_argument("--nodes", type=int, default=200)
     parser.add_argument("--largest-node-ratio", type=float, default=4.0)
+    parser.add_argument("--outage-percent", type=float, default=7.0)
     parser.add_argument("--epsilon", type=float, default=1.0)
     return parser
 

@@ -19,7 +19,14 @@ from choiceledger.model.diaries import Diaries
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.privacy.clipping import sum_clipped_vectors
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS, QUANTIZED_NORM, RHO_UNIT
-from choiceledger.queries.records import Estimate, JobContext, QueryPlan, StepResult, Task
+from choiceledger.queries.records import (
+    Estimate,
+    JobContext,
+    NodeImbalance,
+    QueryPlan,
+    StepResult,
+    Task,
+)
 from choiceledger.queries.step_rule import decide_step
 
 NOISE_INFLATION = 1.3
@@ -51,6 +58,8 @@ class InProcessNodes:
     """The data nodes of a job. Rows are numbered across the nodes, in order."""
 
     allows_replicates = False
+    # That of the latest cohort.
+    imbalance = NodeImbalance()
 
     def __init__(self, task: Task, node_diaries: Iterable[Diaries], seed: int) -> None:
         self._sources: list[VectorSource] = []
@@ -149,6 +158,7 @@ def run_job(
                 remaining_units,
                 offline_count,
                 len(rows) - len(cohort) - offline_count,
+                nodes.imbalance,
             )
         )
         planner_seconds -= time.perf_counter()

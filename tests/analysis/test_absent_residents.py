@@ -33,3 +33,19 @@ def test_count_of_trips_is_that_of_all_eligible_residents():
     errors, standard_errors = run_methods("count", "offline-8")
     assert abs(errors[1]) < min(19_000, 2 * standard_errors[1])
     assert errors[0] < errors[1] - standard_errors[1]
+
+
+@pytest.mark.parametrize("task", ["table", "fit"])
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "--scenarios outage --residents 20000 --nodes 80 --outage-percent 7",
+        "--scenarios outage --residents 20000 --nodes 16 --outage-percent 9",
+        "--scenarios outage-distinct --outage-percent 4",
+    ],
+)
+def test_interval_covers_all_residents_during_a_regional_outage(task, arguments):
+    options = absence.create_parser().parse_args(["--task", task, *arguments.split()])
+    [record] = absence.run_seed(options, seed=0)
+    assert record["converged"]
+    assert (np.abs(record["errors"]) < 1.96 * np.array(record["standard_errors"])).all()

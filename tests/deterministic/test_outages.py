@@ -66,6 +66,7 @@ def test_outage_of_7_percent_waits_once_across_a_failover_and_then_warns(system)
     system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 5000)
     [warning] = list_warnings(job, "outage: up to 6.7% of the eligible residents")
     assert "would bias the result by 2.2 times its sampling error" in warning
+    assert job.steps[-1].imbalance.outage_share == pytest.approx(0.067, abs=0.003)
     assert create_status(job, b"").coverage.unreachable == pytest.approx(2 / 30, abs=1e-3)
 
 

@@ -34,7 +34,7 @@ _FIELD_NAMES = {
     "JobFailed": "job_id reason time_ms",
     "QueryOpened": "job_id step plan minimum_node_count collusion_bound time_ms quorum_percent",
     "CohortSealed": "query_index cohort_delta node_indices session_digest masked_sum time_ms "
-    "late_node_indices",
+    "late_node_indices imbalance",
     "QueryAbandoned": "query_index reason",
     "QueryVoided": "query_index reason",
     "StepCommitted": "query_index sums accepted_index estimate time_ms",

@@ -82,9 +82,9 @@ def test_unreliable_node_stands_for_absent_ones_in_weights_and_replicates():
     leader.take_samples(6900)
     assert leader.history.absence_percent == 30
     assert leader.create_weighting().weights == pytest.approx(1)
-    weighting = leader.create_weighting(calibration=WeightCalibration(0.97, 0, 1, 1))
+    weighting = leader.create_weighting(calibration=WeightCalibration(0.97, 0, 1, 3 / 7))
     assert weighting.weights == pytest.approx(0.97 / 0.7)
-    assert weighting.replicate_factors == pytest.approx([0.3**0.5, -(0.3**0.5)] * 8, rel=0.03)
+    assert weighting.replicate_factors * 0.97 / 0.7 == pytest.approx([1, -1] * 8)
 
 
 def test_history_with_the_fields_of_an_earlier_version_is_read(tmp_path):

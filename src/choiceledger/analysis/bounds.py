@@ -67,7 +67,7 @@ def create_sum_block(
 def add_weights(block: Block, replicate_bound: float = 0.0) -> Block:
     """Return block weighted. A replicate_bound, which few norms exceed, adds replicates."""
     # Typical norms can be a tenth of such a bound. The replicates' last knot is near it.
-    return block.add_weights(replicate_bound / 8, 4)
+    return block.add_weights(replicate_bound / 32, 4)
 
 
 def compute_norms(values: FloatArray) -> FloatArray:

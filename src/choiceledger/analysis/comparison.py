@@ -256,7 +256,8 @@ def _read_sums(answer: Answer, max_norm: float) -> Statistics | None:
         for name, ([mean], noise) in means.items()
     }
     # Absent nodes add to the difference's variance as more residents' squares would.
-    [variance] = answer.cohort_size**2 * answer.releases["difference"].compute_absence_variances()
+    mean_square = np.maximum(*means["squares"])
+    [variance] = answer.cohort_size**2 * release.absence.compute_variances(mean_square)
     sums["squares"] = sums["squares"][0] + float(variance), sums["squares"][1]
     if "trips" not in sums:
         return sums

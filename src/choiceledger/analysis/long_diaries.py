@@ -100,8 +100,9 @@ class SizeMeasurement:
             [offset], clipped_noise = release.sum_layers()
             clipped = max(float(offset) + self._centre, clipped_noise)
             # No values from 0 to the bound have a larger variance (Bhatia and Davis 2000).
-            variance = answer.absence_variance * clipped * max(self._bound - clipped, 0)
-            variance += release.compute_absence_variances()[0]
+            max_variance = clipped * max(self._bound - clipped, 0)
+            [variance] = release.absence.compute_variances(np.array([max_variance]))
+            variance += answer.absence_variance * max_variance
         [word], noise = answer.releases[PRIORITY_BLOCK_NAME].sum_layers()
         unit = self._max_excess / _EXCESS_RANGE
         noise = math.hypot(noise, bounds.QUANTIZATION_ERROR / _EXCESS_AMPLITUDE)

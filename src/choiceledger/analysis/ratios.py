@@ -237,8 +237,9 @@ class RatioSurvey:
         excess = ratio.grows_with_size * self.sizes.compute_excess_interval()[0]
         factor = 1 / self.cohort_size if ratio.has_sampling_error else answer.absence_variance
         factor += (excess / (1 + excess)) ** 2
-        squares, _ = _read_mean(answer, Part.SQUARES, ratio)
-        variances = get_release(answer, Part.RESIDUALS, ratio).compute_absence_variances()
+        squares, square_noise = _read_mean(answer, Part.SQUARES, ratio)
+        absence = get_release(answer, Part.RESIDUALS, ratio).absence
+        variances = absence.compute_variances(squares.clip(square_noise))
         variances += factor * squares.clip(0)
         estimate.sampling_variances[cells] = variances / np.square(denominators)
         if ratio.gradient_count:

@@ -129,8 +129,9 @@ class ScoreTests:
         scores, noise = bounds.estimate_mean(releases["scores"], releases["score_norms"])
         squares, _ = bounds.estimate_rough_mean(releases["squares"])
         information, information_noise = bounds.estimate_rough_mean(releases["information"])
-        variances = np.maximum(squares - np.square(scores), 0) / cohort_size
-        sampling_errors = np.sqrt(variances + releases["scores"].compute_absence_variances())
+        variances = np.maximum(squares - np.square(scores), 0)
+        absence_variances = releases["scores"].absence.compute_variances(variances)
+        sampling_errors = np.sqrt(variances / cohort_size + absence_variances)
         noises = np.hypot(self._score_scales * noise, self._direction_errors)
         errors = np.hypot(self._score_scales * sampling_errors, noises)
         scores = self._score_scales * scores

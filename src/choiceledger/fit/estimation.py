@@ -19,13 +19,10 @@ from choiceledger.fit.separation import find_separated_parameters
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import MIN_DRAW_COUNT
 from choiceledger.fit.tuning import TUNING
-from choiceledger.queries.absence import REPLICATE_SHARE
+from choiceledger.queries.absence import REPLICATE_BOUND_RATIO, REPLICATE_SHARE
 from choiceledger.queries.blocks import Block, Release, add_replicates, split_replicates
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate
-
-# They reach the long scores of a node that is absent a third of the time (journal/absence.md).
-_REPLICATE_LAYER_COUNT = 3
 
 
 def estimate_optimum(
@@ -118,8 +115,8 @@ def _run_round(
     repeat_counts = schedule.divide_iterations(allocation)
     *blocks, score = allocation.create_blocks(scales, basis, schedule.compute_round_share())
     score = create_score_block(score.size, score.cost, scales.active_fraction)
-    replicate_norm = schedule.is_last_round * math.sqrt(score.size / scales.active_fraction)
-    score = score.add_weights(replicate_norm, _REPLICATE_LAYER_COUNT)
+    rms_norm = math.sqrt(score.size / scales.active_fraction)
+    score = score.add_weights(schedule.is_last_round * REPLICATE_BOUND_RATIO * rms_norm)
     share = REPLICATE_SHARE / max(score.cost, 2 * REPLICATE_SHARE)
     [score] = add_replicates([score], session.context, share)
     first_score, later_score = split_replicates(score, len(repeat_counts))

@@ -63,16 +63,16 @@ def infer_optimum(
 
     noise_covariance = _compute_gradient_covariance(derivatives, basis.convert_step(step), damping)
     covariance = derivatives.score_covariance / resident_count + noise_covariance
-    for item in measurements:
-        if (factors := item.releases["score"].absence_factors) is not None:
-            factors = item.basis.convert_step(basis.axes.T) @ (factors * item.basis.score_scales).T
-            covariance += factors @ factors.T
     inverse = hessian.compose_matrix(1 / hessian.floor_values())
     precision = hessian.floor_matrix() @ np.linalg.solve(covariance, hessian.floor_matrix())
     losses = resident_count * inverse @ noise_covariance
     score_variance = np.mean(np.diag(derivatives.score_covariance) / basis.score_scales**2)
     point = centre + step * compute_trusted_fraction(scales, basis, score, score_axes, step)
     covariance = compute_sandwich_covariance(basis.axes @ inverse, covariance)
+    covariance += derivatives.node_absence.compute_covariance(
+        compute_sandwich_covariance(basis.axes @ inverse, derivatives.score_covariance),
+        basis.axes @ inverse * basis.score_scales,
+    )
     errors = np.sqrt(np.diag(covariance))
     return Inference(
         derivatives=derivatives,

@@ -20,6 +20,7 @@ from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import MIN_DRAW_COUNT, FitStatistic, Probes
 from choiceledger.fit.stencils import StencilKind, create_stencils
 from choiceledger.fit.tuning import TUNING
+from choiceledger.queries.absence import average_absences
 from choiceledger.queries.blocks import Block, Release, split_replicates
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CANDIDATE_COUNT, Move, QueryPlan
@@ -87,7 +88,8 @@ def pool_releases(releases: Sequence[Release], weights: FloatArray | None = None
     weights = noise[:, 0] ** -2 if weights is None else weights
     weights = weights / weights.sum()
     layers = np.tensordot(weights, [item.layers for item in releases], 1)
-    return replace(releases[0], layers=layers, noise=np.sqrt(weights**2 @ noise**2))
+    absence = average_absences([item.absence for item in releases], weights)
+    return Release(layers, np.sqrt(weights**2 @ noise**2), releases[0].knots, absence)
 
 
 def measure_move(

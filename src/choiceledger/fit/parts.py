@@ -2,13 +2,14 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
 
 from choiceledger.fit.stencils import Indices, Stencil
 from choiceledger.fit.tuning import TUNING
+from choiceledger.queries.absence import REPLICATE_COUNT, NodeAbsence, average_absences
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
 
@@ -32,6 +33,7 @@ def divide_block(block: Block, stencils: Sequence[Stencil], size: int) -> list[B
                 block,
                 size=len(indices),
                 first_knot=block.first_knot * math.sqrt(fraction),
+                replicate_knot=block.replicate_knot * math.sqrt(fraction),
                 cost=block.cost * fraction / total_fraction,
             ),
             indices,
@@ -51,18 +53,20 @@ def merge_parts(block: Block, parts: Sequence[tuple[BlockPart, Release]]) -> Rel
         precisions[part.indices] += precision * part.factors**2
     knots = block.first_knot * block.code.knots
     noise = noise * math.sqrt(np.mean(1 / precisions))
-    return Release(totals / precisions, noise, knots, _merge_absence_factors(block, parts))
+    return Release(totals / precisions, noise, knots, _merge_absences(block, parts))
 
 
-def _merge_absence_factors(block: Block, parts: Sequence[tuple[BlockPart, Release]]) -> FloatArray:
-    """Parts have their own signs, which hide their correlation. The result covers the worst one."""
-    factors = [
-        release.absence_factors @ np.eye(block.size)[part.indices]
-        for part, release in parts
-        if release.absence_factors is not None and len(release.absence_factors)
-    ]
-    merged: FloatArray = math.sqrt(len(factors)) * np.vstack([np.zeros((0, block.size)), *factors])
-    return merged
+def _merge_absences(block: Block, parts: Sequence[tuple[BlockPart, Release]]) -> NodeAbsence:
+    absence = average_absences(
+        [release.absence for _, release in parts], np.array([part.block.cost for part, _ in parts])
+    )
+    pairs = [(part, each) for part, release in parts if (each := release.absence.replicates)]
+    if not pairs:
+        return absence
+    layers = np.zeros((block.replicate_layer_count, REPLICATE_COUNT, block.size))
+    for part, replicates in pairs:
+        layers[..., part.indices] = replicates.layers
+    return replace(absence, replicates=replace(replicates, layers=layers, part_count=len(pairs)))
 
 
 def _locate_part(

@@ -16,6 +16,7 @@ from choiceledger.fit.scaling import Scales
 from choiceledger.fit.tails import MeanEstimate, estimate_heavy_tail_probability, estimate_mean
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.formulas import compute_sandwich_covariance
+from choiceledger.queries.absence import NodeAbsence, average_absences
 from choiceledger.queries.blocks import Release
 from choiceledger.queries.radial_code import FloatArray
 
@@ -32,6 +33,7 @@ class PooledDerivatives:
         score_covariance: outer_products with an allowance for undetected residents.
         remainder_covariance: of the error from carrying the scores to centre.
         absence_variance: what offline residents add to the variance of a mean of unit variance.
+        node_absence: that of the scores. Only the last measurement can have replicates.
     """
 
     basis: WhiteningBasis
@@ -45,6 +47,7 @@ class PooledDerivatives:
     nonlinearity: Nonlinearity
     remainder_covariance: FloatArray
     absence_variance: float
+    node_absence: NodeAbsence
     heavy_tail_probability: float
     hessian_measurements: Sequence[Measurement]
 
@@ -121,6 +124,9 @@ def pool_measurements(scales: Scales, measurements: Sequence[Measurement]) -> Po
         # The same residents may be offline throughout, so this does not average out.
         absence_variance=max(
             float(mean_weights @ [item.absence_variance for item in measurements]), 0
+        ),
+        node_absence=average_absences(
+            [item.releases["score"].absence for item in measurements], np.abs(mean_weights)
         ),
         nonlinearity=nonlinearity,
         remainder_covariance=remainder_covariance,

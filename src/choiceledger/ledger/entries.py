@@ -15,7 +15,13 @@ import msgspec
 
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS
-from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT, Estimate, QueryPlan, Task
+from choiceledger.queries.records import (
+    MAX_QUERIES_IN_FLIGHT,
+    Estimate,
+    NodeImbalance,
+    QueryPlan,
+    Task,
+)
 
 FORMAT_VERSION = 3
 MINIMUM_COHORT_SIZE = 500
@@ -351,6 +357,7 @@ class CohortSealed(_Record, frozen=True):
         masked_sum: little-endian uint64: the plan's words, then the two check words.
         late_node_indices: Roaring bitmap of the responsive nodes that the seal did not wait for,
             or empty. A node in neither bitmap was unreachable.
+        imbalance: the leader's input to the intervals. No charge or step rule depends on it.
     """
 
     query_index: int
@@ -360,6 +367,7 @@ class CohortSealed(_Record, frozen=True):
     masked_sum: bytes
     time_ms: int
     late_node_indices: bytes = b""
+    imbalance: NodeImbalance = NodeImbalance()
 
 
 class QueryAbandoned(_Record, frozen=True):

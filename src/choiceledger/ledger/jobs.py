@@ -22,7 +22,7 @@ from choiceledger.ledger.entries import (
 )
 from choiceledger.ledger.formats import FormatRules, get_format_rules
 from choiceledger.ledger.nodes import Session
-from choiceledger.queries.records import Estimate, JobContext
+from choiceledger.queries.records import Estimate, JobContext, NodeImbalance
 
 
 class JobState(StrEnum):
@@ -57,6 +57,7 @@ class Step(NamedTuple):
     late_count: int = 0
     offline_count: int = 0
     unreachable_count: int = 0
+    imbalance: NodeImbalance = NodeImbalance()
 
     def get_parameters(self) -> list[float]:
         values: list[float] = np.frombuffer(self.parameters, "<f4").tolist()
@@ -119,6 +120,7 @@ class Seal:
     late_count: int = 0
     offline_count: int = 0
     unreachable_count: int = 0
+    imbalance: NodeImbalance = field(default_factory=NodeImbalance)
 
 
 @dataclass

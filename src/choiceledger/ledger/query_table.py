@@ -142,6 +142,7 @@ class QueryTable:
             late_count,
             offline_count,
             unreachable_count,
+            entry.imbalance,
         )
 
     def abandon_query(self, entry: entries.QueryAbandoned) -> None:
@@ -187,6 +188,7 @@ class QueryTable:
                 query.seal.late_count,
                 query.seal.offline_count,
                 query.seal.unreachable_count,
+                query.seal.imbalance,
             )
         )
         absent_counts = (

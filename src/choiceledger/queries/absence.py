@@ -1,15 +1,18 @@
 """Makes a sum over the present residents stand for all eligible ones. See journal/absence.md.
 
 *Weights* remove the bias from residents and nodes that are absent more often than others.
-*Replicates* measure the variance from absent whole nodes: in each, a node adds its sum once more,
-times a secret random sign and a factor from `node_weights`. The expected square of a replicate is
-then that variance.
+*Replicates* measure the variance between nodes: in each, a node adds its sum once more, times a
+secret random sign. A query's `NodeImbalance` converts that to the error from absent nodes.
+
+The present nodes cannot show how far the region of an *outage* differs from them, so that part of
+the error is a fixed multiple of the standard deviation between residents.
 """
 
-import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
 
 from choiceledger.queries.radial_code import FloatArray
@@ -17,14 +20,18 @@ from choiceledger.queries.radial_code import FloatArray
 REPLICATE_COUNT = 16
 # Of an analysis's block, or of a fit's budget. The rest gets 2.6% more noise.
 REPLICATE_SHARE = 0.05
-# The first knot, relative to a typical resident's norm, covers nodes that are absent 6% of the
-# time, and the second those that are absent 56% of the time.
-REPLICATE_KNOT = 1 / 4
+# The replicates' clip bound, over the residents' root-mean-square norm.
+REPLICATE_BOUND_RATIO = 1.5
 REPLICATE_KNOT_RATIO = 3.0
-# In noise deviations: the further evidence that a knot needs if the one below it shows nothing.
-_UNCONFIRMED_MARGIN = 2.0
-# The 97.5% quantile of Student's t with REPLICATE_COUNT degrees of freedom over the normal one.
-_QUANTILE_RATIO = 2.120 / 1.960
+_LAYER_P_VALUE = 1e-3
+# The prior of the standard deviation between nodes over that between residents: zero with a
+# probability of a half, and otherwise uniform up to its largest possible value.
+_DEVIATION_RATIOS = np.linspace(0, 1, 101)
+_LOG_PRIOR = np.log(np.r_[100, np.ones(100)])
+# Intervals use this quantile of the posterior, which is 0.6 without replicates.
+_POSTERIOR_QUANTILE = 0.8
+# An outage's region has no replicates. A 95% interval covers one that differs by twice this ratio.
+_OUTAGE_DEVIATION_RATIO = 2 * _POSTERIOR_QUANTILE - 1
 
 
 @dataclass(frozen=True)
@@ -48,28 +55,93 @@ def create_unit_weighting(row_count: int) -> Weighting:
     return Weighting(np.ones(row_count), np.zeros(REPLICATE_COUNT))
 
 
-def estimate_absence_factors(layers: FloatArray, noise: FloatArray) -> FloatArray:
-    """Return F, shape (rank, size), such that F.T @ F is the covariance from absent nodes.
+@dataclass(frozen=True)
+class Replicates:
+    """Released replicates, scaled so that their variance is that between the nodes' means.
 
-    Only the directions in which the replicates exceed their noise count. Subtracting the noise in
-    every direction and truncating at zero would widen intervals even if all nodes were alike.
-    A low knot clips part of the variance and a high one hides it in noise, so the knot that shows
-    the most is used.
-
-    Args:
-        layers: the released replicates, shape (layer_count, REPLICATE_COUNT, size).
+    Attributes:
+        layers: shape (layer_count, REPLICATE_COUNT, size).
         noise: per layer, the standard deviation of the noise in each value.
+        part_count: the number of queries among which the values were divided. Each has its own
+            signs, which hide the correlation between the parts.
     """
-    size = layers.shape[2]
-    # Unit noise has a larger singular value with a probability of about 2% (Tracy-Widom).
-    threshold = math.sqrt(REPLICATE_COUNT) + math.sqrt(size) + 1 / 2
-    best_factors, lower_rank = np.zeros((0, size)), 1
-    for sums, sum_noise in zip(layers.cumsum(axis=0), np.hypot.accumulate(noise), strict=True):
-        _, values, directions = np.linalg.svd(sums / sum_noise, full_matrices=False)
-        rank = int(np.sum(values > threshold + (0 if lower_rank else _UNCONFIRMED_MARGIN)))
-        deviations = sum_noise * np.sqrt((values[:rank] ** 2 - size) / REPLICATE_COUNT - 1)
-        factors = _QUANTILE_RATIO * deviations[:, None] * directions[:rank]
-        if np.linalg.norm(factors) > np.linalg.norm(best_factors):
-            best_factors = factors
-        lower_rank = rank
-    return best_factors
+
+    layers: FloatArray
+    noise: FloatArray
+    knots: FloatArray
+    part_count: int = 1
+
+    def sum_layers(self, rms_norm: float) -> tuple[FloatArray, float]:
+        """Return the replicates and their noise, at a knot that clips few residents."""
+        chi_squares = np.square(self.layers).sum(axis=(1, 2)) / np.square(self.noise)
+        is_detected = chi_squares > scipy.special.chdtri(self.layers[0].size, _LAYER_P_VALUE)
+        min_index = np.searchsorted(self.knots, rms_norm)
+        layer_count = 1 + np.flatnonzero(is_detected).max(initial=min_index)
+        noise = float(np.linalg.norm(self.noise[:layer_count]))
+        return self.layers[:layer_count].sum(axis=0), noise
+
+
+@dataclass(frozen=True)
+class NodeAbsence:
+    """What absent nodes do to a weighted mean. `NodeImbalance` defines the two scales."""
+
+    node_scale: float = 0.0
+    outage_share: float = 0.0
+    replicates: Replicates | None = None
+
+    def compute_variances(self, resident_variances: FloatArray) -> FloatArray:
+        """Return the added variance of each value of the mean, from that between residents."""
+        values, noise = np.zeros((0, len(resident_variances))), 1.0
+        if self.replicates:
+            values, noise = self.replicates.sum_layers(np.sqrt(resident_variances.sum()))
+        node_variances = estimate_node_variances(values, noise**2, resident_variances)
+        return self.node_scale**2 * node_variances + self._outage_variance * resident_variances
+
+    def compute_covariance(
+        self, resident_covariance: FloatArray, transform: FloatArray
+    ) -> FloatArray:
+        """Return the added covariance of transform @ mean. resident_covariance is transformed too.
+
+        Nodes usually differ in a few of a model's parameters, so each gets its own variance. The
+        correlations are those of the replicates.
+        """
+        resident_variances = np.diag(resident_covariance)
+        values, noise, part_count = np.zeros((0, len(transform))), 1.0, 1
+        products = resident_covariance
+        if self.replicates:
+            values, noise = self.replicates.sum_layers(np.inf)
+            values, part_count = values @ transform.T, self.replicates.part_count
+            products = values.T @ values
+        noise_variances = noise**2 * np.square(transform).sum(axis=1)
+        variances = estimate_node_variances(values, noise_variances, resident_variances)
+        factors = self.node_scale * np.sqrt(part_count * variances / np.diag(products).clip(1e-300))
+        covariance: FloatArray = np.outer(factors, factors) * products
+        return covariance + self._outage_variance * resident_covariance
+
+    @property
+    def _outage_variance(self) -> float:
+        return (_OUTAGE_DEVIATION_RATIO * self.outage_share) ** 2
+
+
+def average_absences(absences: Sequence[NodeAbsence], weights: FloatArray) -> NodeAbsence:
+    """The same nodes may be absent from every query, so their errors do not average out."""
+    return NodeAbsence(
+        float(np.average([each.node_scale for each in absences], weights=weights)),
+        float(np.average([each.outage_share for each in absences], weights=weights)),
+        next((each.replicates for each in absences if each.replicates), None),
+    )
+
+
+def estimate_node_variances(
+    replicates: FloatArray, noise_variances: FloatArray | float, resident_variances: FloatArray
+) -> FloatArray:
+    """Return an upper estimate of the variance between nodes, for each column of replicates.
+
+    Noisy replicates, or none, leave it near the prior's. Only precise ones can make it zero.
+    """
+    variances = np.outer(_DEVIATION_RATIOS**2, resident_variances) + noise_variances
+    deviances = len(replicates) * np.log(variances) + np.square(replicates).sum(axis=0) / variances
+    probabilities = scipy.special.softmax(_LOG_PRIOR[:, None] - deviances / 2, axis=0)
+    indices = np.argmax(probabilities.cumsum(axis=0) >= _POSTERIOR_QUANTILE - 1e-9, axis=0)
+    node_variances: FloatArray = _DEVIATION_RATIOS[indices] ** 2 * resident_variances
+    return node_variances

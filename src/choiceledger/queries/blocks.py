@@ -6,7 +6,7 @@ query made of blocks has a clip norm of 1.
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 import msgspec
 import numpy as np
@@ -15,11 +15,11 @@ from choiceledger.privacy.clipping import FactoredVectors, ResidentVectors, clea
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.queries.absence import (
     REPLICATE_COUNT,
-    REPLICATE_KNOT,
     REPLICATE_KNOT_RATIO,
     REPLICATE_SHARE,
+    NodeAbsence,
+    Replicates,
     Weighting,
-    estimate_absence_factors,
 )
 from choiceledger.queries.radial_code import FloatArray, RadialCode, create_radial_code
 from choiceledger.queries.records import MAX_WORD_COUNT, JobContext, StepResult
@@ -34,9 +34,9 @@ class Block(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         cost: the block's part of the query's charge, relative to the other blocks' costs.
         is_weighted: whether values are multiplied by presence weights before they are clipped, so
             that the mean is that of all eligible residents. The knots must leave room for them.
-        replicate_share: the part of cost that measures the variance from absent nodes.
-        replicate_norm: a norm that most residents' values stay within.
-        replicate_layer_count: each layer beyond 2 allows for a norm that is 3 times larger.
+        replicate_share: the part of cost that measures the variance between nodes.
+        replicate_knot: the first knot of the replicates, or 0 if the block needs none.
+        replicate_layer_count: each further layer allows for a norm that is 3 times larger.
     """
 
     name: str
@@ -47,8 +47,8 @@ class Block(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     knot_ratio: float = 2.0
     is_weighted: bool = False
     replicate_share: float = 0.0
-    replicate_norm: float = 0.0
-    replicate_layer_count: int = 2
+    replicate_knot: float = 0.0
+    replicate_layer_count: int = 1
 
     @property
     def word_count(self) -> int:
@@ -63,12 +63,12 @@ class Block(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     def replicate_code(self) -> RadialCode:
         return create_radial_code(self.replicate_layer_count, REPLICATE_KNOT_RATIO)
 
-    def add_weights(self, replicate_norm: float = 0.0, replicate_layer_count: int = 2) -> "Block":
-        """Return this block weighted. With replicate_norm, `add_replicates` applies to it."""
+    def add_weights(self, replicate_knot: float = 0.0, replicate_layer_count: int = 1) -> "Block":
+        """Return this block weighted. With replicate_knot, `add_replicates` applies to it."""
         return msgspec.structs.replace(
             self,
             is_weighted=True,
-            replicate_norm=replicate_norm,
+            replicate_knot=replicate_knot,
             replicate_layer_count=replicate_layer_count,
         )
 
@@ -80,24 +80,16 @@ class Release:
     Attributes:
         layers: shape (layer_count, size). Their sum is the mean, clipped at the last knot.
         noise: per layer, the standard deviation of the independent noise in each value.
-        absence_factors: if the block has replicates, F of shape (rank, size), such that absent
-            nodes add F.T @ F to the covariance of the mean.
     """
 
     layers: FloatArray
     noise: FloatArray
     knots: FloatArray
-    absence_factors: FloatArray | None = None
+    absence: NodeAbsence = field(default_factory=NodeAbsence)
 
     def sum_layers(self, layer_count: int | None = None) -> tuple[FloatArray, float]:
         """Return the sum of the first layer_count layers (default: all), and its noise."""
         return self.layers[:layer_count].sum(axis=0), math.hypot(*self.noise[:layer_count])
-
-    def compute_absence_variances(self) -> FloatArray:
-        """Return what absent nodes add to the variance of each value of the mean."""
-        factors = self.layers[:0] if self.absence_factors is None else self.absence_factors
-        variances: FloatArray = np.square(factors).sum(axis=0)
-        return variances
 
 
 @dataclass(frozen=True)
@@ -119,12 +111,12 @@ def count_words(blocks: Sequence[Block]) -> int:
 def add_replicates(
     blocks: Sequence[Block], context: JobContext, share: float = REPLICATE_SHARE
 ) -> tuple[Block, ...]:
-    """Give replicates to the blocks with a replicate_norm, where they are allowed and fit."""
+    """Give replicates to the blocks with a replicate_knot, where they are allowed and fit."""
     result, spare_count = list(blocks), MAX_WORD_COUNT - count_words(blocks)
     for index, block in enumerate(blocks if context.allows_replicates else ()):
         replicated = msgspec.structs.replace(block, replicate_share=share)
         added_count = replicated.word_count - block.word_count
-        if block.replicate_norm and added_count <= spare_count:
+        if block.replicate_knot and added_count <= spare_count:
             result[index], spare_count = replicated, spare_count - added_count
     return tuple(result)
 
@@ -198,7 +190,7 @@ def decode_blocks(blocks: Sequence[Block], result: StepResult) -> dict[str, Rele
             factors[:, None] * sums,
             factors * result.noise_stddev,
             block.first_knot * block.code.knots,
-            _decode_replicates(block, replicates / divisor, result.noise_stddev / divisor),
+            _decode_absence(block, replicates, divisor, result),
         )
     return releases
 
@@ -213,19 +205,25 @@ def _compute_factors(
         return factors
     if replicate_factors is None:
         replicate_factors = np.zeros(REPLICATE_COUNT)
-    scales = replicate_factors / (REPLICATE_KNOT * block.replicate_norm)
+    scales = replicate_factors / block.replicate_knot
     layers = block.replicate_code.compute_factors(norms * (block.first_knot * abs(scales[0])))
     amplitude = math.sqrt(block.replicate_share / REPLICATE_COUNT)
     return np.hstack([factors, np.kron(layers, amplitude * scales)])
 
 
-def _decode_replicates(block: Block, means: FloatArray, noise: float) -> FloatArray | None:
-    if not block.replicate_share:
-        return None
-    amplitude = math.sqrt(block.replicate_share / REPLICATE_COUNT)
-    factors = block.replicate_code.loadings * REPLICATE_KNOT * block.replicate_norm / amplitude
-    layers = factors[:, None, None] * means.reshape(-1, REPLICATE_COUNT, block.size)
-    return estimate_absence_factors(layers, factors * noise)
+def _decode_absence(
+    block: Block, sums: FloatArray, divisor: float, result: StepResult
+) -> NodeAbsence:
+    imbalance, replicates = result.imbalance, None
+    divisor *= imbalance.replicate_scale * math.sqrt(block.replicate_share / REPLICATE_COUNT)
+    if divisor:
+        factors = block.replicate_code.loadings * block.replicate_knot / divisor
+        replicates = Replicates(
+            factors[:, None, None] * sums.reshape(-1, REPLICATE_COUNT, block.size),
+            factors * result.noise_stddev,
+            block.replicate_knot * block.replicate_code.knots,
+        )
+    return NodeAbsence(imbalance.node_scale, imbalance.outage_share, replicates)
 
 
 def _locate_blocks(blocks: Sequence[Block]) -> list[tuple[Block, slice, float]]:

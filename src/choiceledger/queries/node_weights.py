@@ -3,21 +3,26 @@
 Weights of 1 / presence are right only on average over the possible sets of absent nodes. The leader
 knows the actual set, so it calibrates them (Deville and Särndal 1992): the weighted cohort has the
 size of the eligible population, and the same mean absence probability of its nodes. A node's
-*excess* is the number of absent residents for whom each of its own stands. See journal/absence.md.
+*excess* is the number of absent residents for whom each of its own stands. Once the nodes have
+answered, `measure_imbalance` gives the error that the weights have left. See journal/absence.md.
 """
 
 import math
 
 import msgspec
 import numpy as np
+import scipy
 from numpy.typing import NDArray
 
 from choiceledger.queries.radial_code import FloatArray
+from choiceledger.queries.records import NodeImbalance
 
 MAX_WEIGHT = 5.0
 MAX_ABSENCE_PERCENT = 80
-# The part of an absence that passes before the leader knows of it: a query of 3 s, in a minute.
-_UNDETECTED_SHARE = 0.05
+# Percents are rounded, so a node that reports 0 is absent with about this probability.
+_MIN_ABSENCE_PROBABILITY = 0.0025
+# The probability that independent absences count as an outage.
+_OUTAGE_P_VALUE = 1e-3
 
 
 class WeightCalibration(msgspec.Struct, frozen=True, array_like=True):
@@ -26,14 +31,13 @@ class WeightCalibration(msgspec.Struct, frozen=True, array_like=True):
     Attributes:
         present_share: the share of the eligible residents who are on present nodes.
         intercept, slope: give a node's excess from its odds of being absent.
-        size_ratio: the absent nodes' sum of squared sizes, over the present nodes' sum of excess
-            times squared size. It is large when a large node is absent.
+        replicate_excess: a node with a smaller excess has a smaller part in the replicates.
     """
 
     present_share: float = 1.0
     intercept: float = 0.0
     slope: float = 0.0
-    size_ratio: float = 0.0
+    replicate_excess: float = 0.0
 
     def compute_node_factors(self, absence_percent: int) -> tuple[float, float]:
         """Return a node's weight, and the factor of its weighted sum in a replicate.
@@ -43,35 +47,25 @@ class WeightCalibration(msgspec.Struct, frozen=True, array_like=True):
         odds = absence_percent / (100 - absence_percent)
         excess = self.intercept + self.slope * odds
         weight = min(max(1 / MAX_WEIGHT, self.present_share * (1 + excess)), MAX_WEIGHT)
-        # The error is the excess sums minus the absent sums, and the nodes vary independently.
-        variance = excess**2 + self.size_ratio * max(excess, 0) + _UNDETECTED_SHARE * odds
-        factor = abs(self.present_share) * math.sqrt(max(0, variance)) / weight
-        return weight, min(MAX_WEIGHT, factor)
+        # The nodes that stand for the absent ones also show how much those vary.
+        ratio = excess / self.replicate_excess if self.replicate_excess else 1
+        return weight, math.sqrt(min(max(0, ratio), 1)) / weight
 
 
 def calibrate_weights(
-    resident_counts: NDArray[np.intp],
-    absence_percents: FloatArray,
-    is_present: NDArray[np.bool_],
-    outage_percent: int,
+    resident_counts: NDArray[np.intp], absence_percents: FloatArray, is_present: NDArray[np.bool_]
 ) -> WeightCalibration:
-    """The arrays are by node. An absence percent is NaN if it is unknown.
-
-    Nodes with over outage_percent of the residents are rarely absent by coincidence. They may be
-    alike, as in one region, so the replicates treat them as one node.
-    """
+    """The arrays are by node. An absence percent is NaN if it is unknown."""
     is_included = is_present & (resident_counts > 0)
     counts, absent_counts = resident_counts[is_included], resident_counts[~is_present]
     if not (counts.any() and absent_counts.any()):
         return WeightCalibration()
-    percents = np.nan_to_num(absence_percents[is_included])
+    absence_percents = _impute_percents(resident_counts, absence_percents, is_present)
+    percents, absent_percents = absence_percents[is_included], absence_percents[~is_present]
     odds = percents / (100 - percents)
     mean_excess, mean_odds = absent_counts.sum() / counts.sum(), np.average(odds, weights=counts)
     slope = 0.0
     if np.ptp(percents):
-        # A node of which only its absence is known is drawn in proportion to the odds.
-        default_percent = np.average(percents, weights=counts * odds)
-        absent_percents = np.nan_to_num(absence_percents[~is_present], nan=default_percent)
         target = np.average(absent_percents.clip(max=percents.max()), weights=absent_counts)
         covariance = np.average((odds - mean_odds) * percents, weights=counts)
         slope = mean_excess * (target - np.average(percents, weights=counts)) / covariance
@@ -80,7 +74,76 @@ def calibrate_weights(
         slope = np.clip(slope, *(excess_range - mean_excess) / (odds.max() - mean_odds))
     intercept = mean_excess - slope * mean_odds
     excess = np.maximum(intercept + slope * odds, 0)
-    if 100 * absent_counts.sum() > outage_percent * resident_counts.sum():
-        absent_counts = absent_counts.sum(keepdims=True)
-    size_ratio = np.square(absent_counts).sum() / (excess @ np.square(counts))
-    return WeightCalibration(*map(float, (1 / (1 + mean_excess), intercept, slope, size_ratio)))
+    replicate_excess = np.average(excess, weights=counts * excess)
+    values = 1 / (1 + mean_excess), intercept, slope, replicate_excess
+    return WeightCalibration(*map(float, values))
+
+
+def measure_imbalance(
+    resident_counts: NDArray[np.intp],
+    absence_percents: FloatArray,
+    has_answered: NDArray[np.bool_],
+    calibration: WeightCalibration,
+    outage_percent: int,
+) -> NodeImbalance:
+    """Return the imbalance of a query for which the nodes used calibration.
+
+    Chance explains as much absence as the nodes' histories predict. The nodes of a *surplus* beyond
+    that may have failed together and be alike, so its error does not average out over them. It is
+    an *outage* if it is too large for a coincidence, or if over outage_percent are absent.
+    """
+    percents = _impute_percents(resident_counts, absence_percents, has_answered)
+    levels, level_indices = np.unique(percents, return_inverse=True)
+    factors = np.array([calibration.compute_node_factors(int(each)) for each in levels])
+    weights, replicate_factors = factors[level_indices].T
+    shares = resident_counts / max(resident_counts.sum(), 1)
+    answered_counts = resident_counts * has_answered
+    weighted_shares = weights * answered_counts / max(answered_counts.sum(), 1)
+    errors = weighted_shares - shares
+    surplus, outage_share = _measure_surplus(shares, has_answered, levels / 100, level_indices)
+    absent_share = shares[~has_answered].sum()
+    if 100 * absent_share > outage_percent:
+        outage_share = surplus
+    if len(levels) > 1:
+        # The weights have moved at least this share between reliable and unreliable nodes.
+        moved_share = abs(errors @ (percents - shares @ percents)) / np.ptp(levels)
+        outage_share = max(outage_share, moved_share)
+    chance_fraction = max(1 - surplus / absent_share, 0) if surplus else 1
+    return NodeImbalance(
+        math.sqrt(chance_fraction * (errors @ errors) + surplus**2),
+        float(outage_share),
+        float(np.linalg.norm(replicate_factors * weighted_shares)),
+    )
+
+
+def _measure_surplus(
+    shares: FloatArray,
+    has_answered: NDArray[np.bool_],
+    probabilities: FloatArray,
+    level_indices: NDArray[np.intp],
+) -> tuple[float, float]:
+    """Return the largest surplus, and the largest that is too large for a coincidence.
+
+    There is one for the nodes up to each of the ascending probabilities, so that the fluctuation of
+    unreliable nodes cannot hide an outage of reliable ones.
+    """
+    totals, squares, absent_shares = (
+        np.bincount(level_indices, values) for values in (shares, shares**2, shares * ~has_answered)
+    )
+    absent_shares = absent_shares.cumsum()
+    means = np.cumsum(totals * probabilities.clip(_MIN_ABSENCE_PROBABILITY)).clip(1e-12)
+    scales = np.cumsum(squares * probabilities * (1 - probabilities)).clip(1e-12) / means
+    # A gamma distribution has about the skewness of a few absent nodes of unequal size.
+    is_outage = scipy.special.gammaincc(means / scales, absent_shares / scales) < _OUTAGE_P_VALUE
+    surpluses = absent_shares - means
+    return float(surpluses.max(initial=0)), float(surpluses[is_outage].max(initial=0))
+
+
+def _impute_percents(
+    resident_counts: NDArray[np.intp], absence_percents: FloatArray, is_present: NDArray[np.bool_]
+) -> FloatArray:
+    """A node of which only its absence is known is drawn in proportion to the odds."""
+    percents = np.nan_to_num(absence_percents)
+    weights = is_present * resident_counts * percents / (100 - percents)
+    default_percent = round(np.average(percents, weights=weights)) if weights.any() else 0
+    return np.where(np.isnan(absence_percents) & ~is_present, default_percent, percents)

@@ -1,8 +1,8 @@
 """The records that the search exchanges with the ledger. They are part of the ledger format."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass
-from typing import Literal, Protocol
+from dataclasses import dataclass, field
+from typing import Annotated, Literal, Protocol
 
 import msgspec
 import numpy as np
@@ -246,6 +246,23 @@ class JobContext:
     allows_replicates: bool = False
 
 
+_Scale = Annotated[float, msgspec.Meta(ge=0, le=10)]
+
+
+class NodeImbalance(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """How far a query's weighted nodes are from all eligible nodes. The default is for all of them.
+
+    Attributes:
+        node_scale: the error of a weighted mean, per standard deviation of the nodes' own means.
+        outage_share: the share of the eligible residents for whom no present node can stand in.
+        replicate_scale: the standard deviation of a replicate, in the units of node_scale.
+    """
+
+    node_scale: _Scale = 0.0
+    outage_share: _Scale = 0.0
+    replicate_scale: _Scale = 0.0
+
+
 @dataclass(frozen=True)
 class StepResult:
     """The outcome of one query.
@@ -267,6 +284,7 @@ class StepResult:
     remaining_rho_units: int
     offline_count: int = 0
     missing_count: int = 0
+    imbalance: NodeImbalance = field(default_factory=NodeImbalance)
 
 
 class JobStoppedError(ChoiceLedgerError):

@@ -40,14 +40,14 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
     if (share := job.coverage.max_unreachable_share) > tolerance:
         warnings.append(
             f"outage: up to {share:.1%} of the eligible residents were on unreachable nodes "
-            f"({coverage.unreachable:.1%} by budget). "
+            f"({coverage.unreachable:.1%} by budget). The intervals are widened to cover at most "
             f"{_describe_bias(coverage.unreachable, most_count)}. Repeat the job when they are back"
         )
     if coverage.not_expected > tolerance:
         warnings.append(
             f"the result omits {coverage.not_expected:.1%} of the consenting residents, because "
             "their nodes had been absent for a week or were removed by `job continue`. "
-            + _describe_bias(coverage.not_expected, most_count)
+            f"The intervals may not cover {_describe_bias(coverage.not_expected, most_count)}"
         )
     return warnings
 
@@ -55,9 +55,8 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
 def _describe_bias(missing_share: float, resident_count: int) -> str:
     """The sampling error of a mean is the residents' standard deviation over sqrt(n)."""
     return (
-        "The intervals may not cover a difference between them and the others: one standard "
-        f"deviation would bias the result by {missing_share * math.sqrt(resident_count):.1f} "
-        "times its sampling error"
+        "a difference of one standard deviation between them and the others, which would bias the "
+        f"result by {missing_share * math.sqrt(resident_count):.1f} times its sampling error"
     )
 
 

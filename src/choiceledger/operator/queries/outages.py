@@ -17,7 +17,12 @@ from choiceledger.ledger.consent import extend_column
 from choiceledger.ledger.jobs import Job
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.queries.fleet import Fleet
-from choiceledger.queries.node_weights import WeightCalibration, calibrate_weights
+from choiceledger.queries.node_weights import (
+    WeightCalibration,
+    calibrate_weights,
+    measure_imbalance,
+)
+from choiceledger.queries.records import NodeImbalance
 
 OUTAGE_WAIT_MS = 120_000
 # The age of the resident counts that decide a wait, and the shortest wait that the ledger records.
@@ -115,9 +120,15 @@ class OutageGate:
         if is_present.all():
             return WeightCalibration()
         counts, percents = self._get_eligible_counts(job), self._fleet.get_absence_percents()
-        return calibrate_weights(
-            counts, percents, is_present, entries.DEFAULT_OUTAGE_TOLERANCE_PERCENT
-        )
+        return calibrate_weights(counts, percents, is_present)
+
+    def compute_imbalance(
+        self, job: Job, has_answered: NDArray[np.bool_], calibration: WeightCalibration
+    ) -> NodeImbalance:
+        """has_answered lacks the nodes that were registered after the query opened."""
+        counts, percents = self._get_eligible_counts(job), self._fleet.get_absence_percents()
+        nodes, percent = slice(len(has_answered)), entries.DEFAULT_OUTAGE_TOLERANCE_PERCENT
+        return measure_imbalance(counts[nodes], percents[nodes], has_answered, calibration, percent)
 
     def _must_wait(
         self, job: Job, missing_counts: MissingCounts, eligible_count: int, time_ms: int

@@ -26,7 +26,7 @@ from choiceledger.operator.queries.outages import OutageGate
 from choiceledger.operator.queries.planners import PlannerCache
 from choiceledger.operator.queries.rounds import ShareCollection, SumCollection
 from choiceledger.protocol import OperatorToRelay, PartialSum, QueryProgress
-from choiceledger.queries.records import QueryPlan
+from choiceledger.queries.records import NodeImbalance, QueryPlan
 
 logger = logging.getLogger(__name__)
 
@@ -269,7 +269,10 @@ class QueryPipeline:
         elif len(late_rows) > query.entry.compute_max_late_count(eligible_count):
             reason = f"too many residents were late: {len(late_rows)}"
         else:
-            run, seal = self._runs[query.index], sums.create_seal(job, time_ms)
+            imbalance = NodeImbalance()
+            if not query.entry.plan.is_search:
+                imbalance = self._outage.compute_imbalance(job, sums.has_answered, sums.calibration)
+            run, seal = self._runs[query.index], sums.create_seal(job, imbalance, time_ms)
             assert run.shares is not None
             self.propose_entry(seal)
             run.shares.announce_seal(seal)

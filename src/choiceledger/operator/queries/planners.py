@@ -11,7 +11,7 @@ import numpy as np
 
 from choiceledger.ledger.cohorts import CHECK_WORD_COUNT
 from choiceledger.ledger.entries import QueryOpened, StepCommitted, decode_entry
-from choiceledger.ledger.jobs import Job
+from choiceledger.ledger.jobs import Job, Seal, Step
 from choiceledger.ledger.query_table import decide_job_step
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.workers.client import WorkerClient, WorkerLink
@@ -111,8 +111,7 @@ class PlannerCache:
             step_result = _create_result(
                 query.entry,
                 sums,
-                query.seal.cohort_size,
-                query.seal.offline_count,
+                query.seal,
                 query.eligible_count,
                 len(query.seal.node_indices),
                 accepted_index,
@@ -146,8 +145,7 @@ class PlannerCache:
             result = _create_result(
                 opened,
                 committed.sums,
-                step.cohort_size,
-                step.offline_count,
+                step,
                 step.eligible_count,
                 step.node_count,
                 step.accepted_index,
@@ -183,8 +181,7 @@ def _is_consistent(progress: _Progress, job: Job) -> bool:
 def _create_result(
     query: QueryOpened,
     sums: bytes,
-    cohort_size: int,
-    offline_count: int,
+    seal: Seal | Step,
     eligible_count: int,
     node_count: int,
     accepted_index: int,
@@ -197,11 +194,12 @@ def _create_result(
     )
     return StepResult(
         plan,
-        cohort_size,
+        seal.cohort_size,
         unit * np.frombuffer(sums, "<i8")[:-CHECK_WORD_COUNT],
         unit * math.ceil(scale) * math.sqrt(node_count),
         accepted_index,
         remaining_rho_units,
-        offline_count,
-        eligible_count - cohort_size - offline_count,
+        seal.offline_count,
+        eligible_count - seal.cohort_size - seal.offline_count,
+        seal.imbalance,
     )

@@ -40,6 +40,7 @@ from choiceledger.protocol import (
     count_residents,
 )
 from choiceledger.queries.node_weights import WeightCalibration
+from choiceledger.queries.records import NodeImbalance
 
 _BATCH_RETRY_INTERVAL_MS = 2000
 _SHARE_RETRY_INTERVAL_MS = 250
@@ -74,9 +75,9 @@ class SumCollection:
         calibration: WeightCalibration,
     ) -> None:
         """spare_count is how many eligible residents the seal may leave unreachable."""
-        self.view_id = fleet.view.view_id
-        self._has_answered = np.zeros(len(ledger.state.registry.nodes), np.bool_)
-        self._is_late = np.zeros_like(self._has_answered)
+        self.view_id, self.calibration = fleet.view.view_id, calibration
+        self.has_answered = np.zeros(len(ledger.state.registry.nodes), np.bool_)
+        self._is_late = np.zeros_like(self.has_answered)
         self._sent_cutoffs: dict[str, QueryCutoff] = {}
         self._ledger, self._fleet, self._send, self._query = ledger, fleet, send, query
         self._assignments = fleet.get_assignments()
@@ -132,7 +133,7 @@ class SumCollection:
 
     @property
     def node_count(self) -> int:
-        return int(np.count_nonzero(self._has_answered))
+        return int(np.count_nonzero(self.has_answered))
 
     @property
     def cohort_size(self) -> int:
@@ -143,14 +144,14 @@ class SumCollection:
         included = extend_column(self._included[:-1][: len(eligible)], len(eligible))
         resident_nodes = self._ledger.state.consent["node_index"]
         return classify_absences(
-            eligible & ~included, resident_nodes, self._has_answered, self._is_late
+            eligible & ~included, resident_nodes, self.has_answered, self._is_late
         )
 
     def list_silent_nodes(self) -> NDArray[np.intp]:
         """Return the indices of the nodes that were queried, and neither answered nor were late."""
         queried = [each.node_indices for each in self._assignments.values()]
         indices = np.concatenate([np.zeros(0, np.intp), *queried])
-        return indices.compress(~(self._has_answered | self._is_late)[indices])
+        return indices.compress(~(self.has_answered | self._is_late)[indices])
 
     def tick(self) -> None:
         now_ms = self._ledger.now_ms
@@ -199,13 +200,13 @@ class SumCollection:
         self._masked_sum += sum_packed_words([partial.masked_sum], word_count, word_format)
         included = np.unpackbits(np.frombuffer(partial.included, np.uint8))
         self._included[assignment.resident_indices] = included.view(np.bool_)
-        self._has_answered[assignment.node_indices] = np.frombuffer(partial.has_answered, np.bool_)
+        self.has_answered[assignment.node_indices] = np.frombuffer(partial.has_answered, np.bool_)
         if partial.late_positions:
             is_late = np.isin(np.arange(len(batch.nodes)), partial.late_positions)
             self._is_late[assignment.node_indices] = is_late
 
-    def create_seal(self, job: Job, time_ms: int) -> CohortSealed:
-        node_indices = np.flatnonzero(self._has_answered)
+    def create_seal(self, job: Job, imbalance: NodeImbalance, time_ms: int) -> CohortSealed:
+        node_indices = np.flatnonzero(self.has_answered)
         # A later query may have extended the job's columns.
         included = extend_column(self._included[:-1][: len(job.cohort)], len(job.cohort))
         return CohortSealed(
@@ -216,6 +217,7 @@ class SumCollection:
             self._masked_sum.tobytes(),
             time_ms,
             encode_indices(np.flatnonzero(self._is_late)) if self._is_late.any() else b"",
+            imbalance,
         )
 
 
