@@ -84,23 +84,32 @@ class Scales:
     def straighten_coordinates(
         self, point: FloatArray, basis: WhiteningBasis
     ) -> "tuple[Scales, FloatArray, WhiteningBasis]":
-        """Return scales whose coordinates are linear in the standard deviations around point.
+        """Return scales in whose coordinates a mixed logit's ridges are straight around point.
 
-        The logarithm suits the long moves of a search. But a mixed logit's ridges are straight in
-        the standard deviations, so near the optimum it would only bend them. Also returns point and
-        basis in the new coordinates.
+        The logarithm suits the long moves of a search, but would bend them. A ridge is straight in
+        the standard deviation if that exceeds one diary's own error, and otherwise in the variance.
+        Also returns point and basis in the new coordinates.
         """
         old, indices = self.coordinates, list(self.coordinates.indices)
         parameters = old.convert_to_parameters(np.maximum(point, self.lowest_centre))
+        variances = parameters[indices] ** 2
+        # A diary has the information 1 / 2 on log(variance + its own error's variance). For a rare
+        # choice that error is far above the first guess, which assumes equal shares.
+        information = basis.compute_diagonal(np.eye(len(point)))[indices] / self.active_fraction
+        own_variances = (variances + old.offsets) / np.sqrt(2 * information) - variances
         # The map has its inflection where the variance equals the offset.
-        offsets = np.maximum(old.offsets, parameters[indices] ** 2)
+        offsets = np.maximum(old.offsets, np.maximum(own_variances, variances))
         new = Coordinates(old.indices, tuple(offsets.tolist()))
         points = np.array([self.lower, self.lowest_centre, self.upper, self.start, point])
         lower, lowest_centre, upper, start, point = new.convert_to_point(
             old.convert_to_parameters(points)
         )
         lowest_centre[indices] = np.clip(_MIN_CENTRE_COORDINATE, lower, upper)[indices]
-        factors = old.compute_derivatives(parameters) / new.compute_derivatives(parameters)
+        # A search that ends far too low must not shrink the units.
+        factors, unit_factors = (
+            old.compute_derivatives(values) / new.compute_derivatives(values)
+            for values in (parameters, np.maximum(parameters, new.convert_to_parameters(start)))
+        )
         scales = replace(
             self,
             coordinates=new,
@@ -108,7 +117,7 @@ class Scales:
             lowest_centre=lowest_centre,
             upper=upper,
             start=start,
-            units=self.units * factors,
+            units=self.units * unit_factors,
         )
         return scales, point, replace(basis, axes=basis.axes * factors[:, None])
 
