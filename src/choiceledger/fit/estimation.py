@@ -12,6 +12,7 @@ from choiceledger.fit.inference import Inference, infer_optimum
 from choiceledger.fit.matrices import transform_release
 from choiceledger.fit.measurements import Measurement, measure_move, propose_last_move
 from choiceledger.fit.newton import compute_whitening_ridge, scale_scores, whiten_axes
+from choiceledger.fit.optimizer import SearchResult
 from choiceledger.fit.pooling import PooledDerivatives, merge_measurements
 from choiceledger.fit.scaling import SCALAR_LAYER_COUNT, Scales, create_unusable_block
 from choiceledger.fit.schedule import LAST_MOVE_ATTEMPT_COUNT, EstimationSchedule
@@ -26,20 +27,17 @@ from choiceledger.queries.records import Estimate
 
 
 def estimate_optimum(
-    session: FitSession,
-    scales: Scales,
-    point: FloatArray,
-    basis: WhiteningBasis,
-    search_hessian: Release | None,
+    session: FitSession, scales: Scales, search: SearchResult
 ) -> Procedure[tuple[Inference, Estimate]]:
     """Alternate rounds of measurement with inference from all of them.
 
-    A precise search_hessian, along the axes of basis, serves until the rounds measure their own.
+    If search has a precise Hessian, that serves until the rounds measure their own.
     """
+    point, basis, search_hessian = search.point, search.basis, search.hessian
     session.is_searching = False
     layer_count = basis.hessian_layer_count + session.precision.extra_layer_count
     basis = replace(basis, hessian_layer_count=layer_count)
-    schedule = EstimationSchedule(session)
+    schedule = EstimationSchedule(session, search.is_regular)
     allocation = allocate_first_round(search_hessian, session.precision.hessian_error)
     measurements: list[Measurement] = []
     is_separated, is_tested = np.zeros(len(point), bool), False

@@ -18,7 +18,7 @@ from choiceledger.fit.basis import (
     create_score_block,
 )
 from choiceledger.fit.matrices import transform_release
-from choiceledger.fit.measurements import count_iterations, measure_move
+from choiceledger.fit.measurements import Measurement, count_iterations, measure_move
 from choiceledger.fit.newton import measure_log_change
 from choiceledger.fit.scaling import SCALAR_LAYER_COUNT, Scales
 from choiceledger.fit.schedule import count_estimation_iterations
@@ -33,6 +33,8 @@ from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
 _MAX_UNDERFUNDED_SHARE = 1 / 4
 # Most of the budget must be left for the estimate.
 _MAX_SEARCH_SHARE = 1 / 3
+# The rest of the search's share pays for three Hessians.
+_MAX_APPROACH_SHARE = 1 / 4
 # The simulation error of so few draws is still far below a search iteration's noise.
 _DRAW_COUNT = 8
 # A Hessian of more iterations than this takes longer than several moves.
@@ -46,12 +48,14 @@ class SearchResult:
     Attributes:
         budget_deficit: the factor by which the budget is too small to go on, if above 1.
         hessian: along the axes of basis, if the search arrived where it was measured.
+        is_regular: whether it arrived by outer products, so that the point should hardly move.
     """
 
     point: FloatArray
     basis: WhiteningBasis
     budget_deficit: float = 0.0
     hessian: Release | None = None
+    is_regular: bool = False
 
 
 def search_optimum(session: FitSession, scales: Scales) -> Procedure[SearchResult]:
@@ -66,7 +70,7 @@ def search_optimum(session: FitSession, scales: Scales) -> Procedure[SearchResul
         blocks = budget.start_round(basis)
         start = yield from measure_move(session, scales, point, basis, blocks, 1, _DRAW_COUNT)
         surrogate = Surrogate(scales, start)
-        yield from _anneal(session, scales, surrogate, budget, TUNING.max_round_move_count)
+        yield from _anneal(session, scales, surrogate, budget)
         point, basis = surrogate.propose_point(), surrogate.basis
         has_arrived = surrogate.is_whitened and _is_short(scales, basis, point - start.centre)
         is_done = has_arrived or budget.is_exhausted(has_hessian=True)
@@ -76,7 +80,9 @@ def search_optimum(session: FitSession, scales: Scales) -> Procedure[SearchResul
             point = yield from _use_spare_iterations(session, scales, surrogate)
             transform = start.basis.convert_step(basis.axes.T)
             hessian = transform_release(start.releases["hessian"], transform)
-            return SearchResult(point, basis, hessian=hessian if has_arrived else None)
+            if not has_arrived:
+                return SearchResult(point, basis)
+            return SearchResult(point, basis, 0.0, hessian, budget.has_used_products)
         if not _is_short(scales, basis, point - surrogate.centre):
             # A Hessian costs too much to measure after a long move that may be rejected.
             point = surrogate.centre
@@ -89,33 +95,33 @@ def _approach_optimum(
     basis: WhiteningBasis,
     budget: "_SearchBudget",
 ) -> Procedure[tuple[FloatArray, WhiteningBasis]]:
-    """Steer by the scores' outer products, which need one iteration, until they are whitened."""
+    """Steer by the scores' outer products, which every iteration can release with its move.
+
+    Far from the optimum they overstate the curvature along the path, which the last moves correct.
+    """
     is_near = False
-    for _ in range(TUNING.max_product_round_count):
-        if not (blocks := budget.start_product_round(basis, is_near)):
-            break
+    path: deque[Measurement] = deque(maxlen=1 + TUNING.remembered_move_count)
+    while blocks := budget.start_product_round(basis, is_near):
         start = yield from measure_move(session, scales, point, basis, blocks, 1, _DRAW_COUNT)
+        path.append(start)
         surrogate = Surrogate(scales, start)
-        yield from _anneal(session, scales, surrogate, budget, 1)
+        surrogate.add_earlier_moves(path)
         point, basis = surrogate.propose_point(), surrogate.basis
-        if is_near and surrogate.is_whitened:
+        step = point - surrogate.centre
+        if is_near and _is_short(scales, basis, 4 * step):
             break
-        is_near = _is_short(scales, basis, point - start.centre)
+        is_near = _is_short(scales, basis, step)
     return point, basis
 
 
 def _anneal(
-    session: FitSession,
-    scales: Scales,
-    surrogate: Surrogate,
-    budget: "_SearchBudget",
-    max_move_count: int,
+    session: FitSession, scales: Scales, surrogate: Surrogate, budget: "_SearchBudget"
 ) -> Procedure[None]:
     """Test the surrogate's moves until the drift ends, or its matrix is due again."""
-    for _ in range(max_move_count):
+    for _ in range(TUNING.max_round_move_count):
         point, basis = surrogate.propose_point(), surrogate.basis
         distance = basis.measure_distance(point - surrogate.centre)
-        is_moving = surrogate.has_drift and distance > session.context.resident_count**-0.5
+        is_moving = surrogate.has_drift and distance > budget.min_move_distance
         if not is_moving or budget.is_exhausted(has_hessian=False):
             return
         blocks = [budget.create_move_block(distance)]
@@ -170,7 +176,13 @@ class _SearchBudget:
         self._share = session.precision.min_round_share / TUNING.round_share_growth
         # The norm is predicted too high and too low in alternate rounds.
         self._recent_norms: deque[float] = deque(maxlen=2)
-        self._min_hessian_share = 0.0
+        self.has_used_products = False
+
+    @property
+    def min_move_distance(self) -> float:
+        """A shorter move is lost in sampling error or, after products, left to the estimation."""
+        sampling_error = 1 / math.sqrt(self._session.context.resident_count)
+        return TUNING.search_tolerance / 16 if self.has_used_products else sampling_error
 
     def start_product_round(self, basis: WhiteningBasis, is_near: bool) -> list[Block]:
         """Return the blocks of a round that steers by outer products, or none if it would not pay.
@@ -183,13 +195,13 @@ class _SearchBudget:
         if (
             count_iterations(session, True) <= _MAX_QUICK_ITERATION_COUNT
             or self._scales.trip_count < size
-            or share > TUNING.max_round_share
+            or session.compute_share(clip_norm, TUNING.max_hessian_error) > TUNING.max_round_share
+            or session.spent_share > _MAX_APPROACH_SHARE
             or self.is_exhausted(has_hessian=True)
         ):
             return []
-        # A precise basis and a precise first Hessian may make that Hessian the only one.
-        self._min_hessian_share = TUNING.max_round_share
-        share = TUNING.max_round_share if is_near else max(share, self._share / 2)
+        self.has_used_products = True
+        share = min(1 if is_near else max(2 * share, self._share / 2), TUNING.max_round_share)
         return [
             create_score_block(size, self._share / 2, self._scales.active_fraction),
             create_outer_product_block(basis, share),
@@ -199,10 +211,9 @@ class _SearchBudget:
         """Return the blocks of a round's first measurement. Each round costs more than the last."""
         size, norm = self._size, basis.hessian_norm
         self._share = min(self._share * TUNING.round_share_growth, TUNING.max_round_share)
-        hessian_share = _compute_hessian_share(self._session, size, norm)
-        hessian_share = min(
-            max(hessian_share, self._share, self._min_hessian_share), TUNING.max_round_share
-        )
+        hessian_share = max(_compute_hessian_share(self._session, size, norm), self._share)
+        # After the products, a precise first Hessian may be the only one.
+        hessian_share = min(1 if self.has_used_products else hessian_share, TUNING.max_round_share)
         scalar_share = TUNING.scalar_share * hessian_share
         return [
             create_score_block(size, self._share, self._scales.active_fraction),

@@ -47,7 +47,8 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         return stop_early(f"{_TOO_NOISY} (stopped early; {advice})")
     scales, point, basis = scales.straighten_coordinates(search.point, search.basis)
     session.search_axes = basis.axes
-    inference, estimate = yield from estimate_optimum(session, scales, point, basis, search.hessian)
+    search = replace(search, point=point, basis=basis)
+    inference, estimate = yield from estimate_optimum(session, scales, search)
     if (releases := (yield from commit_estimate(session, scales, inference))) is None:
         return stop_early(diagnostics.UNCONVERGED)
     errors = inference.derivatives.negative_hessian.compute_relative_errors()

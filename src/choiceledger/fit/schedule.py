@@ -23,14 +23,16 @@ def count_estimation_iterations(session: FitSession) -> int:
 
 
 class EstimationSchedule:
-    def __init__(self, session: FitSession) -> None:
+    def __init__(self, session: FitSession, is_regular: bool) -> None:
         self._session, self._first_share = session, session.remaining_share
         self._useful_share = math.inf
         # The separation test and the last move each need an iteration.
         affordable_count = (session.remaining_step_count - 2) / count_iterations(session, True)
         self._round_count = max(int(min(TUNING.estimation_round_count, affordable_count)), 1)
-        # The first round is the farthest from the optimum, so it gets less.
-        self._weights = [4 / 5] + [1.0] * (self._round_count - 1)
+        # The first round is the farthest from the optimum, so it gets less. With is_regular it
+        # gets over half, so that the second can be the last.
+        first_weight = self._round_count if is_regular else 4 / 5
+        self._weights = [first_weight] + [1.0] * (self._round_count - 1)
 
     @property
     def is_last_round(self) -> bool:
@@ -91,5 +93,7 @@ class EstimationSchedule:
             and self.forecast_noise(inference) < 0.5
         ):
             # The noise will matter little, so a better basis is not worth the time of more rounds.
-            weights = [sum(weights[:-1]), weights[-1]]
+            # The last round must start near the estimate, for the convergence test.
+            is_near = spent_share > self._session.remaining_share
+            weights = [1.0] if is_near else [sum(weights[:-1]), weights[-1]]
         self._weights = weights

@@ -1,6 +1,8 @@
 """The quadratic model of the mean log-likelihood from which the search proposes its moves."""
 
+import itertools
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -75,12 +77,6 @@ class Surrogate:
         squares = self._gradient.values**2 / self._gradient.variances
         return bool(scipy.special.chdtrc(len(squares), squares.sum()) < TUNING.drift_level)
 
-    @property
-    def gradient_noise(self) -> float:
-        """The root mean square over whitened axes, relative to the residents' scores."""
-        variances = self._gradient.variances / self._hessian.floor_values()
-        return math.sqrt(np.mean(variances / self.basis.score_scales**2))
-
     def propose_point(self, is_shrunk: bool = True) -> FloatArray:
         """Return the model's maximum, within the bounds and the trust region.
 
@@ -99,9 +95,17 @@ class Surrogate:
 
     def add_measurement(self, measurement: Measurement) -> None:
         """Correct the Hessian by BFGS, and move the centre unless the log-likelihood fell."""
-        old, new = self._gradient, self._estimate_gradient(measurement)
-        vectors = self._hessian.vectors
-        step = self._hessian_basis.convert_step(measurement.centre - self.centre)
+        self._gradient = self._update_matrix(self._gradient, self._estimate_gradient(measurement))
+
+    def add_earlier_moves(self, path: Iterable[Measurement]) -> None:
+        """Correct the matrix by BFGS along the moves between the measurements of path."""
+        for old, new in itertools.pairwise(map(self._estimate_gradient, path)):
+            self._update_matrix(old, new)
+
+    def _update_matrix(self, old: _Gradient, new: _Gradient) -> _Gradient:
+        """Return the gradient at whichever end of the move is not significantly worse."""
+        vectors, measurement = self._hessian.vectors, new.measurement
+        step = self._hessian_basis.convert_step(measurement.centre - old.measurement.centre)
         expected_change = self._matrix @ step
         predicted = old.values - vectors.T @ expected_change
         innovation, noise_variances = new.values - predicted, old.variances + new.variances
@@ -119,11 +123,10 @@ class Surrogate:
             change += max(min_ratio - step @ change / curvature, 0) * expected_change
             self._matrix += np.outer(change, change) / (step @ change)
             self._matrix -= np.outer(expected_change, expected_change) / curvature
-        if not is_worse:
-            gains = 1 - new.variances / (noise_variances + model_variances)
-            self._gradient = replace(
-                new, values=predicted + gains * innovation, variances=gains * new.variances
-            )
+        if is_worse:
+            return old
+        gains = 1 - new.variances / (noise_variances + model_variances)
+        return replace(new, values=predicted + gains * innovation, variances=gains * new.variances)
 
     def _estimate_gradient(self, measurement: Measurement) -> _Gradient:
         basis, score = (

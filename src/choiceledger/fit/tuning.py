@@ -39,8 +39,8 @@ class Tuning:
     # The moves between two Hessians: their most, and their gradient's noise over their length.
     max_round_move_count: int = 5
     move_noise_ratio: float = 0.15
-    # The most rounds that steer by outer products, before the first Hessian.
-    max_product_round_count: int = 10
+    # The earlier moves that correct a matrix of outer products.
+    remembered_move_count: int = 3
     # Of all the iterations that are requested beyond what the fit needs.
     spare_share: float = 0.05
     # The chance that noise passes for a gradient, or for a move's loss.
