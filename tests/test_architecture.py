@@ -10,7 +10,7 @@ ROOT = Path(__file__).parents[1]
 SOURCE = ROOT / "src" / "choiceledger"
 ESTIMATION = {"errors", "fixed_costs", "model", "privacy", "queries", "transactions"}
 LIBRARIES = ESTIMATION | {"dictionary", "fit", "analysis", "consensus", "transport", "ledger"}
-SERVERS = LIBRARIES | {"protocol", "runtime"}
+SERVERS = LIBRARIES | {"protocol", "peer_links", "runtime"}
 CLIENTS = LIBRARIES | {"api", "consortium"}
 ALLOWED_IMPORTS = {
     "errors": set(),
@@ -26,7 +26,8 @@ ALLOWED_IMPORTS = {
     "transport": {"errors", "consensus"},
     "ledger": LIBRARIES - {"model", "fit", "analysis"},
     "protocol": LIBRARIES,
-    "runtime": SERVERS,
+    "peer_links": LIBRARIES | {"protocol"},
+    "runtime": set(),
     "api": LIBRARIES,
     "consortium": LIBRARIES,
     "operator": SERVERS | CLIENTS,

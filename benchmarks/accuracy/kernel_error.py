@@ -2,7 +2,7 @@
 
     python -m benchmarks.accuracy.kernel_error [CASE ...]
 
-The survey cases read their files from ../shared.
+The survey cases read their files from `survey_corpus.DATA_DIRECTORY`.
 """
 
 import argparse

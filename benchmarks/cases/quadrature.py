@@ -20,7 +20,7 @@ def expand_by_quadrature(model, diaries, centre, point_counts) -> Expansion:
     sizes = 1e-3 * np.abs(centre)
     terms = build_terms(model)
     for index, deviation in enumerate(terms.expand_parameters(centre)[1]):
-        sizes[terms.parameter_coefficients == index] = 3e-4 * deviation
+        sizes[terms.parameter_positions % terms.coefficient_count == index] = 3e-4 * deviation
     steps = np.diag(sizes)
     scores = np.column_stack([compute(centre + step) - compute(centre - step) for step in steps])
     hessians = np.zeros((*scores.shape, len(centre)))

@@ -1,4 +1,4 @@
-"""Specifications on the public surveys in ../shared/data."""
+"""Specifications on public surveys. DATA_DIRECTORY holds their files, outside the repository."""
 
 import json
 from collections.abc import Callable

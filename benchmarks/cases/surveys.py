@@ -7,9 +7,9 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from benchmarks.cases.survey_corpus import DATA_DIRECTORY
 from choiceledger.model.diaries import Diaries
 
-DATA_DIRECTORY = Path(__file__).resolve().parents[3] / "shared" / "data"
 _ELECTRICITY_ATTRIBUTES = ("pf", "cl", "loc", "wk", "tod", "seas")
 _SWISSMETRO_ALTERNATIVES = """
 [alternatives.train]

@@ -1,4 +1,4 @@
-"""What every server process shares: the event loop, signals, structured logs and links."""
+"""What every server process shares: the event loop, signals, structured logs and forks."""
 
 import asyncio
 import contextlib
@@ -10,17 +10,10 @@ import os
 import signal
 import sys
 import time
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine
 from typing import Any, NoReturn
 
-import msgspec
 import uvloop
-
-from choiceledger.consensus.entries import Member
-from choiceledger.protocol import encode_message
-from choiceledger.transport.credentials import Credentials
-from choiceledger.transport.identity import Role
-from choiceledger.transport.links import Link, LinkHandler, maintain_link
 
 logger = logging.getLogger(__name__)
 
@@ -103,50 +96,3 @@ async def run_periodically(interval_ms: float, function: Callable[[], None]) -> 
     while True:
         function()
         await asyncio.sleep(interval_ms / 1000)
-
-
-class LinkTable:
-    """The open links to each peer. A peer may have several; the newest one carries messages."""
-
-    def __init__(self) -> None:
-        self._links: dict[str, list[Link]] = {}
-
-    def add_link(self, link: Link) -> None:
-        self._links.setdefault(link.peer.name, []).append(link)
-
-    def remove_link(self, link: Link) -> bool:
-        """Return whether link was the last one to its peer."""
-        links = self._links[link.peer.name]
-        links.remove(link)
-        if not links:
-            del self._links[link.peer.name]
-        return not links
-
-    def send_message(self, name: str, message: msgspec.Struct) -> None:
-        """Send message, or drop it if there is no link to name."""
-        if links := self._links.get(name):
-            links[-1].send(encode_message(message))
-
-
-class OperatorDialer:
-    """Keeps a link open to each operator of a changing membership."""
-
-    def __init__(self, credentials: Credentials, handler: LinkHandler) -> None:
-        self._credentials = credentials
-        self._handler = handler
-        self._tasks: dict[Member, asyncio.Task[NoReturn]] = {}
-
-    def set_members(self, members: Iterable[Member]) -> None:
-        expected = set(members)
-        for member in self._tasks.keys() - expected:
-            self._tasks.pop(member).cancel()
-        for member in expected - self._tasks.keys():
-            self._tasks[member] = asyncio.create_task(
-                maintain_link(
-                    [member.peer_address],
-                    self._credentials,
-                    Role.OPERATOR,
-                    self._handler,
-                    member.name,
-                )
-            )

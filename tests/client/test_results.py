@@ -123,6 +123,7 @@ def test_ratio_of_sums_uses_their_covariance():
     correlations = np.array([[1, -0.5, 0], [-0.5, 1, 0], [0, 0, 1]])
     result = create_result([-0.5, -2, -1], [0.1, 0.2, 1e-9], correlations=correlations)
     ratio = result.compute_ratio("b_time + 2 * asc", "b_cost / 10")
+    assert ratio.format_expression() == "1 * (b_time + 2 * asc) / (b_cost / 10)"
     assert [ratio.estimate, ratio.lower, ratio.upper] == pytest.approx([30, 26.08, 33.92], 1e-3)
 
 

@@ -7,7 +7,7 @@ from choiceledger.fit.basis import WhiteningBasis, create_hessian_block, create_
 from choiceledger.fit.matrices import compute_triangle_weights, estimate_matrix
 from choiceledger.fit.statistics import NORM_BIN_EDGES
 from choiceledger.fit.tails import estimate_heavy_tail_probability, estimate_mean
-from choiceledger.queries.blocks import Block, decode_blocks, encode_blocks
+from choiceledger.queries.blocks import Block, decode_blocks, factorize_blocks
 from choiceledger.queries.records import StepResult
 
 RESIDENT_COUNT, SIZE, NOISE = 20_000, 6, 15.0
@@ -15,7 +15,7 @@ RESIDENT_COUNT, SIZE, NOISE = 20_000, 6, 15.0
 
 def draw_releases(block, values, count=100):
     generator = np.random.default_rng(1)
-    sums = encode_blocks([block], {block.name: values}).sum(axis=0)
+    sums = np.asarray(factorize_blocks([block], {block.name: values})).sum(axis=0)
     results = (
         StepResult(None, len(values), generator.normal(sums, NOISE), NOISE, 0, 0)
         for _ in range(count)

@@ -8,7 +8,7 @@ from choiceledger.model.expressions import parse_data_expression
 from choiceledger.model.likelihood import LikelihoodEvaluator
 from choiceledger.model.specification import ModelError, parse_model
 from choiceledger.node.inputs.mapping import DiaryMapping
-from choiceledger.node.tables import read_diaries
+from tests.node.hosts import read_diaries
 
 NAN = np.nan
 MODEL_TEXT = """

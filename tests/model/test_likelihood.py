@@ -330,7 +330,9 @@ def test_null_log_likelihoods_and_attribute_variances():
     expected = [variances[3:].sum(axis=0), np.zeros(3)]
     terms = build_terms(problem.model)
     actual = build_design(problem.model, problem.diaries).compute_attribute_variances(terms)
-    np.testing.assert_allclose(actual[[2, 1]][:, terms.parameter_coefficients], expected, rtol=1e-5)
+    np.testing.assert_allclose(
+        actual[[2, 1]][:, terms.parameter_positions % terms.coefficient_count], expected, rtol=1e-5
+    )
     null = problem.compute_log_likelihoods(np.zeros((1, 3)))[:, 0]
     np.testing.assert_allclose(evaluator.null_log_likelihoods, null, atol=1e-9)
 

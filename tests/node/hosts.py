@@ -2,22 +2,34 @@
 
 import functools
 import tomllib
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from choiceledger.model.diaries import Diaries
 from choiceledger.node.exports import ExportedValue, export_diary
 from choiceledger.node.importer import ImportSummary, import_diaries
 from choiceledger.node.inputs.mapping import DiaryMapping
+from choiceledger.node.inputs.settings import create_settings
 from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import DiaryStore
+from choiceledger.node.tables import read_table
 from choiceledger.simulation.resident_keys import derive_resident_seed
 
 EXAMPLES = Path(__file__).parents[2] / "examples" / "node-host"
 RESIDENTS = [ResidentRow(name, ("planning",), 3.0) for name in ("r001", "r002", "r003")]
 
 Trips = dict[str, list[dict[str, ExportedValue]]]
+
+
+def read_diaries(
+    paths: Iterable[Path], mapping: DiaryMapping | None = None
+) -> tuple[list[str], Diaries]:
+    """Return resident identifiers in order of appearance and their diaries, or raise InputError."""
+    table = read_table(create_settings(mapping), paths)
+    return table.resident_ids, table.diaries
 
 
 class Host:

@@ -15,8 +15,7 @@ from choiceledger.node.inputs import sorter, table_files
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import StoreWriter
-from choiceledger.node.tables import read_diaries
-from tests.node.hosts import EXAMPLES, RESIDENTS, Host
+from tests.node.hosts import EXAMPLES, RESIDENTS, Host, read_diaries
 
 HEADER = "resident_id,choice,time\n"
 RANDOM_KEYS = {"derive_seed": None, "operator_address": "ledger.example:8443"}

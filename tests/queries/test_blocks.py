@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from choiceledger.queries.blocks import Block, decode_blocks, encode_blocks
+from choiceledger.queries.blocks import Block, decode_blocks, factorize_blocks
 from choiceledger.queries.radial_code import create_radial_code
 from choiceledger.queries.records import StepResult
 
@@ -17,7 +17,7 @@ def draw_values(largest_exponent):
 
 
 def release_values(values):
-    vectors = encode_blocks(BLOCKS, values)
+    vectors = np.asarray(factorize_blocks(BLOCKS, values))
     return decode_blocks(BLOCKS, StepResult(None, len(vectors), vectors.sum(axis=0), 1.0, 0, 0))
 
 
@@ -25,7 +25,7 @@ def release_values(values):
 def test_vectors_lie_in_the_unit_ball(largest_exponent):
     values = draw_values(largest_exponent)
     values["coded"][:2, 0] = np.nan, np.inf
-    vectors = encode_blocks(BLOCKS, values)
+    vectors = np.asarray(factorize_blocks(BLOCKS, values))
     assert np.linalg.norm(vectors, axis=1).max() == pytest.approx(1)
     assert not vectors[:2, : BLOCKS[0].word_count].any()
 

@@ -8,7 +8,7 @@ from click.testing import CliRunner
 from benchmarks.cases.populations import CASES
 from choiceledger.cli.synth import synth_command
 from choiceledger.model.specification import parse_model
-from choiceledger.node.tables import read_diaries, read_residents
+from choiceledger.node.inputs.resident_files import read_residents
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.simulation import synth
 from choiceledger.simulation.populations import (
@@ -20,6 +20,7 @@ from choiceledger.simulation.populations import (
     generate_residents,
 )
 from choiceledger.simulation.synth import SynthError, write_population
+from tests.node.hosts import read_diaries
 
 SMALL_SPEC = replace(PRESETS["town"], resident_count=200, node_count=6, trip_count=3000)
 

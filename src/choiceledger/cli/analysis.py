@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from choiceledger.api import tasks
-from choiceledger.cli.jobs import follow_job, job_options, pass_client
+from choiceledger.cli.submission import follow_job, job_options, pass_client
 
 if TYPE_CHECKING:
     from choiceledger.client.client import Client

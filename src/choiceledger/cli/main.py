@@ -13,7 +13,7 @@ import click
 from choiceledger.errors import ChoiceLedgerError
 
 # The command NAME is `NAME_command` in this package's module NAME, or in one of these.
-_SHARED_MODULES = ("jobs", "analysis")
+_SHARED_MODULES = ("submission", "analysis")
 # Servers and simulations need these. The client commands and `pooled` do not.
 _UNIX_MODULES = ("fcntl", "resource", "uvloop")
 

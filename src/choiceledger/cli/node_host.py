@@ -5,7 +5,13 @@ from typing import TYPE_CHECKING
 
 import click
 
-from choiceledger.cli.options import directory_argument, json_option, print_progress, print_result
+from choiceledger.cli.options import (
+    FILE,
+    directory_argument,
+    json_option,
+    print_progress,
+    print_result,
+)
 
 if TYPE_CHECKING:
     from choiceledger.dictionary.records import Dictionary
@@ -13,31 +19,29 @@ if TYPE_CHECKING:
     from choiceledger.node.residents import ResidentRow
     from choiceledger.node.store import StoreSnapshot
 
-_INPUT_FILE = click.Path(dir_okay=False, path_type=Path)
-
 
 @click.command("import")
 @directory_argument
-@click.argument("diary_paths", metavar="[DIARY]...", nargs=-1, type=_INPUT_FILE)
+@click.argument("diary_paths", metavar="[DIARY]...", nargs=-1, type=FILE)
 @click.option(
     "--residents",
     "residents_path",
-    type=_INPUT_FILE,
+    type=FILE,
     help="Residents and their consent rules. Not needed for residents imported before.",
 )
 @click.option(
     "--mapping",
     "mapping_path",
-    type=_INPUT_FILE,
+    type=FILE,
     help="Column names, units, labels and layout; or `openpath`.",
 )
-@click.option("--zones", type=_INPUT_FILE, help="Zones in GeoJSON, for trips with coordinates.")
-@click.option("--skims", type=_INPUT_FILE, help="A skims file in TOML, or one OMX or CSV file.")
-@click.option("--resident-attributes", type=_INPUT_FILE, help="A table with one row per resident.")
+@click.option("--zones", type=FILE, help="Zones in GeoJSON, for trips with coordinates.")
+@click.option("--skims", type=FILE, help="A skims file in TOML, or one OMX or CSV file.")
+@click.option("--resident-attributes", type=FILE, help="A table with one row per resident.")
 @click.option(
     "--dictionary",
     "dictionary_path",
-    type=_INPUT_FILE,
+    type=FILE,
     help="The data dictionary to check against.  [default: the published one]",
 )
 @click.option(
@@ -129,7 +133,7 @@ def _load_dictionary(directory: Path, path: Path | None) -> "Dictionary | None":
 
 def _select_residents(path: Path, node_name: str | None) -> list["ResidentRow"]:
     from choiceledger.node.inputs.errors import InputError
-    from choiceledger.node.tables import read_residents
+    from choiceledger.node.inputs.resident_files import read_residents
 
     residents = read_residents(path)
     node_names = {resident.node for resident in residents}

@@ -12,12 +12,11 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from choiceledger.cli.options import json_option, print_progress, print_result
+from choiceledger.cli.options import FILE, json_option, print_progress, print_result
 
 if TYPE_CHECKING:
     from choiceledger.model.pooled import PooledResult, ProgressCallback
 
-_INPUT_FILE = click.Path(dir_okay=False, path_type=Path)
 _PROGRESS_INTERVAL_SECONDS = 10
 
 # Covariances and correlations of random coefficients, each with its standard error.
@@ -25,15 +24,13 @@ _Moments = dict[str, tuple[float, float]]
 
 
 @click.command("pooled")
-@click.argument("model_path", metavar="MODEL", type=_INPUT_FILE)
-@click.argument("diary_paths", metavar="DIARY...", type=_INPUT_FILE, nargs=-1, required=True)
-@click.option(
-    "--mapping", "mapping_path", type=_INPUT_FILE, help="Column names, mode labels and layout."
-)
+@click.argument("model_path", metavar="MODEL", type=FILE)
+@click.argument("diary_paths", metavar="DIARY...", type=FILE, nargs=-1, required=True)
+@click.option("--mapping", "mapping_path", type=FILE, help="Column names, mode labels and layout.")
 @click.option(
     "--dictionary",
     "dictionary_path",
-    type=_INPUT_FILE,
+    type=FILE,
     help="The data dictionary; by default one is drafted from what most files agree on.",
 )
 @click.option(

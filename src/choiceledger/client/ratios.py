@@ -12,7 +12,6 @@ from typing import Literal
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.model.columns import evaluate_constant
@@ -20,13 +19,13 @@ from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import iterate_column_names, parse_utility
 from choiceledger.model.families.correlated import compute_coefficients, compute_covariance_factor
 from choiceledger.model.formulas import apply_to_parameters
+from choiceledger.model.restrictions import FloatArray
 from choiceledger.model.structure import Coefficient, Model
 
 _DRAW_COUNT = 200_000
 # For a statistic without a closed form.
 _SIMULATED_DRAW_COUNT, _SIMULATED_RESIDENT_COUNT = 2000, 2048
 
-FloatArray = NDArray[np.float64]
 RatioStatistic = Literal["mean", "median"]
 
 
@@ -44,6 +43,13 @@ class Ratio(msgspec.Struct, frozen=True):
     estimate: float
     lower: float
     upper: float
+
+    def format_expression(self) -> str:
+        numerator, denominator = (
+            text if re.fullmatch(r"[\w.]+", text) else f"({text})"
+            for text in (self.numerator, self.denominator)
+        )
+        return f"{self.scale:g} * {numerator} / {denominator}"
 
 
 @dataclass(frozen=True)

@@ -1,14 +1,14 @@
 """Parses restrictions on a fit, and judges whether the derived estimates are accurate."""
 
-import functools
 import math
 import re
 from collections.abc import Sequence
 
 import numpy as np
 
+from choiceledger.model.columns import evaluate_constant
 from choiceledger.model.errors import ModelError
-from choiceledger.model.expressions import Expression, Number, Operation, parse_utility
+from choiceledger.model.expressions import Expression, iterate_column_names, parse_utility
 from choiceledger.model.restrictions import (
     FloatArray,
     RestrictedEstimate,
@@ -88,20 +88,13 @@ def _collect_weights(model: Model, equation: str) -> tuple[dict[str, float], flo
 
 
 def _evaluate_constant(model: Model, expression: Expression) -> float:
-    if isinstance(expression, Number):
-        value = expression.value
-    elif isinstance(expression, Operation):
-        function = getattr(np, expression.operator)
-        operands = [_evaluate_constant(model, operand) for operand in expression.operands]
-        with np.errstate(all="ignore"):
-            is_unary = function.nin == 1
-            value = function(*operands) if is_unary else functools.reduce(function, operands)
-    else:
+    for name in iterate_column_names(expression):
         known_names = ", ".join(model.parameter_names)
-        raise ModelError(f"unknown parameter {expression.name!r}; the fit has {known_names}")
+        raise ModelError(f"unknown parameter {name!r}; the fit has {known_names}")
+    value = evaluate_constant(expression)
     if not abs(value) < 1e30:
         raise ModelError("a factor is not a finite number below 1e30")
-    return float(value)
+    return value
 
 
 def _expand_random_coefficients(

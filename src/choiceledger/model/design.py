@@ -68,11 +68,6 @@ class Terms:
         return np.argsort(self.value_indexes)[: -len(self.constants)]
 
     @property
-    def parameter_coefficients(self) -> NDArray[np.int64]:
-        """For each free parameter, the index of its coefficient."""
-        return self.parameter_positions % self.coefficient_count
-
-    @property
     def coefficient_signs(self) -> NDArray[np.float64]:
         """exponential_signs, extended by zeros for the coefficients that are not random."""
         return np.pad(self.exponential_signs, (0, self.coefficient_count - self.random_count))

@@ -1,4 +1,4 @@
-"""Reads diary and residents files into memory, by the same rules as an import."""
+"""Reads diary files into memory, by the same rules as an import."""
 
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -7,14 +7,10 @@ from pathlib import Path
 import numpy as np
 
 from choiceledger.model.diaries import Diaries
-from choiceledger.node.inputs.mapping import DiaryMapping
 from choiceledger.node.inputs.merger import TripMerger
 from choiceledger.node.inputs.profiles import FileProfile
-from choiceledger.node.inputs.resident_files import read_residents
-from choiceledger.node.inputs.settings import ImportSettings, create_settings
+from choiceledger.node.inputs.settings import ImportSettings
 from choiceledger.node.store import create_diaries
-
-__all__ = ["DiaryTable", "profile_file", "read_diaries", "read_residents", "read_table"]
 
 
 @dataclass(frozen=True)
@@ -32,14 +28,6 @@ class _ResidentRows(dict[str, int]):
 
     def __missing__(self, resident_id: str) -> int:
         return self.setdefault(resident_id, len(self))
-
-
-def read_diaries(
-    paths: Iterable[Path], mapping: DiaryMapping | None = None
-) -> tuple[list[str], Diaries]:
-    """Return resident identifiers in order of appearance and their diaries, or raise InputError."""
-    table = read_table(create_settings(mapping), paths)
-    return table.resident_ids, table.diaries
 
 
 def read_table(settings: ImportSettings, paths: Iterable[Path]) -> DiaryTable:

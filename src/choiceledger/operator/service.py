@@ -18,8 +18,9 @@ from choiceledger.operator.storage.caches import CacheFiles
 from choiceledger.operator.storage.files import KeyFile
 from choiceledger.operator.supervisor import ChildSupervisor
 from choiceledger.operator.workers.messages import WorkerKind, WorkerResult
+from choiceledger.peer_links import LinkTable, OperatorDialer
 from choiceledger.protocol import RelayToOperator
-from choiceledger.runtime import LinkTable, OperatorDialer, read_monotonic_ms
+from choiceledger.runtime import read_monotonic_ms
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 from choiceledger.transport.links import Link

@@ -142,16 +142,11 @@ def compute_sum_noise(context: JobContext, rho_units: float) -> float:
     return 2 * math.sqrt(context.noise_inflation / (2 * RHO_UNIT * max(rho_units, 1)))
 
 
-def encode_blocks(blocks: Sequence[Block], values: Mapping[str, FloatArray]) -> FloatArray:
-    """Return shape (row_count, word_count) from each block's values, shape (row_count, size).
+def factorize_blocks(blocks: Sequence[Block], values: Mapping[str, FloatArray]) -> BlockVectors:
+    """Return the factors of each row's words, from each block's values, shape (row_count, size).
 
     A row with a non-finite value is zero in that block. The work does not depend on the values.
     """
-    return np.asarray(factorize_blocks(blocks, values))
-
-
-def factorize_blocks(blocks: Sequence[Block], values: Mapping[str, FloatArray]) -> BlockVectors:
-    """Return `encode_blocks` without computing its words."""
     parts = []
     for block, _, amplitude in _locate_blocks(blocks):
         rows = np.ascontiguousarray(values[block.name].reshape(-1, block.size), np.float64)

@@ -16,11 +16,12 @@ from choiceledger.node.inputs.drafting import draft_dictionary, explain_draft
 from choiceledger.node.inputs.mapping import DiaryMapping, read_mapping
 from choiceledger.node.inputs.plausibility import check_plausibility
 from choiceledger.node.inputs.profiles import FileProfile
+from choiceledger.node.inputs.resident_files import read_residents
 from choiceledger.node.inputs.settings import create_settings
 from choiceledger.node.presence import PRESENCE_FILE_NAME, write_presence
 from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import DiaryStore, StoreError
-from choiceledger.node.tables import profile_file, read_residents
+from choiceledger.node.tables import profile_file
 from choiceledger.simulation.absence_files import read_offline_probabilities
 from choiceledger.simulation.cluster import Cluster, ClusterError
 from choiceledger.simulation.presence import PresenceModel

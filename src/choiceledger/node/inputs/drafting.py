@@ -43,31 +43,35 @@ def draft_dictionary(
     that is named like a weight is declared per_resident.
     """
     profiles = [profile for profile in profiles if profile.resident_count] or profiles
-    holders: dict[str, list[FileProfile]] = {}
+    column_files: dict[str, list[FileProfile]] = {}
     for profile in profiles:
         for key in profile.columns:
-            holders.setdefault(key, []).append(profile)
-    if not holders:
+            column_files.setdefault(key, []).append(profile)
+    if not column_files:
         raise InputError("the diary files are empty, so no data dictionary can be drafted")
     choice_codes: list[float] = []
-    if not mode_names and CHOICE_COLUMN in holders:
-        agreed, disputed = _partition_labels(holders[CHOICE_COLUMN], CHOICE_COLUMN)
-        choice_codes = _find_choice_codes(holders)
+    if not mode_names and CHOICE_COLUMN in column_files:
+        agreed, disputed = _partition_labels(column_files[CHOICE_COLUMN], CHOICE_COLUMN)
+        choice_codes = _find_choice_codes(column_files)
         named = [
-            label for label in disputed if any(find_column_mode(key, [label]) for key in holders)
+            label
+            for label in disputed
+            if any(find_column_mode(key, [label]) for key in column_files)
         ]
         mode_names = [
             each for each in agreed + named if compute_label_key(each) not in choice_codes
         ]
     columns = {
         key: _draft_column(files, key) if key != CHOICE_COLUMN or not mode_names else {}
-        for key, files in holders.items()
+        for key, files in column_files.items()
     }
     if choice_codes:
         columns[CHOICE_COLUMN] = {"missing_values": choice_codes}
     for key, fields in columns.items():
         if fields.get("minimum") == 0 and (has_all_diaries or _WEIGHT_NAME.search(key)):
-            fields["per_resident"] = all(each.columns[key].is_per_resident for each in holders[key])
+            fields["per_resident"] = all(
+                each.columns[key].is_per_resident for each in column_files[key]
+            )
     indicator_keys = [key for key, fields in columns.items() if fields.get("type") == "indicator"]
     available_modes = find_availability_keys(indicator_keys)
     modes = {
@@ -78,7 +82,9 @@ def draft_dictionary(
         # The header names the modes, and so also any that nobody chose.
         mode_keys = set(map(format_mode_key, modes))
         modes |= {name: {} for name in available_modes if name not in mode_keys}
-    named_columns = {holders[key][0].columns[key].name: fields for key, fields in columns.items()}
+    named_columns = {
+        column_files[key][0].columns[key].name: fields for key, fields in columns.items()
+    }
     return create_dictionary({"modes": modes, "columns": named_columns})
 
 
@@ -92,10 +98,10 @@ def explain_draft() -> Iterator[None]:
         raise type(error)(str(error).replace("data dictionary", origin, 1)) from None
 
 
-def _find_choice_codes(holders: Mapping[str, Sequence[FileProfile]]) -> list[float]:
+def _find_choice_codes(column_files: Mapping[str, Sequence[FileProfile]]) -> list[float]:
     """Return the numbers in the choice column that mean no answer, such as -1 or 99."""
     counts = collections.Counter[str | float]()
-    for file in holders[CHOICE_COLUMN]:
+    for file in column_files[CHOICE_COLUMN]:
         for label, count in file.columns[CHOICE_COLUMN].label_counts.items():
             counts[compute_label_key(label)] += count
     numbers = sorted(label for label in counts if isinstance(label, float))
@@ -107,7 +113,7 @@ def _find_choice_codes(holders: Mapping[str, Sequence[FileProfile]]) -> list[flo
     codes = [code for code in codes if code < 0 or code >= 2 * max(others, default=0)]
     # A rare 0 beside 1 to N is no mode if the header describes exactly N.
     is_rare = 0 < counts[0.0] < _MAX_ZERO_CODE_SHARE * counts.total()
-    if is_rare and others == list(range(_count_header_modes(holders) + 1)):
+    if is_rare and others == list(range(_count_header_modes(column_files) + 1)):
         codes.append(0.0)
     return sorted(codes)
 
