@@ -22,10 +22,12 @@ from benchmarks.accuracy.harness import InProcessNodes, run_job
 from benchmarks.cases.populations import CASES
 from choiceledger.analysis.table_syntax import parse_segmentation, parse_table
 from choiceledger.client.reporting.formatting import format_table
+from choiceledger.dictionary.tasks import resolve_task
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.queries import records
 from choiceledger.queries.results import ResultRow
+from choiceledger.simulation.dictionaries import create_preset_dictionary
 from choiceledger.simulation.populations import generate_population
 
 TABLES = (
@@ -104,7 +106,8 @@ def run_study(case: str, epsilon: float, seed: int) -> Study:
     names = parse_model(spec.model_text).parameter_names
     truth = records.FittedModel(spec.model_text, tuple(map(spec.truth.get, names)))
     for kind, task in create_forecasts(fit).items():
-        results[kind] = run_pair(task, create_forecasts(truth)[kind])
+        resolved = resolve_task(task, create_preset_dictionary(spec.model))
+        results[kind] = run_pair(resolved, create_forecasts(truth)[kind])
     validation = records.ValidationTask((fit,), (parse_segmentation("income(-0.5, 0.5)"),))
     for kind, task, sample, prefix in (
         ("validate", validation, other_diaries, "difference"),

@@ -5,8 +5,18 @@ import pytest
 from scipy import special
 
 from choiceledger.analysis.table_syntax import parse_table
+from choiceledger.dictionary.files import create_dictionary
+from choiceledger.dictionary.tasks import resolve_task
 from choiceledger.queries.records import ElasticityTask, FittedModel, PredictionTask, TabulationTask
-from tests.analysis.support import FIT, compute_coverage, create_diaries, index_rows, run_seeds
+from tests.analysis.support import (
+    FIT,
+    MODEL_TEXT,
+    compute_coverage,
+    create_diaries,
+    index_rows,
+    run_analysis,
+    run_seeds,
+)
 
 
 @pytest.mark.parametrize("outlier_count", [0, 10, 30, 80, 200])
@@ -57,3 +67,63 @@ def test_interval_covers_a_scenario_that_concerns_few_residents(member_count, ot
     expected = np.mean(special.expit(1 - (fares + charges) / 2) - special.expit(1 - fares / 2))
     estimates = run_seeds(PredictionTask((FIT,), {"fare": "fare + charge"}), diaries)
     assert compute_coverage(estimates, "change.bus", expected) > 0.85
+
+
+def resolve_ranges(task, **maxima):
+    columns = {name: {"minimum": 0, "maximum": maximum} for name, maximum in maxima.items()}
+    columns["has_car"] = {"type": "indicator"}
+    tables = {name: table | {"description": name} for name, table in columns.items()}
+    modes = {code: {"description": code} for code in "01"}
+    return resolve_task(task, create_dictionary({"modes": modes, "columns": tables}))
+
+
+@pytest.mark.parametrize("member_count", [30, 100])
+@pytest.mark.parametrize("other_toll", [0, 0.01])
+def test_appraisal_covers_any_values_in_the_dictionary_ranges(member_count, other_toll):
+    diaries = create_diaries(np.tile([1, 1, 2, 6], 1500))
+    fares, is_member = diaries.columns["fare"], diaries.columns["row"] < member_count
+    tolls = diaries.columns["toll"] = np.where(is_member, 4.0, other_toll)
+    distances = diaries.columns["km"] = np.where(is_member, 1000, 2.5)
+    utilities = 1 - fares / 2, 1 - (fares + tolls) / 2
+    before, after = special.expit(utilities)
+    task = PredictionTask(
+        (FIT,), {"fare": "fare + toll"}, surplus="b_fare", revenue={"bus": "fare"}, distance="km"
+    )
+    estimates = run_seeds(resolve_ranges(task, fare=3, toll=4, km=1000), diaries)
+    for name, values in {
+        "surplus_change": -2 * np.subtract(*np.logaddexp(0, utilities)),
+        "revenue_change.bus": after * (fares + tolls) - before * fares,
+        "surcharge.bus": after * tolls,
+        "distance.bus": before * distances,
+        "distance_change.bus": (after - before) * distances,
+    }.items():
+        assert compute_coverage(estimates, name, values.mean()) > 0.85, name
+
+
+def test_surplus_covers_a_toll_under_a_condition_that_few_values_satisfy():
+    diaries = create_diaries(np.ones(6000, np.int64))
+    task = PredictionTask(
+        (FIT,), {"fare": "fare + 0.01 + 4 * (abs(row / 7 - 431) < 2)"}, surplus="b_fare"
+    )
+    tolls = 0.01 + 4 * (abs(diaries.columns["row"] / 7 - 431) < 2)
+    utilities = 1 - diaries.columns["fare"] / 2
+    expected = 2 * np.mean(np.logaddexp(0, utilities - tolls / 2) - np.logaddexp(0, utilities))
+    estimates = run_seeds(resolve_ranges(task, fare=3, row=1e6), diaries)
+    assert compute_coverage(estimates, "surplus_change", expected) > 0.85
+
+
+def test_interval_covers_an_elasticity_that_few_expensive_trips_raise():
+    diaries = create_diaries(np.tile([1, 1, 2, 6], 1500))
+    shares = special.expit(1 - diaries.columns["fare"] / 2)
+    diaries.columns["fuel"] = 60.0 * (diaries.columns["row"] < 30)
+    diaries.columns["fare"] += diaries.columns["fuel"]
+    expected = -(shares * (1 - shares)) @ diaries.columns["fare"] / 2 / shares.sum()
+    fit = FittedModel(MODEL_TEXT.replace('"0"', '"b_fare * fuel"'), FIT.values)
+    task = resolve_ranges(ElasticityTask((fit,), ("fare",)), fare=70, fuel=90)
+    assert compute_coverage(run_seeds(task, diaries), "elasticity.bus.fare", expected) > 0.85
+
+
+def test_appraisal_names_the_columns_without_a_range():
+    task = resolve_ranges(PredictionTask((FIT,), {}, distance="row"), fare=3, row=None)
+    [warning] = run_analysis(task, create_diaries(np.full(600, 2))).warnings
+    assert "gives no range for row, so" in warning

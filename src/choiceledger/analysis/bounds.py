@@ -90,9 +90,9 @@ def choose_bound(norms: Release) -> float | None:
     return float(norms.knots[layer_count - 1]) if estimate_mean_norm(norms) else None
 
 
-def estimate_mean_norm(norms: Release) -> float:
-    """Return the mean of a positive value, or 0 if it is all noise."""
-    [mean], _ = norms.sum_layers(count_detected_layers(norms, _NORM_P_VALUE))
+def estimate_mean_norm(norms: Release, margin: int = 0) -> float:
+    """Return the mean of a positive value, or 0 if it is all noise. margin adds layers."""
+    [mean], _ = norms.sum_layers(count_detected_layers(norms, _NORM_P_VALUE) + margin)
     return max(float(mean), 0.0)
 
 

@@ -14,13 +14,14 @@ from choiceledger.analysis.models import (
     validate_changed_columns,
 )
 from choiceledger.analysis.predicted_sums import PredictionSummer
+from choiceledger.analysis.ranges import RangeSearch
 from choiceledger.analysis.ratio_blocks import validate_size
 from choiceledger.analysis.ratio_sums import SHARE_LIMITS, RatioSource, ResidentSums
 from choiceledger.analysis.ratios import RatioSurvey
 from choiceledger.analysis.segments import Segmentation
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import CONDITION_OPERATORS, Column, Number, Operation
-from choiceledger.model.prediction import ChoicePredictor, TripPredictions
+from choiceledger.model.prediction import ChoicePredictor, Scenario, TripPredictions
 from choiceledger.model.specification import Model, ModelError
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import ElasticityTask, Estimate, JobContext
@@ -29,7 +30,7 @@ from choiceledger.queries.records import ElasticityTask, Estimate, JobContext
 _RELATIVE_STEP = 0.005
 _MAX_EXPECTED_ELASTICITY = 16.0
 # Of a probability, per unit of a column's logarithm: p (1 - p) times a term of the utility. It
-# takes a term of 2 at even odds to reach this.
+# takes a term of 2 at even odds to reach this. It is assumed only if a column has no range.
 _MAX_TRIP_RESPONSE = 0.5
 
 
@@ -37,7 +38,12 @@ class Elasticities(ModelAnalysis):
     def __init__(self, task: ElasticityTask) -> None:
         super().__init__(task.fits[0], task.weight)
         _validate_columns(self.model, task.columns)
-        self._columns = task.columns
+        self._columns, self._column_ranges = task.columns, task.column_ranges
+        self._scenarios: list[Scenario] = [{}] + [
+            {name: Operation("multiply", (Column(name), Number(factor)))}
+            for name in self._columns
+            for factor in (1 - _RELATIVE_STEP, 1 + _RELATIVE_STEP)
+        ]
         self._ratios = [
             self.create_ratio("share", SIZE_BLOCK_NAME, total=1.0, cost=PREDICTED_SHARE_COST)
         ] + [
@@ -46,14 +52,18 @@ class Elasticities(ModelAnalysis):
                 unit=_MAX_EXPECTED_ELASTICITY,
                 shared_axes=(),
                 limits=(-_MAX_TRIP_RESPONSE, _MAX_TRIP_RESPONSE),
-                limits_residuals=True,
+                has_fractional_denominators=True,
             )
             for column in task.columns
         ]
         validate_size(self._ratios)
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
-        survey = RatioSurvey(self._ratios)
+        search = RangeSearch(self, self._column_ranges, self._scenarios, fixed_conditions=True)
+        responses = {ratio: ratio.name for ratio in self._ratios[1:]}
+        survey = RatioSurvey(
+            self._ratios[:1] + search.limit_ratios(responses, self._compute_values)
+        )
         yield from survey.run_queries()
         names, (shares, *elasticities) = self.alternative_names, survey.estimates.values()
         shares = shares.constrain_shares()
@@ -63,16 +73,11 @@ class Elasticities(ModelAnalysis):
             tables.append(
                 rows.create_mode_table(title, "elasticity", names, estimate, suffix=f".{column}")
             )
-        return rows.create_estimate(tables, survey.sizes.list_warnings())
+        return rows.create_estimate(tables, survey.sizes.list_warnings() + search.warnings)
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
-        scenarios = [
-            {name: Operation("multiply", (Column(name), Number(factor)))}
-            for name in self._columns
-            for factor in (1 - _RELATIVE_STEP, 1 + _RELATIVE_STEP)
-        ]
         # A difference across a threshold, at which rounded values collect, is no derivative.
-        predictor = ChoicePredictor(self.model, [{}, *scenarios], fixed_conditions=True)
+        predictor = ChoicePredictor(self.model, self._scenarios, fixed_conditions=True)
         counts = {ratio.name: ratio.cell_count for ratio in self._ratios}
         summer = PredictionSummer(self, predictor, self._compute_values, counts, diaries, generator)
         [sums] = summer.compute_sums([Segmentation(())])

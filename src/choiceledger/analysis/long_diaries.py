@@ -81,6 +81,9 @@ class SizeMeasurement:
         nonempty_share = float(np.clip(offset + 0.5, noise, 1))
         self._bound = 2 * bound
         self.mean_nonempty_size = self._rough_mean / nonempty_share
+        # The first undetected layer can still hold a quarter of the trips.
+        fuller_mean = bounds.estimate_mean_norm(pilot.releases[SIZE_BLOCK_NAME], margin=1)
+        self.unclipped_mean_size = max(self._rough_mean, fuller_mean) / nonempty_share
         self._max_excess = max(MAX_EXCESS_RATIO * self.mean_nonempty_size, bound)
         # About their mean, typical sizes leave room for presence weights within the clip bound.
         self._centre = min(self._rough_mean, bound)

@@ -5,6 +5,7 @@ alternative, rescaled units, or a term that is split at a threshold. No diary is
 """
 
 from collections import defaultdict
+from collections.abc import Iterable
 
 import numpy as np
 import scipy
@@ -13,7 +14,7 @@ from choiceledger.analysis.models import iterate_leaves
 from choiceledger.model.columns import ColumnReader
 from choiceledger.model.design import MAX_FEATURE_MAGNITUDE
 from choiceledger.model.diaries import Diaries
-from choiceledger.model.expressions import Column, LabelMatch, Number
+from choiceledger.model.expressions import Column, Expression, LabelMatch, Number
 from choiceledger.model.formulas import transform_normals
 from choiceledger.model.structure import Alternative, Coefficient, Model
 from choiceledger.queries.radial_code import FloatArray
@@ -30,7 +31,8 @@ def find_restrictions(smaller: Model, larger: Model, values: FloatArray) -> Rest
     availabilities = [[item.available for item in sort_alternatives(m)] for m in (smaller, larger)]
     if availabilities[0] != availabilities[1]:
         return None
-    trips = _generate_trips(smaller, larger)
+    terms = (x for m in (smaller, larger) for item in m.alternatives for x in item.utility.values())
+    trips = generate_trips(terms, _TRIP_COUNT, np.random.default_rng(0))
     features = np.hstack([_evaluate_differences(model, trips) for model in (smaller, larger)])
     features = features[(np.abs(features) < MAX_FEATURE_MAGNITUDE).all(axis=1)]
     small_features, large_features = np.hsplit(features, [len(smaller.coefficients) + 1])
@@ -145,11 +147,12 @@ def _evaluate_differences(model: Model, trips: Diaries) -> FloatArray:
     return np.concatenate((attributes[1:] - attributes[0]).mT, dtype=np.float64)
 
 
-def _generate_trips(*models: Model) -> Diaries:
+def generate_trips(
+    terms: Iterable[Expression], trip_count: int, generator: np.random.Generator
+) -> Diaries:
     """Draw each column at and around the numbers, or among the labels, that occur beside it."""
     numbers: defaultdict[str, set[float]] = defaultdict(lambda: {1.0})
     labels: defaultdict[str, set[str]] = defaultdict(lambda: {"\0other"})
-    terms = (term for m in models for item in m.alternatives for term in item.utility.values())
     for term in terms:
         leaves = list(iterate_leaves(term))
         for leaf in leaves:
@@ -157,11 +160,11 @@ def _generate_trips(*models: Model) -> Diaries:
                 labels[leaf.name.casefold()].add(leaf.label)
             elif isinstance(leaf, Column):
                 numbers[leaf.name.casefold()] |= {x.value for x in leaves if isinstance(x, Number)}
-    generator, columns = np.random.default_rng(0), {}
+    columns = {}
     for name, values in numbers.items():
-        exponents = generator.normal(size=_TRIP_COUNT) * generator.integers(2, size=_TRIP_COUNT)
-        columns[name] = generator.choice(sorted(values), _TRIP_COUNT) * 2**exponents
+        exponents = generator.normal(size=trip_count) * generator.integers(2, size=trip_count)
+        columns[name] = generator.choice(sorted(values), trip_count) * 2**exponents
     for name, texts in labels.items():
-        columns[name] = generator.integers(len(texts), size=_TRIP_COUNT).astype(np.float64)
+        columns[name] = generator.integers(len(texts), size=trip_count).astype(np.float64)
     label_tuples = {name: tuple(sorted(texts)) for name, texts in labels.items()}
-    return Diaries(np.array([0, _TRIP_COUNT]), columns, label_tuples)
+    return Diaries(np.array([0, trip_count]), columns, label_tuples)

@@ -12,13 +12,14 @@ from dataclasses import dataclass
 
 import numpy as np
 import scipy
+from numpy.typing import ArrayLike
 
 from choiceledger.analysis import bounds
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
 
 OUTLIER_BLOCK_NAME = "outliers"
-# A value without a range is assumed to be at most this many times its mean magnitude.
+# If a column has no range, a value is assumed to be at most this many times its mean magnitude.
 MAX_VALUE_RATIO = 32
 # An outlier counts with at most the mean diary's length. This factor restores the trips beyond it,
 # if outliers' lengths are lognormal with a sigma of up to 0.86, and not larger than the others'.
@@ -79,16 +80,23 @@ class ResidualRange:
 
 
 def create_residual_range(
-    limits: tuple[float, float],
+    limits: ArrayLike,
     centres: FloatArray,
     mean_size: float,
     bound: float,
+    has_fractional_denominators: bool,
 ) -> ResidualRange:
-    """Trips have values within limits. centres is NaN in withheld cells. Few norms exceed bound."""
-    differences = np.subtract.outer(centres[np.isfinite(centres)], limits)
-    extremes = _MAX_SIZE_RATIO * mean_size * np.abs(differences)
+    """Trips have values within limits, shape (2,) or (category_count, 2).
+
+    centres is NaN in withheld cells. Few norms exceed bound.
+    """
+    offsets = centres[..., np.newaxis]
+    if has_fractional_denominators:
+        offsets = offsets.clip([0, -np.inf], [np.inf, 0])
+    extremes = _MAX_SIZE_RATIO * mean_size * np.abs(np.subtract(limits, offsets))
     # What one category gains, another can lose.
-    max_norm = float(extremes.max()) * math.sqrt(min(centres.shape[1], 2))
+    max_norm = math.hypot(*np.sort(np.nan_to_num(extremes).max(axis=(0, 2)))[-2:])
+    extremes = extremes[np.isfinite(centres)]
     return ResidualRange(extremes, max_norm, max_norm if 2 * bound >= max_norm else bound)
 
 

@@ -19,8 +19,15 @@ from choiceledger.analysis.models import (
     validate_changed_columns,
 )
 from choiceledger.analysis.predicted_sums import PredictionSummer
+from choiceledger.analysis.ranges import RangeSearch
 from choiceledger.analysis.ratio_blocks import validate_size
-from choiceledger.analysis.ratio_sums import SHARE_LIMITS, Ratio, RatioSource, ResidentSums
+from choiceledger.analysis.ratio_sums import (
+    SHARE_LIMITS,
+    UNLIMITED,
+    Ratio,
+    RatioSource,
+    ResidentSums,
+)
 from choiceledger.analysis.ratios import RatioEstimate, RatioSurvey
 from choiceledger.analysis.segments import Segmentation, validate_titles
 from choiceledger.model.diaries import Diaries
@@ -42,7 +49,7 @@ class Prediction(ModelAnalysis):
     def __init__(self, task: PredictionTask) -> None:
         super().__init__(task.fits[0], task.weight)
         self._scenarios = _parse_scenarios(task, self.model)
-        self._measures = self._create_measures(task)
+        self._measures, self._column_ranges = self._create_measures(task), task.column_ranges
         expressions = [item for measure in self._measures for item in measure.expressions]
         for scenario in self._scenarios.values():
             validate_changed_columns(self.model, tuple(scenario), expressions)
@@ -62,7 +69,8 @@ class Prediction(ModelAnalysis):
         validate_size(self._ratios)
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
-        survey = RatioSurvey(self._ratios)
+        limited_ratios, range_warnings = self._limit_ratios()
+        survey = RatioSurvey(limited_ratios)
         yield from survey.run_queries()
         tables = [
             _create_table(
@@ -76,7 +84,9 @@ class Prediction(ModelAnalysis):
         ]
         undefined = survey.estimates.get(_UNDEFINED_RATIO.name)
         warnings = _list_warnings(undefined) if undefined else []
-        return rows.create_estimate(tables, warnings + survey.sizes.list_warnings())
+        return rows.create_estimate(
+            tables, warnings + survey.sizes.list_warnings() + range_warnings
+        )
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
         summer = PredictionSummer(
@@ -100,6 +110,22 @@ class Prediction(ModelAnalysis):
                 result.values[ratio.name] = sums.predictions[name]
                 result.gradients[ratio.name] = sums.gradients[name]
         return RatioSource(self._ratios, result)
+
+    def _limit_ratios(self) -> tuple[list[Ratio], list[str]]:
+        """Return the ratios with the ranges that the data dictionary implies, and warnings."""
+        names = {
+            ratio: name
+            for ratios in self._output_ratios.values()
+            for name, ratio in ratios.items()
+            if ratio.limits == UNLIMITED
+        }
+        if not names:
+            return self._ratios, []
+        expressions = [item for measure in self._measures for item in measure.expressions]
+        scenarios = [{}, *self._scenarios.values()]
+        search = RangeSearch(self, self._column_ranges, scenarios, expressions)
+        limited = dict(zip(names, search.limit_ratios(names, self._compute_values), strict=True))
+        return [limited.get(ratio, ratio) for ratio in self._ratios], search.warnings
 
     def _create_measures(self, task: PredictionTask) -> list[measures.Measure]:
         scenarios = self._scenarios

@@ -76,9 +76,9 @@ class BlockPlanner:
     def get_bound(self, part: Part, ratio: Ratio) -> float:
         return self._bounds[part.format_name(ratio)]
 
-    def get_limits(self, ratio: Ratio) -> Limits | None:
-        if ratio.limits != UNLIMITED:
-            return ratio.limits
+    def get_limits(self, ratio: Ratio) -> Limits | tuple[Limits, ...] | None:
+        if (limits := ratio.category_limits or ratio.limits) != UNLIMITED:
+            return limits
         [scale] = self.pair_scales[Part.PAIRS.format_name(ratio)]
         return -outliers.MAX_VALUE_RATIO * scale, outliers.MAX_VALUE_RATIO * scale
 
@@ -109,7 +109,7 @@ class BlockPlanner:
         bound = chosen[Part.RESIDUALS]
         scale = bounds.estimate_mean_norm(get_release(answer, Part.RESIDUALS, ratio))
         if not scale:
-            if ratio.limits == UNLIMITED:
+            if ratio.limits == UNLIMITED and not ratio.category_limits:
                 return False
             self.default_names.add(ratio.name)
         scale = scale / bounds.estimate_mean_norm(norms) or bound / denominator_bound

@@ -38,7 +38,8 @@ class Ratio:
         cost: the ratio's part of the budget, relative to the other ratios' costs.
         limits: if given, the range of one trip's value, and intervals allow for `outliers` in it.
             If it is UNLIMITED, the range and the unit follow from the values' mean magnitude.
-        limits_residuals: whether limits is the range of one trip's residual instead.
+        category_limits: if given, each category's range, which replaces limits.
+        has_fractional_denominators: whether a trip adds from 0 to 1 to a denominator, instead of 1.
     """
 
     name: str
@@ -54,7 +55,8 @@ class Ratio:
     gradient_count: int = 0
     cost: float = 1.0
     limits: Limits | None = None
-    limits_residuals: bool = False
+    category_limits: tuple[Limits, ...] = ()
+    has_fractional_denominators: bool = False
 
     @property
     def cell_count(self) -> int:

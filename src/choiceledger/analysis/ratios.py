@@ -118,7 +118,7 @@ class RatioSurvey:
         return {ratio.name: self._read_pairs(ratio, answer, margin=0) for ratio in self._ratios}
 
     def measure_sums(self, measurement: SizeMeasurement) -> QuerySequence[None]:
-        ranges = self._plan_ranges(measurement.mean_nonempty_size)
+        ranges = self._plan_ranges(measurement.unclipped_mean_size)
         blocks = self._planner.create_sum_blocks(measurement, bool(ranges))
         arguments = self._list_centres() | measurement.arguments | ranges | self.arguments
         answer = yield Query("sums", 1.0, blocks, arguments)
@@ -151,9 +151,10 @@ class RatioSurvey:
                 bound = self._planner.get_bound(Part.RESIDUALS, ratio)
                 self._ranges[ratio] = outliers.create_residual_range(
                     limits,
-                    self.estimates[ratio.name].values * (not ratio.limits_residuals),
+                    self.estimates[ratio.name].values,
                     mean_size,
                     math.inf if ratio.name in self._planner.default_names else bound,
+                    ratio.has_fractional_denominators,
                 )
         ranges = {
             Part.RESIDUALS.format_name(ratio): [item.min_bound, item.max_norm]

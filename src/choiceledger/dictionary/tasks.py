@@ -2,11 +2,12 @@
 
 from msgspec.structs import replace
 
+from choiceledger.dictionary.constraints import compute_label_key
 from choiceledger.dictionary.models import check_expression, get_column, resolve_model
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.dictionary.tables import resolve_segmentation, resolve_table
 from choiceledger.model.errors import ModelError
-from choiceledger.model.expressions import Column, parse_data_expression
+from choiceledger.model.expressions import Column, iterate_column_names, parse_data_expression
 from choiceledger.model.specification import parse_model
 from choiceledger.queries import records
 from choiceledger.queries.records import Task, Weight
@@ -35,6 +36,8 @@ def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
         case records.ValidationTask() | records.PredictionTask():
             segmentations = (resolve_segmentation(item, dictionary) for item in task.segmentations)
             task = replace(task, segmentations=tuple(segmentations))
+    if isinstance(task, records.PredictionTask | records.ElasticityTask):
+        task = replace(task, column_ranges=_list_column_ranges(task, dictionary))
     return replace(task, weight=task.weight and _resolve_weight(task.weight, dictionary))
 
 
@@ -71,6 +74,24 @@ def _list_expressions(task: Task) -> list[str]:
         case records.TabulationTask(filter=str(text)):
             return [text]
     return []
+
+
+def _list_column_ranges(
+    task: records.PredictionTask | records.ElasticityTask, dictionary: Dictionary
+) -> dict[str, tuple[float, float]]:
+    names, texts = list(parse_model(task.fits[0].model_text).column_names), _list_expressions(task)
+    if isinstance(task, records.PredictionTask) and task.surplus:
+        texts.append(task.surplus)
+    for text in texts:
+        names += iterate_column_names(parse_data_expression(text, ()))
+    ranges = {}
+    for column in filter(None, map(dictionary.find_column, names)):
+        keys = map(compute_label_key, ("0", "1") if column.type == "indicator" else column.labels)
+        if codes := [key for key in keys if isinstance(key, float)]:
+            ranges[column.name] = min(codes), max(codes)
+        elif column.minimum is not None and column.maximum is not None:
+            ranges[column.name] = column.minimum, column.maximum
+    return ranges
 
 
 def _resolve_weight(weight: Weight, dictionary: Dictionary) -> Weight:

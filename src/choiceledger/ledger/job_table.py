@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
@@ -33,7 +34,7 @@ from choiceledger.ledger.nodes import NodeRegistry
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS
-from choiceledger.queries.records import JobContext
+from choiceledger.queries.records import ElasticityTask, JobContext, PredictionTask
 
 # A seal may follow the job's timeout by this much: the time to collect and commit the replies.
 SEAL_GRACE_MS = 10_000
@@ -461,7 +462,10 @@ def _require_owner(job: Job, researcher: str) -> None:
 
 
 def _identify_request(entry: entries.JobSubmitted) -> tuple[object, ...]:
-    return entry.researcher, entry.purpose, entry.task, entry.rho_units, entry.sample
+    task = entry.task
+    if isinstance(task, PredictionTask | ElasticityTask):  # The operator adds column_ranges.
+        task = msgspec.structs.replace(task, column_ranges={})
+    return entry.researcher, entry.purpose, task, entry.rho_units, entry.sample
 
 
 def _count_own_jobs(entry: entries.JobSubmitted, jobs: list[Job]) -> int:

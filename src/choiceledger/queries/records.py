@@ -91,6 +91,7 @@ class PredictionTask(msgspec.Struct, frozen=True, tag="predict"):
     Attributes:
         surplus: the utility of paying one unit of money, if consumer surplus is to be reported.
         revenue, distance: the amount on a trip by each of some modes, or by every mode.
+        column_ranges: the data dictionary's minimum and maximum of the columns that have both.
     """
 
     fits: tuple[FittedModel]
@@ -101,6 +102,7 @@ class PredictionTask(msgspec.Struct, frozen=True, tag="predict"):
     surplus: str | None = None
     revenue: dict[str, str] | str = {}
     distance: dict[str, str] | str = {}
+    column_ranges: dict[str, tuple[float, float]] = {}
 
 
 class ElasticityTask(msgspec.Struct, frozen=True, tag="elasticities"):
@@ -109,6 +111,7 @@ class ElasticityTask(msgspec.Struct, frozen=True, tag="elasticities"):
     fits: tuple[FittedModel]
     columns: tuple[str, ...]
     weight: Weight | None = None
+    column_ranges: dict[str, tuple[float, float]] = {}
 
 
 class ComparisonTask(msgspec.Struct, frozen=True, tag="compare"):

@@ -1,0 +1,126 @@
+"""Finds the range of a trip's predicted values, such as its revenue, which `outliers` needs.
+
+A random search evaluates synthetic trips within the data dictionary's ranges, so it serves every
+model family and measure, and reads no diary (journal/analysis-jobs.md).
+"""
+
+import dataclasses
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from choiceledger.analysis.models import ModelAnalysis, iterate_leaves
+from choiceledger.analysis.nesting import generate_trips
+from choiceledger.analysis.predicted_sums import TripValues
+from choiceledger.analysis.ratio_sums import Limits, Ratio
+from choiceledger.model.diaries import Diaries
+from choiceledger.model.expressions import (
+    CONDITION_OPERATORS,
+    Column,
+    Expression,
+    LabelMatch,
+    Number,
+    Operation,
+)
+from choiceledger.model.prediction import ChoicePredictor, Scenario
+from choiceledger.queries.radial_code import FloatArray
+
+_ROUND_COUNT, _TRIP_COUNT, _DRAW_COUNT = 6, 1024, 8
+# The probability that a column of an extreme trip is drawn again in the next round.
+_MUTATION_PROBABILITY = 0.3
+
+
+class RangeSearch:
+    """expressions are those that the values depend on, besides the model's and the scenarios'.
+
+    Attributes:
+        warnings: names the columns without a range. If there is any, no search is possible.
+    """
+
+    def __init__(
+        self,
+        analysis: ModelAnalysis,
+        column_ranges: Mapping[str, Limits],
+        scenarios: Sequence[Scenario],
+        expressions: Sequence[Expression] = (),
+        *,
+        fixed_conditions: bool = False,
+    ) -> None:
+        self._ranges = {name.casefold(): limits for name, limits in column_ranges.items()}
+        scenarios = [{k: self._replace_conditions(v) for k, v in x.items()} for x in scenarios]
+        self._predictor = ChoicePredictor(
+            analysis.model, scenarios, fixed_conditions=fixed_conditions, shares_draws=True
+        )
+        self._parameters = np.array([analysis.parameter_values])
+        self._terms = [*expressions, *(term for item in scenarios for term in item.values())]
+        for item in analysis.model.alternatives:
+            self._terms += filter(None, [item.available, *item.utility.values()])
+        unbounded_names = {
+            leaf.name
+            for term in self._terms
+            for leaf in iterate_leaves(term, CONDITION_OPERATORS)
+            if isinstance(leaf, Column) and leaf.name.casefold() not in self._ranges
+        }
+        self.warnings = bool(unbounded_names) * [
+            f"the data dictionary gives no range for {', '.join(sorted(unbounded_names))}, so "
+            "intervals other than those of shares may miss a few residents with extreme values"
+        ]
+
+    def limit_ratios(self, ratios: Mapping[Ratio, str], compute_values: TripValues) -> list[Ratio]:
+        """Return ratios with the ranges of the values that they map to, where those are found."""
+        extremes = {} if self.warnings else self._find_extremes(compute_values)
+        results = []
+        for ratio, name in ratios.items():
+            if name in extremes and (magnitude := float(np.abs(extremes[name]).max())):
+                limits = tuple((lower, upper) for lower, upper in extremes[name].tolist())
+                results.append(dataclasses.replace(ratio, category_limits=limits, unit=magnitude))
+            else:
+                results.append(ratio)
+        return results
+
+    def _replace_conditions(self, expression: Expression) -> Expression:
+        """Make each condition an indicator column, since few random trips may satisfy it."""
+        if isinstance(expression, Operation) and expression.operator not in CONDITION_OPERATORS:
+            operands = tuple(map(self._replace_conditions, expression.operands))
+            return Operation(expression.operator, operands)
+        if not isinstance(expression, Operation | LabelMatch):
+            return expression
+        self._ranges[name := repr(expression).casefold()] = 0.0, 1.0
+        return Operation("greater", (Column(name), Number(0.5)))
+
+    @np.errstate(all="ignore")
+    def _find_extremes(self, compute_values: TripValues) -> dict[str, FloatArray]:
+        """Return shape (category_count, 2) by name. Every range includes 0."""
+        generator, extremes = np.random.default_rng(0), dict[str, FloatArray]()
+        trips = self._draw_trips(generator)
+        for index in range(_ROUND_COUNT + 1):
+            draw_count = max(_DRAW_COUNT * _TRIP_COUNT // trips.trip_count, _DRAW_COUNT)
+            predictions = self._predictor.predict_trips(
+                trips, self._parameters, draw_count, np.random.default_rng(0)
+            )
+            best = []
+            for name, item in compute_values(predictions).items():
+                is_defined = predictions.is_defined.all(axis=0) & np.isfinite(item[:, 0])
+                values = np.where(is_defined, item[:, 0], 0)
+                extremes[name] = np.c_[values.min(axis=1, initial=0), values.max(axis=1, initial=0)]
+                best += [*values.argmin(axis=1), *values.argmax(axis=1)]
+            columns = {name: values[np.unique(best)] for name, values in trips.columns.items()}
+            # The last round evaluates only the extreme trips, with more draws.
+            new_count = _TRIP_COUNT * (index < _ROUND_COUNT - 1)
+            parents = generator.choice(best, new_count)
+            for name, values in self._draw_trips(generator).columns.items():
+                is_mutated = generator.random(new_count) < _MUTATION_PROBABILITY
+                children = np.where(is_mutated, values[:new_count], trips.columns[name][parents])
+                columns[name] = np.r_[columns[name], children]
+            trips = Diaries(np.array([0, len(set(best)) + new_count]), columns, trips.labels)
+        return extremes
+
+    def _draw_trips(self, generator: np.random.Generator) -> Diaries:
+        """Draw each value at an end of its range, within it, or near a number in an expression."""
+        trips = generate_trips(self._terms, _TRIP_COUNT, generator)
+        for name, values in trips.columns.items():
+            if name in self._ranges and name not in trips.labels:
+                limits = self._ranges[name]
+                options = [*limits, generator.uniform(*limits, _TRIP_COUNT), values.clip(*limits)]
+                values[:] = generator.integers(len(options), size=_TRIP_COUNT).choose(options)
+        return trips
