@@ -127,6 +127,12 @@ _MODELS = {
         "b_time * time_MODE",
         extra_term="b_flag * 1e12 * (zone == 0) * flag * time_b + b_tiny * 1e-17 * flag * time_a",
     ),
+    "generic": _format_model(
+        'b_time = { distribution = "negative_lognormal", start = -3, scale = 1 }, power = {}, '
+        'asc = { distribution = "normal", scale = 1, correlation = ["b_time"] }, price = {}',
+        "b_time * (boxcox(time_MODE, power) + price * flag * wait * time_MODE)",
+        extra_term="asc + 720 * (zone == 0) * flag",
+    ),
 }
 CASES = {
     "long_sum": Case("fit", {"model": _MODELS["long_sum"], "iterations": 1}, 4),
@@ -137,6 +143,7 @@ CASES = {
     "extreme_start": Case(
         "fit", {"model": _MODELS["extreme_start"], "iterations": 11, "proposer": "plain"}, 1
     ),
+    "generic": Case("fit", {"model": _MODELS["generic"], "iterations": 12}, 1, epsilon=8.0),
     "tabulate": Case(
         "tabulate",
         {

@@ -4,7 +4,7 @@
 
 Every resident of a node gets the same kind of values, so one resident's effect is far smaller than
 the one shown. A cell is the median ratio to the time on ordinary values, measured alternately. The
-padding hides a ratio of up to 1.5 over the column `sample`, which has a calibration sample's values.
+padding hides a ratio of up to 1.5 over the column `sample`, a calibration sample's values.
 """
 
 import time

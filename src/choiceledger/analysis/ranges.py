@@ -25,9 +25,9 @@ from choiceledger.model.expressions import (
 from choiceledger.model.prediction import ChoicePredictor, Scenario
 from choiceledger.queries.radial_code import FloatArray
 
-_ROUND_COUNT, _TRIP_COUNT, _DRAW_COUNT = 6, 1024, 8
-# The probability that a column of an extreme trip is drawn again in the next round.
-_MUTATION_PROBABILITY = 0.3
+_ROUND_COUNT, _TRIP_COUNT, _DRAW_COUNT = 32, 512, 8
+# The probability that a column of an extreme trip moves toward a new value, and how far it moves.
+_MUTATION_PROBABILITY, _MUTATION_FRACTIONS = 0.3, (1, 1, 1 / 4, 1 / 32)
 
 
 class RangeSearch:
@@ -108,9 +108,11 @@ class RangeSearch:
             # The last round evaluates only the extreme trips, with more draws.
             new_count = _TRIP_COUNT * (index < _ROUND_COUNT - 1)
             parents = generator.choice(best, new_count)
+            fractions = generator.choice(_MUTATION_FRACTIONS, new_count)
             for name, values in self._draw_trips(generator).columns.items():
                 is_mutated = generator.random(new_count) < _MUTATION_PROBABILITY
-                children = np.where(is_mutated, values[:new_count], trips.columns[name][parents])
+                steps = is_mutated * (1 if name in trips.labels else fractions)
+                children = (1 - steps) * trips.columns[name][parents] + steps * values[:new_count]
                 columns[name] = np.r_[columns[name], children]
             trips = Diaries(np.array([0, len(set(best)) + new_count]), columns, trips.labels)
         return extremes
@@ -121,6 +123,7 @@ class RangeSearch:
         for name, values in trips.columns.items():
             if name in self._ranges and name not in trips.labels:
                 limits = self._ranges[name]
-                options = [*limits, generator.uniform(*limits, _TRIP_COUNT), values.clip(*limits)]
+                interior = generator.uniform(*limits, _TRIP_COUNT)
+                options = np.broadcast_arrays(*limits, interior, values.clip(*limits))
                 values[:] = generator.integers(len(options), size=_TRIP_COUNT).choose(options)
         return trips
