@@ -56,6 +56,18 @@ def test_regional_outage_costs_only_time(system, first_step, duration_ms):
     assert not list_warnings(job, "outage")
 
 
+@pytest.mark.parametrize("system", [50], indirect=True)
+def test_frozen_relay_costs_under_two_seconds_beside_a_node_that_stays_away(system):
+    system.run_for(40_000)
+    system.nodes[-1].pause()
+    system.run_for(4000)
+    job = submit_job(system, 60, outage_limits=entries.OutageLimits(10, 5))
+    system.wait_until(lambda: len(job.steps) >= 5, "fifth step")
+    system.nodes[0].relay.pause()
+    system.wait_until(lambda: len(job.steps) >= 8, "eighth step", 2000)
+    assert job.steps[-1].node_count >= 48
+
+
 def test_outage_of_7_percent_waits_once_across_a_failover_and_then_warns(system):
     system.crash(system.nodes[:2])
     job = submit_job(system)

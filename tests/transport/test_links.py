@@ -215,6 +215,19 @@ async def test_client_skips_stopped_silent_and_unexpected_servers(network):
 
 
 @with_network
+async def test_client_skips_a_server_that_froze_together_with_its_own(network):
+    patch = network.enter_context(pytest.MonkeyPatch.context())
+    patch.setattr(links, "HANDSHAKE_TIMEOUT_SECONDS", 600)
+    first, frozen, expected = [await network.start_server(f"relay-{i}") for i in range(3)]
+    asyncio.get_running_loop().remove_reader(frozen.server.sockets[0])
+    client = network.start_client([first, frozen, expected])
+    await wait_until(lambda: client.links)
+    await asyncio.sleep(1.1 * links.MAX_BACKOFF_SECONDS)
+    client.links[0].close()
+    await wait_until(lambda: expected.links)
+
+
+@with_network
 async def test_client_rejects_a_server_with_another_role(network):
     relay = await network.start_server()
     operator = await network.start_server("north", Role.OPERATOR)

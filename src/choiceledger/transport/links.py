@@ -39,6 +39,7 @@ from choiceledger.transport.listener import (
 MAX_FRAME_BYTES = 16 * 2**20
 MAX_WRITE_BUFFER_BYTES = 2 * MAX_FRAME_BYTES
 CONNECT_TIMEOUT_SECONDS = 2.0
+FAILOVER_HANDSHAKE_TIMEOUT_SECONDS = 2.0
 MIN_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 1.0
 
@@ -253,18 +254,23 @@ async def maintain_link(
         return peer.role == expected_role and expected_name in (None, peer.name)
 
     backoff_seconds = MIN_BACKOFF_SECONDS
+    is_failover = False
     logged_failures: dict[str, str] = {}
     while True:
         address, host, port = next(endpoints)
         link = _TlsLink(handler, is_peer_allowed, receive_buffer)
         started_at, attempt_seconds = loop.time(), 0.0
+        timeout_seconds = (
+            FAILOVER_HANDSHAKE_TIMEOUT_SECONDS if is_failover else HANDSHAKE_TIMEOUT_SECONDS
+        )
+        is_failover = False
         try:
             await loop.create_connection(
                 lambda: link,  # noqa: B023 - called before the next iteration.
                 sock=await _connect_socket(host, port),
                 ssl=context,
                 server_hostname="",
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+                ssl_handshake_timeout=timeout_seconds,
                 ssl_shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
             )
             connected_at = loop.time()
@@ -275,6 +281,8 @@ async def maintain_link(
             if loop.time() - connected_at > MAX_BACKOFF_SECONDS:
                 backoff_seconds = MIN_BACKOFF_SECONDS
                 logged_failures.clear()
+                # The next server may have frozen together with this one, on the same host.
+                is_failover = len(addresses) > 2
         except OSError as error:
             failure = str(error) or type(error).__name__
             # An attempt that timed out has waited already, so a partition's end shows sooner.

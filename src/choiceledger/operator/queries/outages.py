@@ -28,7 +28,9 @@ OUTAGE_WAIT_MS = 120_000
 # The age of the resident counts that decide a wait, and the shortest wait that the ledger records.
 _UPDATE_INTERVAL_MS = 1000
 # A region's nodes reconnect within a second of each other, which is the links' longest backoff.
-_RETURN_PAUSE_MS = 1500
+_MAX_RETURN_PAUSE_MS = 1500
+# Of the wait so far, so that a brief one, as when nodes change relays, stays brief.
+_RETURN_PAUSE_FRACTION = 0.2
 # Smaller changes in the share of missing residents are the ordinary churn of a large fleet.
 _MIN_RETURNED_SHARE = 0.0025
 _MIN_REPORTED_SHARE = 0.01
@@ -56,6 +58,7 @@ class OutageGate:
         # The residents who were missing before nodes last returned, or 0 while there is no wait.
         self._missing_count = 0
         self._is_blocked = False
+        self._started_ms = self._return_pause_ms = 0.0
         self._returned_ms = self._report_ms = -math.inf
 
     def admit_query(self, job: Job, time_ms: int) -> bool:
@@ -78,7 +81,9 @@ class OutageGate:
             return not self._must_wait(job, unready_counts, eligible_count, time_ms)
         if was_blocked:
             self.ended_ms = now_ms
-        if missing_count and now_ms < self._returned_ms + _RETURN_PAUSE_MS:
+            pause_ms = _RETURN_PAUSE_FRACTION * (now_ms - self._started_ms)
+            self._return_pause_ms = min(pause_ms, _MAX_RETURN_PAUSE_MS)
+        if missing_count and now_ms < self._returned_ms + self._return_pause_ms:
             return False
         self._missing_count = 0
         return True
@@ -90,6 +95,7 @@ class OutageGate:
         if not self._must_wait(job, missing_counts, eligible_count, time_ms):
             return False
         if not self._missing_count:
+            self._started_ms = self._ledger.now_ms
             self._report_ms = self._ledger.now_ms + _UPDATE_INTERVAL_MS
         self._missing_count = max(self._missing_count, int(missing_counts.sum()))
         return True
