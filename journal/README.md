@@ -75,6 +75,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [http-api](http-api.md) | Requests are idempotent, and a client hedges to the next operator after 0.4 s |
 | [resident-requests](resident-requests.md) | A revocation sends the same signed bytes to several operators, and commits in under 1 s with the leader paused |
 | [resident-page](resident-page.md) | Choices from a form on the ledger replace free text, which saved `2,5` as an allowance of 25 |
+| [input-variations](input-variations.md) | Files similar to those of the known wrong answers showed three more silent misreads |
 | [guide-walkthroughs](guide-walkthroughs.md) | A model followed each role's guide from a fresh installation, and the entry lists what failed |
 
 ## Testing and benchmarks
