@@ -21,6 +21,7 @@ from choiceledger.model.kernel.simd import (
     TILE_SIZE,
     TileType,
     compile_function,
+    emit_call,
     emit_transposition,
     emit_vector,
     fill_tile,
@@ -30,6 +31,7 @@ from choiceledger.model.kernel.simd import (
 
 Array = Any  # Exists only in compiled code.
 _VECTOR_BYTES = 4 * LANE_COUNT
+_PREFETCH_BYTES = 1024
 _INDEX = ir.IntType(64)
 _HALF_TILE_SIZE = TILE_SIZE // 2
 
@@ -250,26 +252,49 @@ def load_tiles(_: Any, array: Any, start: Any, count: Any) -> Any:
 
 @intrinsic
 def store_tiles(_: Any, array: Any, start: Any, tile: Any) -> Any:
-    """Invert `load_tiles`."""
+    """Invert `load_tiles`. The elements need not be adjacent."""
 
     def lower(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        address = _View(builder, arguments[0]).emit_address(arguments[1])
+        view = _View(builder, arguments[0])
         for index, vector in enumerate(cgutils.unpack_tuple(builder, arguments[2])):
-            builder.store(vector, builder.gep(address, [_INDEX(index)]))
+            element, offset = map(_INDEX, divmod(index, array.tile_size))
+            address = view.emit_address(builder.add(arguments[1], element))
+            builder.store(vector, builder.gep(address, [offset]))
 
     return types.void(array, types.intp, tile), lower
 
 
 @intrinsic
 def load_vector(_: Any, values: Any, start: Any) -> Any:
-    """Return LANE_COUNT values of a contiguous float32 NumPy array, from a flat index."""
+    """Return LANE_COUNT values of a contiguous float32 NumPy array, from a flat index.
+
+    It also prefetches later values: the processor does not follow one sequence for each lane.
+    """
 
     def lower(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         data = context.make_array(values)(context, builder, arguments[0]).data
         address = builder.bitcast(builder.gep(data, [arguments[1]]), FLOATS.as_pointer())
+        later = builder.gep(address, [_INDEX(_PREFETCH_BYTES // _VECTOR_BYTES)])
+        # The flags mean a read, for every cache level, of data.
+        operands = [builder.bitcast(later, cgutils.voidptr_t), *map(ir.IntType(32), (0, 3, 1))]
+        emit_call(builder, "llvm.prefetch.p0", *operands, result_type=ir.VoidType())
         return cgutils.pack_array(builder, [builder.load(address, align=4)])
 
     return TileType(1)(values, types.intp), lower
+
+
+@intrinsic
+def broadcast_values(_: Any, values: Any, start: Any) -> Any:
+    """Return TILE_SIZE values of a contiguous float32 NumPy array, each in every lane."""
+
+    def lower(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        data = context.make_array(values)(context, builder, arguments[0]).data
+        address = builder.gep(data, [arguments[1]])
+        items = [builder.load(builder.gep(address, [_INDEX(i)])) for i in range(TILE_SIZE)]
+        vectors = [emit_vector(context, builder, item, types.float32, 0) for item in items]
+        return cgutils.pack_array(builder, vectors)
+
+    return TileType(TILE_SIZE)(values, types.intp), lower
 
 
 @intrinsic

@@ -105,9 +105,15 @@ def _bound_vector_count(table: TripTable, batch: Batch) -> int:
         per_factor + 3 * size + random_count * (random_count + 10)
     )
     trip_count = (lengths // effort.group_sizes[batch.order]).max(initial=0) + 3 * TILE_SIZE
-    per_probe = 4 * per_factor + 8 * size + DRAW_BATCH_SIZE * (random_count + 1)
+    per_probe = 4 * per_factor + 8 * size if batch.is_expansion else 2 * per_factor + size
+    per_probe_draw = (random_count + 1) * size + alternative_count * TILE_SIZE * (TILE_SIZE + 5)
+    probe_draw_count = min(effort.subsample_sizes.max(initial=1), DRAW_BATCH_SIZE)
     return int(
-        trip_count * per_trip + counts.max(initial=0) + size * per_probe + batch.modes.shape[1]
+        trip_count * per_trip
+        + counts.max(initial=0)
+        + size * per_probe
+        + probe_draw_count * per_probe_draw
+        + batch.modes.shape[1]
     )
 
 

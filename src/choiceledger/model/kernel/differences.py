@@ -12,10 +12,18 @@ from choiceledger.model.kernel.arrays import (
     allocate_array,
     allocate_uninitialized,
     load_tiles,
+    slice_columns,
     store_tiles,
+    transpose,
 )
 from choiceledger.model.kernel.logits import sum_log_odds
-from choiceledger.model.kernel.packs import Pack, compute_log_odds
+from choiceledger.model.kernel.packs import (
+    Pack,
+    Utilities,
+    add_random_terms,
+    get_choices,
+    sum_tiled_terms,
+)
 from choiceledger.model.kernel.posterior import (
     MAX_EXPONENT,
     MAX_OFFSET,
@@ -27,6 +35,8 @@ from choiceledger.model.kernel.probes import Probes
 from choiceledger.model.kernel.sampling import DRAW_BATCH_SIZE
 from choiceledger.model.kernel.simd import (
     TILE_SIZE,
+    Tile,
+    absolute,
     add_tiles,
     add_vectors,
     clip,
@@ -47,10 +57,12 @@ from choiceledger.model.kernel.simd import (
     sum_lane_groups,
 )
 
-# A smaller probability is stored as this one times an exponential, so that it cannot underflow.
-_MIN_LOG_PROBABILITY = -40.0
-# A sum of exponentials is rescaled if the logarithm of its largest term is further than this from
-# 0. That of the largest of 16 probabilities is not, so a short probe is never rescaled.
+# Smaller odds are stored as these times an exponential, so that they cannot underflow.
+_MIN_LOG_ODDS = -40.0
+# Larger odds are rescaled to these. The reference's odds of 1 are then below the rounding error,
+# and the product of a tile's sums over 16 alternatives is still finite.
+_MAX_LOG_ODDS = 17.0
+# A mean over draws is rescaled if the logarithm of its largest term is above this.
 _MAX_LOG_TERM = 3.0
 # Bounds the expansion of the draws when a probe takes a standard deviation to 0 or below.
 _MIN_CONTRACTION = -0.75
@@ -68,21 +80,21 @@ def compute_differences(
     shifts: Array,
 ) -> Array:
     """Return shape (M,). weights sum to 1. The last arguments have shapes (K,), (K,) and (M, K)."""
-    arena, probe_count = pack.arena, len(probes.utilities.coefficients)
+    arena, probe_count = pack.arena, len(probes.loadings) - 2 * len(mode)
     log_ratios = allocate_array(arena, (probe_count, len(weights)), 1)
     cursor = arena.cursor[0]
     for start in range(0, len(weights), DRAW_BATCH_SIZE):
         count = min(DRAW_BATCH_SIZE, len(weights) - start)
-        changes = allocate_uninitialized(arena, (probe_count, count, len(mode)), 1)
+        changes = allocate_array(arena, (count, len(mode), probe_count + TILE_SIZE), 1)
         batch = Points(points.values[start:], points.offsets[start:], points.jacobians[start:])
         for probe in range(probe_count):
             motion, target = (mode, contractions, shifts[probe]), log_ratios[probe][start:]
-            _move_draws(posterior, probes, probe, batch, motion, changes[probe], target)
+            _move_draws(posterior, probes, probe, batch, motion, transpose(changes)[probe], target)
         sums = _sum_trip_differences(pack, posterior, probes, batch.offsets[:count], changes)
         for probe in range(probe_count):
             target = log_ratios[probe][start:]
             for draw in range(count):
-                target[draw] += sum_lane_groups(sums[probe, draw], pack.group_size)
+                target[draw] += sum_lane_groups(sums[draw, probe], pack.group_size)
         arena.cursor[0] = cursor
     return _average_ratios(pack, weights, log_ratios)
 
@@ -97,7 +109,7 @@ def _move_draws(
     changes: Array,
     log_ratios: Array,
 ) -> None:
-    """Write the coefficients' changes (n, K). Add those of the log-prior and the log-volume."""
+    """Write the coefficients' changes (K, n). Add those of the log-prior and the log-volume."""
     mode, contractions, shifts = motion
     for k in range(len(mode)):
         deviation, sign = posterior.standard_deviations[k], posterior.exponential_signs[k]
@@ -106,7 +118,7 @@ def _move_draws(
         contraction = maximum(contractions[k] * deviation_change, _MIN_CONTRACTION)
         log_volume, slope = 0 - log1p(contraction), contraction / (1 + contraction)
         shift = shifts[k] / (1 + contraction)
-        for draw in range(len(changes)):
+        for draw in range(len(changes[k])):
             value = points.values[draw, k]
             step = shift - slope * (value - mode[k])
             log_ratios[draw] += log_volume - step * (value + 0.5 * step)
@@ -119,85 +131,142 @@ def _move_draws(
                 base = sign * exp(exponent + maximum(change, 0))
                 decrease = base * expm1(minimum(change, 0 - change))
                 change = select_greater(change, 0, 0 - decrease, decrease)
-            changes[draw, k] = clip(change, -MAX_OFFSET, MAX_OFFSET)
+            changes[k, draw] = clip(change, -MAX_OFFSET, MAX_OFFSET)
 
 
 @compile_function
 def _sum_trip_differences(
     pack: Pack, posterior: Posterior, probes: Probes, offsets: Array, changes: Array
 ) -> Array:
-    """Return shape (M, n): the change of each lane's log-likelihood, by probe and draw."""
+    """Return shape (n, M + TILE_SIZE): the change of each lane's log-likelihood, by draw and probe.
+
+    changes, those of the random coefficients, has shape (n, K, M + TILE_SIZE).
+    """
     arena, rival_count = pack.arena, probes.utilities.term_ranges.shape[1] - 1
-    sums = allocate_array(arena, (len(changes), len(offsets)), 1)
-    anchors = allocate_uninitialized(arena, (len(offsets), 3, rival_count + 1), TILE_SIZE)
-    scratch, cursor = allocate_uninitialized(arena, (rival_count,), TILE_SIZE), arena.cursor[0]
+    sums = allocate_array(arena, (len(offsets), len(changes[0, 0])), 1)
+    products = allocate_uninitialized(arena, (3, TILE_SIZE), 1)
+    anchors = allocate_uninitialized(arena, (len(offsets), 5, rival_count + 1), TILE_SIZE)
+    steps = allocate_uninitialized(arena, (len(offsets), TILE_SIZE, rival_count + 1), TILE_SIZE)
     for block in range(len(pack.columns)):
-        attributes = posterior.attributes[block]
+        attributes, log_odds = posterior.attributes[block], posterior.log_odds[block, 0]
         for draw in range(len(offsets)):
-            log_odds = posterior.log_odds[block, 0]
-            _split_probabilities(attributes, log_odds, offsets[draw], anchors[draw])
-        part = Pack(pack.table, arena, pack.group_size, pack.columns[block : block + 1])
-        steps = compute_log_odds(part, probes.utilities, 0.0)[0]
-        if rival_count % 3 == 0:
-            _add_block(attributes, anchors, steps, changes, scratch, sums, 3)
-        elif rival_count % 2 == 0:
-            _add_block(attributes, anchors, steps, changes, scratch, sums, 2)
-        else:
-            _add_block(attributes, anchors, steps, changes, scratch, sums, 1)
-        arena.cursor[0] = cursor
+            _split_odds(pack.columns[block], attributes, log_odds, offsets[draw], anchors[draw])
+        for row in range(len(probes.utilities.term_ranges)):
+            _compute_steps(pack, block, probes.utilities, row, changes, steps)
+            targets = slice_columns(sums, row * TILE_SIZE, (row + 1) * TILE_SIZE)
+            if rival_count % 3 == 0:
+                _add_log_ratios(anchors, steps, products, targets, 3)
+            elif rival_count % 2 == 0:
+                _add_log_ratios(anchors, steps, products, targets, 2)
+            else:
+                _add_log_ratios(anchors, steps, products, targets, 1)
     return sums
 
 
-@compile_function
-def _split_probabilities(attributes: Array, log_odds: Array, offsets: Array, target: Array) -> None:
-    """Write (3, S + 1): log(p), then a factor and an exponent with p = factor * exp(exponent).
-
-    The chosen alternative is the last.
-    """
-    values, peak, total = target[0], fill_tile(0, TILE_SIZE), fill_tile(0, TILE_SIZE)
-    values[len(log_odds)] = 0
-    for s in range(len(log_odds)):
-        values[s] = sum_log_odds(attributes, log_odds, offsets, s, 1)
-        peak = maximum(peak, values[s])
-    for s in range(len(values)):
-        value = values[s] = values[s] - peak
-        bounded = maximum(value, _MIN_LOG_PROBABILITY)
-        target[1, s] = select_greater(value, UNAVAILABLE_LOG_ODDS / 2, exp(bounded), 0)
-        target[2, s] = value - bounded
-        total += target[1, s]
-    log_total, reciprocal = log(total), 1 / total
-    for s in range(len(values)):
-        values[s] -= log_total
-        target[1, s] *= reciprocal
+@inline_function
+def _compute_steps(
+    pack: Pack, block: int, utilities: Utilities, row: int, changes: Array, steps: Array
+) -> None:
+    """Write (n, TILE_SIZE, J): the changes of the utilities under one row of probes."""
+    for j in range(len(steps[0, 0])):
+        fixed_steps = sum_tiled_terms(pack, block, utilities, row, j)
+        for draw in range(len(steps)):
+            values = slice_columns(changes[draw], row * TILE_SIZE, (row + 1) * TILE_SIZE)
+            tiles = add_random_terms(pack, block, values, j, fixed_steps)
+            store_tiles(transpose(steps[draw])[j], 0, tiles)
 
 
 @inline_function
-def _add_block(
-    attributes: Array,
-    anchors: Array,
-    steps: Array,
-    changes: Array,
-    scratch: Array,
-    sums: Array,
-    width: int,
+def _indicate_index(indexes: Tile, index: int) -> Tile:
+    return select_greater(absolute(indexes - index), 0, 0, 1)
+
+
+@compile_function
+def _split_odds(
+    columns: Array, attributes: Array, log_odds: Array, offsets: Array, target: Array
 ) -> None:
-    """Subtract log(sum of p * exp(change of the log-odds)) from sums. width is as in `logits`."""
-    chosen = len(scratch)
-    for probe in range(len(steps)):
-        for draw in range(len(anchors)):
-            logarithms, factors, exponents = anchors[draw, 0], anchors[draw, 1], anchors[draw, 2]
-            peak = logarithms[chosen]
-            for start in range(0, chosen, width):
-                values = sum_log_odds(attributes, steps[probe], changes[probe, draw], start, width)
-                store_tiles(scratch, start, values + load_tiles(exponents, start, width))
-                peak = maximum(peak, maximize_tiles(values + load_tiles(logarithms, start, width)))
-            log_scale = peak - clip(peak, -_MAX_LOG_TERM, _MAX_LOG_TERM)
-            excess = factors[chosen] * expm1(exponents[chosen] - log_scale)
-            for start in range(0, chosen, width):
-                values = expm1(load_tiles(scratch, start, width) - log_scale)
-                excess += add_tiles(load_tiles(factors, start, width) * values)
-            log_ratio = log_near_one(multiply_vectors(1 + excess), compound_vectors(excess))
-            sums[probe, draw] -= add_vectors(log_scale) + log_ratio
+    """Write (5, J): the odds against each trip's *reference*, its most probable alternative.
+
+    Row 0 indicates the reference. In the other rows, the last alternative takes the reference's
+    index. Row 1 indicates the chosen one, and row 2 is the log-odds minus _MAX_LOG_ODDS. Rows 3 and
+    4 are a factor and an exponent, with probability = factor * exp(exponent).
+    """
+    choices, last, values = get_choices(columns), len(log_odds), target[2]
+    value = fill_tile(0, TILE_SIZE)
+    for s in range(last):
+        rival = sum_log_odds(attributes, log_odds, offsets, s, 1)
+        values[s] = select_greater(choices, s, rival, value)
+        value = select_greater(choices, s, 0, rival)
+    peak, references, total = value, fill_tile(last, TILE_SIZE), fill_tile(1, TILE_SIZE)
+    for s in range(last):
+        references = select_greater(values[s], peak, s, references)
+        peak = maximum(values[s], peak)
+    target[0, last] = _indicate_index(references, last)
+    for s in range(last):
+        is_reference = target[0, s] = _indicate_index(references, s)
+        target[1, s] = _indicate_index(choices - is_reference * (last - s), s)
+        relative = select_greater(is_reference, 0, value, values[s]) - peak
+        bounded = maximum(relative, _MIN_LOG_ODDS)
+        target[2, s], target[4, s] = relative - _MAX_LOG_ODDS, relative - bounded
+        target[3, s] = select_greater(relative, UNAVAILABLE_LOG_ODDS / 2, exp(bounded), 0)
+        total += target[3, s]
+    for s in range(last):
+        target[3, s] /= total
+
+
+@inline_function
+def _subtract_reference(
+    anchor: Array, steps: Array, reference_step: Tile, start: int, width: int
+) -> Tile:
+    """Return the changes of width log-odds against the reference, ordered as in `_split_odds`."""
+    last_step = steps[len(steps) - 1] - reference_step
+    values = load_tiles(steps, start, width) - reference_step
+    return values + load_tiles(anchor[0], start, width) * last_step
+
+
+@inline_function
+def _add_log_ratios(
+    anchors: Array, all_steps: Array, products: Array, sums: Array, width: int
+) -> None:
+    """Add the chosen alternative's step minus log(sum of probability * exp(step)) to sums.
+
+    Steps are taken against the reference, which therefore needs no exponential, and keeps the sum
+    above 1 / J. width is as in `logits`.
+    """
+    last = len(all_steps[0, 0]) - 1
+    for draw in range(len(anchors)):
+        for probe in range(TILE_SIZE):
+            anchor, steps = anchors[draw], all_steps[draw, probe]
+            reference_step = anchor[0, last] * steps[last]
+            reference_step += add_tiles(
+                load_tiles(anchor[0], 0, width) * load_tiles(steps, 0, width)
+            )
+            for s in range(width, last):
+                reference_step += anchor[0, s] * steps[s]
+            first = _subtract_reference(anchor, steps, reference_step, 0, width)
+            gain = add_vectors(load_tiles(anchor[1], 0, width) * first)
+            log_scale = maximum(0, maximize_tiles(first + load_tiles(anchor[2], 0, width)))
+            for start in range(width, last, width):
+                values = _subtract_reference(anchor, steps, reference_step, start, width)
+                gain += add_vectors(load_tiles(anchor[1], start, width) * values)
+                peak = maximize_tiles(values + load_tiles(anchor[2], start, width))
+                log_scale = maximum(log_scale, peak)
+                store_tiles(steps, start, values + load_tiles(anchor[4], start, width))
+            first = expm1(first + load_tiles(anchor[4], 0, width) - log_scale)
+            excess = add_tiles(load_tiles(anchor[3], 0, width) * first)
+            for start in range(width, last, width):
+                values = expm1(load_tiles(steps, start, width) - log_scale)
+                excess += add_tiles(load_tiles(anchor[3], start, width) * values)
+            products[0, probe] = multiply_vectors(1 + excess)
+            products[1, probe] = compound_vectors(excess)
+            products[2, probe] = gain - add_vectors(log_scale)
+        # A logarithm is one long chain of dependent operations, so it takes a tile of probes.
+        ratios, excesses = (
+            load_tiles(products[0], 0, TILE_SIZE),
+            load_tiles(products[1], 0, TILE_SIZE),
+        )
+        gains = load_tiles(products[2], 0, TILE_SIZE) - log_near_one(ratios, excesses)
+        store_tiles(sums[draw], 0, load_tiles(sums[draw], 0, TILE_SIZE) + gains)
 
 
 @compile_function

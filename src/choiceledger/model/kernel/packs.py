@@ -15,8 +15,10 @@ from choiceledger.model.kernel.arrays import (
     Array,
     allocate_array,
     allocate_uninitialized,
+    broadcast_values,
     flatten_rows,
     get_lane_pointer,
+    load_tiles,
     load_vector,
     transpose,
     transpose_lanes,
@@ -28,15 +30,17 @@ from choiceledger.model.kernel.simd import (
     compile_function,
     fill_tile,
     inline_function,
+    multiply_outer,
     select_greater,
 )
 
 
 class Utilities(NamedTuple):
-    """Several sets of coefficients for the terms of a model's utilities, one set per row."""
+    """Several sets of coefficients for a model's utilities: a sparse matrix with a set per row."""
 
-    coefficients: NDArray[np.float32]  # (row_count, term_count)
-    # (row_count, J, 2): the start and stop of an alternative's terms. Its other terms are 0.
+    coefficients: NDArray[np.float32]  # The terms that are not 0, by row and then by alternative.
+    features: NDArray[np.int64]  # Each term's column in a pack.
+    # (row_count, J, 2): the start and stop of an alternative's terms.
     term_ranges: NDArray[np.int64]
 
 
@@ -46,8 +50,9 @@ class TripTable(NamedTuple):
     # By trip: the features, the rivals' availability, the choice. Rows of zeros follow the trips.
     values: NDArray[np.float32]
     offsets: NDArray[np.int64]  # As in `Diaries`.
-    term_features: NDArray[np.int64]
     random_terms: Utilities  # K rows: 1 for that random coefficient's terms, else 0.
+    merged_random_terms: Utilities  # The sum of those rows.
+    random_indexes: NDArray[np.int64]  # The coefficient of each term in that sum.
     exponential_signs: NDArray[np.int64]
 
 
@@ -63,17 +68,19 @@ def convert_to_float32(values: ArrayLike) -> NDArray[np.float32]:
     return np.array(values, np.float32, order="C")
 
 
-def build_utilities(terms: Terms, coefficients: NDArray[np.floating]) -> Utilities:
-    """coefficients has shape (row_count, coefficient_count). Its zeros save work, so are public."""
-    values = convert_to_float32(coefficients[:, terms.coefficients])
-    rows, indexes = np.nonzero(values)
+def build_utilities(terms: Terms, coefficients: NDArray[np.floating], width: int = 1) -> Utilities:
+    """coefficients has shape (set_count, coefficient_count). Its zeros save work, so are public.
+
+    Each row of the result holds width sets, so each of its terms has that many coefficients.
+    """
+    values = np.zeros((-(-len(coefficients) // width), width, len(terms.features)), np.float32)
+    sets = values.reshape(len(values) * width, len(terms.features))
+    sets[: len(coefficients)] = coefficients[:, terms.coefficients]
+    rows, indexes = np.nonzero(values.any(axis=1))
     keys = rows * terms.alternative_count + terms.alternatives[indexes]
-    ranges = np.zeros((len(values), terms.alternative_count, 2), np.int64)
-    starts, stops = ranges.reshape(-1, 2).T
-    starts[:] = len(terms.coefficients)
-    np.minimum.at(starts, keys, indexes)
-    np.maximum.at(stops, keys, indexes + 1)
-    return Utilities(values, ranges)
+    cells = np.arange(len(values) * terms.alternative_count).reshape(-1, terms.alternative_count, 1)
+    ranges = np.searchsorted(keys, cells + np.arange(2))
+    return Utilities(values[rows, :, indexes].ravel(), terms.features[indexes], ranges)
 
 
 def build_trip_table(design: Design, terms: Terms) -> TripTable:
@@ -85,11 +92,13 @@ def build_trip_table(design: Design, terms: Terms) -> TripTable:
     values = np.zeros(shape, np.float32)
     parts = design.features.T, available.T, design.chosen[:, np.newaxis]
     np.concatenate(parts, axis=1, out=values[:trip_count])
+    units = np.eye(terms.random_count, terms.coefficient_count)
     return TripTable(
         values,
         np.array(design.offsets, np.int64),
-        terms.features,
-        build_utilities(terms, np.eye(terms.random_count, terms.coefficient_count)),
+        build_utilities(terms, units),
+        build_utilities(terms, units.sum(axis=0, keepdims=True)),
+        terms.coefficients[terms.coefficients < terms.random_count],
         terms.exponential_signs.astype(np.int64),
     )
 
@@ -156,12 +165,37 @@ def get_choices(columns: Array) -> Tile:
 def sum_terms(pack: Pack, block: int, utilities: Utilities, row: int, alternative: int) -> Tile:
     # Unsigned indexes spare Numba's tests for negative ones.
     bounds = utilities.term_ranges[np.uint64(row), np.uint64(alternative)]
-    coefficients, columns = utilities.coefficients[np.uint64(row)], pack.columns[block]
-    utility = fill_tile(0, TILE_SIZE)
+    columns, utility = pack.columns[block], fill_tile(0, TILE_SIZE)
     for term in range(bounds[0], bounds[1]):
         index = np.uint64(term)
-        utility += coefficients[index] * columns[pack.table.term_features[index]]
+        utility += utilities.coefficients[index] * columns[utilities.features[index]]
     return utility
+
+
+@inline_function
+def sum_tiled_terms(
+    pack: Pack, block: int, utilities: Utilities, row: int, alternative: int
+) -> Tile:
+    """As `sum_terms`, for rows of TILE_SIZE sets. Their sums are independent, so they overlap."""
+    bounds = utilities.term_ranges[np.uint64(row), np.uint64(alternative)]
+    columns, zeros = pack.columns[block], fill_tile(0, TILE_SIZE)
+    tiles = multiply_outer(zeros, zeros)
+    for term in range(bounds[0], bounds[1]):
+        coefficients = broadcast_values(utilities.coefficients, TILE_SIZE * term)
+        tiles += multiply_outer(coefficients, columns[utilities.features[np.uint64(term)]])
+    return tiles
+
+
+@inline_function
+def add_random_terms(pack: Pack, block: int, values: Array, alternative: int, tiles: Tile) -> Tile:
+    """Add the terms of random coefficients, values (K, TILE_SIZE), to `sum_tiled_terms`."""
+    terms, columns = pack.table.merged_random_terms, pack.columns[block]
+    bounds = terms.term_ranges[0, np.uint64(alternative)]
+    for term in range(bounds[0], bounds[1]):
+        index = np.uint64(term)
+        coefficients = load_tiles(values[pack.table.random_indexes[index]], 0, TILE_SIZE)
+        tiles += multiply_outer(coefficients, columns[terms.features[index]])
+    return tiles
 
 
 @compile_function
@@ -170,7 +204,7 @@ def compute_log_odds(pack: Pack, utilities: Utilities, unavailable: float) -> Ar
 
     That is the difference of their utilities. `unavailable` is the result for an unavailable rival.
     """
-    row_count, rival_count = len(utilities.coefficients), utilities.term_ranges.shape[1] - 1
+    row_count, rival_count = len(utilities.term_ranges), utilities.term_ranges.shape[1] - 1
     shape = (len(pack.columns), row_count, rival_count)
     log_odds = allocate_uninitialized(pack.arena, shape, TILE_SIZE)
     values = allocate_uninitialized(pack.arena, (rival_count + 1,), TILE_SIZE)

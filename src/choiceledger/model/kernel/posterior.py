@@ -76,8 +76,8 @@ class Points(NamedTuple):
 def create_posterior(
     pack: Pack, attributes: Array, candidates: Candidates, index: int
 ) -> Posterior:
-    coefficients, term_ranges = candidates.utilities
-    utilities = Utilities(coefficients[index : index + 1], term_ranges[index : index + 1])
+    coefficients, features, term_ranges = candidates.utilities
+    utilities = Utilities(coefficients, features, term_ranges[index : index + 1])
     return Posterior(
         pack.group_size,
         pack.table.exponential_signs,

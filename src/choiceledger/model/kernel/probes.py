@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from choiceledger.model.design import Terms
 from choiceledger.model.expressions import Number
 from choiceledger.model.kernel.packs import Utilities, build_utilities, convert_to_float32
+from choiceledger.model.kernel.simd import TILE_SIZE
 
 
 class Probes(NamedTuple):
@@ -28,7 +29,7 @@ class Probes(NamedTuple):
     # Directions below group_starts[0] change every alternative, and the range from group_starts[j]
     # to group_starts[j + 1] only alternative j.
     group_starts: NDArray[np.int64]
-    utilities: Utilities  # M rows: loadings @ directions.
+    utilities: Utilities  # loadings @ directions, with TILE_SIZE probes in a row.
 
 
 @functools.lru_cache(maxsize=4)
@@ -62,7 +63,7 @@ def build_probes(terms: Terms, candidates: NDArray[np.floating]) -> Probes:
             *map(convert_to_float32, fields),
             build_utilities(terms, directions),
             group_starts,
-            build_utilities(terms, differences),
+            build_utilities(terms, differences, TILE_SIZE),
         ]
     )
 

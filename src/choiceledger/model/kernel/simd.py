@@ -58,14 +58,14 @@ class _TileModel(models.PrimitiveModel):  # type: ignore[misc]
         super().__init__(manager, tile_type, ir.ArrayType(FLOATS, tile_type.count))
 
 
-def _emit_call(builder: Any, name: str, *arguments: Any, result_type: Any = FLOATS) -> Any:
+def emit_call(builder: Any, name: str, *arguments: Any, result_type: Any = FLOATS) -> Any:
     function_type = ir.FunctionType(result_type, [argument.type for argument in arguments])
     function = cgutils.get_or_insert_function(builder.module, function_type, name)
     return builder.call(function, arguments)
 
 
 def _emit_intrinsic(builder: Any, name: str, *vectors: Any) -> Any:
-    return _emit_call(builder, f"llvm.{name}.v{LANE_COUNT}f32", *vectors)
+    return emit_call(builder, f"llvm.{name}.v{LANE_COUNT}f32", *vectors)
 
 
 def _emit_fma(builder: Any, left: Any, right: Any, addend: Any) -> Any:
@@ -329,8 +329,8 @@ def exchange_float_mode(_: Any, mode: Any) -> Any:
     def lower(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         previous, new = (cgutils.alloca_once_value(builder, arguments[0]) for _ in range(2))
         if binding.get_process_triple().startswith("x86_64"):
-            _emit_call(builder, "llvm.x86.sse.stmxcsr", previous, result_type=ir.VoidType())
-            _emit_call(builder, "llvm.x86.sse.ldmxcsr", new, result_type=ir.VoidType())
+            emit_call(builder, "llvm.x86.sse.stmxcsr", previous, result_type=ir.VoidType())
+            emit_call(builder, "llvm.x86.sse.ldmxcsr", new, result_type=ir.VoidType())
         return builder.load(previous)
 
     return types.int32(types.int32), lower
