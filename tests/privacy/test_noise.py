@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from scipy import stats
 
+from choiceledger.privacy import discrete_gaussian
 from choiceledger.privacy.accounting import PrivacyParameterError
 from choiceledger.privacy.discrete_gaussian import DiscreteGaussianSampler
 from choiceledger.privacy.noise import L2_SENSITIVITY, compute_node_noise_scale, sample_noise
@@ -96,6 +97,14 @@ def test_a_batch_of_one_has_the_exact_probabilities():
     sampler = DiscreteGaussianSampler(np.random.default_rng(0).bytes)
     values = np.concatenate([sampler.draw_values(2, 1) for _ in range(2000)])
     assert compute_exact_p_value(values, 2) > 1e-3
+
+
+@pytest.mark.parametrize("merged_count", [0, 2, 10])
+def test_merged_terms_keep_the_exact_probability(merged_count, monkeypatch):
+    monkeypatch.setattr(discrete_gaussian, "_MERGED_TERM_COUNT", merged_count)
+    sampler = DiscreteGaussianSampler(np.random.default_rng(0).bytes)
+    success_count = np.count_nonzero(sampler._draw_half_exponentials(10**6))
+    assert stats.binomtest(success_count, 10**6, math.exp(-1 / 2)).pvalue > 1e-3
 
 
 def test_fractional_scale_is_rounded_up():

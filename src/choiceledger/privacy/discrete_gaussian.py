@@ -20,6 +20,8 @@ from numpy.typing import NDArray
 # No int64 overflows unless k or a run of trials reaches 2**19, with probability below 1e-100000.
 MAX_SCALE = 2**42
 _MAX_WORD = 2**63 - 1
+# Even, which keeps the parity of the later terms. Its terms' product is far below _MAX_WORD.
+_MERGED_TERM_COUNT = 10
 
 _Integers = NDArray[np.int64]
 _Flags = NDArray[np.bool_]
@@ -68,10 +70,23 @@ class DiscreteGaussianSampler:
         return np.diff(failure_indices[:count], prepend=-1) - 1
 
     def _draw_half_exponentials(self, count: int) -> _Flags:
-        """Return outcomes that are true with probability exp(-1 / 2)."""
-        return _draw_exponentials(
-            lambda trials, divisor: self._draw_bernoulli(1, 2 * divisor, len(trials)), count
-        )
+        """Return outcomes that are true with probability exp(-1 / 2).
+
+        One uniform integer stands for the first _MERGED_TERM_COUNT terms of `_draw_exponentials`.
+        Only its largest value, for which all of them are true, needs further terms.
+        """
+        products = [2**k * math.factorial(k) for k in range(_MERGED_TERM_COUNT + 1)]
+        size = products.pop()
+        values = self._draw_words(count, size) // (_MAX_WORD // size)
+        outcomes = values < sum((-1) ** k * (size // product) for k, product in enumerate(products))
+        if undecided_count := np.count_nonzero(is_undecided := values == size - 1):
+            outcomes[is_undecided] = _draw_exponentials(
+                lambda trials, k: self._draw_bernoulli(
+                    1, 2 * (_MERGED_TERM_COUNT + k), len(trials)
+                ),
+                int(undecided_count),
+            )
+        return outcomes
 
     def _draw_bernoulli(
         self, numerators: _Integers | int, denominators: _Integers | int, count: int

@@ -4,6 +4,7 @@ import math
 import os
 
 import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 from choiceledger.privacy.accounting import PrivacyParameterError
@@ -45,7 +46,8 @@ def compute_node_noise_scale(
 def sample_noise(scale: float, count: int) -> NDArray[np.int64]:
     """Draw count independent discrete Gaussian values, with scale rounded up to an integer.
 
-    The randomness is the operating system's, which has no seed and is not copied by a fork.
+    Each call expands a fresh 256-bit key from the operating system with AES-CTR, so there is no
+    seed, and no state for a fork to copy.
 
     The sampler works a little longer for a larger magnitude, so values come from a batch of at
     least _MINIMUM_BATCH_SIZE, of which only the total time shows. The rest of the batch is dropped.
@@ -53,4 +55,6 @@ def sample_noise(scale: float, count: int) -> NDArray[np.int64]:
     if not MINIMUM_SCALE <= scale <= MAX_SCALE:
         raise PrivacyParameterError(f"{scale=} is outside [{MINIMUM_SCALE}, {MAX_SCALE}]")
     batch_size = max(count, _MINIMUM_BATCH_SIZE)
-    return DiscreteGaussianSampler(os.urandom).draw_values(math.ceil(scale), batch_size)[:count]
+    encryptor = Cipher(algorithms.AES(os.urandom(32)), modes.CTR(bytes(16))).encryptor()
+    sampler = DiscreteGaussianSampler(lambda byte_count: encryptor.update(bytes(byte_count)))
+    return sampler.draw_values(math.ceil(scale), batch_size)[:count]
