@@ -91,6 +91,8 @@ class NodeCore:
         self._presence = presence
         # By job identifier, then by log index. Each job here has at least one.
         self._queries: dict[str, dict[int, _Query]] = {}
+        # The latest view, and whether the node was not yet ready for its presence tally.
+        self._last_view: tuple[View, bool] | None = None
         self._heartbeat = NodeHeartbeat(b"", 0)
         self._leader_version = QUERY_VERSION
         self._silence = SilenceTimeout(_MIN_RELAY_TIMEOUT_MS, _MAX_RELAY_TIMEOUT_MS)
@@ -109,7 +111,7 @@ class NodeCore:
         """Start afresh on a new link. Queries that another relay delivered are never answered."""
         self._silence.timeout_ms = _MAX_RELAY_TIMEOUT_MS
         self._silent_tick_count = self._leaderless_tick_count = 0
-        self._queries = {}
+        self._queries, self._last_view = {}, None
         self.sync.set_view(b"", now_ms)
         self._send_heartbeat_if_changed()
 
@@ -119,7 +121,8 @@ class NodeCore:
         self.sync.set_store(store, now_ms)
         self._send_heartbeat_if_changed()
 
-    def receive(self, message: RelayToNode, now_ms: float) -> None:
+    def receive(self, message: RelayToNode, now_ms: float) -> bool:
+        """Return whether the queries or jobs may have changed. Most messages are keepalives."""
         gap_ms = self._silent_tick_count * TICK_INTERVAL_MS
         self._silence.record_gap(gap_ms, is_scheduled=not self.active_job_ids)
         self._silent_tick_count = 0
@@ -131,10 +134,16 @@ class NodeCore:
                 _skip_backlog(self._queries.get(message.job_id, {}), message.query_index)
             case Ping():
                 self._send(message)
+                return False
             case SyncReply():
                 self.sync.handle_reply(message, now_ms)
+            case View() if (message, self.sync.readiness is None) == self._last_view:
+                if message.view_id:
+                    self._leaderless_tick_count = 0
+                return False
             case View():
                 self.sync.set_view(message.view_id, now_ms)
+                self._last_view = message, self.sync.readiness is None
                 if message.view_id:
                     self._leaderless_tick_count = 0
                     self._record_leader_version(message.query_version)
@@ -147,6 +156,7 @@ class NodeCore:
                     for job_id in self._queries.keys() - message.active_job_ids:
                         del self._queries[job_id]
         self._send_heartbeat_if_changed()
+        return True
 
     def tick(self, now_ms: float) -> None:
         self._silent_tick_count += 1

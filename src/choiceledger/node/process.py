@@ -7,6 +7,7 @@ import hashlib
 import logging
 import os
 import random
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
@@ -51,6 +52,9 @@ CHECKPOINT_FILE_NAME = "checkpoint.json"
 _CHECKPOINT_INTERVAL_MS = 30_000
 # Polls happen at ticks, so an import is noticed within 1.5 s.
 _STORE_POLL_INTERVAL_MS = 1250
+# A thread that waits for the interpreter lock wakes at this interval, even if the holder has no
+# core. The worker releases the lock much sooner by itself.
+_SWITCH_INTERVAL_SECONDS = 0.05
 
 _decode_message = msgspec.msgpack.Decoder(RelayToNode).decode
 
@@ -137,8 +141,8 @@ class _NodeDriver:
             self._link = None
 
     def handle_frame(self, link: Link, frame: memoryview | bytes) -> None:
-        self._core.receive(_decode_message(frame), read_monotonic_ms())
-        self.worker.notify_change()
+        if self._core.receive(_decode_message(frame), read_monotonic_ms()):
+            self.worker.notify_change()
 
     def _send_message(self, message: NodeToRelay) -> None:
         if self._link:
@@ -221,6 +225,7 @@ async def run_node(
     with lock_directory(directory):
         preload_node()
         retain_freed_memory()
+        sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
         driver = _NodeDriver(directory, credentials, presence, trip_capacity, core_share)
         if not driver.shards:
             await driver.worker.call_in_thread(warm_up_thread)
