@@ -26,6 +26,8 @@ Rows = NDArray[np.int64]
 _MIN_BEND = 0.05
 # In float32, a larger gain has a rounding error near that bend.
 _MAX_PRECISE_GAIN = 1e5
+# Bounds the temporary arrays of the outer products, which would set a node's peak memory.
+_CHUNK_ROW_COUNT = 32
 
 
 class FitVectorSource:
@@ -146,7 +148,10 @@ class ResidentStatistics:
     @property
     def score_outer_product(self) -> FloatArray:
         left, right = self._probes.stencil.pairs
-        products: FloatArray = self.score.take(left, axis=1) * self.score.take(right, axis=1)
+        products: FloatArray = self.score.take(left, axis=1)
+        for start in range(0, len(products), _CHUNK_ROW_COUNT):
+            rows = slice(start, start + _CHUNK_ROW_COUNT)
+            products[rows] *= self.score[rows].take(right, axis=1)
         products *= self._probes.stencil.entry_weights
         return products
 

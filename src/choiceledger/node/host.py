@@ -9,7 +9,7 @@ import re
 from pathlib import Path
 
 # Parameters of mallopt(3).
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _RETAINED_BYTES = 2**25
 _GLIBC = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
 
@@ -42,7 +42,11 @@ def release_compiler_pages() -> None:
 
 
 def retain_freed_memory() -> None:
-    """Otherwise each query unmaps its arrays, and the next takes a page fault for every page."""
+    """Otherwise each query unmaps its arrays, and the next takes a page fault for every page.
+
+    Threads that start later share one heap, so that only one retains its peak.
+    """
     if _GLIBC:
+        _GLIBC.mallopt(_M_ARENA_MAX, 1)
         for parameter in (_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD):
             _GLIBC.mallopt(parameter, _RETAINED_BYTES)

@@ -26,6 +26,7 @@ from choiceledger.node.capacity import (
     MINIMUM_TRIP_CAPACITY,
     RESERVED_TRIP_COUNT,
 )
+from choiceledger.node.host import release_freed_memory
 from choiceledger.node.store import StoredColumn, create_diaries, select_trips
 from choiceledger.privacy.clipping import FactoredVectors, sum_clipped_vectors
 from choiceledger.queries.absence import Weighting, create_unit_weighting
@@ -126,9 +127,13 @@ class PaddedSource:
             lambda: create_source(_truncate_diaries(sample))
         )
         margin = np.clip(math.sqrt(trip_capacity / MINIMUM_TRIP_CAPACITY), 1, _MAX_DESIGN_MARGIN)
-        self._source = run_padded(
-            budget_seconds * margin, lambda: create_source(_truncate_diaries(diaries))
-        )
+
+        def create_real_source() -> "VectorSource":
+            source = create_source(_truncate_diaries(diaries))
+            release_freed_memory()  # Building the design takes more than any query.
+            return source
+
+        self._source = run_padded(budget_seconds * margin, create_real_source)
 
     def sum_slices(
         self, plan: QueryPlan, rows: NDArray[np.int64], weighting: Weighting | None = None

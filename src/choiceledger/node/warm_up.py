@@ -11,7 +11,7 @@ from choiceledger.analysis.resident_vectors import create_vector_source, warm_up
 from choiceledger.node.host import release_compiler_pages, release_freed_memory
 from choiceledger.node.padding import sum_vectors
 from choiceledger.node.store import StoredColumn, create_diaries
-from choiceledger.queries.records import FitTask, JobContext
+from choiceledger.queries.records import FitTask, JobContext, QueryPlan
 from choiceledger.runtime import isolate_forked_child
 
 _TASK = FitTask("""
@@ -54,5 +54,10 @@ def warm_up_thread() -> None:
 def _score_sample() -> None:
     diaries = create_diaries([2], [StoredColumn("x", "number")], lambda _: np.array([1.0, 2.0]))
     source = create_vector_source(_TASK, diaries, np.random.default_rng())
-    plan = create_planner(_TASK, _CONTEXT).propose_query(_CONTEXT.rho_units)
-    sum_vectors(source, plan, np.arange(1))
+    sum_vectors(source, _create_sample_plan(), np.arange(1))
+
+
+@functools.cache
+def _create_sample_plan() -> QueryPlan:
+    """A forked node that ran the planner would copy its pages, which no query needs."""
+    return create_planner(_TASK, _CONTEXT).propose_query(_CONTEXT.rho_units)

@@ -76,16 +76,20 @@ def sum_clipped_vectors(vectors: ResidentVectors, clip_norm: float) -> NDArray[n
     return np.concatenate(
         [
             _sum_truncated_products(
-                product / np.fmin(norm, sys.float_info.max), clear_values(values, np.isfinite(norm))
+                product / np.fmin(norm, sys.float_info.max), values, np.isfinite(norm)
             )
             for (_, values), norm, product in zip(vectors.parts, norms, products, strict=True)
         ]
     )
 
 
-def clear_values(values: _FloatArray, is_kept: NDArray[np.bool]) -> _FloatArray:
+def clear_values(
+    values: _FloatArray, is_kept: NDArray[np.bool], in_place: bool = False
+) -> _FloatArray:
     """Return `np.where(is_kept, values, 0)` without a branch or floating-point arithmetic."""
-    kept: _FloatArray = (values.view(np.int64) & -is_kept.astype(np.int64)).view(np.float64)
+    bits = values.view(np.int64)
+    bits = np.bitwise_and(bits, -is_kept.astype(np.int64), out=bits if in_place else None)
+    kept: _FloatArray = bits.view(np.float64)
     return kept
 
 
@@ -113,10 +117,13 @@ def _sum_truncated_rows(rows: _FloatArray) -> NDArray[np.int64]:
     return sums
 
 
-def _sum_truncated_products(factors: _FloatArray, values: _FloatArray) -> NDArray[np.int64]:
+def _sum_truncated_products(
+    factors: _FloatArray, values: _FloatArray, is_finite: NDArray[np.bool]
+) -> NDArray[np.int64]:
     total = np.zeros((factors.shape[1], values.shape[1]), np.int64)
     row_count = math.ceil(_CHUNK_WORD_COUNT / total.size)
     for start in range(0, len(values), row_count):
         rows = slice(start, start + row_count)
-        total += _sum_truncated_rows(np.einsum("ik,ij->ikj", factors[rows], values[rows]))
+        chunk = clear_values(values[rows], is_finite[rows])
+        total += _sum_truncated_rows(np.einsum("ik,ij->ikj", factors[rows], chunk))
     return total.ravel()

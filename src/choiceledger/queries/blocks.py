@@ -149,12 +149,13 @@ def factorize_blocks(blocks: Sequence[Block], values: Mapping[str, FloatArray]) 
     """
     parts = []
     for block, _, amplitude in _locate_blocks(blocks):
-        rows = np.ascontiguousarray(values[block.name].reshape(-1, block.size), np.float64)
+        rows = np.require(values[block.name].reshape(-1, block.size), np.float64, ["C", "W"])
         with np.errstate(all="ignore"):
             norms = np.sqrt(np.vecdot(rows, rows)) / block.first_knot
         is_finite = np.isfinite(norms)
         factors = amplitude * _compute_factors(block, clear_values(norms, is_finite))
-        parts.append((factors, clear_values(rows, is_finite[:, None])))
+        # This may change the caller's array. A copy would set a node's peak memory.
+        parts.append((factors, clear_values(rows, is_finite[:, None], in_place=True)))
     return BlockVectors(parts, blocks, np.ones((len(parts[0][0]), 1)))
 
 
