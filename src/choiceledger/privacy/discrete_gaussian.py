@@ -78,7 +78,8 @@ class DiscreteGaussianSampler:
         products = [2**k * math.factorial(k) for k in range(_MERGED_TERM_COUNT + 1)]
         size = products.pop()
         values = self._draw_words(count, size) // (_MAX_WORD // size)
-        outcomes = values < sum((-1) ** k * (size // product) for k, product in enumerate(products))
+        threshold = sum((-1) ** k * (size // product) for k, product in enumerate(products))
+        outcomes: _Flags = values < threshold
         if undecided_count := np.count_nonzero(is_undecided := values == size - 1):
             outcomes[is_undecided] = _draw_exponentials(
                 lambda trials, k: self._draw_bernoulli(
