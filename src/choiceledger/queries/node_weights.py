@@ -11,7 +11,6 @@ import math
 
 import msgspec
 import numpy as np
-import scipy
 from numpy.typing import NDArray
 
 from choiceledger.queries.radial_code import FloatArray
@@ -21,8 +20,8 @@ MAX_WEIGHT = 5.0
 MAX_ABSENCE_PERCENT = 80
 # Percents are rounded, so a node that reports 0 is absent with about this probability.
 _MIN_ABSENCE_PROBABILITY = 0.0025
-# The probability that independent absences count as an outage.
-_OUTAGE_P_VALUE = 1e-3
+# Independent absences exceed this deviance with a probability of about 0.1%.
+_OUTAGE_DEVIANCE = 3.0**2
 
 
 class WeightCalibration(msgspec.Struct, frozen=True, array_like=True):
@@ -134,8 +133,8 @@ def _measure_surplus(
     means = np.cumsum(totals * probabilities.clip(_MIN_ABSENCE_PROBABILITY)).clip(1e-12)
     scales = np.cumsum(squares * probabilities * (1 - probabilities)).clip(1e-12) / means
     # A gamma distribution has about the skewness of a few absent nodes of unequal size.
-    is_outage = scipy.special.gammaincc(means / scales, absent_shares / scales) < _OUTAGE_P_VALUE
-    surpluses = absent_shares - means
+    surpluses = np.maximum(absent_shares - means, 0)
+    is_outage = 2 * (surpluses - means * np.log1p(surpluses / means)) > _OUTAGE_DEVIANCE * scales
     return float(surpluses.max(initial=0)), float(surpluses[is_outage].max(initial=0))
 
 
