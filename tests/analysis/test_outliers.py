@@ -127,3 +127,12 @@ def test_appraisal_names_the_columns_without_a_range():
     task = resolve_ranges(PredictionTask((FIT,), {}, distance="row"), fare=3, row=None)
     [warning] = run_analysis(task, create_diaries(np.full(600, 2))).warnings
     assert "gives no range for row, so" in warning
+
+
+def test_noise_makes_no_revenue_negative_and_an_unchanged_price_has_no_surcharge():
+    revenue = {"BUS": "fare", "Drive": "row < 5"}
+    task = PredictionTask((FIT,), {"fare": "fare + 1"}, revenue=revenue)
+    diaries = create_diaries(np.ones(6000, np.int64))
+    for rows in map(index_rows, run_seeds(resolve_ranges(task, fare=2, row=6000), diaries, 5)):
+        assert 0 <= rows["revenue.drive"].lower <= rows["revenue.drive"].value
+        assert [name for name in rows if name.startswith("surcharge")] == ["surcharge.bus"]

@@ -25,8 +25,8 @@ from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
 from choiceledger.analysis.models import (
     PREDICTED_SHARE_COST,
     ModelAnalysis,
+    resolve_modes,
     select_columns,
-    validate_modes,
 )
 from choiceledger.analysis.predicted_sums import PredictionSummer
 from choiceledger.analysis.ratio_blocks import validate_size
@@ -209,11 +209,11 @@ def find_constants(model: Model) -> FloatArray:
 
 
 def _normalize_targets(model: Model, targets: Mapping[str, float]) -> FloatArray:
-    validate_modes(model, "targets", targets)
+    targets = resolve_modes(model, "targets", targets)
     shares = np.array([targets.get(item.name, 0.0) for item in model.alternatives])
     for item, share in zip(model.alternatives, shares, strict=True):
         if not share > 0:
-            raise ModelError(f"targets: {item.name} needs a share above 0")
+            raise ModelError(f"targets: {item.name} needs a share above 0; list every mode")
     total = float(shares.sum())
     if not any(abs(total / expected - 1) <= _TOTAL_TOLERANCE for expected in (1, 100)):
         raise ModelError(f"targets: the shares add up to {total:g}, not to 1 or 100")

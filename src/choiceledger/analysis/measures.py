@@ -108,18 +108,24 @@ class ModeQuantity(Measure):
         super().__init__(scenarios, list(amounts.values()))
         modes = list(amounts)
         self._name, self._indexes = name, list(map(analysis.alternative_names.index, modes))
-        columns = {
-            key.casefold() for item in self.expressions for key in iterate_column_names(item)
+        columns = [set(map(str.casefold, iterate_column_names(item))) for item in self.expressions]
+        # By scenario, the indexes among modes of those whose amounts it changes.
+        self._surcharged = {
+            suffix: [
+                index
+                for index, names in enumerate(columns)
+                if has_surcharges and not names.isdisjoint(map(str.casefold, scenario))
+            ]
+            for suffix, scenario in scenarios.items()
         }
         recorded = Output(name, len(modes), cost=_RECORDED_QUANTITY_COST if scenarios else 1.0)
         self._add_output(recorded, f"{name.capitalize()} per trip", modes)
         for suffix, title in self._titles.items():
             change = Output(f"{name}_change{suffix}", len(modes))
             self._add_output(change, f"Change in {name} per trip {title}", modes)
-            if has_surcharges and not columns.isdisjoint(map(str.casefold, scenarios[suffix])):
-                surcharge = Output(f"surcharge{suffix}", len(modes))
-                self._add_output(surcharge, f"Surcharge collected per trip {title}", modes)
-        self._has_surcharges = has_surcharges
+            if surcharged := [modes[index] for index in self._surcharged[suffix]]:
+                surcharge = Output(f"surcharge{suffix}", len(surcharged))
+                self._add_output(surcharge, f"Surcharge collected per trip {title}", surcharged)
 
     @np.errstate(all="ignore")
     def compute_values(self, predictions: TripPredictions) -> dict[str, FloatArray]:
@@ -135,8 +141,9 @@ class ModeQuantity(Measure):
         results = {self._name: expected[0]}
         for index, suffix in enumerate(self._titles, 1):
             results[f"{self._name}_change{suffix}"] = expected[index] - expected[0]
-            if self._has_surcharges:
-                results[f"surcharge{suffix}"] = shares[index] * (amounts[index] - amounts[0])
+            if surcharged := self._surcharged[suffix]:
+                surcharges = shares[index] * (amounts[index] - amounts[0])
+                results[f"surcharge{suffix}"] = surcharges[surcharged]
         return results
 
 

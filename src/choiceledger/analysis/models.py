@@ -3,6 +3,7 @@
 import dataclasses
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from typing import TypeVar
 
 import numpy as np
 
@@ -28,6 +29,8 @@ from choiceledger.queries.records import FittedModel, Weight
 MAX_CHANGED_COLUMN_COUNT = 32
 # The cost of predicted shares that only accompany a job's main results.
 PREDICTED_SHARE_COST = 0.3
+
+_Value = TypeVar("_Value")
 
 
 class ModelAnalysis(Analysis):
@@ -125,19 +128,25 @@ def parse_expression(text: str, location: str, model: Model | None = None) -> Ex
         raise ModelError(f"{location}: {error}") from None
 
 
-def validate_modes(model: Model, location: str, names: Iterable[str]) -> None:
-    modes = [alternative.name for alternative in model.alternatives]
-    for name in names:
-        if name not in modes:
-            expected = ", ".join(modes)
+def resolve_modes(model: Model, location: str, items: Mapping[str, _Value]) -> dict[str, _Value]:
+    """Return items, whose keys name alternatives in any letter case, with the model's spelling."""
+    modes = {alternative.name.casefold(): alternative.name for alternative in model.alternatives}
+    resolved = {}
+    for name, value in items.items():
+        if not (mode := modes.get(name.casefold())):
+            expected = ", ".join(modes.values())
             raise ModelError(f"{location}: unknown alternative {name!r}; expected {expected}")
+        if mode in resolved:
+            raise ModelError(f"{location}: alternative {mode!r} is given twice")
+        resolved[mode] = value
+    return resolved
 
 
 def parse_mode_expressions(
     model: Model, location: str, texts: Mapping[str, str]
 ) -> dict[str, Expression]:
     """Parse an expression for each of some alternatives."""
-    validate_modes(model, location, texts)
+    texts = resolve_modes(model, location, texts)
     return {mode: parse_expression(text, location, model) for mode, text in texts.items()}
 
 

@@ -21,6 +21,8 @@ from choiceledger.queries.radial_code import FloatArray
 
 _TRIP_COUNT = 4096
 _TOLERANCE = 1e-7
+# Of the base 2 logarithm of a synthetic value about a number: at it, beside it, or far from it.
+_SCALES = 0, 0, 1e-3, 1, 1
 
 # matrix @ parameters == targets, in the larger model's parameters.
 Restrictions = tuple[FloatArray, FloatArray]
@@ -162,7 +164,7 @@ def generate_trips(
                 numbers[leaf.name.casefold()] |= {x.value for x in leaves if isinstance(x, Number)}
     columns = {}
     for name, values in numbers.items():
-        exponents = generator.normal(size=trip_count) * generator.integers(2, size=trip_count)
+        exponents = generator.normal(size=trip_count) * generator.choice(_SCALES, trip_count)
         columns[name] = generator.choice(sorted(values), trip_count) * 2**exponents
     for name, texts in labels.items():
         columns[name] = generator.integers(len(texts), size=trip_count).astype(np.float64)

@@ -24,6 +24,7 @@ from choiceledger.analysis.ratio_blocks import validate_size
 from choiceledger.analysis.ratio_sums import (
     SHARE_LIMITS,
     UNLIMITED,
+    Limits,
     Ratio,
     RatioSource,
     ResidentSums,
@@ -72,9 +73,10 @@ class Prediction(ModelAnalysis):
         limited_ratios, range_warnings = self._limit_ratios()
         survey = RatioSurvey(limited_ratios)
         yield from survey.run_queries()
+        limits = {ratio.name: ratio.category_limits for ratio in limited_ratios}
         tables = [
             _create_table(
-                layout,
+                _limit_sign(layout, limits[ratios[layout.output_names[0]].name]),
                 segmentation,
                 [survey.estimates[ratios[name].name] for name in layout.output_names],
             )
@@ -184,6 +186,13 @@ def _parse_scenarios(task: PredictionTask, model: Model) -> measures.Scenarios:
         }
         for suffix, changes in ({"": task.changes} if task.changes else texts).items()
     }
+
+
+def _limit_sign(layout: measures.TableLayout, limits: Sequence[Limits]) -> measures.TableLayout:
+    """Keep noise from making a recorded quantity negative, if no trip's amount can be."""
+    if layout.prefix in ("revenue", "distance") and limits and min(limits)[0] >= 0:
+        return dataclasses.replace(layout, limits=(0.0, math.inf))
+    return layout
 
 
 def _create_table(
