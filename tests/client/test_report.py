@@ -1,14 +1,17 @@
 import base64
+import math
 from html.parser import HTMLParser
 
 import msgspec
 import pytest
 
 from choiceledger.api.jobs import StepSummary
+from choiceledger.client.reporting import plots
 from choiceledger.client.reporting.output_files import OutputError
 from choiceledger.client.reporting.report import Section, render_report, write_report
-from choiceledger.client.reporting.values_of_time import create_ratio_tables
+from choiceledger.client.reporting.values_of_time import create_ratio_tables, find_values_of_time
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
+from choiceledger.model.specification import parse_model
 from choiceledger.queries.results import ResultRow, ResultTable
 from tests.client.documents import create_details, create_model_text
 from tests.residents.conftest import browser as browser
@@ -146,3 +149,41 @@ def test_study_report_gives_values_of_time_in_the_dictionarys_units():
     ]
     page = ParsedPage(render_report([Section(failed), Section(fit, (), tables[1])]))
     assert {"Fit: second", "Fit: job", "Bus bonus"} <= set(page.texts)
+
+
+@pytest.mark.parametrize(
+    ("utility", "expected"),
+    [
+        (
+            "b_cost * fare + b_time * (ride + 2 * wait)",
+            [("60 * b_time", "b_cost"), ("120 * b_time", "b_cost")],
+        ),
+        ("b_cost * (fare + b_time * ride / 60)", [("1 * b_time", "1")]),
+        ("b_cost * fare + b_time * (ride + ride * (wait > 5))", []),
+    ],
+)
+def test_values_of_time_include_sums_willingness_to_pay_and_modes_without_a_cost(utility, expected):
+    units = {"ride": "min", "wait": "min", "walk": "hours", "fare": "euros"}
+    dictionary = Dictionary((), tuple(ColumnDefinition(key, unit=units[key]) for key in units))
+    text = f"""choice = "choice"
+        parameters = {{ b_walk = {{}}, b_time = {{}}, b_cost = {{}} }}
+        alternatives.walk.utility = "b_walk * walk"
+        alternatives.bus.utility = "{utility}"
+    """
+    ratios = [texts for _, texts in find_values_of_time(parse_model(text), dictionary)]
+    assert ratios == [("1 * b_walk", "b_cost"), *expected]
+    fit = create_details(text, [-6, 2, -0.5], [1e-3] * 3)
+    [[table]], [[empty]] = (create_ratio_tables([fit], item, {}) for item in (dictionary, None))
+    assert float(table.rows[-1][2]) == [12, 2, -480][len(expected)]
+    assert "whose units in the data dictionary" in render_report([Section(fit, (), [empty])])
+
+
+@pytest.mark.parametrize(
+    "values", [[0], [5, 5], [1e-9, 3e-9], [379_998, 380_001], [-1e30, math.nan, 1]]
+)
+def test_plot_of_any_values_has_distinct_ticks_and_finite_coordinates(values):
+    uri = plots.plot_series("Title", "Value", dict(enumerate(values, 11))).uri
+    svg = base64.b64decode(uri.partition(",")[2]).decode()
+    labels = [text for text in list_plot_texts(uri) if text.strip()]
+    assert len(set(labels)) == len(labels) > 4
+    assert "nan" not in svg

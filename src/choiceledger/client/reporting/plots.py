@@ -1,45 +1,20 @@
-"""The report's plots, drawn by Matplotlib as SVG images."""
+"""The report's plots, as SVG images. journal/client-commands.md compares a plotting library."""
 
 import base64
-import contextlib
-import io
-import threading
-from collections.abc import Iterator, Mapping, Sequence
+import math
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-
-import matplotlib.style
-from matplotlib import ticker
-from matplotlib.axes import Axes
-from matplotlib.figure import Figure
+from xml.etree import ElementTree
 
 from choiceledger.client.reporting.formatting import NORMAL_QUANTILE_95
 
-_WIDTH_INCHES, _HEIGHT_INCHES = 3.3, 2.1
-_INTERVAL_HEIGHT_INCHES = 0.34
+# Lengths are in points.
+_WIDTH, _LEFT, _RIGHT, _TOP, _BOTTOM, _BOTTOM_MARGIN = 238, 66, 220, 8, 118, 32
+_INTERVAL_LEFT, _INTERVAL_HEIGHT, _LINE_HEIGHT = 24, 24, 10
+_TARGET_TICK_COUNT = 5
 # A longer fit spends nearly all of its steps at the optimum, so a linear axis hides its approach.
 _MAX_LINEAR_STEP_COUNT = 100
-_LINE_COLOR, _BAND_COLOR, _TEXT_COLOR = "#1d5bb5", "#c9dcf5", "#3d4654"
-_STYLE = {
-    "font.size": 8.5,
-    "font.sans-serif": ["DejaVu Sans", "Arial"],
-    "svg.fonttype": "none",
-    "svg.hashsalt": "choiceledger",
-    "text.parse_math": False,
-    "text.color": _TEXT_COLOR,
-    "axes.labelcolor": _TEXT_COLOR,
-    "axes.edgecolor": _TEXT_COLOR,
-    "axes.spines.top": False,
-    "axes.spines.right": False,
-    "axes.axisbelow": True,
-    "xtick.color": _TEXT_COLOR,
-    "ytick.color": _TEXT_COLOR,
-    "grid.color": "#e2e6ec",
-    "lines.linewidth": 1.2,
-    "lines.markersize": 4,
-}
-
-# Matplotlib's style is global, and a Client is shared between threads.
-_style_lock = threading.Lock()
+_LINE_COLOR, _BAND_COLOR, _GRID_COLOR, _TEXT_COLOR = "#1d5bb5", "#c9dcf5", "#e2e6ec", "#3d4654"
 
 
 @dataclass(frozen=True)
@@ -59,14 +34,64 @@ class Interval:
     upper: float
 
 
+@dataclass(frozen=True)
+class _Axis:
+    """Spans its ticks, which ascend, and is linear in transform."""
+
+    ticks: Sequence[float]
+    transform: Callable[[float], float] = float
+
+    def locate_value(self, value: float, start: float, stop: float) -> float:
+        lower, upper = map(self.transform, (self.ticks[0], self.ticks[-1]))
+        return round(start + (stop - start) * (self.transform(value) - lower) / (upper - lower), 1)
+
+
+class _Canvas:
+    """An image with both axis titles, and a horizontal axis from (left, bottom)."""
+
+    def __init__(self, axis: _Axis, titles: tuple[str, str], left: int, bottom: int) -> None:
+        self._root = ElementTree.Element(
+            "svg",
+            xmlns="http://www.w3.org/2000/svg",
+            viewBox=f"0 0 {_WIDTH} {bottom + _BOTTOM_MARGIN}",
+            style=f"font: 8.5px 'DejaVu Sans', Arial, sans-serif; fill: {_TEXT_COLOR}",
+        )
+        self.draw_path(f"M{left},{bottom} H{_RIGHT}", _TEXT_COLOR)
+        for tick in axis.ticks:
+            x = axis.locate_value(tick, left, _RIGHT)
+            self.draw_path(f"M{x},{bottom} v3", _TEXT_COLOR)
+            self.draw_text(_format_tick(tick), x, bottom + 13)
+        self.draw_text(titles[0], (left + _RIGHT) / 2, bottom + 26)
+        for index, line in enumerate(titles[1].split("\n"), 1):
+            y = _LINE_HEIGHT * index
+            self.draw_text(line, -(_TOP + bottom) / 2, y, transform="rotate(-90)")
+
+    def add_element(self, tag: str, **attributes: object) -> ElementTree.Element:
+        texts = {name.replace("_", "-"): str(value) for name, value in attributes.items()}
+        return ElementTree.SubElement(self._root, tag, texts)
+
+    def draw_path(self, commands: str, color: str) -> None:
+        width = 1.2 if color == _LINE_COLOR else 0.7
+        self.add_element("path", d=commands, stroke=color, stroke_width=width, fill="none")
+
+    def draw_marker(self, x: float, y: float) -> None:
+        self.add_element("circle", cx=x, cy=y, r=2.4, fill=_LINE_COLOR)
+
+    def draw_text(
+        self, text: str, x: float, y: float, anchor: str = "middle", **attributes: object
+    ) -> None:
+        element = self.add_element("text", x=x, y=y, text_anchor=anchor, **attributes)
+        element.text = "".join(item if item.isprintable() else " " for item in text)
+
+    def render_plot(self, title: str, description: str) -> Plot:
+        content = base64.b64encode(ElementTree.tostring(self._root)).decode()
+        return Plot(title, description, f"data:image/svg+xml;base64,{content}")
+
+
 def plot_series(title: str, axis_title: str, values: Mapping[int, float]) -> Plot:
     """Plot values, which are keyed by step in ascending order."""
-    with _open_axes(_HEIGHT_INCHES) as axes:
-        _draw_series(axes, axis_title, values)
-        are_integers = all(isinstance(value, int) for value in values.values())
-        axes.yaxis.set_major_locator(ticker.MaxNLocator(5, integer=are_integers))
-        axes.yaxis.set_major_formatter("{x:,.7g}")
-        return _render_plot(title, f"{axis_title} by step", axes)
+    canvas = _draw_series(_create_linear_axis(values.values()), axis_title, values)
+    return canvas.render_plot(title, f"{axis_title} by step")
 
 
 def plot_trajectory(
@@ -77,62 +102,73 @@ def plot_trajectory(
     A search starts hundreds of standard errors away and ends within one, and both must be visible.
     """
     distances = {step: (value - estimate) / standard_error for step, value in values.items()}
-    with _open_axes(_HEIGHT_INCHES) as axes:
-        axes.set_yscale("symlog", linthresh=1, linscale=0.7)
-        axes.axhspan(-NORMAL_QUANTILE_95, NORMAL_QUANTILE_95, color=_BAND_COLOR, linewidth=0)
-        _draw_series(axes, "Standard errors\nfrom the estimate", distances)
-        axes.yaxis.set_major_formatter("{x:,.0f}")
-        return _render_plot(title, "Standard errors from the estimate, by step", axes)
+    ticks = [0.0]
+    for sign in -1, 1:
+        extreme = max([10, *(sign * x for x in filter(math.isfinite, distances.values()))])
+        exponent = math.ceil(math.log10(extreme))
+        ticks += [sign * 10.0**item for item in range(exponent, -1, -math.ceil(exponent / 4))]
+    axis = _Axis(sorted(ticks), lambda value: math.asinh(4 * value))
+    canvas = _draw_series(axis, "Standard errors\nfrom the estimate", distances, NORMAL_QUANTILE_95)
+    return canvas.render_plot(title, "Standard errors from the estimate, by step")
 
 
 def plot_intervals(title: str, axis_titles: tuple[str, str], intervals: Sequence[Interval]) -> Plot:
     """Plot one interval a row. Its label lies above it, so that both fit a narrow screen."""
-    height_inches = 0.6 + _INTERVAL_HEIGHT_INCHES * len(intervals)
-    with _open_axes(height_inches, left_margin=0.1) as axes:
-        rows = range(len(intervals))
-        lowers, uppers = [item.lower for item in intervals], [item.upper for item in intervals]
-        axes.axvline(0, color=_TEXT_COLOR, linewidth=0.6)
-        axes.hlines(rows, lowers, uppers, color=_LINE_COLOR)
-        axes.plot([item.value for item in intervals], rows, "o", color=_LINE_COLOR)
-        background = {"facecolor": "white", "linewidth": 0, "pad": 0.5}
-        for row, item in enumerate(intervals):
-            transform = axes.get_yaxis_transform()
-            axes.text(0, row - 0.25, item.label, transform=transform, bbox=background)
-            axes.axhline(row + 0.3, color=_BAND_COLOR, linewidth=0.6)
-        axes.set(xlabel=axis_titles[0], ylabel=axis_titles[1], yticks=[])
-        axes.set_ylim(len(intervals) - 0.6, -0.7)
-        axes.spines.left.set_visible(False)
-        axes.xaxis.set_major_locator(ticker.MaxNLocator(4))
-        axes.xaxis.set_major_formatter("{x:,.7g}")
-        axes.grid(axis="x")
-        return _render_plot(title, " by ".join(axis_titles), axes)
+    axis = _create_linear_axis([0.0, *(x for item in intervals for x in (item.lower, item.upper))])
+    left, bottom = _INTERVAL_LEFT, _TOP + _INTERVAL_HEIGHT * len(intervals)
+    canvas = _Canvas(axis, axis_titles, left, bottom)
+    for tick in axis.ticks:
+        x = axis.locate_value(tick, left, _RIGHT)
+        canvas.draw_path(f"M{x},{_TOP} V{bottom}", _GRID_COLOR if tick else _TEXT_COLOR)
+    for top, item in zip(range(_TOP, bottom, _INTERVAL_HEIGHT), intervals, strict=True):
+        canvas.draw_path(f"M{left},{top} H{_RIGHT}", _BAND_COLOR)
+        outline = "stroke: white; stroke-width: 3; stroke-linejoin: round; paint-order: stroke"
+        canvas.draw_text(item.label, left + 2, top + _LINE_HEIGHT, "start", style=outline)
+        if math.isfinite(sum(numbers := (item.lower, item.value, item.upper))):
+            lower, x, upper = (axis.locate_value(number, left, _RIGHT) for number in numbers)
+            canvas.draw_path(f"M{lower},{top + 17} H{upper}", _LINE_COLOR)
+            canvas.draw_marker(x, top + 17)
+    return canvas.render_plot(title, " by ".join(axis_titles))
 
 
-@contextlib.contextmanager
-def _open_axes(height_inches: float, left_margin: float = 0.26) -> Iterator[Axes]:
-    # Fixed margins, because an automatic layout draws every figure twice.
-    bottom, top = 0.45 / height_inches, 1 - 0.1 / height_inches
-    with _style_lock, matplotlib.style.context(["default", _STYLE]):
-        figure = Figure((_WIDTH_INCHES, height_inches))
-        yield figure.add_axes((left_margin, bottom, 0.94 - left_margin, top - bottom))
+def _draw_series(
+    axis: _Axis, axis_title: str, values: Mapping[int, float], band_radius: float = 0.0
+) -> _Canvas:
+    steps, step_title = _create_linear_axis(values), "Step"
+    if max(values) > _MAX_LINEAR_STEP_COUNT:
+        exponents = range(math.ceil(math.log10(max(values))) + 1)
+        steps, step_title = _Axis([10**x for x in exponents], math.log), "Step (logarithmic)"
+    canvas = _Canvas(steps, (step_title, axis_title), _LEFT, _BOTTOM)
+    if band_radius:
+        top, bottom = (axis.locate_value(x, _BOTTOM, _TOP) for x in (band_radius, -band_radius))
+        commands = f"M{_LEFT},{top} H{_RIGHT} V{bottom} H{_LEFT}"
+        canvas.add_element("path", d=commands, fill=_BAND_COLOR)
+    for tick in axis.ticks:
+        y = axis.locate_value(tick, _BOTTOM, _TOP)
+        canvas.draw_path(f"M{_LEFT},{y} H{_RIGHT}", _GRID_COLOR if y < _BOTTOM else _TEXT_COLOR)
+        canvas.draw_text(_format_tick(tick), _LEFT - 4, y + 3, "end")
+    points = [
+        (steps.locate_value(step, _LEFT, _RIGHT), axis.locate_value(value, _BOTTOM, _TOP))
+        for step, value in values.items()
+        if math.isfinite(value)
+    ]
+    if points:
+        canvas.draw_path("M" + " ".join(f"{x},{y}" for x, y in points), _LINE_COLOR)
+        canvas.draw_marker(*points[-1])
+    return canvas
 
 
-def _draw_series(axes: Axes, axis_title: str, values: Mapping[int, float]) -> None:
-    steps = list(values)
-    axes.plot(steps, list(values.values()), color=_LINE_COLOR, marker="o", markevery=[-1])
-    if steps[-1] > _MAX_LINEAR_STEP_COUNT:
-        axes.set(xscale="log", xlabel="Step (logarithmic)")
-    else:
-        axes.set_xlabel("Step")
-        axes.xaxis.set_major_locator(ticker.MaxNLocator(5, integer=True, min_n_ticks=1))
-    axes.xaxis.set_major_formatter("{x:,.0f}")
-    axes.set_ylabel(axis_title)
-    axes.minorticks_off()
-    axes.grid(axis="y")
+def _create_linear_axis(values: Iterable[float]) -> _Axis:
+    """Return an axis with round ticks around the finite values. Integers get integer ticks."""
+    finite = list(filter(math.isfinite, values)) or [0]
+    lower, upper = min(finite), max(finite)
+    if lower == upper:
+        upper += abs(upper) / 100 or 1
+    min_step = max((upper - lower) / (_TARGET_TICK_COUNT - 1), isinstance(lower, int))
+    unit = 10.0 ** math.floor(math.log10(min_step))
+    step = next(factor * unit for factor in (1, 2, 5, 10, 20) if factor * unit >= min_step)
+    return _Axis([step * x for x in range(math.floor(lower / step), math.ceil(upper / step) + 1)])
 
 
-def _render_plot(title: str, description: str, axes: Axes) -> Plot:
-    image = io.BytesIO()
-    axes.figure.canvas.print_figure(image, format="svg", metadata={"Date": None})
-    uri = f"data:image/svg+xml;base64,{base64.b64encode(image.getvalue()).decode()}"
-    return Plot(title, description, uri)
+def _format_tick(value: float) -> str:
+    return f"{value:,.7g}"

@@ -3,19 +3,17 @@
 import itertools
 import re
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
-
-import numpy as np
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 from choiceledger.api.jobs import JobDetails
 from choiceledger.client.errors import JobError
 from choiceledger.client.ratios import RatioError
 from choiceledger.client.reporting.formatting import Row, Table, format_number
 from choiceledger.client.results import FitResult
-from choiceledger.dictionary.records import Dictionary
-from choiceledger.model.columns import ColumnReader
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.expressions import iterate_column_names
+from choiceledger.dictionary.records import ColumnDefinition, Dictionary
+from choiceledger.model.expressions import Column, Reference, iterate_column_names
+from choiceledger.model.identification import expand_expression
 from choiceledger.model.specification import parse_model
 from choiceledger.model.structure import Alternative, Model
 
@@ -30,17 +28,35 @@ _CURRENCY = re.compile(
 )
 _HEADER = ("Ratio", "Formula", "Value", "95% lower", "95% upper")
 _NOTE = "If a ratio varies between residents, the value and the interval are those of its median."
+_EMPTY_NOTE = (
+    "A value of time needs a time and a cost that enter a utility linearly, and whose units in "
+    "the data dictionary are, for example, minutes and dollars. Add other ratios with --ratio."
+)
+
+
+class _Term(NamedTuple):
+    """The coefficients in names * factor * column."""
+
+    names: frozenset[str]
+    factor: float
+    column: ColumnDefinition
+
+    @property
+    def is_cost(self) -> bool:
+        is_money = bool(_CURRENCY.search(self.column.unit))
+        return is_money and "income" not in self.column.name.casefold()
 
 
 def create_ratio_tables(
     jobs: Sequence[JobDetails], dictionary: Dictionary | None, ratios: Ratios
 ) -> list[list[Table]]:
     """Return the tables of each job. The first converged fit also gets ratios."""
-    tables = []
+    tables: list[list[Table]] = []
     for details in jobs:
-        rows: list[Row] = []
+        tables.append([])
         if details.model and details.job.state == "finished" and details.job.converged:
             fit, model = FitResult(details), parse_model(details.model)
+            rows: list[Row] = []
             for title, texts in find_values_of_time(model, dictionary) if dictionary else ():
                 try:
                     rows.append(_create_row(fit, title, texts))
@@ -48,53 +64,59 @@ def create_ratio_tables(
                     rows.append((title, " / ".join(texts), "unbounded", "-", "-"))
             rows += [_create_row(fit, title, texts) for title, texts in ratios.items()]
             ratios = {}
-        title = "Values of time and other ratios"
-        tables.append([Table(title, [_HEADER, *rows], 2, [_NOTE])] if rows else [])
+            title, note = "Values of time and other ratios", _NOTE if rows else _EMPTY_NOTE
+            tables[-1].append(Table(title, rows and [_HEADER, *rows], 2, [note]))
     if ratios:
         raise JobError("the report has no converged fit for the ratios")
     return tables
 
 
 def find_values_of_time(model: Model, dictionary: Dictionary) -> list[tuple[str, tuple[str, str]]]:
-    """Return the title and the two sides of each ratio of a time's and a cost's coefficients."""
+    """Return the title and the two sides of each ratio of a time's and a cost's coefficients.
+
+    The time of an alternative without a cost, such as walking, is divided by the others' costs.
+    """
+    groups = [_list_proportional_terms(item, dictionary) for item in model.alternatives]
+    all_costs = [term for terms in groups for term in terms if term.is_cost]
     columns: dict[tuple[str, str, str], dict[str, None]] = {}
-    for alternative in model.alternatives:
-        terms = [
-            (coefficient, factor, column)
-            for coefficient, factor, name in _iterate_proportional_terms(alternative)
-            if (column := dictionary.find_column(name))
-        ]
-        for time_term, cost_term in itertools.permutations(terms, 2):
-            (time_name, time_factor, time), (cost_name, cost_factor, cost) = time_term, cost_term
-            for pattern, count in _UNITS_PER_HOUR.items():
-                is_cost = _CURRENCY.search(cost.unit) and "income" not in cost.name.casefold()
-                if is_cost and re.fullmatch(pattern, time.unit.casefold()):
-                    numerator = f"{count * time_factor / cost_factor:.8g} * {time_name}"
-                    columns.setdefault((cost.unit, numerator, cost_name), {})[time.name] = None
+    for terms in groups:
+        costs = [term for term in terms if term.is_cost] or all_costs
+        for time, cost, (pattern, count) in itertools.product(
+            terms, costs, _UNITS_PER_HOUR.items()
+        ):
+            # In willingness-to-pay space, the cost's coefficient cancels.
+            numerators, denominators = time.names - cost.names, cost.names - time.names
+            is_ratio = len(numerators) == 1 and len(denominators) <= 1
+            if is_ratio and re.fullmatch(pattern, time.column.unit.casefold()):
+                numerator = f"{count * time.factor / cost.factor:.8g} * {min(numerators)}"
+                key = cost.column.unit, numerator, min(denominators, default="1")
+                columns.setdefault(key, {})[time.column.name] = None
     return [
         (f"Value of {', '.join(names)}, in {unit} per hour", (numerator, denominator))
         for (unit, numerator, denominator), names in columns.items()
     ]
 
 
-def _iterate_proportional_terms(alternative: Alternative) -> Iterator[tuple[str, float, str]]:
-    """Yield each coefficient * factor * column whose column is in no other term of the utility."""
-    names = {
-        key: set(map(str.casefold, iterate_column_names(expression)))
-        for key, expression in alternative.utility.items()
-    }
-    counts, points = Counter(itertools.chain(*names.values())), np.geomspace(1e-3, 1e6, 10)
-    for coefficient, columns in names.items():
-        if coefficient and [counts[name] for name in columns] == [1]:
-            [name] = columns
-            reader = ColumnReader(Diaries(np.array([0, len(points)]), {name: points}))
-            factors = reader.evaluate_expression(alternative.utility[coefficient]) / points
-            if factors[0] and np.allclose(factors, factors[0], atol=0):
-                yield coefficient, float(factors[0]), name
+def _list_proportional_terms(alternative: Alternative, dictionary: Dictionary) -> list[_Term]:
+    """Return the terms whose column is in no other term of the utility."""
+    terms, counts = [], Counter[str]()
+    for coefficient, expression in alternative.utility.items():
+        for monomial, factor in expand_expression(expression).items():
+            counts.update(x.casefold() for item, _ in monomial for x in iterate_column_names(item))
+            references = {x for x, power in monomial if isinstance(x, Reference) and power == 1}
+            names = frozenset([coefficient] if coefficient else [x.name for x in references])
+            match [item for item in monomial if item[0] not in references]:
+                case [(Column(name), 1)] if names and (column := dictionary.find_column(name)):
+                    terms.append(_Term(names, factor, column))
+    return [term for term in terms if term.factor and counts[term.column.name.casefold()] == 1]
 
 
 def _create_row(fit: FitResult, title: str, texts: tuple[str, str]) -> Row:
     ratio = fit.compute_ratio(*texts)
     numbers, error = (ratio.estimate, ratio.lower, ratio.upper), ratio.upper - ratio.estimate
     formula = " / ".join(text if text.isidentifier() else f"({text})" for text in texts)
-    return title, formula, *(format_number(number, error) for number in numbers)
+    return (
+        title,
+        formula.removesuffix(" / (1)"),
+        *(format_number(number, error) for number in numbers),
+    )
