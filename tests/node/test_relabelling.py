@@ -29,7 +29,7 @@ def format_export(*trips):
         ),
         (["car,,1", "bus,,2"], ["not_a_trip,,1 km", "bus,,2"], ["car", "bus"], 1),
         (["car,,1", "bus,,2"], ["bus,,1", "bus,,2"], ["car", "bus", "bus"], 1),
-        (["car,,1"], ["bus,,2"], ["car", "bus"], 0),
+        (["car,,1"], ["bus,,2", "not_a_trip,,3"], ["car", "bus"], 0),
         (["not_a_trip,,1", "bus,,2"], ["car,,1", "bus,,2"], ["bus", "car"], 0),
     ],
 )

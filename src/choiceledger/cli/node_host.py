@@ -149,8 +149,8 @@ def _format_summary(summary: "ImportSummary") -> str:
         "Trips already stored": summary.duplicate_trip_count,
         "Stored trips removed (their new version is skipped)": summary.removed_trip_count,
         **{f"Trips skipped ({cause})": count for cause, count in summary.skipped_trips.items()},
-        "Rows that may correct earlier trips, which were kept (without a trip_id, import every "
-        "file with --replace to correct them)": summary.ambiguous_trip_count,
+        "Rows that may correct earlier trips, which were kept (without a trip_id, import the "
+        "current files with --replace to correct them)": summary.ambiguous_trip_count,
         "Trips of erased diaries left out": summary.erased_trip_count,
         "Changed rules (the ledger keeps the rule of anyone enrolled)": summary.changed_rule_count,
         "Text columns": ", ".join(summary.text_columns),

@@ -246,9 +246,15 @@ class TripMerger(ResidentSorter):
                 skipped = rows
             elif len(rows) or len(skipped):
                 omitted = current[~np.isin(trips[current], trips[rows])]
-                added = rows[~np.isin(trips[rows], trips[current])]
+                is_repeated = np.isin(trips[rows], trips[current])
+                added, residents = rows[~is_repeated], group.resident_rows
+                # Any other skipped row shows no sign of an earlier version.
+                skipped = skipped[
+                    np.isin(attributes[skipped], attributes[omitted])
+                    | np.isin(residents[skipped], residents[rows[is_repeated]])
+                ]
                 removed, ambiguous_count = match_relabelled_trips(
-                    omitted, skipped, added, group.resident_rows, attributes, is_dated
+                    omitted, skipped, added, residents, attributes, is_dated
                 )
                 self.removed_trip_count += int((group.row_numbers[removed] == 0).sum())
                 self.ambiguous_trip_count += ambiguous_count
