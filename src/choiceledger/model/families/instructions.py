@@ -191,7 +191,7 @@ def run_instruction(_: Any, instruction: Any, registers: Any, features: Any, tri
             pointer = builder.bitcast(values.data, _FLOATS.as_pointer())
             return builder.gep(pointer, [load_field(offset, position)])
 
-        def load_operands(offset: Any, names: str) -> Iterator[Any]:
+        def load_operands(offset: Any, names: str, rows: list[Any]) -> Iterator[Any]:
             for name in names:
                 if name == "f":
                     yield _emit_features(builder, rows, load_field(offset, 2))
@@ -211,7 +211,7 @@ def run_instruction(_: Any, instruction: Any, registers: Any, features: Any, tri
         for opcode, (names, emit) in _EMITTERS.items():
             builder.position_at_end(block := builder.append_basic_block())
             switch.add_case(opcode.value, block)
-            builder.store(emit(builder, *load_operands(zero, names)), result)
+            builder.store(emit(builder, *load_operands(zero, names, rows)), result)
             builder.branch(test)
         builder.position_at_end(invalid)
         builder.unreachable()
@@ -221,9 +221,12 @@ def run_instruction(_: Any, instruction: Any, registers: Any, features: Any, tri
         is_continued = builder.icmp_unsigned("==", opcode, opcode.type(Opcode.CONTINUE_SUM.value))
         builder.cbranch(is_continued, continuation, end)
         builder.position_at_end(continuation)
-        builder.store(
-            _emit_fma(builder, *load_operands(offset, "af"), builder.load(result)), result
-        )
+        # If all groups work on one trip, one load of the feature serves them.
+        with builder.if_else(builder.icmp_signed("==", indexes[0], indexes[-1])) as branches:
+            for branch, sources in zip(branches, (rows[:1] * len(rows), rows), strict=True):
+                with branch:
+                    operands = load_operands(offset, "af", sources)
+                    builder.store(_emit_fma(builder, *operands, builder.load(result)), result)
         builder.store(builder.add(offset, one), count)
         builder.branch(test)
         builder.position_at_end(end)
