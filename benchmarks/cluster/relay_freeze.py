@@ -1,4 +1,4 @@
-"""Freezes two of 16 relays in mid-fit, and prints when the ready nodes and the steps changed.
+"""Freezes two of 16 relays in mid-fit, and prints when the next successful query opened.
 
 It starts its own cluster with community links. 3% of the nodes stay frozen throughout.
 """
@@ -8,8 +8,8 @@ import time
 from unittest import mock
 
 import click
-import numpy as np
 
+from benchmarks.cluster.critical_path import read_steps
 from benchmarks.cluster.local_clusters import find_leader, find_processes, time_command
 from choiceledger.cli.local import local_command
 from choiceledger.client.client import Client
@@ -37,22 +37,21 @@ def start_cluster(workspace, node_count):
     return cluster_module.Cluster.load(directory)
 
 
-def trace_job(cluster, client, job_id, duration_seconds, frozen_relays=()):
-    """Return the time at which each step and each count of ready nodes was first read."""
-    config, step_times, ready_times = load_config(cluster.config_path), {}, {}
+def freeze_relays(cluster, relays):
+    """Return the time of the freeze, and the count of ready nodes by the seconds since."""
+    config, ready_counts = load_config(cluster.config_path), {}
     with Connection.from_config(config, Role.RESEARCHER, find_leader(cluster).name) as leader:
-        for relay in frozen_relays:
+        for relay in relays:
             relay.suspend()
-        start_time, previous_count = time.monotonic(), None
-        while (seconds := round(time.monotonic() - start_time, 2)) < duration_seconds:
-            step_times.setdefault(client.get_job(job_id).step, seconds)
+        start_time, previous_count = time.time(), None
+        while (seconds := round(time.time() - start_time, 2)) < FREEZE_SECONDS:
             ready_count = json.loads(leader.request_bytes("GET", "/v1/status"))["ready_node_count"]
             if ready_count != previous_count:
-                ready_times[seconds] = previous_count = ready_count
-            time.sleep(0.02)
-    for relay in frozen_relays:
+                ready_counts[seconds] = previous_count = ready_count
+            time.sleep(0.05)
+    for relay in relays:
         relay.resume()
-    return list(step_times.values()), ready_times
+    return start_time, ready_counts
 
 
 @click.command(help=__doc__)
@@ -70,16 +69,14 @@ def main(node_count):
             job_id = client.submit_fit(
                 model_path, purpose=DEMO_PURPOSE, epsilon=1, iterations=2000, proposer="plain"
             ).job_id
-            time.sleep(4)
-            normal_times, _ = trace_job(cluster, client, job_id, 5)
-            step_times, ready_counts = trace_job(
-                cluster, client, job_id, FREEZE_SECONDS, relays[index : index + 2]
-            )
+            time.sleep(8)
+            freeze_time, ready_counts = freeze_relays(cluster, relays[index : index + 2])
             time_command(workspace, "job", "cancel", job_id, "--config", cluster.config_path)
             logs = (path.read_text() for path in (cluster.directory / "logs").iterdir())
+            steps = read_steps(cluster.config_path)[-1]
+            delays = (step.opening.time_ms / 1000 - freeze_time for step in steps)
             result = {
-                "normal_step_seconds": np.median(np.diff(normal_times)).round(2),
-                "longest_steps_seconds": np.sort(np.diff(step_times))[-2:].round(2).tolist(),
+                "recovery_seconds": next((round(each, 2) for each in delays if each > 0), None),
                 "relay_change_count": sum(log.count("Leaving relay") for log in logs),
                 "ready_counts": ready_counts,
             }
