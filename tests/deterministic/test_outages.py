@@ -68,6 +68,18 @@ def test_frozen_relay_costs_under_two_seconds_beside_a_node_that_stays_away(syst
     assert job.steps[-1].node_count >= 48
 
 
+def test_query_that_needs_a_lost_relay_does_not_wait_for_the_other_nodes(system):
+    system.run_for(40_000)
+    system.draw_scoring_time_ms = lambda node: 8000
+    job = submit_job(system)
+    system.run_for(1000)
+    lost_query = job.query
+    system.nodes[0].relay.pause()
+    system.wait_until(lambda: job.query and job.query is not lost_query, "next query", 2000)
+    system.wait_until(lambda: job.steps, "step")
+    assert job.steps[0].node_count == 30
+
+
 def test_outage_of_7_percent_waits_once_across_a_failover_and_then_warns(system):
     system.crash(system.nodes[:2])
     job = submit_job(system)

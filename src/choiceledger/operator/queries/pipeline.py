@@ -244,6 +244,8 @@ class QueryPipeline:
             reason = "the ledger rejected its seal"
         elif run.sums.view_id != self._fleet.view.view_id:
             reason = "the operators' keys changed"
+        elif run.sums.needs_lost_relay and not run.sums.is_complete:
+            reason = "a relay was lost with too many of the nodes or residents"
         else:
             return not run.sums.is_complete or self._seal_query(job, query, run.sums, time_ms)
         if reason:

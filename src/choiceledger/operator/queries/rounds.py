@@ -118,10 +118,14 @@ class SumCollection:
             name: count_residents(each.eligibility) for name, each in self._unanswered.items()
         }
         unqueried_count = query.eligible_count - sum(counts.values())
+        # How many more nodes and residents may be lost with their relays.
+        node_count = sum(len(each.nodes) for each in self._assignments.values())
+        self._spare_node_count = max(0, node_count - query.entry.minimum_node_count)
+        self._spare_resident_count = max(0, spare_count - unqueried_count)
         self._quorum = Quorum(
             query.entry,
             job.compute_minimum_cohort_size(query.eligible_count, unqueried_count),
-            max(0, spare_count - unqueried_count),
+            self._spare_resident_count,
             counts,
             ledger.now_ms,
             sum(not each.seal and each.index <= query.index for each in job.queries),
@@ -130,6 +134,10 @@ class SumCollection:
     @property
     def is_complete(self) -> bool:
         return not self._unanswered
+
+    @property
+    def needs_lost_relay(self) -> bool:
+        return min(self._spare_node_count, self._spare_resident_count) < 0
 
     @property
     def node_count(self) -> int:
@@ -157,7 +165,9 @@ class SumCollection:
         now_ms = self._ledger.now_ms
         for relay_name in list(self._unanswered):
             if not self._fleet.is_relay_alive(relay_name) or now_ms >= self._deadline_ms:
-                del self._unanswered[relay_name]
+                batch = self._unanswered.pop(relay_name)
+                self._spare_node_count -= len(batch.nodes)
+                self._spare_resident_count -= count_residents(batch.eligibility)
                 self._quorum.record_counts(relay_name, AnswerCounts(0, 0, 0), now_ms)
         if now_ms >= self._retry_ms:
             self._retry_ms, self._sent_cutoffs = now_ms + _BATCH_RETRY_INTERVAL_MS, {}
