@@ -22,7 +22,10 @@ def pack_candidates(candidates: NDArray[np.float32]) -> bytes:
     residuals = candidates.view("<u4") - _predict_bits(candidates, references.T)
     residuals[0] = candidates[0].view("<u4")
     byte_planes = residuals.astype("<u4").view(np.uint8).reshape(-1, _VALUE_BYTES).T
-    return zlib.compress(references.tobytes() + byte_planes.tobytes())
+    # Each plane gets its own block, and with it its own Huffman code.
+    encoder, parts = zlib.compressobj(), [references, *byte_planes]
+    blocks = [encoder.compress(part.tobytes()) + encoder.flush(zlib.Z_BLOCK) for part in parts]
+    return b"".join(blocks) + encoder.flush()
 
 
 def unpack_candidates(packed: bytes, parameter_count: int) -> bytes:
@@ -50,15 +53,23 @@ def _choose_references(candidates: NDArray[np.float32]) -> NDArray[np.uint8]:
     """Return (first, second, origin) for each row. One projection stands in for a whole row."""
     offsets = candidates.astype(np.float64) - candidates[0]
     projections = offsets @ np.cos(np.arange(candidates.shape[1]))
-    predictions = np.subtract.outer(
-        np.add.outer(projections, projections), projections[:_ORIGIN_COUNT]
-    )
-    references = np.zeros((len(candidates), _REFERENCE_COUNT), np.uint8)
-    for index in range(1, len(candidates)):
-        errors = np.abs(predictions[:index, :index, :index] - projections[index])
-        references[index] = np.unravel_index(errors.argmin(), errors.shape)
-    # A row off the lattice matches a projection only by chance, and is closer to candidate 0.
-    first, second, origin = offsets[references.T]
-    distances = np.abs(first + second - origin - offsets).sum(axis=1)
-    references[distances > np.abs(offsets).sum(axis=1)] = 0
+    origins = projections[:_ORIGIN_COUNT]
+    sums = np.subtract.outer(np.add.outer(projections, projections), origins)
+    reflections = np.subtract.outer(2 * origins, projections)
+    options = np.zeros((len(candidates), 3, _REFERENCE_COUNT), np.uint8)
+    for index, projection in enumerate(projections[1:], 1):
+        centre, reflected = _find_nearest(reflections[:index, :index], projection)
+        options[index] = (
+            _find_nearest(origins[:index], projection) * _REFERENCE_COUNT,
+            (centre, centre, reflected),
+            _find_nearest(sums[:index, :index, :index], projection),
+        )
+    # A row off the lattice matches a projection only by chance, so whole rows decide.
+    first, second, origin = offsets[options.T]
+    distances = np.abs(first + second - origin - offsets).sum(axis=2)
+    references: NDArray[np.uint8] = options[np.arange(len(options)), distances.argmin(axis=0)]
     return references
+
+
+def _find_nearest(values: NDArray[np.floating], target: float) -> tuple[np.intp, ...]:
+    return np.unravel_index(np.abs(values - target).argmin(), values.shape)
