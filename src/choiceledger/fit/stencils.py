@@ -9,7 +9,7 @@ import itertools
 import math
 from collections import Counter
 from dataclasses import dataclass
-from functools import cache, cached_property
+from functools import cache, cached_property, lru_cache
 from typing import Literal
 
 import numpy as np
@@ -57,32 +57,30 @@ class Stencil:
         weights: FloatArray = np.sqrt((1 + np.not_equal(*self.pairs)) / self.repeat_counts)
         return weights
 
-    @cached_property
+    @property
     def first_difference_weights(self) -> FloatArray:
         """Shape (probe_count, len(axes)). Maps the probes' gains to the gain per step."""
-        return self._least_squares_weights[:, : len(self.axes)]
+        return _fit_quadratic(self)[0]
 
-    @cached_property
+    @property
     def second_difference_weights(self) -> FloatArray:
         """Shape (probe_count, entry_count). Maps the probes' gains to the negative Hessian."""
-        positions = {pair: index for index, pair in enumerate(self._quadratic_terms)}
-        indices = [len(self.axes) + positions[row, column] for row, column in self.pairs.T]
-        return self._least_squares_weights[:, indices]
+        return _fit_quadratic(self)[1]
 
-    @cached_property
-    def _quadratic_terms(self) -> list[Pair]:
-        is_used = self.offsets != 0
-        return [(row, column) for row, column in np.argwhere(np.tril(is_used.T @ is_used))]
 
-    @cached_property
-    def _least_squares_weights(self) -> FloatArray:
-        """Fit a quadratic through the centre. An axis with one length of step has no square."""
-        rows, columns = np.transpose(self._quadratic_terms)
-        has_square = np.any(self.offsets**2 != self.offsets, axis=0)
-        factors = np.where(rows == columns, has_square[rows] / 2, 1)
-        products = -factors * self.offsets[:, rows] * self.offsets[:, columns]
-        weights: FloatArray = np.linalg.pinv(np.hstack([self.offsets, products]), 1e-10).T
-        return weights
+# The weights of all of a large Hessian's stencils would take 1 MiB in each node.
+@lru_cache(maxsize=4)
+def _fit_quadratic(stencil: Stencil) -> list[FloatArray]:
+    """Fit a quadratic through the centre. An axis with one length of step has no square."""
+    offsets, is_used = stencil.offsets, stencil.offsets != 0
+    rows, columns = stencil.pairs[:, (is_used.T @ is_used)[*stencil.pairs]]
+    has_square = np.any(offsets**2 != offsets, axis=0)
+    factors = np.where(rows == columns, has_square[rows] / 2, 1)
+    products = -factors * offsets[:, rows] * offsets[:, columns]
+    has_square[rows[rows == columns]] = False
+    other_squares = -(offsets[:, has_square] ** 2) / 2
+    weights = np.linalg.pinv(np.hstack([offsets, products, other_squares]), 1e-10).T
+    return np.hsplit(weights, np.cumsum([len(stencil.axes), len(rows)]))
 
 
 @cache

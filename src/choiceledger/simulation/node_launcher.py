@@ -51,16 +51,19 @@ def _fork_nodes(cluster: Cluster, names: list[str]) -> str | None:
     return None
 
 
+def _load_presence_model(cluster: Cluster, name: str) -> PresenceModel:
+    path = cluster.get_offline_probabilities_path(name)
+    probabilities = np.load(path) if path.exists() else ()
+    return PresenceModel(cluster.workload.offline_fraction, offline_probabilities=probabilities)
+
+
 def _run_forked_node(
-    cluster: Cluster, name: str, relay_addresses: list[str], core_share: float
+    cluster: Cluster, name: str, relay_addresses: list[str], model: PresenceModel, core_share: float
 ) -> None:
     with cluster.get_log_path(name).open("ab") as log:
         os.dup2(log.fileno(), sys.stdout.fileno())
         os.dup2(log.fileno(), sys.stderr.fileno())
     os.nice(_NODE_NICENESS)
-    path = cluster.get_offline_probabilities_path(name)
-    probabilities = np.load(path) if path.exists() else ()
-    model = PresenceModel(cluster.workload.offline_fraction, offline_probabilities=probabilities)
     directory = cluster.get_data_directory(name)
     run_process(run_node(directory, relay_addresses, model.sample_presence, core_share=core_share))
 
@@ -80,9 +83,12 @@ def _run_launcher(cluster: Cluster) -> None:
     preload_node()
     _preload_transport(cluster)
     names = sys.stdin.read().split()
+    # Code that runs only before the fork copies no pages in the nodes.
+    models = {name: _load_presence_model(cluster, name) for name in names}
     if name := _fork_nodes(cluster, names):
         core_share = min(_MAX_CORE_SHARE_RATIO / len(names), 1)
-        _run_forked_node(cluster, name, _list_relay_addresses(cluster, indices[name]), core_share)
+        relay_addresses = _list_relay_addresses(cluster, indices[name])
+        _run_forked_node(cluster, name, relay_addresses, models[name], core_share)
         os._exit(0)  # Finalizing the interpreter would copy every shared page.
 
 
