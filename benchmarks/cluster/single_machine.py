@@ -11,6 +11,7 @@ import json
 import re
 import subprocess
 import time
+from concurrent import futures
 from pathlib import Path
 
 import click
@@ -35,6 +36,15 @@ CATEGORY_PATTERNS = {
     "other": "",
 }
 TYPICAL_RESIDENT_COUNT = 200
+MEMORY_INTERVAL_SECONDS = 0.2
+SUMMARY_NAMES = (
+    "wall_seconds",
+    "step_count",
+    "converged",
+    "rms_standardized_error",
+    "cpu_seconds",
+    "cluster_gib",
+)
 
 
 @contextlib.contextmanager
@@ -64,6 +74,22 @@ def read_cpu_seconds(cluster):
         if role := roles.get(process.pid) or roles.get(process.info["ppid"]):
             seconds[role] += sum(process.info["cpu_times"][:2])
     return seconds
+
+
+def measure_fit(cluster, preset, idle_bytes):
+    """Return `time_fit`'s job and summary, with each role's CPU time and the peak of the memory."""
+    start_seconds, peak_bytes = read_cpu_seconds(cluster), 0
+    with futures.ThreadPoolExecutor(1) as executor:
+        future = executor.submit(time_fit, cluster.config_path, preset)
+        while futures.wait([future], MEMORY_INTERVAL_SECONDS).not_done:
+            peak_bytes = max(peak_bytes, psutil.virtual_memory().used - idle_bytes)
+    job, steps, summary = future.result()
+    summary["step_count"], summary["cluster_gib"] = len(steps), round(peak_bytes / 2**30, 1)
+    summary["cpu_seconds"] = {
+        role: round(seconds - start_seconds[role])
+        for role, seconds in read_cpu_seconds(cluster).items()
+    }
+    return job, summary
 
 
 def measure_node_memory(cluster, node_sizes):
@@ -100,20 +126,12 @@ def main(preset, seed, idle_seconds, fit_count, has_commands, should_profile):
             if should_profile:
                 shares = result["cpu_shares"] = {}
                 stack.enter_context(profile_machine(workspace.directory / "perf.data", shares))
-            start_seconds = read_cpu_seconds(cluster)
-            job, _, result["fit"] = time_fit(cluster.config_path, preset)
-            result["cpu_seconds"] = {
-                role: round(seconds - start_seconds[role])
-                for role, seconds in read_cpu_seconds(cluster).items()
-            }
+            job, result["fit"] = measure_fit(cluster, preset, idle_bytes)
         for number in range(2, fit_count + 1):
-            _, steps, fit = time_fit(cluster.config_path, preset)
-            names = "wall_seconds", "converged", "rms_standardized_error"
-            summary = {"fit": number, "steps": len(steps)} | {name: fit[name] for name in names}
-            click.echo(json.dumps(summary))
+            _, fit = measure_fit(cluster, preset, idle_bytes)
+            click.echo(json.dumps({"fit": number} | {name: fit[name] for name in SUMMARY_NAMES}))
         node_sizes = np.diff(draw_layout(spec, seed)[0])
         result["node_peak_mib_by_resident_count"] = measure_node_memory(cluster, node_sizes)
-        result["cluster_gib"] = round((psutil.virtual_memory().used - idle_bytes) / 2**30, 1)
         if has_commands:
             arguments = [cluster.config_path, population / "model.toml", "--fit", job.job_id]
             start_benchmark(workspace, "command_times", *arguments).wait()

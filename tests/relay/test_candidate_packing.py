@@ -22,3 +22,13 @@ def test_sums_of_probes_take_almost_no_space():
     packed = pack_candidates(candidates)
     assert unpack_candidates(packed, 40) == candidates.tobytes()
     assert len(packed) < candidates[:16].nbytes
+
+
+def test_mirrored_probes_of_a_distant_move_take_almost_no_space():
+    generator = np.random.default_rng(0)
+    incumbent, move = generator.uniform(1.25, 1.75, (2, 40)).astype(np.float32)
+    steps = generator.integers(-1000, 1000, (31, 40)) * np.spacing(move)
+    candidates = np.vstack([incumbent, move, move + steps, move - steps]).astype(np.float32)
+    packed = pack_candidates(candidates)
+    assert unpack_candidates(packed, 40) == candidates.tobytes()
+    assert len(packed) < 1.1 * len(pack_candidates(candidates[:33]))
