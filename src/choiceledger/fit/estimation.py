@@ -57,6 +57,7 @@ def estimate_optimum(
         )
         schedule.finish_round(inference, allocation)
         basis = _whiten_scores(scales, inference.derivatives, schedule.whitening_power)
+        session.search_axes = basis.axes
         if schedule.is_separation_test_due and not is_tested:
             is_tested = True
             is_separated = yield from find_separated_parameters(

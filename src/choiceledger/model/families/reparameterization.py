@@ -137,22 +137,25 @@ class Reparameterization:
         axes, as columns, whiten the likelihood's curvature. If a coefficient still changes along
         the ridge of its exponent, the trips that inform them do not have the typical x.
         """
+        if not self._log_references:
+            return self
         other, names = copy.copy(self), self.model.parameter_names
         other._log_references = self._log_references.copy()
+        other._offsets, other._slopes = 0 * self._offsets, 0 * self._slopes
+        steps = _DIFFERENCE_STEP * np.linalg.norm(axes, axis=1)
+        points = point + np.vstack([np.diag(steps), -np.diag(steps), 0 * steps])
+        reported = self.convert_to_reported(points)
+        axes = np.subtract(*np.split(reported[:-1], 2)).T / steps @ axes
         for product in (item for item in self._products if item.name in self._log_references):
             location, exponent = (
                 self._coefficients[name or ""].location for name in (product.name, product.exponent)
             )
             index, ridge = names.index(location.name), axes @ axes[names.index(exponent.name)]
             slope = ridge[index] / ridge[names.index(exponent.name)]
-            change = slope if location.kind == "mu" else slope / (point[index] or math.inf)
-            other._log_references[product.name] -= np.clip(
-                change, -_MAX_CORRECTION, _MAX_CORRECTION
-            )
-        steps = _DIFFERENCE_STEP * np.linalg.norm(axes, axis=1)
-        points = point + np.vstack([np.diag(steps), -np.diag(steps), 0 * steps])
-        reported = self.convert_to_reported(points)
-        changes = other.convert_to_search(reported) - self.convert_to_search(reported)
+            slope /= 1 if location.kind == "mu" else reported[-1, index] or math.nan
+            change = np.nan_to_num(slope + self._log_references[product.name])
+            other._log_references[product.name] -= change.clip(-_MAX_CORRECTION, _MAX_CORRECTION)
+        changes = other.convert_to_search(reported) - points
         other._slopes = np.subtract(*np.split(changes[:-1], 2)) / (2 * steps[:, np.newaxis])
         other._offsets = changes[-1] - point @ other._slopes
         return other
