@@ -6,7 +6,7 @@ all 200,000 residents on 200 nodes, at epsilon 1, for a mixed logit of 4 paramet
 ## Weights against a waiting window
 
 This section and the next three describe the first design, in which a node's weight was its inverse presence.
-[Calibration](#calibrated-node-weights) replaced that, and the [last section](#results) has the current figures.
+[Calibration](#calibrated-node-weights) replaced that, and the [last section](#the-imbalance-of-a-query) has the current figures.
 
 Each cell gives, for the transit constant's mean, the mean error in reported standard errors and the coverage.
 
@@ -132,3 +132,84 @@ preference, covered 96% to 100%, also with a largest node of 11 times the mean, 
 - The replicates include the difference between unreliable nodes and the others, which the weights remove. In that case the constant's standard
   error is 0.015, although its RMS error is 0.0013 and its standard error without absence is 0.003. A node cannot subtract the difference, because it does not know it.
 - A region with under 5% of the residents counts as independent nodes.
+
+## The imbalance of a query
+
+**The fault.** The [promise check](promise-check.md) found a converged fit 4.5 standard errors from the pooled fit, during an outage of 6.9%.
+The harness reproduced it at once, with 5.7 in five seeds. A grid was then fixed: 20,000 and 200,000 residents; 16, 80 and 200 nodes;
+2%, 4%, 7% and 9% of the residents frozen; and three populations.
+
+| Scenario | Variance of the constant between nodes | The frozen region | Other absence |
+|---|---|---|---|
+| `outage` | 3/10 | The most extreme nodes | 3% offline, by preference |
+| `outage-distinct` | None | One standard deviation from the rest | None |
+| `outage-churn` | 3/10 | The most extreme nodes | Every node frozen 3% of the time |
+
+It showed errors of up to 35 standard errors, from four mechanisms:
+
+1. Replicates that did not stand out of their noise counted as zero.
+2. A small consortium had no replicates, and so no widening.
+3. Up to 5%, the nodes of a region counted as independent.
+4. Replicates describe the present nodes, and cannot show a region, or a group of unreliable nodes, that is unlike all of them.
+
+**The change.** The leader knows each node's weight and whether it answered, so it records a `NodeImbalance` in the seal. The replicates now
+measure only the variance between nodes, at full amplitude, and a fit needs one knot for them instead of three. That replaced the
+size ratio, the allowance for undetected freezes and the threshold on singular values.
+
+- Each parameter's variance between nodes is the 80% quantile of a posterior. The prior's standard deviation is zero with probability 1/2, and
+  otherwise uniform up to that between residents. Without information the quantile is 0.6. This addresses 1 and 2.
+- The surplus over the absence that the histories predict counts as one node. This addresses 3.
+- An improbable surplus, and any share that the weights leave moved between reliable and unreliable nodes, adds 0.6 resident standard deviations
+  times that share in every direction, whatever the replicates show. This addresses 4.
+
+Each cell has the largest error of a fit's four parameters, in standard errors, on the development seeds.
+
+| Version | Fits per cell | `outage` | `outage-distinct` | `outage-churn` |
+|---|---|---|---|---|
+| Before | 72 | 34.9 | 30.0 | 33.5 |
+| Posterior and surplus, without the outage's term. These two were not measured separately | 24 | 4.5 | 30.7 | 8.6 |
+| With that term at 0.5 | 72 | 2.5 | 2.1 | 8.6 |
+| At 0.6, and for every surplus once over 5% are absent | 48 | 2.1 | 1.8 | 4.3 |
+
+**Confirmation** at e0c1beb, on new seeds (from 7000, and from 700,000 for the grid). All jobs converged. Each cell has the lowest coverage and the
+largest error. The machine's load was 80 to 340 on 32 cores.
+
+| Case | Jobs of each kind | Fits before | Fits | Shares before | Shares |
+|---|---|---|---|---|---|
+| `outage` | 120; before, 72 | 14%, 34.9 | 99%, 2.1 | 26%, 28.6 | 98%, 2.1 |
+| `outage-distinct` | 120; 72 | 8%, 30.0 | 100%, 1.8 | 10%, 24.7 | 100%, 1.9 |
+| `outage-churn`, 7% and 9% | 60; 36 | 25%, 33.5 | 88%, 2.2 | 28%, 29.6 | 93%, 2.3 |
+| `outage-churn`, 2% and 4% | 60; 36 | 39%, 18.1 | **68%, 5.2** | 47%, 14.0 | **77%, 5.9** |
+| Three unreliable nodes of 200, at c8812ab, seeds from 100 | 200; 200 | 96%, 7.2 | 100%, 1.5 | 97%, 5.0 | 100%, 1.5 |
+| `churn`, without an outage: 20,000 residents on 80 and 200 nodes | 120; 80 | 93%, 2.2 | 98%, 2.5 | 100%, 1.9 | 100%, 1.9 |
+
+Counts of trips covered in all 72 cells, with a largest error of 1.1. In the four cases of the previous section, with 60 seeds each, all fits covered.
+Their largest mean errors were 0.22, 0.15, 0.25 and 0.11 standard errors. Shares covered 100%, 100%, 95% and 100%, and counts at least 98%.
+
+**The failed scenario on a running cluster**, at c8812ab: one machine, 5 operators, and the population and regions of `hosts.py create --seed 2 --node-count 80`,
+with raised allowances. The leader was killed during the first wait. Fits had the default number of iterations, 120 or 400.
+
+| Frozen | Fits | Standard error of `asc_transit.mean` | Largest z-score of any parameter | z-score of the tabulated transit share |
+|---|---|---|---|---|
+| None | 2 | 0.014 to 0.015 | 2.0 | 0.5 |
+| 3.8% | 2 | 0.037 to 0.038 | 0.8 | 0.3 |
+| 6.9%; all waited and warned | 10 | 0.058 to 0.094 | 1.0 | 0.8 |
+
+**Cost.** With uniform dropouts and 3% of nodes frozen, `metro`'s model and size ran in the harness with and without weights and replicates (20 seeds).
+Intervals widened by 2.6% on average, against 0.6% before. The worst fit's average was 5.7%, the worst parameter's 6.7%, and one interval of 800 widened by 78%.
+Fits took 38.3 steps against 37.6, and 1.3% more words. An imbalance takes the leader 0.2 ms for 2,000 nodes, and search queries have none.
+With 4 parameters, intervals widened by 2% to 3% at 200,000 residents on 200 nodes. At 20,000 on 80 they widened by 7% to 9%, and a share's by 14%.
+An outage of 7% widens every interval about twentyfold at 200,000 residents, also for the parameters in which the region does not differ.
+
+A running `metro` gave no figure. Its first fit had not ended after six minutes, on a shared machine with a load of 1,200. The cause was not diagnosed.
+
+**What failed.**
+
+- The test for an improbable surplus first used SciPy's gamma distribution, whose import would stall the leader for 150 ms. It now uses the deviance.
+- An extreme region also shifts a standard deviation, by the square of its distance. A floor for each parameter at the square of the largest ratio did not
+  help: 58% coverage and a worst error of 7.1 with and without it (48 fits of `outage-churn` at 2% and 4%, on 80 and 200 nodes). With unreliable nodes it
+  widened unrelated intervals 4.5-fold.
+
+**What remains.** If 3% of 200 nodes are usually absent, a region of 4% is within their fluctuation, and the shares cannot reveal it. The times could:
+a region's nodes fall silent within a second, and the leader knows when it last heard each. That was not built. A local cluster freezes its first 3% of
+nodes at one instant, so its early fits would count as outages until the simulator staggers them.

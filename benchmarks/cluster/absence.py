@@ -77,7 +77,9 @@ def run_fit(client, reference, epsilon):
 
 def main():
     parser = absence.create_population_parser(__doc__)
-    parser.add_argument("scenario", choices=list(absence.SCENARIOS))
+    parser.add_argument(
+        "scenario", choices=sorted(absence.SCENARIOS.keys() - absence.OUTAGE_SHIFTS)
+    )
     parser.add_argument("--seed", type=int, default=0, help="Of the population.")
     parser.add_argument("--fits", type=int, default=10)
     parser.add_argument("--interval-seconds", type=float, default=60)
