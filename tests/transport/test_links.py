@@ -227,6 +227,10 @@ async def test_client_skips_a_server_that_froze_together_with_its_own(network):
     await wait_until(lambda: expected.links)
 
 
+def test_next_address_is_on_another_host():
+    assert links.interleave_hosts(["a:1", "a:2", "b:1", "b:2"]) == ["a:1", "b:1", "a:2", "b:2"]
+
+
 @with_network
 async def test_client_rejects_a_server_with_another_role(network):
     relay = await network.start_server()

@@ -245,6 +245,7 @@ async def maintain_link(
     """Keep one link open until cancelled, dialling the next address whenever one fails."""
     if not addresses:
         raise AddressError(f"{credentials.identity} knows no address of any {expected_role}")
+    addresses = interleave_hosts(addresses)
     endpoints = itertools.cycle([(address, *parse_address(address)) for address in addresses])
     context = credentials.create_client_context(check_hostname=False)
     receive_buffer = memoryview(bytearray(_RECEIVE_BUFFER_BYTES))
@@ -281,7 +282,7 @@ async def maintain_link(
             if loop.time() - connected_at > MAX_BACKOFF_SECONDS:
                 backoff_seconds = MIN_BACKOFF_SECONDS
                 logged_failures.clear()
-                # The next server may have frozen together with this one, on the same host.
+                # The next server may have frozen together with this one.
                 is_failover = len(addresses) > 2
         except OSError as error:
             failure = str(error) or type(error).__name__
@@ -294,6 +295,13 @@ async def maintain_link(
             logger.warning("No link to the %s at %s: %s", expected_role, address, failure)
         await asyncio.sleep(random.uniform(backoff_seconds / 2, backoff_seconds) - attempt_seconds)
         backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+
+
+def interleave_hosts(addresses: Sequence[str]) -> list[str]:
+    """Take the hosts in turn, because the servers of one host fail together."""
+    hosts = [parse_address(address)[0] for address in addresses]
+    indices = sorted(range(len(hosts)), key=lambda index: hosts[:index].count(hosts[index]))
+    return [addresses[index] for index in indices]
 
 
 async def _connect_socket(host: str, port: int) -> socket.socket:
