@@ -91,6 +91,22 @@ These decisions are those of commits 571ee8e and 19542a0.
 Skipping many trips could bias results. So an import still fails if the incomplete trips are all of a file, or more than
 ten trips and more than 10% of it. Both limits were chosen without measuring.
 
+## Relabelled trips without identifiers
+
+A skipped row that equals a stored trip but for its mode is not always that trip: a phone diary stores no time, so it may be the
+next week's commute. It removes the trip only if the file accounts for all of that resident's earlier trips, or if the two share a
+date that varies within the diary. Other matches are counted in the summary, as are a changed mode and an unmatched skipped row in a
+repeated diary. An error instead would block ordinary weekly imports. Counting every skipped row flagged 25,045 rows of 200 disjoint files; now none.
+
+CPU seconds for 500,000 rows with 5% skipped, one run each on a busy machine. The cost grows with files times rows.
+
+| Files | First import, before and after | The same again, before and after |
+|---|---|---|
+| 1 | 1.2, 1.1 | 1.2, 1.8 |
+| 200 | 4.5, 8.6 | 4.4, 10.8 |
+
+Importing the 200 files again flags 13,750 rows, although nothing changed, because each file repeats only part of a diary.
+
 ## Codes in skims
 
 A fixed list of codes missed those of other network models. Of 40 files of skims with one network, 12 left an absent path

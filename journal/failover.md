@@ -91,6 +91,29 @@ The first two rows are the first change alone. These were not measured on separa
 | Leader cut off | 1,360 | 860 |
 | Relay frozen | 4,720 | 1,220 |
 
+## A frozen relay host, on real processes
+
+On 500 machines a frozen relay host added 5 s, where the simulation had predicted 1.2. `python -m benchmarks.cluster.relay_freeze`
+reproduced that with 320 nodes, of which 10 stay frozen, by freezing 2 of 16 relays: a step of 1.4 s took 6.3 and 6.9 s, and once none came in 10 s.
+
+| Part of the wait | Time | Change |
+|---|---|---|
+| The leader drops the relays, and most nodes have moved | 0.8 to 1.3 s; 1.4 to 2.1 s | None. Shorter timeouts would flap on lossy links. Sessions survive a move, so nothing is committed |
+| The wait for further returning nodes. Any frozen node triggered it, and each late arrival restarted it | 1.5 s after the last arrival | At most a fifth of the outage's duration |
+| The lost query still waited for the other relays | Up to one query | It is abandoned as soon as no seal is possible |
+| Nodes that dialled the host's other relay waited for the handshake timeout | 10 s | 2 s for the first attempt after a loss. Relays with another host name come first, which one machine cannot measure |
+
+Seconds from the freeze to the opening of the next query that succeeded, at a load average of 120 to over 2,000. The first two rows alternated.
+
+| Version | Six freezes | Median |
+|---|---|---|
+| Before | 3.2, 3.5, 3.5, 3.9, 5.9, 6.4 | 3.7 |
+| The shorter wait and handshake timeout | 1.5, 1.8, 1.9, 2.5, 2.9, 3.3 | 2.2 |
+| Also the early abandonment | 1.8, 1.9, 2.1, 2.1, 2.3, 4.3 | 2.1 |
+
+In the 4.3 s, the frozen relays had 16% of the nodes, and the last few that were needed came 2 s late, as if from the other frozen relay.
+The counts of relay changes were alike in all versions. A fit also loses the work of the abandoned query, so the target of 2 s added is still missed.
+
 ## Responses to each failure during a query
 
 | Event | Response |

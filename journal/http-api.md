@@ -82,3 +82,25 @@ Five rows were measured again at dcabd54, in three runs on 6 cores of a 32-core 
 
 The last row is worse than before. The HTTPS port now queues a source's connections in order, so that a burst loses none. At this
 load, 4,000 of them take longer than a client waits for its handshake, and the revocation ends with an error.
+
+## A flood from the resident's own address
+
+Two things caused that last row. The client gave up its handshake after 3 s, although the queue held it for 10. And arrival order under
+sustained overload serves every connection at the queue's timeout, when no client is left. The client now waits until 1 s before its
+deadline, which is 6 s for a resident. If a source's backlog exceeds 5 s at the measured rate of handshakes, its connections of the last
+second go first. The two changes were measured only together.
+
+Rejected on paper: newest first at all times, which starves steady bursts that arrival order serves without loss; and dropping
+a repeated ClientHello, which a flood avoids at no cost.
+
+`handshake_flood`'s cluster and flood, on 2 cores of a machine with a load average of 28 to 83, in runs of 25 s. The first two rows alternated, three runs each.
+
+| Version | Connections per operator | Failed | Median, s | Slowest, s |
+|---|---|---|---|---|
+| Before | 4,000 | 21 of 21 | 3.9 | 3.9 |
+| After | 4,000 | 0 of 71 | 1.0 to 1.1 | 2.0 |
+| After | 1,000; 2,000 | 0 of 38 | 1.2 to 1.3 | 1.8 |
+
+With a limit of 6 s on 4 busier cores, 1,000 and 2,000 connections failed none of 43, but the slowest took 4.7 s. The costs: beyond the
+limit, old connections can expire, and a client that reaches no operator reports that after 6 to 8 s instead of 3. A flood that opens
+connections faster than they are served, without waiting for replies, still wins: nothing before the handshake tells it from the resident.

@@ -77,8 +77,12 @@ stream, seeded by the genesis entry's nonce, is 1. The halves never change, and 
 
 A query that ends without a seal, abandoned or cancelled, is free although a researcher can time it. Each
 researcher therefore has a token bucket of 20 such queries, refilled by one every 30 s and by one at each seal. While it is empty, a job
-opens a query only if its previous one was sealed. Jobs that open at the same moment share a token, and so do
-queries that end in one entry.
+opens a query only if its previous one was sealed. Any other query takes its token when it opens, and its seal
+returns that too. Queries that end in one entry share a token.
+
+Format 2 took the token at a query's end, as of its opening time. That had two faults. Several jobs could open on the last token,
+and the bucket's cap forgave the excess. And a query cancelled after another job had emptied the bucket moved the refill time back,
+which returned tokens. Only the first showed in the simulation; the second was found by reading, and confirmed by a test.
 
 A submitted job starts at once, unless its researcher has [4 started jobs](../docs/operators.md#limit-and-cancel-jobs),
 no slot is free, or other jobs' reservations would cost it more than 1% of its residents. It then queues:

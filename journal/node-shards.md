@@ -27,6 +27,8 @@ leaves the lock around the many short NumPy calls that encode and clip.
 
 Processes, forked when the node starts, since a later fork would copy threads' locks and mask keys. Residents are dealt
 to shards by row. Dealing them by diary length would balance better, but which shards have work would then depend on
-diaries. A shard that exits stops the node, because a restart is always safe.
+diaries. A shard that exited used to stop the node. Now the node's worker thread, which otherwise only waits,
+scores that shard beside the other processes; a query between two slices is declined. A shard that stays silent is killed, with the same
+result. Several lost shards run in turn until the node restarts. A supervisor that forks replacements was rejected on paper, as one more process per node.
 
 Shards need free cores. On a host that lacks them, the work outlasts its padding, as it does for nodes that share a core.

@@ -74,7 +74,7 @@ between attempts, because the backoff followed the connection timeout. The timeo
 
 It rejects a seal, of a search query too, whose unreachable share exceeds the job's limit at the query's opening. The
 leader abandons such a query and opens no other until enough nodes are ready. While nodes are still returning, it waits
-up to 1.5 s for the next ones. It also applies the [two-minute wait](../docs/researchers.md#outages), which starts at a time on
+up to 1.5 s for the next ones, or a fifth of the outage's duration if that is shorter. It also applies the [two-minute wait](../docs/researchers.md#outages), which starts at a time on
 the ledger, so a failover does not repeat it.
 
 The leader lists the nodes that have not been ready for two minutes in `AbsentNodesListed`. A job does not expect those

@@ -713,5 +713,6 @@ All 20,000 passed with 3 operators, and 19,999 with 5. The rehearsal's fault was
 Seed 212317 fails with `a researcher had too many free queries`: 25 unpaid queries within 11 s, where the checker allows the burst of 20 and
 one overshoot by the quota of 4 jobs. It fails under the former refill rule too. Several jobs can open a query on the same last token, and the bucket's
 cap forgives the excess, so each token that a seal returns can probably buy several. No sum is released by such a query, but its duration shows.
+A query now [takes its token when it opens](job-rules.md), and the seed passes with the checker unchanged.
 
 Not covered on separate machines: a model of 40 parameters, over 40,000 residents, slow links, clock errors, old disks of nodes, and changes of operators.

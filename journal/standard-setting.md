@@ -79,7 +79,7 @@ percentile 1.0 s and the longest 4.4 s.
 Under 2,000 reads a second, cutting off the leader made two steps take 1.95 and 1.33 s instead of about 0.75 and 0.8.
 
 Freezing a relay host made one step take 5.75 s. The host carried an eighth of the residents, which is an outage, so the leader abandoned the query
-after 1.2 s and could seal none until enough of its 250 nodes had moved. That wait was not traced. The simulation has only 7 nodes, and had
+after 1.2 s and could seal none until enough of its 250 nodes had moved. That wait was [traced later](failover.md#a-frozen-relay-host-on-real-processes). The simulation has only 7 nodes, and had
 predicted 1.2 s in all.
 
 ## 4 million residents
