@@ -7,7 +7,7 @@ that is measured here enters the reported estimate.
 import math
 import statistics
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -25,6 +25,8 @@ from choiceledger.fit.schedule import count_estimation_iterations
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.surrogate import Surrogate
 from choiceledger.fit.tuning import TUNING
+from choiceledger.model.families.reparameterization import find_products
+from choiceledger.model.structure import Model
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
@@ -69,10 +71,12 @@ def search_optimum(session: FitSession, scales: Scales) -> Procedure[SearchResul
     while True:
         blocks = budget.start_round(basis)
         start = yield from measure_move(session, scales, point, basis, blocks, 1, _DRAW_COUNT)
-        surrogate = Surrogate(scales, start)
-        yield from _anneal(session, scales, surrogate, budget)
+        bounded = _hold_exponents(session.model, scales, point)
+        surrogate = Surrogate(bounded, start)
+        yield from _anneal(session, bounded, surrogate, budget)
         point, basis = surrogate.propose_point(), surrogate.basis
         has_arrived = surrogate.is_whitened and _is_short(scales, basis, point - start.centre)
+        has_arrived &= bounded is scales
         is_done = has_arrived or budget.is_exhausted(has_hessian=True)
         if (deficit := budget.check_funding(surrogate, is_done)) > 1:
             return SearchResult(point, basis, deficit)
@@ -86,6 +90,23 @@ def search_optimum(session: FitSession, scales: Scales) -> Procedure[SearchResul
         if not _is_short(scales, basis, point - surrogate.centre):
             # A Hessian costs too much to measure after a long move that may be rejected.
             point = surrogate.centre
+
+
+def _hold_exponents(model: Model, scales: Scales, point: FloatArray) -> Scales:
+    """Return scales that fix each exponent whose coefficients are all 0, or scales if none is.
+
+    Only noise would move such an exponent (journal/model-families.md).
+    """
+    values = model.name_values(point)
+    products = find_products(model) if model.nonlinear_names else []
+    names = {item.exponent for item in products}
+    names -= {item.exponent for item in products if values.get(item.name) != 0}
+    if not any(is_held := [name in names for name in model.parameter_names]):
+        return scales
+    lower, lowest_centre, upper = np.where(
+        is_held, point, [scales.lower, scales.lowest_centre, scales.upper]
+    )
+    return replace(scales, lower=lower, lowest_centre=lowest_centre, upper=upper)
 
 
 def _approach_optimum(
