@@ -57,7 +57,8 @@ def estimate_optimum(
         )
         schedule.finish_round(inference, allocation)
         basis = _whiten_scores(scales, inference.derivatives, schedule.whitening_power)
-        session.search_axes = basis.axes
+        # Unlike the Hessian, the scores' covariance does not depend on a ridge's curvature.
+        session.search_axes = basis.axes / basis.score_scales
         if schedule.is_separation_test_due and not is_tested:
             is_tested = True
             is_separated = yield from find_separated_parameters(

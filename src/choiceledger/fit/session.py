@@ -35,7 +35,7 @@ class FitSession:
         has_derivatives: whether nodes differentiate, instead of evaluating the probes.
         is_first_start: whether the job had no steps yet, so that it began at the null model.
         is_searching: whether queries only steer, and so need not wait for slow nodes.
-        search_axes: those of the basis with which the search, or the latest round, ended.
+        search_axes: whitening axes from the end of the search, or of the latest round.
         standard_errors: the latest that are known, for reads of a running job.
         independent_plans: the queries that will follow the current one, whatever its result.
     """
