@@ -44,6 +44,8 @@ def test_mean_without_outliers_keeps_its_precision_and_its_lower_limit():
     lower, value, upper = np.median([(row.lower, row.value, row.upper) for row in rows], axis=0)
     assert [lower, value] == pytest.approx([1, 1], abs=0.03)
     assert upper < 1 + 60 * 2000 / 6000
+    # No noise may make an interval exclude 10 outliers, which this budget cannot detect.
+    assert min(row.upper for row in rows) > 1 + 10 * 2000 / 6000
 
 
 @pytest.mark.parametrize("member_count", [30, 100])

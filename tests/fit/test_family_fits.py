@@ -48,6 +48,14 @@ def test_willingness_to_pay_stops_at_a_bound_that_excludes_the_optimum(table, bo
     assert (np.abs(result.parameters - expected.estimates) < 3 * result.standard_errors).all()
 
 
+def test_exponent_stays_at_its_start_until_its_coefficient_has_moved():
+    family = FAMILIES["box_cox"]
+    result = run_job(FitTask(family.model_text), family.generate_diaries([5] * 2000), 8.0, 0)
+    incumbents = (step.plan.get_candidates()[step.accepted_index] for step in result.steps)
+    assert next(power for *_, b_time, power in incumbents if b_time) == 1
+    assert result.parameters[-1] < 0.7
+
+
 def test_newton_proposer_refuses_a_nested_model():
     with pytest.raises(ModelError, match="'newton' cannot fit nests"):
         describe_task(FitTask(FAMILIES["nested"].model_text, proposer="newton"))

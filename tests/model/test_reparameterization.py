@@ -54,10 +54,13 @@ def test_nested_products_become_linear():
     np.testing.assert_allclose(mapping.convert_to_reported(np.array([30.0, 6, 2])), [5, 3, 2])
 
 
-def test_corrected_reference_straightens_the_ridge_and_keeps_the_tangent():
+@pytest.mark.parametrize("earlier_slope", [None, 0.7])
+def test_corrected_reference_straightens_the_ridge_and_keeps_the_tangent(earlier_slope):
     mapping = create_mapping("b * x ** power", "0", "b = {}, power = {}", {"b": 4.0})
     # Only b * exp(3 * power) is well determined, so the reference of 4 leaves a slope of b.
     point, ridge = np.array([-0.5, -1.0]), np.array([-0.5, 1.0])
+    if earlier_slope:
+        mapping = mapping.correct_references(point, np.array([[earlier_slope, 1e-4], [1, 0]]))
     corrected = mapping.correct_references(point, np.column_stack([ridge, [1e-4, 0]]))
     nearby = point + 1e-5 * np.eye(3, 2)
     np.testing.assert_allclose(

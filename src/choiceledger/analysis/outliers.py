@@ -57,7 +57,7 @@ class ResidualRange:
         The last array has the shape of extremes, and widens each side of the 95% interval.
         """
         [word], share_noise = outliers.sum_layers()
-        share, quantile = float(word) + 0.5, bounds.NORMAL_QUANTILE_95
+        share, quantile = max(float(word) + 0.5, 0), bounds.NORMAL_QUANTILE_95
         # On the short side of a range, many more outliers than that would show in the layers.
         excesses = bounds.MIN_SIGNAL_RATIO * (self.extremes - self.min_bound)
         excesses = excesses.clip(0, self.extremes.max())
