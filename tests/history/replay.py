@@ -478,6 +478,7 @@ class Replay:
         late_indices = BitMap.deserialize(seal.late_node_indices) if seal.late_node_indices else ()
         self._check_absences(query, node_indices, list(late_indices))
         self._check_outage_wait(query, seal.time_ms)
+        self._check_imbalance(query, node_indices, seal.imbalance[0])
         self._check_cohort(query, node_indices)
 
     def _check_absences(
@@ -517,6 +518,20 @@ class Replay:
             "P2.outage_wait",
             f"query {query.index} was sealed at {time_ms=} with {count} unreachable residents, "
             f"over {percent}%, in a pause that began at {job.outage_start_ms}",
+        )
+
+    def _check_imbalance(self, query: Query, node_indices: list[int], node_scale: float) -> None:
+        """Independent absent nodes cause an error of the norm of their shares of the residents.
+
+        The leader's counts may be seconds old, so half of that norm is required. No interval
+        depends on a search query.
+        """
+        nodes = self.columns["node"][: len(query.is_eligible)][query.is_eligible]
+        absent_shares = np.bincount(nodes[~np.isin(nodes, node_indices)]) / len(nodes)
+        self._require(
+            query.opened.plan.get("is_search") or node_scale >= np.linalg.norm(absent_shares) / 2,
+            "P2.imbalance",
+            f"query {query.index} has {node_scale=} without {absent_shares.sum():.1%} of residents",
         )
 
     def _check_cohort(self, query: Query, node_indices: list[int]) -> None:

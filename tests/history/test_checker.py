@@ -237,6 +237,15 @@ def omit_ready_node(history, replay):
     polls[0].body = polls[0].body | {"commit_index": 1}
 
 
+@expect_violation("P2.imbalance")
+def omit_node_without_imbalance(history, replay):
+    omit_nodes(history, replay, node_count=1)
+    for entry in select_entries(history, "QueryOpened"):
+        entry.payload.plan["is_search"] = False
+    for entry in select_entries(history, "CohortSealed"):
+        entry.payload.imbalance = [0.0, 0.0, 0.0]
+
+
 @expect_violation("P2.replay")
 def misreport_unreachable_count_of_step(history, replay):
     page = next(each for each in history.select_successes("steps") if each.body["steps"])

@@ -67,6 +67,15 @@ def test_usual_absence_has_the_error_of_independent_nodes():
     assert imbalance.outage_share == 0
 
 
+def test_usual_absence_has_the_exact_error_of_unequal_nodes():
+    counts, percents = np.r_[600, 100, 100, np.full(200, 100)], np.full(203, 4.0)
+    is_present = np.arange(203) >= 3
+    calibration = calibrate_weights(counts, percents, is_present)
+    imbalance = measure_imbalance(counts, percents, is_present, calibration, outage_percent=5)
+    errors = is_present * counts / 20_000 - counts / counts.sum()
+    assert imbalance.node_scale**2 == pytest.approx(errors @ errors)
+
+
 def test_independent_absences_rarely_count_as_an_outage():
     draws = np.random.default_rng(0).random((500, 2000)) < 0.03
     imbalances = [compute_imbalance(np.flatnonzero(each), np.full(2000, 3.0)) for each in draws]
