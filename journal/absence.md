@@ -185,6 +185,7 @@ largest error. The machine's load was 80 to 340 on 32 cores.
 
 Counts of trips covered in all 72 cells, with a largest error of 1.1. In the four cases of the previous section, with 60 seeds each, all fits covered.
 Their largest mean errors were 0.22, 0.15, 0.25 and 0.11 standard errors. Shares covered 100%, 100%, 95% and 100%, and counts at least 98%.
+On running clusters of 200 nodes at dcb02bb, all 10 fits of each case covered, with largest mean errors of 0.44, 0.32, 0.26 and 0.18. They were 30 s apart where nodes freeze.
 
 **The failed scenario on a running cluster**, at c8812ab: one machine, 5 operators, and the population and regions of `hosts.py create --seed 2 --node-count 80`,
 with raised allowances. The leader was killed during the first wait. Fits had the default number of iterations, 120 or 400.
