@@ -11,7 +11,7 @@ from choiceledger.fit.diagnostics import UNCONVERGED, convert_inference, create_
 from choiceledger.fit.inference import Inference, infer_optimum
 from choiceledger.fit.matrices import transform_release
 from choiceledger.fit.measurements import Measurement, measure_move, propose_last_move
-from choiceledger.fit.newton import compute_whitening_ridge, scale_scores, whiten_axes
+from choiceledger.fit.newton import compute_whitening_ridge, scale_scores, solve_newton_step, whiten_axes
 from choiceledger.fit.optimizer import SearchResult
 from choiceledger.fit.pooling import PooledDerivatives, merge_measurements
 from choiceledger.fit.scaling import SCALAR_LAYER_COUNT, Scales, create_unusable_block
@@ -146,12 +146,16 @@ def _choose_next_point(scales: Scales, inference: Inference, is_first_round: boo
     make whole steps oscillate.
     """
     derivatives = inference.derivatives
-    step = np.maximum(inference.point, scales.compute_lowest_move(derivatives.centre))
-    step -= derivatives.centre
+    basis, centre = derivatives.basis, derivatives.centre
+    matrix = derivatives.negative_hessian.floor_matrix()
+    # If a variance may not fall as far as its estimate, the others must stay on the ridge.
+    lowest = scales.compute_lowest_move(centre)
+    gradient = matrix @ basis.convert_step(inference.point - centre)
+    step = solve_newton_step(basis, matrix, gradient, lowest - centre, scales.upper - centre)
     noise = TUNING.noise_step_ratio * math.sqrt(derivatives.score.variance)
-    distance = derivatives.basis.measure_distance(step)
+    distance = basis.measure_distance(step)
     noise_fraction = 0.0 if is_first_round else noise**2 / (noise**2 + distance**2)
-    return derivatives.centre + (1 - noise_fraction / 2) * step
+    return centre + (1 - noise_fraction / 2) * step
 
 
 def _whiten_scores(scales: Scales, derivatives: PooledDerivatives, power: float) -> WhiteningBasis:
