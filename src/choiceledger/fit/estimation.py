@@ -11,7 +11,12 @@ from choiceledger.fit.diagnostics import UNCONVERGED, convert_inference, create_
 from choiceledger.fit.inference import Inference, infer_optimum
 from choiceledger.fit.matrices import transform_release
 from choiceledger.fit.measurements import Measurement, measure_move, propose_last_move
-from choiceledger.fit.newton import compute_whitening_ridge, scale_scores, solve_newton_step, whiten_axes
+from choiceledger.fit.newton import (
+    compute_whitening_ridge,
+    scale_scores,
+    solve_newton_step,
+    whiten_axes,
+)
 from choiceledger.fit.optimizer import SearchResult
 from choiceledger.fit.pooling import PooledDerivatives, merge_measurements
 from choiceledger.fit.scaling import SCALAR_LAYER_COUNT, Scales, create_unusable_block

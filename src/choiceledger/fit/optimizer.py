@@ -39,6 +39,8 @@ _MAX_SEARCH_SHARE = 1 / 3
 _MAX_APPROACH_SHARE = 1 / 4
 # The simulation error of so few draws is still far below a search iteration's noise.
 _DRAW_COUNT = 8
+# Further layers of outer products steer no better, and slow links take longer to send them.
+_PRODUCT_LAYER_COUNT = 2
 # A Hessian of more iterations than this takes longer than several moves.
 _MAX_QUICK_ITERATION_COUNT = 4
 
@@ -72,11 +74,13 @@ def search_optimum(session: FitSession, scales: Scales) -> Procedure[SearchResul
         blocks = budget.start_round(basis)
         start = yield from measure_move(session, scales, point, basis, blocks, 1, _DRAW_COUNT)
         bounded = _hold_exponents(session.model, scales, point)
-        surrogate = Surrogate(bounded, start)
+        surrogate = Surrogate(bounded, start, 2 if budget.has_used_products else 1)
         yield from _anneal(session, bounded, surrogate, budget)
         point, basis = surrogate.propose_point(), surrogate.basis
-        has_arrived = surrogate.is_whitened and _is_short(scales, basis, point - start.centre)
-        has_arrived &= bounded is scales
+        is_at_rest = bounded is scales and _is_short(scales, basis, point - start.centre)
+        if is_at_rest:
+            scales = replace(scales, rough_lowest=np.zeros(size))
+        has_arrived = is_at_rest and surrogate.is_whitened
         is_done = has_arrived or budget.is_exhausted(has_hessian=True)
         if (deficit := budget.check_funding(surrogate, is_done)) > 1:
             return SearchResult(point, basis, deficit)
@@ -225,7 +229,9 @@ class _SearchBudget:
         share = min(1 if is_near else max(2 * share, self._share / 2), TUNING.max_round_share)
         return [
             create_score_block(size, self._share / 2, self._scales.active_fraction),
-            create_outer_product_block(basis, share),
+            create_outer_product_block(
+                replace(basis, hessian_layer_count=_PRODUCT_LAYER_COUNT), share
+            ),
         ]
 
     def start_round(self, basis: WhiteningBasis) -> list[Block]:

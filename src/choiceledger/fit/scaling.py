@@ -32,6 +32,7 @@ _INDICATOR_STDDEV = 1 / 2
 # Outside this range of effects on a typical utility, the likelihood is flat in a lognormal's mu.
 LOGNORMAL_UTILITY_RANGE = np.array([0.05, 4])
 # Scores vanish at a standard deviation of zero, so derivatives are measured no closer to it.
+# The estimation has less noise, and goes four times closer.
 _MIN_CENTRE_COORDINATE = 0.04
 # A larger start would saturate a lognormal coefficient's utilities.
 _MAX_START_FACTOR = 3
@@ -43,7 +44,7 @@ class Scales:
 
     Attributes:
         lowest_centre: the lower bounds of the points at which derivatives are measured.
-        rough_lowest: the search lowers a variance beneath this only in a whitened basis.
+        rough_lowest: the search lowers a variance beneath this only once it is whitened or at rest.
         units: a change that alters a typical utility by about 1, or a lognormal coefficient or a
             standard deviation by a factor of e.
         is_logarithmic: whether the coordinate is a logarithm.
@@ -97,14 +98,16 @@ class Scales:
         # choice that error is far above the first guess, which assumes equal shares.
         information = basis.compute_diagonal(np.eye(len(point)))[indices] / self.active_fraction
         own_variances = (variances + old.offsets) / np.sqrt(2 * information) - variances
-        # The map has its inflection where the variance equals the offset.
-        offsets = np.maximum(old.offsets, np.maximum(own_variances, variances))
+        # The map has its inflection where the variance equals the offset. A larger offset gives the
+        # residents' Hessians a longer tail.
+        offsets = np.maximum(old.offsets, np.maximum(own_variances / 2, variances))
         new = Coordinates(old.indices, tuple(offsets.tolist()))
-        points = np.array([self.lower, self.lowest_centre, self.upper, self.start, point])
+        lowest_centre = self.lowest_centre.copy()
+        lowest_centre[indices] = np.maximum(lowest_centre / 4, self.lower)[indices]
+        points = np.array([self.lower, lowest_centre, self.upper, self.start, point])
         lower, lowest_centre, upper, start, point = new.convert_to_point(
             old.convert_to_parameters(points)
         )
-        lowest_centre[indices] = np.clip(_MIN_CENTRE_COORDINATE, lower, upper)[indices]
         # A search that ends far too low must not shrink the units.
         factors, unit_factors = (
             old.compute_derivatives(values) / new.compute_derivatives(values)
@@ -143,8 +146,9 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
         tuple(own_variances[is_stddev].tolist()),
     )
     start_stddevs = TUNING.start_utility / np.where(is_lognormal, 1, stddevs)
-    # The fewer the trips, the more skewed the scores of a small variance, which clipping biases.
+    # The fewer the trips, the more skewed the scores of a small sigma, which clipping biases.
     factor = np.clip(TUNING.skewed_trip_count * active_fraction / trip_count, 1, _MAX_START_FACTOR)
+    factor = np.where(is_lognormal, factor, 1)
     start = np.select(
         [is_stddev, is_lognormal], [factor * start_stddevs, np.log(TUNING.start_utility / stddevs)]
     )

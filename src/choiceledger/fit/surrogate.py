@@ -46,7 +46,10 @@ class Surrogate:
         is_whitened: whether the Hessian's own basis already did, so that the Hessian is accurate.
     """
 
-    def __init__(self, scales: Scales, measurement: Measurement) -> None:
+    def __init__(
+        self, scales: Scales, measurement: Measurement, basis_noise_factor: float = 1.0
+    ) -> None:
+        """basis_noise_factor is the spread of the eigenvalues that noise in the basis explains."""
         self._scales, self._hessian_basis = scales, measurement.basis
         self._hessian = hessian = _estimate_curvature(measurement)
         self._gradient = self._estimate_gradient(measurement)
@@ -62,6 +65,7 @@ class Surrogate:
         ridged_values = hessian.values + np.diag(hessian.vectors.T @ ridge @ hessian.vectors)
         # Noise alone spreads the eigenvalues by twice its relative size, in both directions.
         noise_factor = math.exp(4 * hessian.compute_relative_errors().max())
+        noise_factor = max(noise_factor, basis_noise_factor)
         self.is_whitened = bool(
             values[-1] < TUNING.max_condition_number * noise_factor * values[0]
             and all(hessian.resolutions < TUNING.max_hessian_error * ridged_values)
