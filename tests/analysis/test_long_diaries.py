@@ -1,12 +1,13 @@
 """Results on cohorts in which a few diaries, too few to raise the clip bounds, hold many trips."""
 
+import msgspec
 import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import run_job
 from choiceledger.analysis.resident_vectors import create_vector_source
 from choiceledger.analysis.table_syntax import parse_table
-from choiceledger.queries.records import PredictionTask, TabulationTask, Weight
+from choiceledger.queries.records import PredictionTask, TabulationTask, ValidationTask, Weight
 from tests.analysis.support import (
     FIT,
     compute_coverage,
@@ -53,6 +54,37 @@ def test_interval_of_a_share_covers_heavily_weighted_residents_who_choose_differ
     task = TabulationTask(TABULATION.tables, weight=Weight("weight", 100))
     expected = 1 - np.average(choices, weights=weights)
     assert compute_coverage(run_seeds(task, diaries), "share.choice.under 0.5", expected) > 0.85
+
+
+@pytest.mark.parametrize(
+    ("task", "names"),
+    [
+        (TABULATION, ["residents", "trips", "share.choice.under 0.5"]),
+        (TabulationTask((parse_table("mean fare(0, 10)"),)), ["mean.fare"]),
+        (PredictionTask((FIT,), {}), ["share.bus"]),
+        (ValidationTask((FIT,)), ["observed.bus", "predicted.bus"]),
+    ],
+)
+@pytest.mark.parametrize(("resident_count", "max_weight"), [(25, 40), (5, 1000)])
+def test_intervals_cover_a_few_residents_with_the_maximum_weight(
+    task, names, resident_count, max_weight
+):
+    diaries = create_cohort(0, 4)
+    is_outlier = diaries.columns["row"] < resident_count
+    diaries.columns["weight"] = np.where(is_outlier, max_weight, 1.0)
+    diaries.columns["fare"][is_outlier], diaries.columns["choice"][is_outlier] = 10, 0
+    task = msgspec.structs.replace(task, weight=Weight("weight", max_weight))
+    estimates, expected = run_seeds(task, diaries), compute_rows(task, diaries)
+    for name in names:
+        assert compute_coverage(estimates, name, expected[name].value) > 0.85, name
+
+
+def test_low_maximum_weight_keeps_a_shares_interval_narrow():
+    diaries = create_cohort(0, 4)
+    diaries.columns["weight"] = 100 + 100 * (diaries.columns["row"] % 3)
+    task = TabulationTask(TABULATION.tables[1:], weight=Weight("weight", 500))
+    rows = [index_rows(item)["share.choice.under 0.5"] for item in run_seeds(task, diaries)]
+    assert np.median([row.upper - row.lower for row in rows]) < 0.04
 
 
 @pytest.mark.parametrize("outlier", [8, 40, 1000])

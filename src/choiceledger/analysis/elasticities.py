@@ -13,6 +13,7 @@ from choiceledger.analysis.models import (
     iterate_leaves,
     validate_changed_columns,
 )
+from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
 from choiceledger.analysis.predicted_sums import PredictionSummer
 from choiceledger.analysis.ranges import RangeSearch
 from choiceledger.analysis.ratio_blocks import validate_size
@@ -62,7 +63,7 @@ class Elasticities(ModelAnalysis):
         search = RangeSearch(self, self._column_ranges, self._scenarios, fixed_conditions=True)
         responses = {ratio: ratio.name for ratio in self._ratios[1:]}
         survey = RatioSurvey(
-            self._ratios[:1] + search.limit_ratios(responses, self._compute_values)
+            self._ratios[:1] + search.limit_ratios(responses, self._compute_values), self.max_weight
         )
         yield from survey.run_queries()
         names, (shares, *elasticities) = self.alternative_names, survey.estimates.values()
@@ -81,7 +82,7 @@ class Elasticities(ModelAnalysis):
         counts = {ratio.name: ratio.cell_count for ratio in self._ratios}
         summer = PredictionSummer(self, predictor, self._compute_values, counts, diaries, generator)
         [sums] = summer.compute_sums([Segmentation(())])
-        values = sums.predictions | {SIZE_BLOCK_NAME: sums.trips}
+        values = sums.predictions | {SIZE_BLOCK_NAME: sums.trips, LENGTH_BLOCK_NAME: sums.lengths}
         return RatioSource(self._ratios, ResidentSums(values, sums.gradients))
 
     def _compute_values(self, predictions: TripPredictions) -> dict[str, FloatArray]:

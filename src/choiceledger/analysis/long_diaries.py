@@ -13,12 +13,15 @@ import numpy as np
 
 from choiceledger.analysis import bounds
 from choiceledger.analysis.handlers import PRIORITY_BLOCK_NAME, Answer, Query
+from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
 from choiceledger.queries.blocks import Block
 from choiceledger.queries.radial_code import FloatArray
 
 SIZE_BLOCK_NAME = "sizes"
 # In mean diaries. No private interval holds for a total without such a limit.
 MAX_EXCESS_RATIO = 200
+# The limit also covers a diary with the maximum weight and this many times the mean length.
+_MAX_LENGTH_RATIO = 2
 
 _CLIPPED_BLOCK_NAME, _NONEMPTY_BLOCK_NAME = "clipped sizes", "nonempty"
 _NONEMPTY_COST_FRACTION = 0.2
@@ -73,9 +76,12 @@ class SizeEstimate:
 
 
 class SizeMeasurement:
-    """Plans and reads the main query's blocks about sizes. Few sizes in pilot exceed bound."""
+    """Plans and reads the main query's blocks about sizes. Few sizes in pilot exceed bound.
 
-    def __init__(self, pilot: Answer, bound: float) -> None:
+    weighted_size is the size of a diary of mean length whose trips have max_weight, or else 0.
+    """
+
+    def __init__(self, pilot: Answer, bound: float, max_weight: float | None) -> None:
         self._rough_mean = bounds.estimate_mean_norm(pilot.releases[SIZE_BLOCK_NAME])
         [offset], noise = pilot.releases[_NONEMPTY_BLOCK_NAME].sum_layers()
         nonempty_share = float(np.clip(offset + 0.5, noise, 1))
@@ -85,6 +91,13 @@ class SizeMeasurement:
         fuller_mean = bounds.estimate_mean_norm(pilot.releases[SIZE_BLOCK_NAME], margin=1)
         self.unclipped_mean_size = max(self._rough_mean, fuller_mean) / nonempty_share
         self._max_excess = max(MAX_EXCESS_RATIO * self.mean_nonempty_size, bound)
+        self.weighted_size = 0.0
+        if max_weight == math.inf:
+            self.weighted_size = self._max_excess / _MAX_LENGTH_RATIO
+        elif max_weight:
+            length = bounds.estimate_mean_norm(pilot.releases[LENGTH_BLOCK_NAME], margin=1)
+            self.weighted_size = max_weight * max(length / nonempty_share, 1)
+            self._max_excess = max(self._max_excess, _MAX_LENGTH_RATIO * self.weighted_size)
         # About their mean, typical sizes leave room for presence weights within the clip bound.
         self._centre = min(self._rough_mean, bound)
         self.arguments = {SIZE_BLOCK_NAME: [self._bound, self._max_excess, self._centre]}
@@ -120,10 +133,12 @@ def create_pilot_blocks(cost: float) -> list[Block]:
     ]
 
 
-def create_size_measurement(pilot: Answer) -> SizeMeasurement | None:
+def create_size_measurement(
+    pilot: Answer, max_weight: float | None = None
+) -> SizeMeasurement | None:
     """Return None if the norms of the sizes in pilot are all noise."""
     bound = bounds.choose_bound(pilot.releases[SIZE_BLOCK_NAME])
-    return SizeMeasurement(pilot, bound) if bound else None
+    return SizeMeasurement(pilot, bound, max_weight) if bound else None
 
 
 def compute_size_blocks(sizes: FloatArray, query: Query) -> dict[str, FloatArray]:

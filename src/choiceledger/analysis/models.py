@@ -48,6 +48,7 @@ class ModelAnalysis(Analysis):
         self.covariance_root = compute_covariance_root(fit)
         self.column_names = merge_column_names(model.column_names)
         self.selects_residents = has_selection(model)
+        self.max_weight = model.max_weight if model.weight_column else None
 
     def find_usable_trips(self, diaries: Diaries) -> Flags:
         return find_choice_trips(self.model, diaries)

@@ -1,4 +1,4 @@
-"""Allows for a few residents whose values are far larger than the others'.
+"""Allows for a few residents whose values or weights are far larger than the others'.
 
 A clip bound follows from noised norms, which cannot show fewer than a few hundred residents. Yet 90
 long journeys can add a tenth to a mean distance, and a scenario may concern only 50 residents. So
@@ -19,8 +19,15 @@ from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
 
 OUTLIER_BLOCK_NAME = "outliers"
+# In a weighted job, the number of a resident's trips that have a positive weight.
+LENGTH_BLOCK_NAME = "lengths"
 # If a column has no range, a value is assumed to be at most this many times its mean magnitude.
 MAX_VALUE_RATIO = 32
+# The mean value of residents with the maximum weight is assumed to differ from the others' by at
+# most this many mean magnitudes. That does not restrict a share.
+_MAX_WEIGHTED_VALUE_RATIO = 4
+# Of the largest norm. The tail of ordinary survey weights is then summed, not counted as outliers.
+_MIN_WEIGHTED_BOUND_FRACTION = 0.25
 # An outlier counts with at most the mean diary's length. This factor restores the trips beyond it,
 # if outliers' lengths are lognormal with a sigma of up to 0.86, and not larger than the others'.
 _MAX_SIZE_RATIO = 1.5
@@ -85,19 +92,30 @@ def create_residual_range(
     mean_size: float,
     bound: float,
     has_fractional_denominators: bool,
+    *,
+    weighted_size: float,
+    mean_magnitude: float,
 ) -> ResidualRange:
-    """Trips have values within limits, shape (2,) or (category_count, 2).
+    """Trips have values within limits, shape (2,) or (category_count, 2), and of mean_magnitude.
 
-    centres is NaN in withheld cells. Few norms exceed bound.
+    centres is NaN in withheld cells. Few norms exceed bound. weighted_size is the size of a diary
+    of mean length with the maximum weight, or 0 without weights.
     """
     offsets = centres[..., np.newaxis]
     if has_fractional_denominators:
         offsets = offsets.clip([0, -np.inf], [np.inf, 0])
-    extremes = _MAX_SIZE_RATIO * mean_size * np.abs(np.subtract(limits, offsets))
-    # What one category gains, another can lose.
-    max_norm = math.hypot(*np.sort(np.nan_to_num(extremes).max(axis=(0, 2)))[-2:])
-    extremes = extremes[np.isfinite(centres)]
+    distances = np.abs(np.subtract(limits, offsets))
+    weighted_distances = distances.clip(max=_MAX_WEIGHTED_VALUE_RATIO * mean_magnitude)
+    weighted_extremes = _MAX_SIZE_RATIO * weighted_size * weighted_distances
+    extremes = np.maximum(_MAX_SIZE_RATIO * mean_size * distances, weighted_extremes)
+    bound = max(bound, _MIN_WEIGHTED_BOUND_FRACTION * _compute_max_norm(weighted_extremes))
+    max_norm, extremes = _compute_max_norm(extremes), extremes[np.isfinite(centres)]
     return ResidualRange(extremes, max_norm, max_norm if 2 * bound >= max_norm else bound)
+
+
+def _compute_max_norm(extremes: FloatArray) -> float:
+    # What one category gains, another can lose.
+    return math.hypot(*np.sort(np.nan_to_num(extremes).max(axis=(0, 2)))[-2:])
 
 
 def create_outlier_block(other_cost: float) -> Block:
@@ -112,7 +130,8 @@ def compute_outlier_words(
     Args:
         norms: shape (row_count, ratio_count), those of the residuals.
         ranges: shape (ratio_count, 2), each ratio's min_bound and max_norm.
-        relative_sizes: shape (row_count,), the diaries' sizes over their mean.
+        relative_sizes: shape (row_count,), the diaries' sizes over that of a diary of mean length
+            with the maximum weight.
     """
     min_bounds, max_norms = ranges.T
     # A long diary of ordinary values is no outlier: `long_diaries` allows for it.

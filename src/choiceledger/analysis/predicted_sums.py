@@ -34,6 +34,7 @@ class PredictedSums:
     """Weighted sums over the predicted trips. The leading axes are (resident, segment).
 
     Attributes:
+        lengths: shape (resident_count,), the numbers of trips with a positive weight.
         trips, undefined_trips: a last axis of size 1. A trip is undefined, and left out of the
             other sums, if some scenario gives it no probabilities or no value.
         choices: the last axis is the alternative.
@@ -41,6 +42,7 @@ class PredictedSums:
         gradients: those of predictions, with a last axis as in `ResidentSums`.
     """
 
+    lengths: FloatArray
     trips: FloatArray
     undefined_trips: FloatArray
     choices: FloatArray
@@ -77,13 +79,16 @@ class PredictionSummer:
         self._weights = compute_trip_weights(
             diaries, analysis.model.weight_column, analysis.model.max_weight
         )
+        self._trip_counts = 1.0 * (self._weights > 0)
         self._diaries = select_columns(diaries, analysis.column_names)
         if should_sample:
             sample_size = max(_COHORT_TRIP_COUNT // self._cohort_size, _MIN_TRIP_COUNT)
             sample, offsets, factors = _sample_trips(diaries.offsets, sample_size, generator)
             columns = {name: values[sample] for name, values in self._diaries.columns.items()}
             self._diaries = Diaries(offsets, columns, diaries.labels)
-            self._weights = self._weights[sample] * np.repeat(factors, np.diff(offsets))
+            factors = np.repeat(factors, np.diff(offsets))
+            self._weights = self._weights[sample] * factors
+            self._trip_counts = self._trip_counts[sample] * factors
 
     def compute_sums(self, segmentations: Sequence[Segmentation]) -> list[PredictedSums]:
         """Sum over the trips that the fit would use."""
@@ -95,6 +100,7 @@ class PredictionSummer:
         predictions, is_usable, is_counted = self._sum_predictions(targets, design.is_usable)
         gradients = self._sum_gradients(targets, is_counted)
         results, weights = [], self._weights * is_counted
+        lengths = diaries.sum_by_resident(self._trip_counts * is_counted)
         for target, *predicted in zip(targets, predictions, gradients, strict=True):
             choices = np.concatenate(
                 [
@@ -106,7 +112,7 @@ class PredictionSummer:
             trips = choices.sum(axis=2, keepdims=True)
             undefined_trips = target.sum_trips(self._weights * (is_usable & ~is_counted))
             named_sums = map(self._split_categories, predicted)
-            results.append(PredictedSums(trips, undefined_trips, choices, *named_sums))
+            results.append(PredictedSums(lengths, trips, undefined_trips, choices, *named_sums))
         return results
 
     def _split_categories(self, sums: FloatArray) -> dict[str, FloatArray]:

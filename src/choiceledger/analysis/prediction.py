@@ -18,6 +18,7 @@ from choiceledger.analysis.models import (
     parse_expression,
     validate_changed_columns,
 )
+from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
 from choiceledger.analysis.predicted_sums import PredictionSummer
 from choiceledger.analysis.ranges import RangeSearch
 from choiceledger.analysis.ratio_blocks import validate_size
@@ -71,7 +72,7 @@ class Prediction(ModelAnalysis):
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
         limited_ratios, range_warnings = self._limit_ratios()
-        survey = RatioSurvey(limited_ratios)
+        survey = RatioSurvey(limited_ratios, self.max_weight)
         yield from survey.run_queries()
         limits = {ratio.name: ratio.category_limits for ratio in limited_ratios}
         tables = [
@@ -102,6 +103,7 @@ class Prediction(ModelAnalysis):
         )
         all_sums = summer.compute_sums(list(self._output_ratios))
         result = ResidentSums({_UNDEFINED_RATIO.name: all_sums[0].undefined_trips})
+        result.values[LENGTH_BLOCK_NAME] = all_sums[0].lengths
         usable_trips = all_sums[0].trips + all_sums[0].undefined_trips
         result.values[_UNDEFINED_RATIO.denominator] = usable_trips
         for sums, ratios in zip(all_sums, self._output_ratios.values(), strict=True):

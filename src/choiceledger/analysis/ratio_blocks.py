@@ -6,7 +6,14 @@ from collections.abc import Sequence
 from choiceledger.analysis import bounds, long_diaries, outliers
 from choiceledger.analysis.handlers import Answer
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
-from choiceledger.analysis.ratio_sums import UNLIMITED, Limits, Part, Ratio
+from choiceledger.analysis.ratio_sums import (
+    SHARE_DIFFERENCE_LIMITS,
+    SHARE_LIMITS,
+    UNLIMITED,
+    Limits,
+    Part,
+    Ratio,
+)
 from choiceledger.model.errors import ModelError
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.records import MAX_WORD_COUNT
@@ -67,7 +74,8 @@ class BlockPlanner:
         pair_scales: the arguments of the pairs' query.
     """
 
-    def __init__(self, ratios: Sequence[Ratio]) -> None:
+    def __init__(self, ratios: Sequence[Ratio], is_weighted: bool) -> None:
+        self._is_weighted = is_weighted
         self.cell_counts = {ratio: ratio.cell_count for ratio in ratios}
         self.default_names: set[str] = set()
         self.pair_scales: dict[str, list[float]] = {}
@@ -77,10 +85,18 @@ class BlockPlanner:
         return self._bounds[part.format_name(ratio)]
 
     def get_limits(self, ratio: Ratio) -> Limits | tuple[Limits, ...] | None:
-        if (limits := ratio.category_limits or ratio.limits) != UNLIMITED:
+        limits = ratio.category_limits or ratio.limits
+        if limits is None and self._is_weighted and ratio.total is not None:
+            # A large weight makes an outlier of any value, even a share's.
+            return SHARE_LIMITS if ratio.total else SHARE_DIFFERENCE_LIMITS
+        if limits != UNLIMITED:
             return limits
+        limit = outliers.MAX_VALUE_RATIO * self.get_mean_magnitude(ratio)
+        return -limit, limit
+
+    def get_mean_magnitude(self, ratio: Ratio) -> float:
         [scale] = self.pair_scales[Part.PAIRS.format_name(ratio)]
-        return -outliers.MAX_VALUE_RATIO * scale, outliers.MAX_VALUE_RATIO * scale
+        return scale
 
     def create_pair_blocks(self) -> tuple[Block, ...]:
         return tuple(self._create_part_blocks(Part.PAIRS, 1.0))
@@ -129,6 +145,8 @@ class BlockPlanner:
             for part, cost in _NORM_COSTS.items()
             if self._count_values(part, ratio)
         }
+        if self._is_weighted:
+            settings[outliers.LENGTH_BLOCK_NAME] = 1, _NORM_COSTS[Part.DENOMINATORS]
         size_cost = _SIZE_NORM_FRACTION * _NORM_SHARE
         factor = (_NORM_SHARE - size_cost) / sum(cost for _, cost in settings.values())
         return long_diaries.create_pilot_blocks(size_cost) + [

@@ -10,7 +10,11 @@ import numpy as np
 from choiceledger.analysis.bounds import compute_norms
 from choiceledger.analysis.handlers import Query, Rows
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME, compute_size_blocks
-from choiceledger.analysis.outliers import OUTLIER_BLOCK_NAME, compute_outlier_words
+from choiceledger.analysis.outliers import (
+    LENGTH_BLOCK_NAME,
+    OUTLIER_BLOCK_NAME,
+    compute_outlier_words,
+)
 from choiceledger.queries.radial_code import FloatArray
 
 Limits = tuple[float, float]
@@ -76,7 +80,8 @@ class ResidentSums:
     """Each resident's sums over trips. They must not leave a node.
 
     Attributes:
-        values: includes each resident's weighted number of trips, as SIZE_BLOCK_NAME.
+        values: includes each resident's weighted number of trips, as SIZE_BLOCK_NAME, and the
+            unweighted number, as LENGTH_BLOCK_NAME, if the `RatioSurvey` has a max_weight.
         gradients: for the values that depend on a fit, with one more axis: their derivatives along
             the columns of a square root of the fit's covariance.
     """
@@ -120,6 +125,8 @@ class RatioSource:
         for block in query.blocks:
             if block.name == OUTLIER_BLOCK_NAME:
                 blocks[block.name] = self._compute_outlier_words(query, rows)
+            elif block.name == LENGTH_BLOCK_NAME:
+                blocks[block.name] = self._sums.values[block.name][rows]
             elif block.name not in blocks:
                 part, ratio = self._parts[block.name]
                 values = _compute_part(part, ratio, self._sums, query, rows)

@@ -76,13 +76,15 @@ class RatioEstimate:
 class RatioSurvey:
     """estimates, sizes and the counts are final once `run_queries` has returned.
 
+    With max_weight, the intervals allow for a few residents whose weights reach it.
+
     Attributes:
         arguments: what the queries of centres and sums pass to the task's own block source.
     """
 
-    def __init__(self, ratios: Sequence[Ratio]) -> None:
-        self._ratios = list(ratios)
-        self._planner = BlockPlanner(ratios)
+    def __init__(self, ratios: Sequence[Ratio], max_weight: float | None = None) -> None:
+        self._ratios, self._max_weight = list(ratios), max_weight
+        self._planner = BlockPlanner(ratios, max_weight is not None)
         self._ranges: dict[Ratio, outliers.ResidualRange] = {}
         self.arguments: dict[str, list[float]] = {}
         self.cohort_size = self.eligible_count = 0
@@ -100,7 +102,7 @@ class RatioSurvey:
         blocks = (*members, *self._planner.create_norm_blocks())
         share = sum(block.cost for block in blocks)
         answer = yield Query(NORM_STAGE, share, blocks, self._list_centres())
-        measurement = long_diaries.create_size_measurement(answer)
+        measurement = long_diaries.create_size_measurement(answer, self._max_weight)
         for ratio in self._ratios:
             self._record_members(ratio, answer, count_words(members))
             if not (measurement and self._planner.choose_bounds(ratio, answer)):
@@ -118,7 +120,7 @@ class RatioSurvey:
         return {ratio.name: self._read_pairs(ratio, answer, margin=0) for ratio in self._ratios}
 
     def measure_sums(self, measurement: SizeMeasurement) -> QuerySequence[None]:
-        ranges = self._plan_ranges(measurement.unclipped_mean_size)
+        ranges = self._plan_ranges(measurement)
         blocks = self._planner.create_sum_blocks(measurement, bool(ranges))
         arguments = self._list_centres() | measurement.arguments | ranges | self.arguments
         answer = yield Query("sums", 1.0, blocks, arguments)
@@ -144,24 +146,30 @@ class RatioSurvey:
             ratio.name: self.estimates[ratio.name].values.ravel().tolist() for ratio in self._ratios
         }
 
-    def _plan_ranges(self, mean_size: float) -> dict[str, list[float]]:
+    def _plan_ranges(self, measurement: SizeMeasurement) -> dict[str, list[float]]:
         """Return the arguments of the outliers' word, or none if no ratio can have outliers."""
+        mean_size, weighted_size = measurement.unclipped_mean_size, measurement.weighted_size
         for ratio in self._ratios:
             if limits := self._planner.get_limits(ratio):
                 bound = self._planner.get_bound(Part.RESIDUALS, ratio)
+                magnitude = self._planner.get_mean_magnitude(ratio)
+                # Otherwise it counts residents, and each has one value: the weight itself.
+                sums_trips = ratio.grows_with_size
                 self._ranges[ratio] = outliers.create_residual_range(
                     limits,
                     self.estimates[ratio.name].values,
-                    mean_size,
+                    mean_size if sums_trips else 1.0,
                     math.inf if ratio.name in self._planner.default_names else bound,
                     ratio.has_fractional_denominators,
+                    weighted_size=weighted_size if sums_trips else 1.0,
+                    mean_magnitude=magnitude if sums_trips else math.inf,
                 )
         ranges = {
             Part.RESIDUALS.format_name(ratio): [item.min_bound, item.max_norm]
             for ratio, item in self._ranges.items()
             if item.permits_outliers
         }
-        return ranges and ranges | {outliers.OUTLIER_BLOCK_NAME: [mean_size]}
+        return ranges and ranges | {outliers.OUTLIER_BLOCK_NAME: [max(mean_size, weighted_size)]}
 
     def _record_members(self, ratio: Ratio, answer: Answer, test_count: int) -> None:
         if ratio.members:

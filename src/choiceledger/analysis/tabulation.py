@@ -9,8 +9,16 @@ from choiceledger.analysis import rows
 from choiceledger.analysis.handlers import Analysis, BlockSource, Flags, QuerySequence
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
 from choiceledger.analysis.models import merge_column_names, parse_expression
+from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
 from choiceledger.analysis.ratio_blocks import validate_size
-from choiceledger.analysis.ratio_sums import SHARE_LIMITS, Limits, Ratio, RatioSource, ResidentSums
+from choiceledger.analysis.ratio_sums import (
+    SHARE_LIMITS,
+    UNLIMITED,
+    Limits,
+    Ratio,
+    RatioSource,
+    ResidentSums,
+)
 from choiceledger.analysis.ratios import RatioSurvey
 from choiceledger.analysis.segments import Segmentation, SegmentSums, validate_titles
 from choiceledger.model.arithmetic import clip_values
@@ -26,6 +34,7 @@ from choiceledger.queries.records import (
     JobContext,
     TableDefinition,
     TabulationTask,
+    Weight,
 )
 from choiceledger.queries.results import ResultTable
 
@@ -39,9 +48,10 @@ class Tabulation(Analysis):
     parameter_names, parameter_values = ("unused",), (0.0,)
 
     def __init__(self, task: TabulationTask) -> None:
+        self._max_weight = task.weight.maximum if task.weight else None
         self._weight = (task.weight.column, task.weight.maximum) if task.weight else (None, 1.0)
         self._filter = ONE if task.filter is None else parse_expression(task.filter, "filter")
-        self._tables = [_create_table(definition, bool(task.weight)) for definition in task.tables]
+        self._tables = [_create_table(definition, task.weight) for definition in task.tables]
         validate_titles([table.title for table in self._tables])
         self._ratios = [ratio for table in self._tables for ratio in table.ratios]
         validate_size(self._ratios)
@@ -59,7 +69,7 @@ class Tabulation(Analysis):
         return self._compute_weights(diaries) > 0
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
-        survey = RatioSurvey(self._ratios)
+        survey = RatioSurvey(self._ratios, self._max_weight)
         yield from survey.run_queries()
         tables = [table.create_result(survey) for table in self._tables]
         return rows.create_estimate(tables, survey.sizes.list_warnings())
@@ -68,6 +78,7 @@ class Tabulation(Analysis):
         trips = _WeightedTrips(diaries, self._compute_weights(diaries))
         sizes = diaries.sum_by_resident(trips.weights).reshape(-1, 1, 1)
         sums = {SIZE_BLOCK_NAME: sizes, _COHORT_NAME: np.ones_like(sizes)}
+        sums[LENGTH_BLOCK_NAME] = diaries.sum_by_resident(1.0 * (trips.weights > 0))
         for table in self._tables:
             sums |= table.compute_sums(trips)
         return RatioSource(self._ratios, ResidentSums(sums))
@@ -88,7 +99,7 @@ class _WeightedTrips:
 class _CountTable:
     """Each segment's part of the residents and of the trips, reported as totals."""
 
-    def __init__(self, segmentation: Segmentation, is_weighted: bool) -> None:
+    def __init__(self, segmentation: Segmentation, weight: Weight | None) -> None:
         self._segmentation = segmentation
         self.title = segmentation.format_title("Counts")
         shape = segmentation.segment_count, 1
@@ -96,9 +107,12 @@ class _CountTable:
             replace(_create_ratio(self.title, name, shape), shared_axes=(0, 1), cost=0.5)
             for name in ("residents", "trips")
         )
-        unit = _MAX_EXPECTED_WEIGHT if is_weighted else 1.0
+        if weight:
+            limits = (0.0, weight.maximum) if math.isfinite(weight.maximum) else UNLIMITED
+            residents = replace(residents, unit=_MAX_EXPECTED_WEIGHT, limits=limits)
+            trips = replace(trips, limits=SHARE_LIMITS if segmentation.column_names else None)
         self.ratios = [
-            replace(residents, denominator=_COHORT_NAME, unit=unit, grows_with_size=is_weighted),
+            replace(residents, denominator=_COHORT_NAME, grows_with_size=False),
             replace(trips, denominator=SIZE_BLOCK_NAME),
         ]
 
@@ -117,7 +131,12 @@ class _CountTable:
                     (*keys, name),
                     survey.estimates[ratio.name],
                     (segment, 0),
-                    (0.0, math.inf if ratio.grows_with_size else survey.eligible_count),
+                    (
+                        0.0,
+                        math.inf
+                        if ratio.grows_with_size or ratio.limits
+                        else survey.eligible_count,
+                    ),
                     survey.eligible_count,
                 )
                 for name, ratio in zip(("residents", "trips"), self.ratios, strict=True)
@@ -204,10 +223,10 @@ class _MeanTable:
 
 
 def _create_table(
-    definition: TableDefinition, is_weighted: bool
+    definition: TableDefinition, weight: Weight | None
 ) -> _CountTable | _ShareTable | _MeanTable:
     if definition.statistic == "count":
-        return _CountTable(Segmentation(definition.segmentation), is_weighted)
+        return _CountTable(Segmentation(definition.segmentation), weight)
     assert definition.variable, f"{definition.statistic=} needs a variable"
     if definition.statistic == "share":
         return _ShareTable(definition, definition.variable)

@@ -9,6 +9,7 @@ from choiceledger.analysis import rows
 from choiceledger.analysis.handlers import BlockSource, QuerySequence
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
 from choiceledger.analysis.models import PREDICTED_SHARE_COST, ModelAnalysis, merge_column_names
+from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
 from choiceledger.analysis.predicted_sums import PredictionSummer
 from choiceledger.analysis.ratio_blocks import validate_size
 from choiceledger.analysis.ratio_sums import (
@@ -40,7 +41,7 @@ class Validation(ModelAnalysis):
         validate_size(self._ratios)
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
-        survey = RatioSurvey(self._ratios)
+        survey = RatioSurvey(self._ratios, self.max_weight)
         yield from survey.run_queries()
         return rows.create_estimate(
             [
@@ -61,7 +62,9 @@ class Validation(ModelAnalysis):
             should_sample=False,
         )
         all_sums = summer.compute_sums(self._segmentations)
-        result = ResidentSums({SIZE_BLOCK_NAME: all_sums[0].trips})
+        result = ResidentSums(
+            {SIZE_BLOCK_NAME: all_sums[0].trips, LENGTH_BLOCK_NAME: all_sums[0].lengths}
+        )
         for sums, (predicted, difference) in zip(all_sums, self._ratio_pairs, strict=True):
             assert difference.members
             result.values[predicted.denominator] = sums.trips
