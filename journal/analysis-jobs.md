@@ -258,6 +258,50 @@ trips at epsilon 1, over 60 seeds, where the models differ slightly for everybod
 The lowest coverage in 42 such cases was 90% (was 0%). The price is that a difference below about 25 per trip of the mean diary is
 within its noise. `clipped_difference` and the p-values keep their precision.
 
+## Weights that the norms cannot show
+
+With about 30 of 60,000 trips at 200 times the others' weight, a share of 0.261 came out as 0.202 (0.198 to 0.206), and 0 of 60
+intervals covered. Neither allowance applied: the excess of sizes widens a share only once it is detected, and the outliers' word
+assumed the mean weight and exempted large diaries. That is why giving shares a range did nothing by itself.
+
+A weighted job now measures the unweighted mean length. The outliers' range is that of such a diary with the maximum weight, for
+shares and counts too, and the excess of sizes reaches twice that diary. The case gives 0.276 (0.12 to 0.87), and 59 of 60 cover.
+Unweighted `tabulate`, `predict`, `validate` and `elasticities` gave identical results before and after, for three seeds.
+
+The cost was measured on Optima, resampled to 20,000 residents, with three tables at epsilon 1 and a cap of 47 mean weights.
+The cells are median widths over 40 seeds. Each row adds to the one above, and the same seeds guided the changes.
+
+| Rule | Car share, 0.62 | Mean distance, 37 km of at most 1,000 | Residents, 8.8 |
+|---|---|---|---|
+| Before | 0.11 | 17 | 2.0 |
+| The maximum weight, with values up to 32 mean magnitudes | 0.72 | 361 | 5.4 |
+| Values up to 4 mean magnitudes, and a bound up to 4 times higher | 0.56 | 77 | 5.5 |
+| Instead, a bound of at least a quarter of the range | 0.51 | 50 | 5.3 |
+| **That bound for `residents` too (chosen)** | 0.20 | 27 | 2.6 |
+
+Until the last row, the ordinary tail of the weights counted as outliers, 60 to 85 in the fourth row, in the word that all tables share.
+
+The next cohorts have 20,000 residents with 1, 2, 3 or 6 trips, and one table per job at epsilon 1. A cell has the number of 40
+intervals that cover, and their median width relative to the true value, before and after. Weights are relative to the typical one.
+The heavily weighted trips are all in the class, whose share is otherwise 0.2, and have 7 times the mean value.
+
+| Weights | Cap | Share | Mean | Residents in the class | All trips |
+|---|---|---|---|---|---|
+| 30 trips at 200 | 300 | 0, 0.03; 39, 2.7 | 0, 0.07; 38, 2.6 | 0, 0.03; 40, 2.0 | 37, 0.31; 36, 0.65 |
+| 30 residents at 50 | 50 | 0, 0.03; 40, 0.64 | 1, 0.08; 40, 0.69 | 0, 0.04; 39, 0.59 | 37, 0.29; 36, 0.28 |
+| 100 at 200 | 200 | 1, 0.47; 40, 1.4 | 3, 0.22; 40, 1.5 | 2, 0.44; 38, 1.5 | 16, 0.22; 36, 0.43 |
+| 250 at 50 | 100 | 38, 1.2; 37, 1.5 | 34, 1.7; 39, 2.1 | 37, 0.92; 39, 1.7 | 38, 0.28; 37, 0.28 |
+| 10 at 1,000 | 1,000 | 0, 0.02; 40, 2.1 | 0, 0.02; 40, 4.1 | 0, 0.02; 40, 4.4 | 0, 0.22; 36, 1.6 |
+| Lognormal, sigma 0.5 | 5 | 39, 0.08; 40, 0.11 | 40, 0.08; 40, 0.08 | 39, 0.07; 39, 0.14 | 39, 0.24; 40, 0.23 |
+| The same | 20 | 39, 0.08; 40, 0.26 | 40, 0.08; 40, 0.28 | 39, 0.07; 39, 0.19 | 39, 0.24; 40, 0.23 |
+| Lognormal, sigma 1 | 20 | 39, 0.12; 40, 0.28 | 40, 0.10; 40, 0.29 | 38, 0.33; 39, 0.54 | 36, 0.26; 36, 0.26 |
+| The same | 100 | 39, 0.12; 38, 1.3 | 40, 0.10; 40, 1.4 | 38, 0.32; 39, 0.89 | 36, 0.26; 36, 0.29 |
+
+A high cap also makes the value noisier, through the higher bound. In the last row the share's root mean squared error rose from
+2.6% to 17% of its value, and the mean's from 1.4% to 16%; in the row above, to 3.0% and 2.8%. The trips in the class went from 3.7%
+to 8.0% even at a cap of 5. Reading the value at the lower bound, and only its interval at the higher one, was not tried.
+Calibration, `screen` and `compare` do not make this allowance.
+
 ## Weights that vary within a diary
 
 The first fix counted, in a second word of the count of 500, the residents whose weights vary, and stopped the fit if that

@@ -33,7 +33,7 @@ Reading a repeated largest time as a code was rejected, because all pairs of an 
 
 - About 30 of 60,000 trips had 200 times the others' weight, and all fell in one class. Its share of 0.261 came out as 0.202,
   and 60 of 60 intervals missed. So few residents do not show through the noise, and allowing for them would widen the
-  interval of every weighted share.
+  interval of every weighted share. That cost was [accepted later](analysis-jobs.md#weights-that-the-norms-cannot-show).
 - A long file with a blank identifier is refused, because the row's trip would otherwise remain with one mode fewer.
 - In a sum of skims, a 0 means no path only in the first matrix.
 - The MTC survey is refused for two population densities of 400 times their medians. The error suggests `verified`.
