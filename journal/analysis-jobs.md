@@ -297,6 +297,8 @@ The heavily weighted trips are all in the class, whose share is otherwise 0.2, a
 | Lognormal, sigma 1 | 20 | 39, 0.12; 40, 0.28 | 40, 0.10; 40, 0.29 | 38, 0.33; 39, 0.54 | 36, 0.26; 36, 0.26 |
 | The same | 100 | 39, 0.12; 38, 1.3 | 40, 0.10; 40, 1.4 | 38, 0.32; 39, 0.89 | 36, 0.26; 36, 0.29 |
 
+With 100 new seeds, the second, third, fifth and eighth rows covered 94% to 100% for every statistic.
+
 A high cap also makes the value noisier, through the higher bound. In the last row the share's root mean squared error rose from
 2.6% to 17% of its value, and the mean's from 1.4% to 16%; in the row above, to 3.0% and 2.8%. The trips in the class went from 3.7%
 to 8.0% even at a cap of 5. Reading the value at the lower bound, and only its interval at the higher one, was not tried.
