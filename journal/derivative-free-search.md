@@ -124,3 +124,73 @@ Products made `mtc` worse (3.25 against 2.43), as the design expects of rare cho
 The design has the estimation check every diagonal entry of a quorum's Hessian with second differences. The scores' outer products, which the first estimation query
 releases anyway, do that for no further query: their diagonal was 0.92 to 1.06 times the Hessian's. A misspecified model fails the check, which costs only time.
 The check is one-sided, so an interval can be up to a tenth too narrow if the late nodes know nothing of its parameter.
+
+## Rare choices and short diaries
+
+On seeds 50,000 to 50,099, the version above covered everywhere but in `rare_mode`: `asc_bike.mean` covered in 81 of 100, which the test rejects.
+I had blamed scores in hidden layers. Releases without noise showed otherwise: the search cannot see the gradient along that ridge, and ended at a
+standard deviation of 0.2 to 0.4. The estimation's coordinate was then the logarithm of the variance, in which a rare choice's ridge (mean = c - s² / 2) is
+strongly curved. Pooled Hessians were up to twice too large along it, so steps and standard errors were too small.
+
+The offset v had assumed equal shares. It now comes from the search's information on the coordinate. `rare_mode` has seeds 20 to 67, which include
+the worst known ones. The last column is for the 136 of 300 [random models](../benchmarks/cases/random_models.py) with under 4.5 trips a resident.
+
+| Offset over one diary's measured variance | `asc_bike.mean` covers; largest z-score | Short diaries converged |
+|---|---|---|
+| 0 | 81%; 6.7 | 115 |
+| 0.15 | 90%; 3.7 | 116 |
+| 0.3 | 94%; 4.4 | 115 |
+| 0.5 (kept) | 94% or more; 2.5 | 114 |
+| 1, on other subsets | 90% or more; 3.6, with half again the width | 62 of 80, against 69 at 0 |
+
+Cases that nothing had been tuned to found three more faults.
+
+| Case | Mechanism | Change and its effect |
+|---|---|---|
+| A binary logit with a constant of -5.5 ± 1.8: 3 of 72 fits converged 6 standard errors off | A move's variance was clipped to its floor, but the other parameters went to where they belong at a variance of zero | The move is solved again with that bound. The largest error is 2.4, and seed 17 says that it did not converge. Also shrinking an uncertain fall gained nothing |
+| 40 of 300 random models did not converge, 38 of them with short diaries | The higher start and its floor, tuned on London, held normal coefficients at up to 50 times their standard deviation. The basis never whitened there, so the floor never lifted | They apply to lognormal coefficients only, and the floor lifts when the search is at rest. Together with the next row, 22 fail instead of 38. Without any higher start, London's `b_cost.mu` covers 12 of 16 |
+| The same | The lowest measurable standard deviation lay above the true one | The estimation halves it. Alone it made intervals 7% narrower, with the same convergence |
+
+**A fit that creeps.** `b_dist` of `optima_rich` covers about 90% with 20,000 residents (247 fits), because its likelihood flattens over 14 standard errors. None of these was kept.
+
+| Option | That coverage | Cost |
+|---|---|---|
+| Whole steps along drifting parameters; 1.25 times; 1.5 times | 91%; 94%; 98% | At 1.25, a separated model was misnamed in 2 of 6 seeded tests |
+| 1.5 times, in the first four rounds only; within 1.5 units only | 95%; 95% | That model is misnamed in 8 of 30 fits at epsilon 5; once it passed for converged |
+| The fall in curvature from the least of the last three Hessians | 91% | Wider intervals elsewhere |
+
+**Width, and `small`.** Intervals at 20,000 residents have a median width of 3.90, against 3.48 in 0.2.0. `small` and `town` have distances of 1.23 and 0.83, against 1.06 and 0.75
+in 0.1.0. Replaying `small` with exact scores gave 0.56, and with exact Hessians 1.20, so its error is the scores' noise. They get 60% of its budget.
+Further attempts had 48 to 60 seeds of `small` and 12 surveys. The last three replayed the surveys' recorded measurements.
+
+| Option | Error | Width | Worst coverage |
+|---|---|---|---|
+| None | | | 94% |
+| Half the budget for the search's scores | -3% | -2% | 89%, and 81% on other seeds |
+| That, and less for a known Hessian | -2% | 0% | 81% |
+| The search ends at a fifth of the budget, with cheaper moves | +1% | 0% | 94% |
+| More correlated and concentrated layers | -2% | +1% | 88% |
+| Heavy tails end at half the norm | 0% | -12% | `swissmetro` falls by 8 points, and the plain optimum covers 93.5% |
+| Half the variance of the hidden tail | 0% | -8% | Up to 3 points lower |
+| A heavy tail's decay of 0.6 | 0% | -7% | Up to 4 points lower |
+
+Every narrower interval cost coverage of the worst coefficients, which matters more, so none was kept.
+
+## Fewer dependent moves
+
+Steps by outer products were three to four times too short. Diaries differ in length, so the scores' covariance keeps a part of the mean's square, exactly along
+the path. The trust region was not the limit: six times its radius changed nothing. Counts are for 4,000 diaries resampled to the size of `metro`, with 3 to 9 seeds.
+A *wait* is a query whose result the next one needs.
+
+| Change | Iterations, mean and most | Waits |
+|---|---|---|
+| None | 43; 44 | 23 |
+| Four times the budget for the products | 40; 41 | 20 |
+| Products with every move | 76; 76 | 24 |
+| And BFGS along the last move | 58; 78 | 22 |
+| Along the last two to four, with a stricter end (three kept) | 38; 41 | 17.5 |
+| Two rounds of estimation, and no short move after the Hessian | 38; 55 | 16.4 |
+| Two layers of products, and a Hessian that allows for their noise in its basis | 36; 38 | 16.2 |
+
+A slower fall of the variances made no difference. `city` was too poor for products at their former precision. With twice their error it takes 65 iterations instead of 150, at
+the same distance of 0.5. A misspecified model's products are not its Hessian, and `city_logit` takes 162.

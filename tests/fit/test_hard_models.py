@@ -7,6 +7,7 @@ import pytest
 
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.clustered_logit import fit_logit, format_model_text, generate_panel
+from benchmarks.cases.random_models import generate_case
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
@@ -81,6 +82,26 @@ def test_mode_with_a_share_of_4_in_1000_is_estimated(seed):
     assert choices.mean() == pytest.approx(0.004, abs=0.0007)
     result = run_job(LOGIT_TASK, replace_columns(choice=choices), 4.0, seed)
     assert_near(result, [-5.9, -0.8, -0.5], 0.5)
+
+
+@pytest.mark.parametrize("seed", [29, 65])
+def test_wide_constant_of_a_rare_mode_is_estimated(seed):
+    """With these seeds, the first round of estimation puts the standard deviation at zero."""
+    generator, resident_count, trip_count = np.random.default_rng(seed), 10_000, 20
+    times, costs = generator.normal(size=(2, resident_count * trip_count))
+    constants = np.repeat(generator.normal(-5.5, 1.8, resident_count), trip_count)
+    utilities = constants - 0.8 * times - 0.5 * costs + generator.logistic(size=len(times))
+    columns = {"choice": 1.0 * (utilities > 0), "time": times, "cost": costs}
+    text = create_logit_text().replace("asc = {}", 'asc.distribution = "normal"')
+    diaries = Diaries(trip_count * np.arange(resident_count + 1), columns)
+    assert_near(run_job(FitTask(text), diaries, 1.0, seed), [-5.5, 1.8, -0.8, -0.5], 0.6)
+
+
+@pytest.mark.parametrize("seed", [12, 248])
+def test_narrow_normal_coefficients_are_estimated_from_two_trips_each(seed):
+    case = generate_case(seed)
+    result = run_job(FitTask(case.model_text), case.diaries, case.epsilon, seed)
+    assert_near(result, [case.truth[name] for name in result.parameter_names], 0.5)
 
 
 @pytest.mark.parametrize("seed", SEEDS)

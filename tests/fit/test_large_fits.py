@@ -50,6 +50,8 @@ def test_search_steers_by_outer_products_and_supplies_the_hessian(seed):
     steps = run_large_fit(1.0, seed)
     assert any(has_block(step, "score_outer_product") for step in steps if step.plan.is_search)
     assert all(step.plan.is_search for step in steps if has_block(step, "hessian"))
+    last_move_index = [has_block(step, "log_likelihoods") for step in steps].index(True)
+    assert sum(not step.plan.is_search for step in steps[:last_move_index]) == 2
 
 
 @pytest.mark.parametrize("seed", range(3))
