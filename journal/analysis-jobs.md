@@ -237,8 +237,47 @@ Elasticities had no allowance. With a toll of 4 for 30 or 100 of 6,000 residents
 covered 0% to 60% of 40 seeds. They now share the word, and assume that a trip's probability changes by at most 0.5 per unit of
 the column's logarithm. The same cases cover 95% to 100%. In `town`, the standard errors of eight elasticities rose by 13% to 28%.
 
-Surplus, revenue and distance keep their assumed range of 32 times the mean magnitude. With a toll that is 400 times the others',
+Surplus, revenue and distance kept their assumed range of 32 times the mean magnitude. With a toll that is 400 times the others',
 a change in surplus covered 65% to 75%.
+
+### Ranges from the dictionary
+
+The word saturates at the end of the range, so an assumed range fails wherever values exceed it. That was worse than the figure
+above: most such intervals never covered. Elasticities failed too, when two modes both cost 60 on a few residents' trips.
+
+| Option | Result |
+|---|---|
+| A larger multiple of the mean | Not built: any multiple fails for some toll, and widens a flat toll's interval |
+| Interval arithmetic on the utilities | Not built: it needs a rule for each operator, family and measure, and ignores that people leave an expensive mode |
+| **A random search over synthetic trips in the dictionary's ranges (chosen)** | It runs the job's own formulas in the planner, in 0.13 to 0.26 s |
+
+The search gives a lower bound of the true range. Against one 25 times as long, on `town`, `city` and `phone`, it found 96% to 102% of
+a limit on average, and 77% at worst. Without partial mutations the worst was 46%, and with half as many rounds 14%. A scenario's
+conditions become free indicators, because random trips may never lie in a small zone.
+
+The first version still covered only 81% with 200 residents at the end of a range. The pilot read the mean diary as a fifth too short,
+since it left out the first undetected layer. Including that layer gave at least 93%, and widened the margins by a quarter. Also, in about
+one job of 40 a negative noised word cancelled the whole margin, and an error was then thousands of standard errors. The word is now at least 0.
+
+The table has 100 fresh seeds, from before that last change, which only widens. There are 6,000 residents with 1, 1, 2 or 6 trips, at
+epsilon 1. The group's toll and distance are 400 times the others', at the end of their ranges. Cells give the coverage in percent with
+the assumed ranges, and with the dictionary's.
+
+| Residents in the group | 0 | 10 | 30 | 60 | 100 | 200 |
+|---|---|---|---|---|---|---|
+| Change in surplus | 99, 97 | 30, 98 | 0, 100 | 3, 99 | 2, 95 | 47, 96 |
+| Change in revenue | 100, 100 | 97, 99 | 96, 99 | 96, 95 | 94, 90 | 89, 92 |
+| Surcharge | 100, 99 | 84, 99 | 31, 100 | 26, 99 | 21, 97 | 52, 98 |
+| Distance | 100, 98 | 0, 98 | 0, 99 | 3, 100 | 0, 99 | 0, 98 |
+| Change in distance | 100, 95 | 0, 96 | 0, 96 | 0, 97 | 0, 98 | 0, 98 |
+| Elasticity, with costs of 60 | 98, 99 | 76, 98 | 14, 98 | 7, 96 | 23, 93 | 97, 96 |
+
+With ranges at least twice the group's values, the appraisal covered 95% to 100%. A toll for the group alone used to be `too noisy`, and now
+covers 90% to 98%. Without a group, the standard error of the surplus rose tenfold, and that of the change in distance from 0.0005 to 0.8.
+
+Ordinary jobs mostly gain. For a flat toll in `town`, the standard error of the surplus fell from 0.031 to 0.012, and that of a change in
+distance from 0.027 to 0.012. That of the revenue from driving, whose range is $120, rose from 0.054 to 0.099, and those of the elasticities by
+driving time doubled. Changes of shares keep the range from -1 to 1, and share the word with the other results, whose tails can widen them.
 
 ### Comparisons
 

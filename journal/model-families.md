@@ -113,3 +113,26 @@ No coefficient's coverage is rejected. The one error of 5.1 is in the case whose
 lognormal willingness to pay ran on 4 seeds only, of which all converged and covered. In one of them the cost coefficient changed sign
 during the search, which flips the effect of time, and sigma rose to 3.6 before both came back. `mixed_willingness_to_pay` also ran on 4 seeds only: all
 converged, and 27 of 28 intervals covered.
+
+## The exponent on 200 seeds
+
+I first took that error of 5.1 for an error of 2.3 in the exponent, magnified in a coefficient that is exponential in it. On 200 seeds,
+`london_elasticity` showed real faults:
+
+- While its coefficient was 0, only noise moved the exponent. In 1% of the fits it passed 1, where the term vanishes, and the fit converged there.
+- The typical x was corrected once, from a noisy Hessian far from the optimum, and sometimes in the wrong direction. The estimation then
+  moved too slowly along a curved ridge, with standard errors of a third of the usual.
+
+| Change, each on top of the last | First seed | Converged, of 200 | The exponent covers | Its coefficient covers | Largest error of the exponent |
+|---|---|---|---|---|---|
+| None | 3000 | 194 | 180 | 175 | 8.8 |
+| None | 4000 | 194 | 167 | 166 | 34 |
+| Correct the typical x after every round | 3000 | 196 | 186 | 182 | 4.4 |
+| The same | 4000 | 196 | 179 | 175 | 18 |
+| Hold the exponent while its coefficient is 0 | 6000 | 200 | 186 | 179 | 14 |
+| Take the ridge from the scores' covariance | 6000 | 200 | 186 | 181 | 4.9 |
+| **The same, on fresh seeds** | 7000 | 199 | 187 | 183 | 3.9 |
+
+The tail is still too heavy: in the last row six fits stop 2.8 to 3.9 standard errors short, most with half the usual standard error, and the
+coefficient's largest error is 5.7. Its interval is symmetric although its distribution is not. With the exponent held, `london_box_cox`
+covered 99.1% on seeds 0 to 39, and `box_cox` 90.8%. With all three changes, `box_cox` covered 96.0% on 70 fresh seeds. All of those fits converged.

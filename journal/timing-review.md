@@ -213,3 +213,30 @@ was fixed beforehand, and gave 483 rounds.
 
 All 21 bounds are below 3, and every mean shift is within its margin. For first steps alone, with 966 to 2,898 queries, 7 of 12 bounds
 exceed 3, up to 7.2. Sharing one core with the operator and the client adds noise, which hides small leaks.
+
+## The generic evaluator
+
+Three measurements, on a shared AMD EPYC (family 26) at loads from 30 to over 2,000, found nothing to fix.
+
+**CPU time by values.** `python -m benchmarks.timing.evaluator` gives every resident of a node zero, missing, negative, subnormal or huge
+values, or a random mixture of them. Cells are the range, over 14 kinds of values, of the median ratio to ordinary values in 11 alternating runs.
+
+| Model | Design | 64 probes or a new move | 4 distant candidates | Prediction |
+|---|---|---|---|---|
+| Nested | 0.89 to 1.11 | 0.94 to 1.08 | 0.97 to 1.18 | 0.91 to 1.07 |
+| Box-Cox | 0.89 to 1.03 | 0.96 to 1.10 | 0.89 to 1.13 | 0.94 to 1.13 |
+| Willingness to pay | 0.95 to 1.13 | 0.91 to 1.08 | 0.93 to 1.22 | 0.95 to 1.10 |
+| The same, mixed | 0.87 to 1.03 | 0.92 to 1.06 | 0.97 to 1.07 | 0.95 to 1.02 |
+| Nested and mixed | 0.93 to 1.12 | 0.92 to 1.09 | 0.92 to 1.04 | 0.90 to 1.03 |
+| Correlated | 0.90 to 1.03 | 0.92 to 1.05 | 0.97 to 1.04 | 0.90 to 1.04 |
+
+The ratios above 1.13 belong to calls of under 0.5 ms, where the calibration sample's own values gave 1.15 and 1.18.
+
+**Work against its budget.** For nested, Box-Cox, nested mixed and correlated models, on nodes with 15 distributions of diary lengths,
+the median work took at most 0.64 of the padding's budget. The worst was a full node of 16-trip diaries, which get the most draws.
+
+**Through the client.** The case `generic` has a Box-Cox term, a product of coefficients and a correlation. Four consortia ran it for
+1,800 s, fixed beforehand. With 9,504 queries, just short of the bar's 10,000, the advantage on `values` was -0.29 points (bound 0.55),
+and the shift 4 ± 9 ms of 308. First steps alone had a bound of 1.9.
+
+The load hides small leaks. Processors with slower subnormal numbers were not measured.
