@@ -56,7 +56,25 @@ a load of 22. `city` stood in for `metro`, with three repeats on 10 cores at a l
 | `job export` | 0.73, 0.01 | 0.54, 0.01 |
 | `job report` | 2.44, 1.05 | 3.87, 1.67 |
 
-The worst gap on `town` is still that of `job report`, and it was left. On `city`, the appraisal's ranges overlap (16.4 to 21.6 and 16.4 to 17.6).
+The worst gap on `town` was still that of `job report`. On `city`, the appraisal's ranges overlap (16.4 to 21.6 and 16.4 to 17.6).
+
+The report now writes its three kinds of plot as SVG elements, in about 45 more lines than it needed with Matplotlib. For a fit of 16
+parameters, five alternating runs at a load of 32 took 0.65 to 0.88 s, against 1.91 to 2.09 s. Seven packages left the installation.
+
+After that, `metro` ran on one shared machine at a load of about 1,200 on 32 cores. Cells give both repeats, in seconds.
+
+| Command | Command line | Python |
+|---|---|---|
+| `plan` | 0.57, 0.65 | 0.03, 0.08 |
+| `predict` with three scenarios | 8.7, 10.8 | 8.6, 9.2 |
+| The same with an appraisal by segment | 35, 61 | 33, 38 |
+| `calibrate` | 10.3, 11.4 | 9.8, 10.5 |
+| `job ratio` | 1.19, 1.48 | 0.11, 1.45 |
+| `job export` | 0.46, 0.50 | 0.01, 0.02 |
+| `job report` | 1.59, 1.69 | 0.13, 0.23 |
+
+The run of 61 s was not diagnosed; both interfaces submit the same job. An appraisal by segment evaluates every trip, where a plain forecast
+samples 16 a resident. Both interfaces now write a report faster than they did on `city`, but a gap of 1.5 s remains here, and was not profiled.
 
 ## Coverage of the worked study
 
@@ -86,6 +104,20 @@ covered 11 to 13 of 13.
 | Parameters derived by `job restrict` | 260 | 96.5% | |
 | Parameters of the final fit | 260 | 95.8% | 16, the nest parameter, with a mean error of -0.6 standard errors |
 | Calibrated parameters | 260 | 96.5% | 16, the same |
+
+The nest parameter's 16 of 20 did not recur. The study's two fits ran in one process at 047829d, on seeds 2001 to 2100, fixed beforehand.
+All converged. The nest parameter covered its generating value in 95 general and 98 final fits, with mean errors of -0.08 and -0.03 standard
+errors, and every parameter of the final fit covered in at least 95. These runs leave out the import of phone files and the presence weights.
+
+## A second study on London
+
+With 40,000 resampled households on a local cluster, nested, Box-Cox, willingness-to-pay and correlated fits converged, and their
+calibrations, forecasts and exports ran. The study, and a reading of the report's code, led to these changes:
+
+- A revenue was reported as -0.055. Recorded amounts that cannot be negative are now at least 0, and only a mode whose price changes has a surcharge.
+- `--target 'Drive = ...'` was refused, although mode names ignore letter case elsewhere.
+- The report silently had no values of time, because a drafted dictionary has no units. It now says so. With units, it would still have
+  missed walking, sums of columns and willingness-to-pay space.
 
 ## `plan` with a filter
 

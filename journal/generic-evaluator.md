@@ -78,3 +78,21 @@ On a local cluster of `city`'s 250 nodes, confined to 10 cores of a loaded machi
 0.7) and at epsilon 2, the plain fit took 159 s for 149 iterations and the nested fit 618 s for 158: **3.9 times**, or 3.7 per iteration.
 That is one run of each, so the margin to 4 is within the noise. The nested fit converged, with a largest error of 1.8 standard errors.
 A search that uses more moves and fewer Hessians would raise the ratio, since a new move costs 4.4 times the tuned kernel's.
+
+## With the shorter search
+
+`python -m benchmarks.cluster.nested_fit` alternates the two fits. All converged. Other work shared the 32 cores: in the second and third
+pairs the cluster got 6 to 10 of them, and in the first its share was not recorded.
+
+| Pair | Plain: seconds, iterations | Nested | Ratio |
+|---|---|---|---|
+| 1 | 25, 79 | 211, 81 | 8.3 |
+| 2 | 67, 59 | 182, 81 | 2.7 |
+| 3 | 71, 78 | 199, 82 | 2.8 |
+
+The medians' ratio is 3.0. An earlier single pair gave 3.8. Replaying a whole fit's queries on one node of 200 residents, with its calibration
+sample, took 2.7 to 4.0 times the CPU time in six pairs, with a median of 3.0. An idle machine was not available.
+
+One load of a feature for all lanes, dropped above, does show when the variants share one core: the probes' pass fell from 23.4 to 20.7 ms.
+It is kept, and was in these runs except for the earlier pair. One load of a coefficient that all lanes share gained 9% of the gradients'
+passes, or 3% of a fit, and was not worth another opcode.
