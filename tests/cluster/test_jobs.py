@@ -117,7 +117,12 @@ def test_concurrent_jobs_share_an_allowance_without_overspending(cluster):
     )
     allowance_rho_units = convert_epsilon_to_rho_units(SHARED_ALLOWANCE, DEFAULT_DELTA)
     assert charged_rho_units / allowance_rho_units == pytest.approx(record.spent_fraction)
-    assert 0.5 < record.spent_fraction <= 1
+    assert record.spent_fraction <= 1
+    # A precise fit leaves part of its budget unspent, so no fixed share of the allowance is due.
+    queries = cluster.list_queries(job_ids[0], "r601")
+    complete = [query for query in queries if query["cohort_size"] == query["eligible_count"]]
+    assert len(queries) == 40 and complete[-1] == queries[-1]
+    assert all(query["included"] for query in complete)
     assert cluster.connect_resident("r0").get_record().epsilon_spent < DEFAULT_ALLOWANCE
 
 
