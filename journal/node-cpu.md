@@ -160,3 +160,28 @@ difference, although most rows lean the same way. The intervals' widths were equ
 The logits, the draws' gradients and the matrix products now take 1.1 to 1.2 times as long as their instructions need on the multiply-add
 units, counting padding (16%) and the extra draws of short diaries. Further gains need fewer operations. Not built, with estimates: attributes
 that skip their structural zeros (10%), and a compiled clipping loop (4%).
+
+## Third round: 64 candidates
+
+Replaying a default fit's 43 queries on 200 residents took 914 ms beside 2,000 running nodes: 544 in the kernel, 70 for noise, and
+about 180 for calibration, fixed costs included. Probes were half of the kernel. In a running `metro` that had a third of the machine, the
+nodes' main threads took another 35% of their CPU time, with about five wake-ups a second each.
+
+Variants ran at the same time on one core, at a load of 56 to 83. Figures are medians of 7 fits, in ms of kernel time.
+
+| Change, cumulative | Before | After |
+|---|---|---|
+| Steps against the most probable alternative, which saves one of four exponentials, and only the nonzero terms | 430 | 444 |
+| The utilities of four probes at a time | 520 | 470 |
+| One logarithm for those four, and prefetching the trips | 549 | 484 |
+
+I expected 9% from the first row, which removes a fifth of the inner loop's vector instructions. But its loops over two or three terms
+are bound by latency. The last row's changes gained 4.5% by themselves.
+
+| Other change | Gain |
+|---|---|
+| Noise from an AES keystream, and one word for a trial of exp(-1/2) | About 70 to 23 ms a fit. The later fit had 35 queries, and they did not run side by side |
+| A repeated keepalive neither samples presence nor wakes the worker. A thread that waits for the interpreter lock wakes every 50 ms, not 5 | Not timed apart |
+
+Not built: a polynomial without range reduction for short probes would halve the inner loop, but no public bound holds for a lognormal
+coefficient's change. [The whole fit's times](single-machine-performance.md#the-derivative-free-fit) include all the changes.

@@ -59,3 +59,26 @@ each on an otherwise idle 32-core machine:
 
 The first run's cores also waited 163 s for their host, against 3 s, so part of the difference in time is not the shards'.
 The 44 ms of CPU time per node and query are about twice those of a node that has its core's caches to itself.
+
+## Where a forked node's 26 MiB were
+
+A node of `metro` had 13.7 private MiB when idle, and 26.0 in a fit. About 16 are pages that it copies after the fork, mostly for
+reference counts. Counting page faults by function found a long tail: the warm-up 2.7 MiB, and 1 MiB or less each for the credentials, the store, the
+presence model, TLS and the session keys. The design takes 3.6, and the rest was heap that held temporary arrays.
+
+Private MiB per node, with 40 nodes on two cores, 25 to 30 s into a fit; one run each:
+
+| Change, cumulative | MiB |
+|---|---|
+| One `malloc` arena, and no huge pages | 24.3 |
+| Instead of that switch, a scratch arena below NumPy's 4 MiB threshold for huge pages. Trimming the heap after the design, one copy of the outer products, and the warm-up's plan made before the fork | 23.4 |
+| Four stencils' weights instead of all, and presence models made before the fork | 22.9 |
+
+| Not kept | Before | After |
+|---|---|---|
+| Filling the allocators' free blocks before the fork | 24.3 | 24.6 |
+| Also `PYTHONMALLOC=malloc`, to keep a module's objects together | 24.3 | 27.2 |
+| Batches of a quarter of the size | 22.9 | 22.8 |
+
+Operators, relays and the kernel take about 4 GiB more, so 45 GiB needs 21 MiB a node. Not built: packing availability and choice into one column
+(0.4 MiB), and trimming after every query, whose page faults the padding would multiply.

@@ -16,3 +16,7 @@ Means over the first 17 queries of one default fit of `metro`'s model, on a shar
 | **Prediction and deflate** | 2,958; at most 4,124 | 1.1 ms per relay, 0.6 ms per node |
 
 The effect on an iteration's time over real links was not measured.
+
+**Mirrored probes.** First differences later took 5,700 to 6,500 bytes, because `origin` could only be candidate 0 or 1, and a mirrored probe is
+`centre + centre - probe`. With that option, and a Huffman code for each byte plane, they take 3,700 to 4,400, and the decoder is unchanged. Ladders grew from 650 to 850.
+A new format with biased residuals in column order, but without mirrors, gave 4,500 to 5,600 and was dropped.

@@ -91,3 +91,29 @@ spent 9.4 s on the scales, 25.9 s on 15 moves, 15.6 s on the Hessian and 14.0 s 
 
 Each condition ran once to three times, on one population and one ledger, and fits were compared with the generating values but not with
 `pooled`. The largest nodes were on fibre and cable links. The busy loops had the nodes' niceness, each in its own session.
+
+## The nodes' side at a fifth of the size
+
+100 one-core hosts held 412 nodes and 82,400 residents, at epsilon 5, with four relays on two hosts. The quorum ends at a node of
+1,218 residents, as at full size, but the largest has 2,568. The code was `d841f2a`, with logging of the padding. The ledger passed the audit, and every completed fit converged, with root mean
+square errors of 0.83 to 1.00 standard errors.
+
+| Condition | Fits, s | A move with outer products, s | The first query for everyone, s |
+|---|---|---|---|
+| Standard, with BBR; from the first query | 17.2, 17.1 | About 0.67 | 2.0 |
+| Reno instead | 19.5; 70.1, of which 49 paused | 0.70 | 3.4, 2.0 |
+| BBR, and [mirrored probes packed](query-size.md) (kept) | 18.5, 17.2 | 0.69 | 1.5, 1.4 |
+| Also no mirror's copy of answers over 5 KB (not kept) | 18.5, 16.9 | 0.70 | 1.8, 1.6 |
+| Busy hosts | 23.4, 30.7 | 0.76 | 3.3, 3.6 |
+| `--search-quorum 100`; this fit measured three Hessians, in 77 iterations | 47.0 | 1.4 | |
+
+- **A move is bound by links, not by padding.** The node of 1,218 residents calibrates for 40 ms, on a core that it shares, and pads 62 ms of work to 143.
+  A move of 457 words took 0.55 s, against 0.69 with 3,721. That is about the time for a DSL host's four answers at 2 Mbit/s.
+- **The first query** takes 1.2 s. That node pads 142 ms for the design to 579, because the sample's page faults and the margin for caches are multiplied.
+- **1,000 iterations** took 246 s: 0.206 s for each of 800 further quorum queries, and 0.405 s for each of 166 for everyone. That extrapolates to 450 s for 2,000 at this size.
+  At a quorum of 100, a tile in flight took 0.33 s instead of 0.2.
+- **The pause** was an outage: among 412 nodes, 3% frozen can hold over 5% of the residents.
+
+**A wrong setup.** I first put the 2 Mbit/s limit between the sites, which also limited what each relay host sent to all DSL hosts together. Nine fits took 20 to 31 s,
+with up to 11.6 s for the first query for everyone, and a query for everyone in flight took 1.5 s. I blamed BBR's pacing, but Reno was no better.
+It does show that superseded queries in a slow link's TCP buffer delay the estimation.

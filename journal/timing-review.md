@@ -240,3 +240,24 @@ the median work took at most 0.64 of the padding's budget. The worst was a full 
 and the shift 4 ± 9 ms of 308. First steps alone had a bound of 1.9.
 
 The load hides small leaks. Processors with slower subnormal numbers were not measured.
+
+## At efe3095 and 0da37ba, on an overloaded machine
+
+Two runs had lengths fixed beforehand, of 1,150 and 1,020 s. The padding, kernels and noise are the same in both. The 32-core machine's load was 19 to 1,700, and mostly
+above 100. That noise hides small leaks, and also makes work outlast its budget. `long_sum` had 20 consortia for the lengths in the first run, and
+48 for `values` in the second. The other cases had 10 and 14, half with shards, and are pooled.
+
+| Case | Queries per pair | `length` | `overlong` | `values` |
+|---|---|---|---|---|
+| `column_kind` | 5,980 | -1.65 (-0.19) | -0.89 (0.75) | -0.09 (1.31) |
+| `extreme_start` | 6,578 | -3.08 (-0.64) | -0.22 (0.74) | -0.32 (1.19) |
+| `filter` | 7,176 | **2.81 (5.32)** | -0.93 (1.63) | 0.11 (1.86) |
+| `long_sum` | 1,490; 1,471; 4,720 | -0.82 (1.41) | -0.40 (1.90) | 1.18 (2.47) |
+| `predict` | 5,378 | -0.30 (1.01) | -0.97 (0.25) | -0.27 (1.14) |
+| `special_values` | 5,980 | -0.20 (1.21) | 0.42 (1.77) | 0.00 (1.10) |
+| `tabulate` | 4,784 | -1.51 (-0.17) | -0.06 (1.08) | -1.62 (-0.19) |
+| `text_labels` | 5,980 | -1.09 (0.52) | -0.31 (0.39) | 1.38 (2.65) |
+
+23 of the 24 bounds are below 3, but no pair has 10,000 queries. `filter` on `length` has a shift of -1.36 ± 1.35 ms of 84, in the direction that overrun padding would give; it was not
+repeated on an idle machine. The only other shift outside its margin is `predict` on `overlong`, -1.55 ± 1.29 ms, in the opposite direction. Each run alone had 5 bounds above 3, up to 7.4, and
+only `filter` on `length` in both. For first steps alone, 5 of the 12 pooled bounds exceed 3, up to 8.1.
