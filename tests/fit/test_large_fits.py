@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import ResampledNodes, run_job
+from choiceledger.fit import optimizer
 from choiceledger.fit.statistics import decode_statistic
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
@@ -14,7 +15,7 @@ DIARY_COUNT, COPY_COUNT, TRIP_COUNT, PARAMETER_COUNT = 2000, 100, 30, 20
 LATE_DIARY_COUNT = DIARY_COUNT // 10
 
 
-def run_large_fit(late_attribute_factor, seed):
+def run_large_fit(late_attribute_factor, seed, epsilon=2.0):
     """The late residents' first attribute is late_attribute_factor times that of the others."""
     generator = np.random.default_rng(seed)
     attributes = generator.normal(0, 0.3, (PARAMETER_COUNT, DIARY_COUNT * TRIP_COUNT))
@@ -32,7 +33,7 @@ def run_large_fit(late_attribute_factor, seed):
         1.utility = "{" + ".join(f"b{index} * x{index}" for index in indices)}"
     """)
     nodes = ResampledNodes(task, diaries, np.repeat(np.arange(DIARY_COUNT), COPY_COUNT), seed)
-    result = run_job(task, nodes, 2.0, seed, late_rows=np.arange(LATE_DIARY_COUNT * COPY_COUNT))
+    result = run_job(task, nodes, epsilon, seed, late_rows=np.arange(LATE_DIARY_COUNT * COPY_COUNT))
     assert result.estimate.converged, result.estimate.warnings
     pooled = fit_pooled(parse_model(task.model_text), diaries, thread_count=1)
     assert np.abs((result.parameters - pooled.estimates) / result.standard_errors).max() < 2
@@ -58,3 +59,16 @@ def test_search_steers_by_outer_products_and_supplies_the_hessian(seed):
 def test_hessian_is_measured_again_if_late_nodes_inform_a_parameter(seed):
     steps = run_large_fit(4.0, seed)
     assert not all(step.plan.is_search for step in steps if has_block(step, "hessian"))
+
+
+def test_budget_is_left_unspent_once_the_noise_is_negligible():
+    steps = run_large_fit(1.0, 0, epsilon=20.0)
+    assert steps[-1].remaining_rho_units > sum(step.plan.rho_units for step in steps)
+
+
+def test_approach_ends_although_its_moves_never_shorten(monkeypatch):
+    answers = iter([False] * 100)
+    monkeypatch.setattr(optimizer, "_is_short", lambda *_: next(answers, True))
+    monkeypatch.setattr(optimizer, "_MAX_SEARCH_SHARE", 0.01)
+    steps = run_large_fit(1.0, 0, epsilon=100.0)
+    assert [has_block(step, "hessian") for step in steps].index(True) < 30

@@ -126,7 +126,9 @@ def _approach_optimum(
     """
     is_near = False
     path: deque[Measurement] = deque(maxlen=1 + TUNING.remembered_move_count)
-    while blocks := budget.start_product_round(basis, is_near):
+    for _ in range(TUNING.max_product_round_count):
+        if not (blocks := budget.start_product_round(basis, is_near)):
+            break
         start = yield from measure_move(session, scales, point, basis, blocks, 1, _DRAW_COUNT)
         path.append(start)
         surrogate = Surrogate(scales, start)

@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from choiceledger.fit.allocation import Allocation
+from choiceledger.fit.basis import create_score_block
 from choiceledger.fit.inference import Inference
 from choiceledger.fit.measurements import count_iterations
 from choiceledger.fit.separation import SEPARATION_QUERY_SHARES
@@ -30,7 +31,10 @@ class EstimationSchedule:
         affordable_count = (session.remaining_step_count - 2) / count_iterations(session, True)
         self._round_count = max(int(min(TUNING.estimation_round_count, affordable_count)), 1)
         # The first round is the farthest from the optimum, so it gets less. With is_regular it
-        # gets over half, so that the second can be the last.
+        # gets over half, so that the second can be the last, unless it should leave some unspent.
+        clip_norm = 2 * create_score_block(len(session.incumbent), 1.0).first_knot
+        noise = session.precision.noise_ratio / math.sqrt(session.context.resident_count)
+        is_regular &= session.compute_share(clip_norm, noise) > session.remaining_share
         first_weight = self._round_count if is_regular else 4 / 5
         self._weights = [first_weight] + [1.0] * (self._round_count - 1)
 

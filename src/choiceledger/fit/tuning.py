@@ -39,7 +39,8 @@ class Tuning:
     # The moves between two Hessians: their most, and their gradient's noise over their length.
     max_round_move_count: int = 5
     move_noise_ratio: float = 0.15
-    # The earlier moves that correct a matrix of outer products.
+    # The most rounds that steer by outer products, and the earlier moves that correct each matrix.
+    max_product_round_count: int = 20
     remembered_move_count: int = 3
     # Of all the iterations that are requested beyond what the fit needs.
     spare_share: float = 0.05
