@@ -194,3 +194,6 @@ A *wait* is a query whose result the next one needs.
 
 A slower fall of the variances made no difference. `city` was too poor for products at their former precision. With twice their error it takes 65 iterations instead of 150, at
 the same distance of 0.5. A misspecified model's products are not its Hessian, and `city_logit` takes 162.
+
+A review by a model that had not written this found two faults after the accuracy runs. Only the budget limited the rounds of products, which at a very large epsilon is no limit.
+And the large first round kept a well-funded fit from leaving budget unspent. Both now have tests.
