@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import io
 import os
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
@@ -130,7 +131,9 @@ def _prepare_presence(cluster: Cluster, node: NodeInput) -> None:
     directory, workload = cluster.get_data_directory(node.name), cluster.workload
     resident_ids = [each.resident_id for each in DiaryStore(directory).load_snapshot().residents]
     probabilities = [node.offline_probabilities.get(each, np.nan) for each in resident_ids]
-    np.save(cluster.get_offline_probabilities_path(node.name), probabilities)
+    buffer = io.BytesIO()
+    np.save(buffer, probabilities)
+    write_file_atomically(cluster.get_offline_probabilities_path(node.name), buffer.getvalue())
     if not (path := directory / PRESENCE_FILE_NAME).exists():
         model = PresenceModel(workload.offline_fraction, offline_probabilities=probabilities)
         frozen_probability = workload.get_frozen_probability(node.name)
@@ -178,4 +181,4 @@ def _import_node(
         dictionary=dictionary,
         derive_seed=seeds,
     )
-    counter_path.write_text(str(summary.import_counter))
+    write_file_atomically(counter_path, str(summary.import_counter).encode())
