@@ -53,3 +53,19 @@ hung, but 21 ended before the requested 300 steps, as not converged.
 
 At be02764, on an idle 32-core machine without AVX-512, `city` took 6.9, 6.8 and 7.1 s, alternately with 20.2, 16.6 and 18.7 s at
 2fffaf3. One `metro` fit took 37.8 s there. `docs/performance.md` has the later runs.
+
+## The derivative-free fit
+
+The changes in [node-cpu.md](node-cpu.md#third-round-64-candidates) and [node-memory.md](node-memory.md) ran alternately with their baseline on an
+idle 32-core AMD EPYC of family 25. The baseline's first run waited 164 s for its host, and its memory was read after the fit instead of at the peak.
+
+| Commit | Fit, s | Iterations | Nodes' CPU time, s | Memory, GiB |
+|---|---|---|---|---|
+| `35d0400` | 153, 121, 123 | 37, 35, 36 | 4,148, 3,383, 3,434 | 59.5, 57.5, 57.8 |
+| `393fb10` | 108, 113, 97 | 38, 37, 36 | 2,989, 3,136, 2,707 | 51.7, 50.9, 50.5 |
+
+That is 18% less CPU time per iteration. On family 26, ten fits back to back at `f1a92d4` took 47.4, 44.4, 50.2, 49.7, 53.6, 50.4, 51.4, 50.3, 51.4 and 57.9 s.
+So the processor, and not only these changes, decides whether the target of 60 s is met. The baseline was not timed there.
+
+Those fits' peaks were 51.2, 54.6, 55.0, 55.8, 57.0, 57.7, 57.8, 58.5, 58.2 and 58.0 GiB. In the tenth, a node's private heap was 14.5 MiB, against about 11 in a first fit. Ten jobs
+in one process without a network grew by only 0.6 MiB and then stayed level. I suspect fragmentation, but did not trace it.
