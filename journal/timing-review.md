@@ -258,6 +258,8 @@ above 100. That noise hides small leaks, and also makes work outlast its budget.
 | `tabulate` | 4,784 | -1.51 (-0.17) | -0.06 (1.08) | -1.62 (-0.19) |
 | `text_labels` | 5,980 | -1.09 (0.52) | -0.31 (0.39) | 1.38 (2.65) |
 
-23 of the 24 bounds are below 3, but no pair has 10,000 queries. `filter` on `length` has a shift of -1.36 ± 1.35 ms of 84, in the direction that overrun padding would give; it was not
-repeated on an idle machine. The only other shift outside its margin is `predict` on `overlong`, -1.55 ± 1.29 ms, in the opposite direction. Each run alone had 5 bounds above 3, up to 7.4, and
+23 of the 24 bounds are below 3, but no pair has 10,000 queries. `filter` on `length` has a shift of -1.36 ± 1.35 ms of 84, in the direction that overrun padding would give. The only other shift outside its margin is `predict` on `overlong`, -1.55 ± 1.29 ms, in the opposite direction. Each run alone had 5 bounds above 3, up to 7.4, and
 only `filter` on `length` in both. For first steps alone, 5 of the 12 pooled bounds exceed 3, up to 8.1.
+
+That pair was repeated at 08422e7 on the otherwise idle machine, at a load of at most 9: 16 consortia for 420 s, fixed beforehand. With 29,472 queries its
+advantage was -0.02 (bound 0.80), and its shift 0.11 ± 0.54 ms. So the earlier figure was chance, or the documented channel of a machine that is short of cores.
