@@ -1,12 +1,15 @@
+import os
 from dataclasses import replace
 
 import numpy as np
 import pytest
 
+from choiceledger.consensus.entries import Member
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.simulation import absence_files
 from choiceledger.simulation.absence import AbsenceSpec, draw_deviations, draw_node_traits
-from choiceledger.simulation.population_files import read_population
+from choiceledger.simulation.cluster import Workload, create_cluster
+from choiceledger.simulation.population_files import import_nodes, read_population
 from choiceledger.simulation.populations import PRESETS, generate_population, resize_population
 from choiceledger.simulation.presence import PresenceModel
 from choiceledger.simulation.synth import write_population
@@ -35,6 +38,20 @@ def test_written_population_has_transit_users_offline_more_often(tmp_path):
     names = [node.name for node in nodes]
     assert list(absence_files.read_frozen_probabilities(tmp_path, names).values()) == [0.3] * 3
     assert list(absence_files.read_regions(tmp_path, names).values()).count("centre") == 10
+
+
+def test_import_syncs_the_files_that_a_restart_reads(tmp_path, monkeypatch):
+    spec = replace(resize_population(PRESETS["town"], 300, 3), absence=ABSENCE)
+    write_population(spec, 0, directory := tmp_path / "population")
+    [node, *_], members = read_population(directory), [Member("operator", "host:1", "host:2")]
+    workload = Workload(str(directory), 300)
+    cluster = create_cluster(tmp_path / "cluster", workload, members, [], [node.name])
+    cluster.restore_credentials(node.name)
+    synced_inodes = set()
+    monkeypatch.setattr(os, "fsync", lambda file: synced_inodes.add(os.fstat(file).st_ino))
+    import_nodes(cluster, [node], [node.name])
+    for get_path in (cluster.get_import_counter_path, cluster.get_offline_probabilities_path):
+        assert get_path(node.name).stat().st_ino in synced_inodes
 
 
 def test_probabilities_may_be_empty_or_have_decimal_commas(tmp_path):
