@@ -83,7 +83,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | Entry | Decision and result |
 |---|---|
 | [deterministic-simulation](deterministic-simulation.md) | One thread drives all protocol cores from a seed, tuned against planted bugs. 400,000 runs passed |
-| [promise-check](promise-check.md) | A second implementation of the rules checks histories recorded under faults |
+| [promise-check](promise-check.md) | A second implementation of the rules checks histories recorded under faults; the latest, at 4b050b9, have no violation |
 | [local_cluster](local_cluster.md) | Simulated nodes fork from one parent: 16.7 MiB of private memory each, against 120 MiB resident |
 | [baseline](baseline.md) | Commit `2fffaf3`, the first to run the whole job from a fresh clone, is the reference for timings |
 | [single-machine-performance](single-machine-performance.md) | On one machine, `city` went from about 19 s at the baseline to 7 s |

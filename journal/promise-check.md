@@ -716,3 +716,73 @@ cap forgives the excess, so each token that a seal returns can probably buy seve
 A query now [takes its token when it opens](job-rules.md), and the seed passes with the checker unchanged.
 
 Not covered on separate machines: a model of 40 parameters, over 40,000 residents, slow links, clock errors, old disks of nodes, and changes of operators.
+
+## The repeat after the fixes of outages and the rate limit
+
+A model that wrote neither fix repeated the whole check. **It failed at f1a92d4, and had no violation at 4b050b9**, which fixes that failure.
+The same model wrote that last fix. No limit, workload or seed changed between the two runs.
+
+The checker gained `P2.imbalance`: outside the search, a seal must record an imbalance of at least half the norm of its absent nodes'
+shares. `P2.estimate` judges the wider intervals themselves. The fault plan gained a frozen relay and a relay host that is cut off.
+The other new statements concern imports, analyses and killed shards, which these histories do not exercise.
+
+### Second readings
+
+| Change since 106d2d1 | As strict? |
+|---|---|
+| `test_node_weights.py` tests `measure_imbalance` instead of the replicates' factors | **No.** Its nodes all had one size, where the former test had the exact variance for unequal ones. That case is back, and passes |
+| `test_noise_alone_adds_little_variance_between_nodes` replaces a test that noise alone rarely adds any | **Not against wide intervals**, deliberately: the former significance test caused the narrow ones. A new test requires that noise hides no variance |
+| `test_concurrent_jobs_share_an_allowance_without_overspending` no longer requires half of the allowance to be spent | Yes against starvation: the resident must be in every complete query of the first job, including the last. The limit of 1 has less power if fits spend little, but the third job's refusal and the exact charges are still required |
+| `test_shards.py` expects the exact sum after a lost shard, instead of an error | Yes. A loss between slices must still give no sum |
+| The history checker takes a token when a query opens | Yes, it admits fewer queries. The simulation's independent bound is unchanged |
+| `test_released_consortium.py` expects no reservation | Yes. The upgrade fails the job that held it, and the test now covers two releases |
+| `test_families.py` tests each copy's first differences | Stricter |
+
+### The runs
+
+A 70 s rehearsal on one machine at 86984a6, with a kill, a pause, a frozen relay and the 3.8% outage, had no violation in 278 steps and five fits.
+
+The other histories used 11 virtual machines: 5 operators with 4 cores each, 2 relays with 2, and 3 node hosts and the recorder with 8.
+Their traffic passed through tunnels, and their speeds vary. The population, the `record` command and the faults' times were those of 15daaa1.
+
+**f1a92d4 failed with `progress.stalled`, through a fault of the local cluster's launcher.** After the power loss at second 302, no node started again.
+The import had written each simulated node's offline probabilities and import counter without `fsync`, so the files were empty, and
+the launcher exited with `EOFError`. Only simulated nodes have these files. Both are now written durably, and a test requires it. The history had no other
+violation in 1,702 steps, 166,684 reads of jobs and 16,196 answered revocations. Its four converged fits had a largest z-score of 1.3.
+
+**4b050b9** also has e705c36's changes to the planner. Four histories ran on one new ledger, and each ended with five equal exports that `audit verify` accepts.
+
+| History | Seconds | Steps | Steps that rejected all moves | Reads of jobs | Answered revocations; the slowest | Converged fits; largest z-score |
+|---|---|---|---|---|---|---|
+| The full fault plan | 571 | 2,698 | 27 | 133,824 | 13,430; 4.6 s | 8; 1.4 |
+| Fits of 1,500 iterations, 23 kills of a leader | 230 | 1,951 | 20 | 40,402 | 2,331; 3.1 s | 1; 1.0 |
+| Default fits, tabulations, bursts of 500 reads, 12 kills, the 3.8% outage | 120 | 488 | 17 | 27,258 | 1,232; 3.3 s | 8; 1.3 |
+| Fits of 120 iterations, submitted during the 6.9% outage | 163 | 279 | 6 | 32,569 | 1,642; 0.3 s | 2; 0.9 |
+
+The last was added because no fit of the first had spent all its budget during that outage, as the fit that failed at 15daaa1 had.
+Its two fits ended within 4 s of the nodes' return. All 19 finished fits said `converged`. The ledger had 57 terms, up to 14 queries in flight, and
+250 steps that had opened in an earlier term. In the first history, another 356 revocations met no serving operator. The recorder lagged by up to 3.7 s.
+
+| Unreachable, weighted by budget | Fits | Standard error of `asc_transit.mean` | Its z-score |
+|---|---|---|---|
+| Up to 1.3% | 11 | 0.014 to 0.019 | -1.2 to 0.9 |
+| 3.6% to 3.9% | 4 | 0.037 to 0.043 | -1.3 to -0.6 |
+| 4.1% and 5.7%, ending in the larger outage | 2 | 0.056; 0.087 | -0.8; -0.7 |
+| 6.9% | 2 | 0.057; 0.072 | -0.9; -0.8 |
+
+| Fault | Time until the next step |
+|---|---|
+| The leader is killed, and a majority remains | 0.13 to 1.01 s |
+| The leader is paused | 1.2 s |
+| Three successive leaders are killed within 2 s, and are started again after 3 s | 6.0 to 9.9 s |
+| A relay is frozen; its host is cut off | 3.2 s; 4.5 s. Both **miss the target of 2 s** |
+| Partitions of 7 to 8 s that leave a relay with the minority, or no majority | 7.8 to 9.2 s |
+| An operator returns on an old disk, 12 s before the other holders of the commits | 16.0 s |
+| A third of the residents is cut off for 25 s | 26.0 s |
+| Power loss of all operators for 4 s; of every process for 6 s | 7.4 s; 9.1 s |
+| The 6.9% outage | 124.4 s, and 26.4 s for the jobs that started later |
+
+**The deterministic simulation** passed seeds 200,000 to 219,999 with 3 and with 5 operators, at both commits. That includes seed 212317.
+
+Still not covered on separate machines: a model of 40 parameters, which e705c36's changes concern, over 40,000 residents, slow links, clock errors,
+old disks of nodes, and changes of operators. Outages among nodes that are often absent anyway were not recorded either; `docs/absence.md` states that limit.
