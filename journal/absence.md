@@ -202,7 +202,9 @@ Fits took 38.3 steps against 37.6, and 1.3% more words. An imbalance takes the l
 With 4 parameters, intervals widened by 2% to 3% at 200,000 residents on 200 nodes. At 20,000 on 80 they widened by 7% to 9%, and a share's by 14%.
 An outage of 7% widens every interval about twentyfold at 200,000 residents, also for the parameters in which the region does not differ.
 
-A running `metro` gave no figure. Its first fit had not ended after six minutes, on a shared machine with a load of 1,200. The cause was not diagnosed.
+A first running `metro` gave no figure: its fit had not ended after six minutes on a shared machine. At 5dbdac5, with the machine to itself, fits with and
+without 3% of the nodes frozen alternated three times. All converged. With freezes they took 66.9, 51.6 and 48.2 s, and without them 64.9, 54.1 and 52.7.
+Intervals widened by 3.4%, 14.4% and 2.7%, with 2.6%, 4.5% and 2.6% of the residents unreachable. The mean of 6.9% misses the target of 5%, and the worst parameter's was 59%.
 
 **What failed.**
 
