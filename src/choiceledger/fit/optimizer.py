@@ -86,10 +86,10 @@ def search_optimum(session: FitSession, scales: Scales) -> Procedure[SearchResul
             return SearchResult(point, basis, deficit)
         if is_done:
             point = yield from _use_spare_iterations(session, scales, surrogate)
-            transform = start.basis.convert_step(basis.axes.T)
-            hessian = transform_release(start.releases["hessian"], transform)
             if not has_arrived:
                 return SearchResult(point, basis)
+            transform = start.basis.convert_step(basis.axes.T)
+            hessian = transform_release(start.releases["hessian"], transform)
             return SearchResult(point, basis, 0.0, hessian, budget.has_used_products)
         if not _is_short(scales, basis, point - surrogate.centre):
             # A Hessian costs too much to measure after a long move that may be rejected.

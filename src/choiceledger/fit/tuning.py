@@ -19,7 +19,7 @@ class Tuning:
     scale_share: float = 0.01
     # A starting standard deviation or lognormal coefficient moves a typical utility by this much.
     start_utility: float = 0.5
-    # With fewer trips a resident, standard deviations start higher in inverse proportion.
+    # With fewer trips a resident, a lognormal's sigma starts higher in inverse proportion.
     skewed_trip_count: float = 10.0
 
     # Search rounds: the cost of the score, and the most for the score or the Hessian.
