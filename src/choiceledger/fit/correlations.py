@@ -11,7 +11,7 @@ from choiceledger.model.families.correlated import summarize_covariance
 from choiceledger.model.structure import Model
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate
-from choiceledger.queries.results import ResultRow, ResultTable
+from choiceledger.queries.results import ResultRow, ResultTable, withhold_undefined_rows
 
 
 def add_correlation_table(model: Model, values: FloatArray, estimate: Estimate) -> Estimate:
@@ -24,5 +24,6 @@ def add_correlation_table(model: Model, values: FloatArray, estimate: Estimate) 
         lower = max(value - INTERVAL_Z * error, 0.0 if first == second else -upper_limit)
         upper = min(value + INTERVAL_Z * error, upper_limit)
         rows.append(ResultRow(f"{kind}[{first},{second}]", keys, value, 0.0, error, lower, upper))
+    # A correlation is undefined if either standard deviation is 0.
     table = ResultTable("Random coefficients", ("moment", "first", "second"), tuple(rows))
-    return msgspec.structs.replace(estimate, tables=(table,))
+    return msgspec.structs.replace(estimate, tables=(withhold_undefined_rows(table),))

@@ -1,5 +1,7 @@
 """The result tables of analyses. They are part of the ledger format and of the HTTP API."""
 
+import math
+
 import msgspec
 
 
@@ -29,3 +31,19 @@ class ResultTable(msgspec.Struct, frozen=True):
     title: str
     key_names: tuple[str, ...]
     rows: tuple[ResultRow, ...]
+
+
+def withhold_undefined_rows(table: ResultTable) -> ResultTable:
+    """Return table without NaN or infinity, which a ledger can hold but JSON cannot."""
+    return msgspec.structs.replace(table, rows=tuple(map(_withhold_undefined_row, table.rows)))
+
+
+def _withhold_undefined_row(row: ResultRow) -> ResultRow:
+    if not math.isfinite((row.value or 0.0) + row.noise):
+        return ResultRow(row.name, row.keys, None, note=row.note or "undefined")
+    undefined_fields = {
+        name: None
+        for name in ("standard_error", "lower", "upper", "p_value")
+        if not math.isfinite(getattr(row, name) or 0.0)
+    }
+    return msgspec.structs.replace(row, **undefined_fields)

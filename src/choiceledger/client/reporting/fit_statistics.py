@@ -77,5 +77,6 @@ def _format_moments(table: ResultTable) -> Table:
     rows = [[*table.key_names, "Estimate", "Std. error", "95% lower", "95% upper"]]
     for row in table.rows:
         numbers = row.value, row.standard_error, row.lower, row.upper
-        rows.append([*row.keys, *(format_number(x or 0.0, row.standard_error) for x in numbers)])
+        cells = ["" if x is None else format_number(x, row.standard_error) for x in numbers]
+        rows.append([*row.keys, cells[0] or row.note, *cells[1:]])
     return Table(table.title, rows, len(table.key_names))

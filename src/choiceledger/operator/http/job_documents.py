@@ -14,6 +14,7 @@ from choiceledger.operator.http.job_coverage import create_coverage, list_covera
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.queries.records import CalibrationTask, Estimate, FitTask
+from choiceledger.queries.results import withhold_undefined_rows
 
 NO_DICTIONARY_WARNING = (
     "no data dictionary applies to this job, so units, codes and mode names are not checked, and "
@@ -55,6 +56,8 @@ def create_summary(summary: JobSummary) -> api.JobSummary:
 
 def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
     estimate = job.estimate or _NO_ESTIMATE
+    tables = tuple(map(withhold_undefined_rows, estimate.tables))
+    estimate = msgspec.structs.replace(estimate, tables=tables)
     step = job.steps[-1] if job.steps else None
     parameters = {}
     if values := get_parameters(job):
