@@ -5,7 +5,7 @@ which the inputs hold. They read the rows of `stack_features`.
 """
 
 from collections.abc import Sequence
-from functools import cache, lru_cache
+from functools import cache, lru_cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -100,9 +100,12 @@ class _TermBuilder:
         self.parameters = [
             self.graph.load_input(Opcode.LOAD_PARAMETER, i) for i in range(len(model.parameters))
         ]
-        expressions = build_terms(model).expressions
-        self._feature_count = len(expressions)
-        self._feature_indexes = {item: index for index, item in enumerate(expressions)}
+        terms = build_terms(model)
+        self._feature_count = len(terms.expressions)
+        # One expression can have several features, each valid only where its own users are
+        # available.
+        pairs = zip(terms.alternatives.tolist(), terms.features.tolist(), strict=True)
+        self._feature_indexes = {(j, terms.expressions[index]): index for j, index in pairs}
 
     def load_point(self, index: int) -> list[Value]:
         size = len(self._model.random_coefficients)
@@ -128,17 +131,19 @@ class _TermBuilder:
         random_names = {item.name for item in self._model.random_coefficients}
         utility = offset = self.graph.load_input(Opcode.LOAD_FEATURE, self._feature_count + index)
         for name in sorted(filter(None, terms), key=random_names.__contains__):
-            utility += coefficients[name] * self._load_feature(terms[name])
+            utility += coefficients[name] * self._load_feature(index, terms[name])
         if None in terms:
             # An unavailable alternative's features are zero, where the term may be undefined.
-            term = evaluate_term(apply, terms[None], self._read_feature, coefficients)
+            read_feature = partial(self._read_feature, index)
+            term = evaluate_term(apply, terms[None], read_feature, coefficients)
             utility += apply("select", offset + 1.0, term, 0.0)
         return utility
 
-    def _read_feature(self, expression: Expression) -> Operand:
-        return (
-            expression.value if isinstance(expression, Number) else self._load_feature(expression)
-        )
+    def _read_feature(self, alternative_index: int, expression: Expression) -> Operand:
+        if isinstance(expression, Number):
+            return expression.value
+        return self._load_feature(alternative_index, expression)
 
-    def _load_feature(self, expression: Expression) -> Value:
-        return self.graph.load_input(Opcode.LOAD_FEATURE, self._feature_indexes[expression])
+    def _load_feature(self, alternative_index: int, expression: Expression) -> Value:
+        index = self._feature_indexes[alternative_index, expression]
+        return self.graph.load_input(Opcode.LOAD_FEATURE, index)
