@@ -1,4 +1,4 @@
-"""Writes a small consortium with release 9910925 or 564bd18, and what that release reported.
+"""Writes a small consortium with an earlier release, and what that release reported.
 
     cd RELEASE_CHECKOUT && PYTHONPATH=src:. python PATH/create_fixture.py ARCHIVE.tar.xz
 

@@ -30,7 +30,7 @@ def assert_includes(actual, expected):
     assert select_fields(actual, expected) == expected
 
 
-@pytest.fixture(params=["9910925", "564bd18"])
+@pytest.fixture(params=["9910925", "564bd18", "840798c"])
 def release(request):
     return request.param
 

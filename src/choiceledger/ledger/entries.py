@@ -23,7 +23,7 @@ from choiceledger.queries.records import (
     Task,
 )
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 MINIMUM_COHORT_SIZE = 500
 PUBLIC_KEY_SIZE = 32
 MAX_STARTED_JOB_COUNT = 16

@@ -44,7 +44,8 @@ class FormatRules:
     takes_token_at_opening: bool = True
 
 
-_FORMAT_3 = FormatRules()
+_FORMAT_4 = FormatRules()
+_FORMAT_3 = replace(_FORMAT_4)
 _FORMAT_2 = replace(
     _FORMAT_3,
     shares_job_slots=False,
@@ -66,4 +67,4 @@ _FORMAT_1 = replace(
 
 def get_format_rules(format_version: int) -> FormatRules:
     """format_version is 0 before the genesis entry."""
-    return {3: _FORMAT_3, 2: _FORMAT_2}.get(format_version, _FORMAT_1)
+    return {4: _FORMAT_4, 3: _FORMAT_3, 2: _FORMAT_2}.get(format_version, _FORMAT_1)
