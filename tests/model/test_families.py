@@ -164,14 +164,15 @@ def test_retained_lattice_removes_the_bias_of_few_draws():
         assert abs(values.mean()) < 4 * values.std() / copy_count**0.5
 
 
-def test_undefined_utility_gives_zeros_on_a_node_and_an_error_in_a_pooled_fit():
+def test_undefined_utility_gives_a_large_loss_on_a_node_and_an_error_in_a_pooled_fit():
     model, diaries = (
         parse_binary_model("b * log(a + X)"),
         FAMILIES["nested"].generate_diaries([9, 9]),
     )
     diaries.columns["cost_walk"][0] = -5
     result = score_candidates(model, diaries, [[1, 1], [9, 1]])
-    assert result.differences[:, 1].astype(bool).tolist() == [False, True]
+    assert (result.differences[:, 1] > 1e5).tolist() == [True, False]
+    assert (result.log_likelihoods < -1e5).tolist() == [True, False]
     with pytest.raises(ModelError, match="undefined at the starting values; set 'start' for a, b"):
         fit_pooled(model, diaries, thread_count=1)
 

@@ -36,6 +36,10 @@ _UNSCALED = (
 )
 _AT_BOUND = "at a bound: {} (the interval is one-sided)"
 _SENSITIVE = "sensitive to a few extreme residents: {} (look for outliers in the attributes)"
+_UNDEFINED = (
+    "not converged: {} (about {:.1%} of the residents have an undefined utility at the last point; "
+    "bound the parameters inside each log, sqrt or power so that its argument stays positive)"
+)
 _UNUSABLE = (
     "about {:.0%} of the trips were left out: their choice matches no available alternative, "
     "a value is missing, or their weight is 0 (check the labels and column names in the model)"
@@ -111,6 +115,17 @@ def has_unusable_trips(unusable: Release) -> bool:
     return share > max(
         -float(scipy.special.ndtri(TUNING.significance_level)) * noise, _MAX_UNUSABLE_SHARE
     )
+
+
+def diagnose_undefined_utilities(releases: dict[str, Release]) -> str | None:
+    """Return the template of a failure if residents have an undefined utility at the estimate."""
+    if "undefined" not in releases:
+        return None
+    means, noise = releases["undefined"].sum_layers()
+    share = float(means[0]) + 1 / 2
+    if share > -float(scipy.special.ndtri(TUNING.significance_level)) * noise:
+        return _UNDEFINED.format("{}", min(share, 1.0))
+    return None
 
 
 def report_unusable_trips(estimate: Estimate, unusable: Release) -> Estimate:

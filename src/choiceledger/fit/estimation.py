@@ -3,6 +3,7 @@
 import math
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 
 from choiceledger.fit.allocation import Allocation, allocate_first_round, allocate_round
@@ -96,6 +97,10 @@ def commit_estimate(
             SCALAR_LAYER_COUNT,
         ),
     ]
+    if session.model.has_restricted_domain:
+        undefined_share = blocks[-1].cost / 2
+        blocks[-1] = msgspec.structs.replace(blocks[-1], cost=undefined_share)
+        blocks.append(Block("undefined", 1, 1 / 2, undefined_share))
     releases = yield from propose_last_move(session, scales, parameters, basis, blocks)
     is_count_fixed = session.remaining_step_count < math.inf
     count = int(session.remaining_step_count) if is_count_fixed else LAST_MOVE_ATTEMPT_COUNT - 1

@@ -51,6 +51,8 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
     inference, estimate = yield from estimate_optimum(session, scales, search)
     if (releases := (yield from commit_estimate(session, scales, inference))) is None:
         return stop_early(diagnostics.UNCONVERGED)
+    if warning := diagnostics.diagnose_undefined_utilities(releases):
+        return stop_early(warning)
     errors = inference.derivatives.negative_hessian.compute_relative_errors()
     has_other_cause = any(estimate.standard_errors) or diagnostics.has_wrong_sign(estimate)
     if np.mean(errors > TUNING.max_hessian_error) > 1 / 2 and not has_other_cause:

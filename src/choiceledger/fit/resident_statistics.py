@@ -14,7 +14,7 @@ from choiceledger.fit.statistics import (
     decode_statistic,
 )
 from choiceledger.fixed_costs import count_as_fixed_cost
-from choiceledger.model.boundary import LogLikelihoods, ResidentLikelihood
+from choiceledger.model.boundary import UNDEFINED_LOG_LIKELIHOOD, LogLikelihoods, ResidentLikelihood
 from choiceledger.privacy.clipping import ResidentVectors, clear_values
 from choiceledger.queries.blocks import factorize_blocks
 from choiceledger.queries.radial_code import FloatArray
@@ -88,6 +88,12 @@ class ResidentStatistics:
         totals = counts + likelihood.trip_counts[self.rows]
         shares: FloatArray = np.column_stack([counts / np.maximum(totals, 1), totals > 0])
         return shares - 1 / 2
+
+    @property
+    def undefined(self) -> FloatArray:
+        values = self._values
+        fitted = values.log_likelihoods + values.differences[:, self._probes.centre_index]
+        return (fitted < UNDEFINED_LOG_LIKELIHOOD / 2).astype(np.float64) - 1 / 2
 
     @property
     def unit_histograms(self) -> FloatArray:

@@ -7,6 +7,10 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+# A resident's log-likelihood is this where one of their utilities is undefined. It exceeds
+# every clip norm, and leaves a difference from a defined candidate a precision of 1e-10.
+UNDEFINED_LOG_LIKELIHOOD = -1e6
+
 
 @dataclass(frozen=True)
 class LogLikelihoods:

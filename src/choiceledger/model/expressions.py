@@ -115,6 +115,18 @@ def has_reference(expression: Expression) -> bool:
     return isinstance(expression, Reference)
 
 
+def has_restricted_argument(expression: Expression | None) -> bool:
+    """Return whether some values of the coefficients may leave a function without a value."""
+    match expression:
+        case Operation("power", (base, Number(exponent))) if exponent % 1 == 0:
+            return has_restricted_argument(base)
+        case Operation("log" | "sqrt" | "power", (argument, *_)):
+            return has_reference(argument)
+        case Operation(_, operands) if expression.has_reference:
+            return any(map(has_restricted_argument, operands))
+    return False
+
+
 def iterate_references(expression: Expression | None) -> Iterator[str]:
     if isinstance(expression, Reference):
         yield expression.name

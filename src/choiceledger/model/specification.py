@@ -226,7 +226,11 @@ def _add_correlations(
 
     def parse_correlations(name: str) -> Iterator[tuple[str, Parameter]]:
         for index, other in enumerate(sorted(tables[name], key=names.index)):
-            label = "partial_correlation" if index or tables[other] else "correlation"
+            independent_names = set(names[: names.index(name)]) - tables[name].keys()
+            is_partial = (
+                index or tables[other] or any(other in tables[x] for x in independent_names)
+            )
+            label = "partial_correlation" if is_partial else "correlation"
             with _prefix_errors(f"correlation of {name!r} and {other!r}"):
                 table = _convert_table(tables[name][other], _ParameterTable)
                 table = _apply_defaults(table, CORRELATION_DEFAULTS)

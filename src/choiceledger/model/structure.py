@@ -14,6 +14,7 @@ from choiceledger.model.expressions import (
     Expression,
     LinearForm,
     has_reference,
+    has_restricted_argument,
     iterate_column_names,
     iterate_references,
 )
@@ -159,6 +160,12 @@ class Model:
         """The coefficients that appear in a nonlinear term."""
         terms = (alternative.nonlinear_term for alternative in self.alternatives)
         return frozenset(name for term in terms for name in iterate_references(term))
+
+    @cached_property
+    def has_restricted_domain(self) -> bool:
+        """Whether a coefficient is in the argument of a logarithm, a root or a power."""
+        terms = (alternative.nonlinear_term for alternative in self.alternatives)
+        return any(map(has_restricted_argument, terms))
 
     @cached_property
     def correlated_names(self) -> frozenset[str]:

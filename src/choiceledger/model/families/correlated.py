@@ -1,12 +1,14 @@
 """Correlated random coefficients.
 
-The parameter of a pair is its partial correlation, given the coefficients that the model file lists
-before both (Lewandowski, Kurowicka and Joe 2009). Any values in (-1, 1) then give a valid
-correlation matrix, so bounds suffice, and `sd` and `sigma` remain marginal standard deviations.
+A pair that the model file does not list has a correlation of 0. The parameter of a listed pair is
+its partial correlation (Lewandowski, Kurowicka and Joe 2009), given the coefficients that precede
+both in the file, and those that precede the later one and are independent of it. Any values in
+(-1, 1) then give a valid correlation matrix, so bounds suffice, and `sd` and `sigma` remain
+marginal standard deviations.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from itertools import combinations, combinations_with_replacement
 
 import numpy as np
@@ -18,6 +20,9 @@ from choiceledger.model.structure import Model
 _RELATIVE_STEP = 1e-4
 _ROUNDING = 1e-13
 
+# Loadings on the independent standard normals, by coefficient name.
+_Row = dict[str, Operand]
+
 
 def compute_covariance_factor(
     apply: Apply, model: Model, parameters: Mapping[str, Operand]
@@ -26,20 +31,45 @@ def compute_covariance_factor(
 
     parameters holds every parameter by its reported name, the fixed ones included.
     """
-    factor = {}
+    factor, unit_rows = {}, dict[str, _Row]()
     for coefficient in model.random_coefficients:
         assert coefficient.standard_deviation is not None
-        remainder, row = parameters[coefficient.standard_deviation.name], {}
+        scale = parameters[coefficient.standard_deviation.name]
         if coefficient.name in model.correlated_names:
             # A fit may reflect a standard deviation at zero, which must not reverse a correlation.
-            remainder = apply("maximum", remainder, -1.0 * remainder)
-        for other_name, parameter in coefficient.correlations:
+            scale = apply("maximum", scale, -1.0 * scale)
+        directions = _find_directions(apply, unit_rows, [x for x, _ in coefficient.correlations])
+        remainder, row = 1.0, _Row()
+        for direction, (_, parameter) in zip(directions, coefficient.correlations, strict=True):
             correlation = parameters[parameter.name]
-            row[other_name] = remainder * correlation
+            row = _add_multiple(row, remainder * correlation, direction)
             unexplained = apply("maximum", 1.0 - correlation * correlation, 0.0)
             remainder = remainder * apply("sqrt", unexplained)
-        factor[coefficient.name] = row | {coefficient.name: remainder}
+        unit_rows[coefficient.name] = row = row | {coefficient.name: remainder}
+        factor[coefficient.name] = {name: scale * loading for name, loading in row.items()}
     return factor
+
+
+def _find_directions(
+    apply: Apply, unit_rows: Mapping[str, _Row], listed_names: Sequence[str]
+) -> list[_Row]:
+    """Orthonormalize the rows of listed_names, in order, against all the other unit_rows."""
+    other_rows = [row for name, row in unit_rows.items() if name not in listed_names]
+    if all(row.keys().isdisjoint(listed_names) for row in other_rows):
+        return [{name: 1.0} for name in listed_names]
+    basis: list[_Row] = []
+    for row in [*other_rows, *(unit_rows[name] for name in listed_names)]:
+        residual = row
+        for direction in basis:
+            if products := [x * direction[name] for name, x in row.items() if name in direction]:
+                residual = _add_multiple(residual, -1.0 * sum(products), direction)
+        squared_norm = apply("maximum", sum(x * x for x in residual.values()), _ROUNDING**2)
+        basis.append(_add_multiple({}, 1.0 / apply("sqrt", squared_norm), residual))
+    return basis[len(other_rows) :]
+
+
+def _add_multiple(row: _Row, multiplier: Operand, other: _Row) -> _Row:
+    return row | {name: row.get(name, 0.0) + multiplier * x for name, x in other.items()}
 
 
 def compute_coefficients(
@@ -79,11 +109,17 @@ def summarize_covariance(
     steps = _RELATIVE_STEP * np.where(errors > 0, errors, 1.0)
     candidates = estimates + np.vstack([0 * steps, np.diag(steps)])
     factors = compute_normal_moments(model, candidates)[..., 1:]
-    matrices = factors @ factors.mT
+    names, results = [item.name for item in model.random_coefficients], {}
+    is_listed = np.array(
+        [[name in dict(item.correlations) for name in names] for item in model.random_coefficients]
+    )
+    # The product leaves rounding error in an independent pair.
+    matrices = np.where(
+        is_listed | is_listed.T | np.eye(len(names), dtype=bool), factors @ factors.mT, 0
+    )
     deviations = np.linalg.norm(factors, axis=2)
     with np.errstate(invalid="ignore"):
         correlations = matrices / (deviations[:, :, None] * deviations[:, None])
-    names, results = [item.name for item in model.random_coefficients], {}
     indexes = [index for index, name in enumerate(names) if name in model.correlated_names]
     for kind, values, pairs in (
         ("covariance", matrices, combinations_with_replacement(indexes, 2)),

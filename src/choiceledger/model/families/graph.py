@@ -196,13 +196,17 @@ class Graph:
         raise AssertionError(f"{node.opcode!r} has no derivative")
 
     def _expand_power(self, base: Value, exponent: Operand) -> Value:
-        """A positive integer exponent allows a negative base."""
-        if isinstance(exponent, Value) or exponent < 1 or exponent % 1:
-            return self.apply_operator("exp", exponent * self.apply_operator("log", base))
-        result = base
-        for bit in f"{int(exponent):b}"[1:]:
+        """A constant integer exponent allows a negative base. Any other power of 0 is 0."""
+        if isinstance(exponent, Value) or exponent % 1:
+            magnitude = self.apply_operator("maximum", base, 0.0 - base)
+            # 0 times base keeps NaN, and the logarithm of 1 keeps the derivatives finite.
+            nonzero = self.apply_operator("select", magnitude, base, 1.0)
+            power = self.apply_operator("exp", exponent * self.apply_operator("log", nonzero))
+            return self.apply_operator("select", magnitude, power, base * 0.0)
+        result = base if exponent else base * 0.0 + 1.0
+        for bit in f"{int(abs(exponent)):b}"[1:]:
             result = result * result * (base if bit == "1" else 1)
-        return result
+        return result if exponent >= 0 else 1.0 / result
 
     def _expand_box_cox(self, logarithm: Value, exponent: Value) -> Value:
         argument, series = logarithm * exponent, self.convert_operand(1 / math.factorial(5))

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from choiceledger.fixed_costs import count_as_fixed_cost
-from choiceledger.model.boundary import LogLikelihoods
+from choiceledger.model.boundary import UNDEFINED_LOG_LIKELIHOOD, LogLikelihoods
 from choiceledger.model.design import build_design
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.families.correlated import compute_normal_moments
@@ -51,7 +51,9 @@ class GenericLikelihood:
 
     A resident's draws are two lattices: a fresh one, and one that the previous call retained by
     its weight (iterated sampling importance resampling). That removes the bias of the differences.
-    A resident's results are zeros without usable trips, or if any is not finite.
+    A resident's results are zeros without usable trips. A candidate under which one of their
+    utilities is undefined gets UNDEFINED_LOG_LIKELIHOOD, so a move to it loses as much as clipping
+    allows.
     """
 
     def __init__(self, model: Model, diaries: Diaries, generator: np.random.Generator) -> None:
@@ -89,8 +91,8 @@ class GenericLikelihood:
             )
         else:
             values = self._posteriors.select_rows(rows).compute_log_likelihoods(points)
-        is_valid = np.isfinite(values.sum(axis=1)) & (self.trip_counts[rows] > 0)
-        values = np.where(is_valid[:, np.newaxis], values, 0.0)
+        values = np.where(np.isfinite(values), values, UNDEFINED_LOG_LIKELIHOOD)
+        values *= self.trip_counts[rows, np.newaxis] > 0
         return LogLikelihoods(values - values[:, :1], values[:, 0])
 
     def _integrate_rows(

@@ -11,8 +11,9 @@ from typing import NamedTuple
 import numpy as np
 
 from choiceledger.fixed_costs import count_as_fixed_cost
+from choiceledger.model.columns import evaluate_constant
 from choiceledger.model.design import Design, build_terms
-from choiceledger.model.expressions import Expression, Number
+from choiceledger.model.expressions import Expression, iterate_column_names
 from choiceledger.model.families.assembly import Program, assemble_program
 from choiceledger.model.families.correlated import compute_coefficients
 from choiceledger.model.families.graph import Graph, Opcode, Operand, Value
@@ -140,8 +141,8 @@ class _TermBuilder:
         return utility
 
     def _read_feature(self, alternative_index: int, expression: Expression) -> Operand:
-        if isinstance(expression, Number):
-            return expression.value
+        if next(iterate_column_names(expression), None) is None:
+            return evaluate_constant(expression)
         return self._load_feature(alternative_index, expression)
 
     def _load_feature(self, alternative_index: int, expression: Expression) -> Value:
