@@ -40,6 +40,8 @@ PRESENCE_INTERVAL_MS = 5000
 _OUTAGE_SHARE = 0.1
 # The limit on a node's signed statement.
 MAX_STATEMENT_BYTES = 1024 * 1024
+# The most residents in one NodeRecord. A relay's link carries one for each of about 128 nodes.
+ROSTER_PAGE_SIZE = 1000
 
 
 def _create_tag(class_name: str) -> str:
@@ -162,7 +164,8 @@ class NodeRecord(msgspec.Struct, frozen=True, array_like=True):
         certificates: those registered for the node; none before it has registered.
         sealed_keys: those of the node's current session; none if it has no session.
         operator_keys: the keys to seal a session to; none while too few are published.
-        roster: (identifier, resident index, public key), from position roster_start on.
+        roster: (identifier, resident index, public key), from position roster_start on; at most
+            ROSTER_PAGE_SIZE of the roster_size that the node has enrolled.
         dictionary: the data dictionary, or None if the request named dictionary_version.
     """
 
@@ -179,6 +182,7 @@ class NodeRecord(msgspec.Struct, frozen=True, array_like=True):
     roster: tuple[tuple[str, int, bytes], ...]
     dictionary_version: int = 0
     dictionary: Dictionary | None = None
+    roster_size: int = 0
 
 
 class SyncReply(WireMessage, frozen=True):

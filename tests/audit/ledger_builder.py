@@ -49,13 +49,15 @@ def export_log(log, signer):
 class LedgerBuilder:
     """One operator, one node with RESIDENT_COUNT residents, and one submitted job."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, format_version=1):
         self.factory = CredentialFactory(directory)
         self.operator = self.factory.issue_credentials(Role.OPERATOR, "north")
         self.node = self.factory.issue_credentials(Role.NODE, "node-1")
         self.state = LedgerState()
         self.records = []
-        genesis = entries.Genesis(1, self.operator.authority_der, DEFAULT_DELTA, b"nonce")
+        genesis = entries.Genesis(
+            format_version, self.operator.authority_der, DEFAULT_DELTA, b"nonce"
+        )
         self.append_entry(genesis, Membership(PROFILE.operators, 1, 0))
         self.append_entry(None)
         key_version = self.append_entry(entries.OperatorKeyPublished("north", 1, bytes(32)))

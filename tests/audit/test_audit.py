@@ -1,5 +1,7 @@
+import hashlib
 import io
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -10,6 +12,7 @@ from choiceledger.ledger.audit import Replay, verify_export
 from choiceledger.ledger.cohorts import encode_indices
 from choiceledger.ledger.export import AuditError, ExportReader, write_export
 from choiceledger.ledger.query_history import list_queries
+from choiceledger.queries.records import MAX_WORD_COUNT, QueryPlan
 from choiceledger.transport.identity import Role
 from tests.audit.ledger_builder import JOB_ID, LedgerBuilder, chain_entries, export_log
 
@@ -177,3 +180,35 @@ def test_identifier_on_two_nodes_needs_a_node_name(builder):
         assert {r.included for r in list_queries(Replay(file), JOB_ID, "r1", node_name)} == {
             expected
         }
+
+
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4])
+def test_malformed_proposals_pass_only_in_the_formats_whose_leaders_appended_them(
+    tmp_path, format_version
+):
+    builder = LedgerBuilder(tmp_path, format_version)
+    plan = QueryPlan(bytes(4), 1, (), 0.0, b"", MAX_WORD_COUNT + 1, 1.0, 1000)
+    builder.append_entry(entries.QueryOpened(JOB_ID, 1, plan, 1, 0, time_ms=0))
+    builder.append_node_statement(entries.ResidentsEnrolled(("r",), (), (), (), ()))
+    builder.commit_step(gain=5)
+    if format_version < 4:
+        report = verify_export(export_ledger(builder))
+        assert (report.step_count, report.rejected_entry_count) == (1, 2)
+    else:
+        with pytest.raises(AuditError, match="malformed"):
+            verify_export(export_ledger(builder))
+
+
+@pytest.mark.parametrize("record_index", [0, 1, -1])
+def test_added_field_fails_under_a_recomputed_checksum(builder, record_index):
+    data = export_ledger(builder).getvalue()
+    magic, _, rest = data[:-32].partition(b"\n")
+    file, records = io.BytesIO(rest), []
+    while header := file.read(4):
+        records.append(msgspec.msgpack.decode(file.read(int.from_bytes(header))))
+    record = records[record_index]
+    records[record_index] = record | {"added": 1} if isinstance(record, dict) else [*record, 1]
+    parts = (len(each).to_bytes(4) + each for each in map(msgspec.msgpack.encode, records))
+    content = magic + b"\n" + b"".join(parts)
+    with pytest.raises(AuditError, match="no hash covers"):
+        verify_export(io.BytesIO(content + hashlib.sha256(content).digest()))

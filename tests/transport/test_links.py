@@ -54,10 +54,10 @@ class Network(contextlib.AsyncExitStack):
         authority = self.factory.authority
         return issue_expiring_credentials(authority, identity, directory, remaining_seconds)
 
-    async def start_server(self, name="relay-1", role=Role.RELAY, credentials=None):
+    async def start_server(self, name="relay-1", role=Role.RELAY, credentials=None, peer=Role.NODE):
         handler = RecordingHandler()
         credentials = credentials or self.factory.issue_credentials(role, name)
-        handler.server = await serve_links("127.0.0.1:0", credentials, {Role.NODE}, handler)
+        handler.server = await serve_links("127.0.0.1:0", credentials, {peer}, handler)
         handler.port = handler.server.sockets[0].getsockname()[1]
         self.callback(handler.server.close)
         return handler
@@ -126,6 +126,19 @@ async def test_frames_split_at_every_byte_are_reassembled(network):
         await asyncio.sleep(0.002)
     await wait_until(lambda: len(relay.frames) == 3)
     assert relay.frames == [b"abc", b"", b"de"]
+
+
+@with_network
+async def test_operators_exchange_an_oversized_entry_of_an_earlier_release(network):
+    server = await network.start_server("north", Role.OPERATOR, peer=Role.OPERATOR)
+    credentials = network.factory.issue_credentials(Role.OPERATOR, "south")
+    client = network.start_client([server], credentials, Role.OPERATOR)
+    await wait_until(lambda: client.links)
+    sizes = [3 * MAX_FRAME_BYTES, 1]
+    for size in sizes:
+        client.links[0].send(bytes(size))
+    await wait_until(lambda: len(server.frames) == 2 or client.disconnected)
+    assert list(map(len, server.frames)) == sizes
 
 
 @with_network

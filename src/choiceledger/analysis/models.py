@@ -32,6 +32,8 @@ PREDICTED_SHARE_COST = 0.3
 
 _Value = TypeVar("_Value")
 
+MAX_ALTERNATIVE_NAME_BYTES = 200
+
 
 class ModelAnalysis(Analysis):
     """An analysis of one fit. weight, if given, replaces the model's."""
@@ -44,6 +46,11 @@ class ModelAnalysis(Analysis):
             )
         self.model, self.cohort_size = model, fit.cohort_size
         self.alternative_names = tuple(alternative.name for alternative in model.alternatives)
+        if max(len(name.encode()) for name in self.alternative_names) > MAX_ALTERNATIVE_NAME_BYTES:
+            raise ModelError(
+                f"an alternative's name exceeds {MAX_ALTERNATIVE_NAME_BYTES} bytes, "
+                "which is too long for the rows of a result"
+            )
         self.parameter_names, self.parameter_values = model.parameter_names, fit.values
         self.covariance_root = compute_covariance_root(fit)
         self.column_names = merge_column_names(model.column_names)

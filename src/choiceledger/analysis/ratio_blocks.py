@@ -15,7 +15,7 @@ from choiceledger.analysis.ratio_sums import (
     Ratio,
 )
 from choiceledger.model.errors import ModelError
-from choiceledger.queries.blocks import Block, Release
+from choiceledger.queries.blocks import Block, Release, count_words
 from choiceledger.queries.records import MAX_WORD_COUNT
 
 # Shares of the remaining budget (journal/analysis-jobs.md).
@@ -58,6 +58,8 @@ def validate_size(ratios: Sequence[Ratio]) -> None:
         + 2
         for ratio in ratios
     )
+    first_blocks = create_member_blocks(ratios) + BlockPlanner(ratios, True).create_norm_blocks()
+    word_count = max(word_count, count_words(first_blocks))
     if word_count > MAX_WORD_COUNT:
         raise ModelError(
             f"the results need {word_count:,} sums in one query, and the limit is "

@@ -18,6 +18,8 @@ from choiceledger.queries.records import Classification
 MAX_CLASS_COUNT = 100
 MAX_CELL_COUNT = 1000
 MAX_TABLE_COUNT = 32
+# Every row of a result repeats its columns and labels, and the result must fit into a ledger entry.
+MAX_SEGMENT_NAME_BYTES = 1000
 
 
 class Segmentation:
@@ -36,6 +38,12 @@ class Segmentation:
         if len(set(map(str.casefold, self.column_names))) < len(classifications):
             raise ModelError(f"a table uses a column twice: {', '.join(self.column_names)}")
         self.keys = list(itertools.product(*self._labels))
+        name_bytes = max(len(self.format_name("", each).encode()) for each in range(len(self.keys)))
+        if name_bytes > MAX_SEGMENT_NAME_BYTES:
+            raise ModelError(
+                f"the columns and labels of one segment of {', '.join(self.column_names)} take "
+                f"{name_bytes:,} bytes; the limit is {MAX_SEGMENT_NAME_BYTES:,}"
+            )
 
     def format_title(self, subject: str) -> str:
         return f"{subject} by {', '.join(self.column_names)}" if self.column_names else subject

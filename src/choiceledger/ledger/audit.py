@@ -15,8 +15,10 @@ from choiceledger.consensus.entries import LogEntry
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
 from choiceledger.ledger.export import AuditError, ExportReader, encode_head_message
+from choiceledger.ledger.formats import get_format_rules
 from choiceledger.ledger.jobs import Job
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
+from choiceledger.ledger.query_table import is_well_formed
 from choiceledger.ledger.state import LedgerState
 from choiceledger.ledger.verification import verify_entry
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
@@ -114,13 +116,21 @@ class Replay:
         if entry is not None:
             verify_entry(self.state, entry)
         outcome = self.state.apply_entry(log_entry)
-        if outcome.error is ErrorCode.INVALID:
+        if outcome.error is ErrorCode.INVALID and not self._is_unchecked_proposal(entry):
             raise RejectedError(outcome.error, outcome.message)
         if outcome.error is not None:
             self.rejected_entry_count += 1
             return None
         is_repetition = outcome.index != log_entry.index
         return None if is_repetition else entry
+
+    def _is_unchecked_proposal(self, entry: entries.Entry | None) -> bool:
+        """Whether a correct leader of an earlier format appended entry. It changed nothing."""
+        if get_format_rules(self.state.format_version).validates_proposals:
+            return False
+        if isinstance(entry, entries.QueryOpened):
+            return not is_well_formed(entry.plan, self.state.jobs.get_job(entry.job_id))
+        return isinstance(entry, entries.NodeSigned)
 
     def _verify_signer(self, genesis_entry: LogEntry) -> Identity:
         head = self.head

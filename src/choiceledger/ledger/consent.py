@@ -170,7 +170,7 @@ class ConsentTable:
 
     def enrol_residents(self, node_index: int, batch: ResidentsEnrolled) -> None:
         """Add a row for each new resident. A known key or identifier leaves its row unchanged."""
-        _validate_enrolment(batch)
+        validate_enrolment(batch)
         roster = self._rows_by_node.setdefault(node_index, {})
         first_row = len(self)
         rule_indices: dict[bytes, int] = {}
@@ -261,7 +261,7 @@ def _validate_allowance(allowance: int) -> None:
     )
 
 
-def _validate_enrolment(batch: ResidentsEnrolled) -> None:
+def validate_enrolment(batch: ResidentsEnrolled) -> None:
     require(
         len(batch.resident_ids) == len(batch.public_keys) == len(batch.rule_indices)
         and len(batch.rules) == len(batch.allowances)

@@ -24,6 +24,8 @@ from choiceledger.queries.records import (
 )
 
 FORMAT_VERSION = 4
+# The leader appends no larger entry, so that each fits into one frame with its batch.
+MAX_ENTRY_BYTES = 14 * 2**20
 MINIMUM_COHORT_SIZE = 500
 PUBLIC_KEY_SIZE = 32
 MAX_STARTED_JOB_COUNT = 16

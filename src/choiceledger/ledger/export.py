@@ -6,8 +6,8 @@
     checksum   the SHA-256 digest of all preceding bytes
 
 A record is a big-endian uint32 length and that many bytes of MessagePack. The signature covers the
-last entry's hash, which covers every entry. The checksum covers the encoding as well, so no byte
-can change unnoticed.
+last entry's hash, which covers every entry. A record has only one accepted encoding, so no byte can
+change unnoticed.
 """
 
 import hashlib
@@ -28,7 +28,7 @@ from choiceledger.errors import ChoiceLedgerError
 _MAGIC = b"choiceledger ledger export 1\n"
 _SIGNATURE_DOMAIN = b"choiceledger/ledger-head/v1"
 _LENGTH = struct.Struct("!I")
-_MAX_RECORD_BYTES = 32 * 2**20  # Twice the largest frame in which an entry can be replicated.
+_MAX_RECORD_BYTES = 2**30  # The largest frame in which an entry can be replicated.
 
 _Record = TypeVar("_Record")
 
@@ -100,10 +100,14 @@ class ExportReader:
         (length,) = _LENGTH.unpack(self._read_bytes(_LENGTH.size, description))
         if length > _MAX_RECORD_BYTES:
             raise AuditError(f"{description} is damaged: {length=} exceeds {_MAX_RECORD_BYTES}")
+        encoded = self._read_bytes(length, description)
         try:
-            return msgspec.msgpack.decode(self._read_bytes(length, description), type=record_type)
+            record = msgspec.msgpack.decode(encoded, type=record_type)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise AuditError(f"{description} is damaged: {error}") from error
+        if msgspec.msgpack.encode(record) != encoded:
+            raise AuditError(f"{description} is damaged: it has content that no hash covers")
+        return record
 
     def _read_bytes(self, size: int, description: str) -> bytes:
         data = self._file.read(size)

@@ -29,6 +29,8 @@ class FormatRules:
             by much, instead of by a whole window.
         takes_token_at_opening: a query that needs a token of the rate limit takes it when it opens,
             instead of when it ends unsealed.
+        validates_proposals: the leader checks plans and nodes' statements before it appends them,
+            so a malformed one in the log fails an audit.
     """
 
     has_job_limits: bool = True
@@ -42,10 +44,14 @@ class FormatRules:
     omits_undetermined_errors: bool = True
     forgets_clock_errors: bool = True
     takes_token_at_opening: bool = True
+    validates_proposals: bool = True
 
 
 _FORMAT_4 = FormatRules()
-_FORMAT_3 = replace(_FORMAT_4)
+_FORMAT_3 = replace(
+    _FORMAT_4,
+    validates_proposals=False,
+)
 _FORMAT_2 = replace(
     _FORMAT_3,
     shares_job_slots=False,

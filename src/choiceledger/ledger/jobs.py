@@ -240,6 +240,11 @@ class Job:
         return self.submission.rho_units - self.spent_rho_units
 
     @property
+    def incumbent(self) -> bytes:
+        """The parameters after the latest step; empty before the first."""
+        return self.steps[-1].parameters if self.steps else b""
+
+    @property
     def query(self) -> Query | None:
         """The query of the next step."""
         return self.queries[0] if self.queries else None

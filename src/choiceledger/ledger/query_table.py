@@ -69,7 +69,7 @@ class QueryTable:
             f"the query for step {entry.step} of job {job.job_id!r} is out of date",
         )
         require(entry.minimum_node_count >= 1, ErrorCode.INVALID, "minimum_node_count is below 1")
-        validate_plan(entry.plan, job)
+        validate_plan(entry.plan, job, b"" if job.queries else job.incumbent)
         consenting, eligible = self._jobs.funding.reserve_allowances(
             job, entry.time_ms, self._jobs.list_competitors(job), entry.plan.rho_units
         )
@@ -97,31 +97,9 @@ class QueryTable:
         """Check the cohort against eligibility at the opening index, and charge exactly it."""
         job, query = self._get_query(entry.query_index, is_sealed=False)
         plan = query.entry.plan
-        require(
-            entry.time_ms <= query.entry.time_ms + job.submission.timeout_ms + SEAL_GRACE_MS,
-            ErrorCode.STALE,
-            f"the seal of query {query.index} is later than its timeout",
-        )
-        require(
-            len(entry.masked_sum) == 8 * (plan.word_count + CHECK_WORD_COUNT),
-            ErrorCode.INVALID,
-            f"masked_sum does not hold word_count={plan.word_count} words and the check words",
-        )
-        changed = decode_indices(entry.cohort_delta, len(job.cohort))
-        cohort = job.cohort.copy()
-        cohort[changed] ^= True
+        changed, cohort, node_indices, absences = self.validate_seal(job, query, entry)
         cohort_size = int(np.count_nonzero(cohort))
-        require(
-            not (cohort & ~query.eligible).any(),
-            ErrorCode.INVALID,
-            f"the cohort of query {query.index} includes an ineligible resident",
-        )
-        node_indices = _validate_sealed_nodes(query, entry)
-        absences = self._validate_absences(query, entry, cohort, node_indices)
         offline_count, late_count, unreachable_count = map(len, absences)
-        minimum_size = job.compute_minimum_cohort_size(query.eligible_count, unreachable_count)
-        require(cohort_size >= minimum_size, ErrorCode.INVALID, f"{cohort_size=} < {minimum_size=}")
-
         has_joined = cohort[changed]
         job.cohort_checksum += compute_cohort_checksum(changed[has_joined])
         job.cohort_checksum -= compute_cohort_checksum(changed[~has_joined])
@@ -144,6 +122,37 @@ class QueryTable:
             unreachable_count,
             entry.imbalance,
         )
+
+    def validate_seal(
+        self, job: Job, query: Query, entry: entries.CohortSealed
+    ) -> tuple[NDArray[np.uint32], NDArray[np.bool_], NDArray[np.uint32], Absences]:
+        """Return the residents who joined or left, the cohort, its nodes and the absences."""
+        plan = query.entry.plan
+        require(
+            entry.time_ms <= query.entry.time_ms + job.submission.timeout_ms + SEAL_GRACE_MS,
+            ErrorCode.STALE,
+            f"the seal of query {query.index} is later than its timeout",
+        )
+        require(
+            len(entry.masked_sum) == 8 * (plan.word_count + CHECK_WORD_COUNT),
+            ErrorCode.INVALID,
+            f"masked_sum does not hold word_count={plan.word_count} words and the check words",
+        )
+        changed = decode_indices(entry.cohort_delta, len(job.cohort))
+        cohort = job.cohort.copy()
+        cohort[changed] ^= True
+        cohort_size = int(np.count_nonzero(cohort))
+        require(
+            not (cohort & ~query.eligible).any(),
+            ErrorCode.INVALID,
+            f"the cohort of query {query.index} includes an ineligible resident",
+        )
+        node_indices = _validate_sealed_nodes(query, entry)
+        absences = self._validate_absences(query, entry, cohort, node_indices)
+        unreachable_count = len(absences.unreachable_rows)
+        minimum_size = job.compute_minimum_cohort_size(query.eligible_count, unreachable_count)
+        require(cohort_size >= minimum_size, ErrorCode.INVALID, f"{cohort_size=} < {minimum_size=}")
+        return changed, cohort, node_indices, absences
 
     def abandon_query(self, entry: entries.QueryAbandoned) -> None:
         job, _ = self._get_query(entry.query_index, is_sealed=False)
@@ -202,7 +211,7 @@ class QueryTable:
         job.state, job.reason, job.updated_at_ms = JobState.RUNNING, "", entry.time_ms
         if entry.estimate.progress >= 1:
             self._jobs.end_job(job, JobState.FINISHED, "", entry.time_ms)
-        elif job.query and not _starts_at_incumbent(job.query.entry.plan, job):
+        elif job.query and not _starts_at_incumbent(job.query.entry.plan, job.incumbent):
             self._jobs.discard_queries(job)
 
     def _get_query(self, query_index: int, is_sealed: bool) -> tuple[Job, Query]:
@@ -274,17 +283,32 @@ def _find_funding_failure(job: Job, eligible_count: int) -> str:
     return describe_excess_refusals(job.submission, eligible_count, job.consenting_count)
 
 
-def validate_plan(plan: QueryPlan, job: Job) -> None:
-    """Check that plan is well formed, affordable, and continues the job's trajectory."""
+def validate_plan(plan: QueryPlan, job: Job, incumbent: bytes) -> None:
+    """Check that plan is affordable and well formed, and starts at incumbent if there is one."""
     available_rho_units = job.remaining_rho_units - job.unsealed_rho_units
     require(
         0 < plan.rho_units <= available_rho_units,
         ErrorCode.INVALID,
         f"rho_units={plan.rho_units} is outside (0, {available_rho_units}]",
     )
+    require(
+        is_well_formed(plan, job),
+        ErrorCode.INVALID,
+        "the query's candidates, moves, word_count, clip_norm or temperature are malformed",
+    )
+    require(
+        _starts_at_incumbent(plan, incumbent), ErrorCode.INVALID, "candidate 0 is not the incumbent"
+    )
+
+
+def _starts_at_incumbent(plan: QueryPlan, incumbent: bytes) -> bool:
+    return plan.candidates.startswith(incumbent)
+
+
+def is_well_formed(plan: QueryPlan, job: Job) -> bool:
     candidate_size = 4 * plan.parameter_count
     candidate_count, remainder = divmod(len(plan.candidates), max(1, candidate_size))
-    require(
+    return bool(
         plan.parameter_count == len(job.submission.parameter_names) > 0
         and 1 <= candidate_count <= CANDIDATE_COUNT
         and remainder == 0
@@ -297,19 +321,8 @@ def validate_plan(plan: QueryPlan, job: Job) -> None:
             and 0 <= move.word_index < plan.word_count
             and math.isfinite(move.gain_scale)
             for move in plan.moves
-        ),
-        ErrorCode.INVALID,
-        "the query's candidates, moves, word_count, clip_norm or temperature are malformed",
+        )
     )
-    require(
-        job.queries or _starts_at_incumbent(plan, job),
-        ErrorCode.INVALID,
-        "candidate 0 is not the incumbent",
-    )
-
-
-def _starts_at_incumbent(plan: QueryPlan, job: Job) -> bool:
-    return not job.steps or plan.candidates.startswith(job.steps[-1].parameters)
 
 
 def has_valid_check_words(job: Job, sums: bytes) -> bool:

@@ -16,7 +16,7 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.consent import ConsentTable
 from choiceledger.ledger.formats import get_format_rules
 from choiceledger.ledger.job_table import JobTable
-from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.jobs import Job, JobState, Query
 from choiceledger.ledger.nodes import Node, NodeRegistry
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.query_table import QueryTable
@@ -91,6 +91,10 @@ class LedgerState:
             return Outcome(index, ErrorCode.INVALID, f"malformed signed message: {error}")
         self.jobs.finish_entry(log_entry.hash)
         return outcome
+
+    def validate_seal(self, job: Job, query: Query, entry: entries.CohortSealed) -> None:
+        """Raise RejectedError unless entry can seal query after the job's earlier steps."""
+        self._queries.validate_seal(job, query, entry)
 
     def list_request_indices(self, public_key: bytes) -> list[int]:
         """Return the ascending log indexes of a key's grants and revocations that took effect."""

@@ -9,6 +9,7 @@ from nacl.signing import VerifyKey
 
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
+from choiceledger.ledger.consent import validate_enrolment
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.ledger.state import LedgerState
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
@@ -46,6 +47,20 @@ def verify_entry(state: LedgerState, entry: entries.Entry) -> None:
         raise
     except (ChoiceLedgerError, *DECODE_ERRORS) as error:
         raise RejectedError(ErrorCode.INVALID, str(error)) from error
+
+
+def validate_node_statement(state: LedgerState, entry: entries.NodeSigned) -> None:
+    """Raise RejectedError if the state machine could call the verified statement invalid."""
+    statement, registry = entries.decode_node_statement(entry.message), state.registry
+    if isinstance(statement, entries.ResidentsEnrolled):
+        validate_enrolment(statement)
+    elif isinstance(statement, entries.NodeSessionStarted):
+        require(
+            (statement.key_version, len(statement.sealed_keys))
+            == (registry.key_version, len(registry.operator_keys)),
+            ErrorCode.STALE,
+            f"the session of node {entry.node_name} is not sealed to the current operator keys",
+        )
 
 
 def verify_resident_signature(public_key: bytes, message: bytes, signature: bytes) -> None:

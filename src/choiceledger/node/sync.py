@@ -153,12 +153,13 @@ class LedgerSync:
         self._request = None
         try:
             record = self._accept_record(reply)
-            entry = self._create_missing_entry(record)
+            has_roster = len(self._roster) >= record.roster_size
+            entry = self._create_missing_entry(record) if has_roster else None
         except _BlockedError as error:
             self._warn(f"Staying out of queries: {error}")
             self.readiness, self._due_ms = None, now_ms + _BLOCKED_INTERVAL_MS
             return
-        if entry:
+        if entry or not has_roster:
             self.readiness = None
             self._start_request(entry, now_ms)
         elif self._session and record.sealed_keys == self._session.statement.sealed_keys:

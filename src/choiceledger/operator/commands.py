@@ -165,7 +165,10 @@ class CommandRouter:
     def _append_command(self, command: Command, callback: OutcomeCallback) -> None:
         ledger = self._ledger
         if not isinstance(command, MembershipChange):
-            ledger.propose(command, callback)
+            try:
+                ledger.propose(command, callback)
+            except RejectedError as error:
+                callback(Outcome(0, error.code, str(error)))
         elif set(command.members) == set(ledger.state.membership.members):
             callback(Outcome(ledger.state.applied_index))
         elif command.epoch != ledger.state.membership.epoch:

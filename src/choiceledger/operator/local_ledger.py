@@ -9,7 +9,7 @@ from choiceledger.consensus.replica import Replica
 from choiceledger.consensus.state import Send
 from choiceledger.ledger.archive import JobArchive
 from choiceledger.ledger.checkpoints import Checkpoint
-from choiceledger.ledger.entries import Entry, encode_entry
+from choiceledger.ledger.entries import MAX_ENTRY_BYTES, Entry, encode_entry
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, require
 from choiceledger.ledger.state import LedgerState
 
@@ -65,8 +65,17 @@ class LocalLedger:
         return self.replica.read_entries(index, index + 1, 1)[0]
 
     def propose(self, entry: Entry, callback: OutcomeCallback | None = None) -> int:
-        """Append entry on the leader and return its index. See watch_entry for callback."""
-        return self.watch_entry(self.replica.propose(encode_entry(entry)), callback)
+        """Append entry on the leader and return its index. See watch_entry for callback.
+
+        Raise RejectedError if entry exceeds MAX_ENTRY_BYTES.
+        """
+        payload = encode_entry(entry)
+        require(
+            len(payload) <= MAX_ENTRY_BYTES,
+            ErrorCode.INVALID,
+            f"{type(entry).__name__} has {len(payload):,} bytes; the limit is {MAX_ENTRY_BYTES:,}",
+        )
+        return self.watch_entry(self.replica.propose(payload), callback)
 
     def watch_entry(self, log_entry: LogEntry, callback: OutcomeCallback | None) -> int:
         """Call callback when log_entry is applied, and never if another entry replaces it."""

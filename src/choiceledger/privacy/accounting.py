@@ -84,7 +84,8 @@ def _compute_epsilon(rho: float, excess: float, delta: float) -> float:
         -math.log(delta) / excess,
         -math.log1p(excess) / excess,
     )
-    return sum(terms) + _RELATIVE_MARGIN * sum(map(abs, terms))
+    # The rounding of sum() differs between versions of Python.
+    return math.fsum(terms) + _RELATIVE_MARGIN * math.fsum(map(abs, terms))
 
 
 def _compute_matching_rho(excess: float, delta: float) -> float:

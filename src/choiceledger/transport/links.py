@@ -37,6 +37,8 @@ from choiceledger.transport.listener import (
 )
 
 MAX_FRAME_BYTES = 16 * 2**20
+# The log of an earlier release may hold a larger entry, which operators must copy.
+MAX_OPERATOR_FRAME_BYTES = 2**30
 MAX_WRITE_BUFFER_BYTES = 2 * MAX_FRAME_BYTES
 CONNECT_TIMEOUT_SECONDS = 2.0
 FAILOVER_HANDSHAKE_TIMEOUT_SECONDS = 2.0
@@ -102,8 +104,11 @@ class _TlsLink(asyncio.BufferedProtocol):
         handler: LinkHandler,
         is_peer_allowed: Callable[[Identity], bool],
         receive_buffer: memoryview,
+        own_role: Role,
     ) -> None:
         self._handler = handler
+        self._own_role = own_role
+        self._max_frame_bytes, self._max_buffer_bytes = MAX_FRAME_BYTES, MAX_WRITE_BUFFER_BYTES
         self._is_peer_allowed = is_peer_allowed
         # All links of a server share the receive buffer; only an incomplete frame is copied.
         self._receive_buffer = receive_buffer
@@ -117,9 +122,11 @@ class _TlsLink(asyncio.BufferedProtocol):
         if not self._is_open or self._transport.is_closing():
             return
         if len(frame) > MAX_FRAME_BYTES:
-            self._abort(f"an outgoing frame of {len(frame)} bytes exceeds {MAX_FRAME_BYTES}")
-        elif self._transport.get_write_buffer_size() + len(frame) > MAX_WRITE_BUFFER_BYTES:
-            self._abort(f"the write buffer exceeds {MAX_WRITE_BUFFER_BYTES} bytes")
+            self._max_buffer_bytes = max(self._max_buffer_bytes, 2 * len(frame))
+        if len(frame) > self._max_frame_bytes:
+            self._abort(f"an outgoing frame of {len(frame)} bytes exceeds {self._max_frame_bytes}")
+        elif self._transport.get_write_buffer_size() + len(frame) > self._max_buffer_bytes:
+            self._abort(f"the write buffer exceeds {self._max_buffer_bytes} bytes")
         else:
             self._transport.write(_HEADER.pack(len(frame)) + frame)
 
@@ -143,6 +150,8 @@ class _TlsLink(asyncio.BufferedProtocol):
             self._transport.abort()
             self.closed.set()
             return
+        if self._own_role is Role.OPERATOR and self.peer.role is Role.OPERATOR:
+            self._max_frame_bytes = MAX_OPERATOR_FRAME_BYTES
         # A connection that was reset during the handshake has no peer name.
         host, port, *_ = transport.get_extra_info("peername") or ("", 0)
         self.address, self._is_open = f"[{host}]:{port}" if ":" in host else f"{host}:{port}", True
@@ -181,8 +190,8 @@ class _TlsLink(asyncio.BufferedProtocol):
         offset = 0
         while self._is_open and (start := offset + _HEADER.size) <= len(data):
             (length,) = _HEADER.unpack_from(data, offset)
-            if length > MAX_FRAME_BYTES:
-                self._abort(f"an incoming frame of {length} bytes exceeds {MAX_FRAME_BYTES}")
+            if length > self._max_frame_bytes:
+                self._abort(f"an incoming frame of {length} bytes exceeds {self._max_frame_bytes}")
             elif start + length > len(data):
                 break
             else:
@@ -228,7 +237,12 @@ async def serve_links(
     server = await listen_for_tls(
         address,
         credentials.create_server_context(),
-        lambda: _TlsLink(handler, lambda peer: peer.role in allowed_roles, receive_buffer),
+        lambda: _TlsLink(
+            handler,
+            lambda peer: peer.role in allowed_roles,
+            receive_buffer,
+            credentials.identity.role,
+        ),
     )
     for listener in server.sockets:
         _configure_socket(listener)  # Accepted sockets inherit the options.
@@ -259,7 +273,7 @@ async def maintain_link(
     logged_failures: dict[str, str] = {}
     while True:
         address, host, port = next(endpoints)
-        link = _TlsLink(handler, is_peer_allowed, receive_buffer)
+        link = _TlsLink(handler, is_peer_allowed, receive_buffer, credentials.identity.role)
         started_at, attempt_seconds = loop.time(), 0.0
         timeout_seconds = (
             FAILOVER_HANDSHAKE_TIMEOUT_SECONDS if is_failover else HANDSHAKE_TIMEOUT_SECONDS

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import Job
+from choiceledger.ledger.outcomes import RejectedError
 from choiceledger.operator.messages import ShareReply
 from choiceledger.operator.queries.outages import AbsenceRecorder
 from choiceledger.operator.queries.pipeline import LeaderContext, QueryPipeline
@@ -18,6 +19,7 @@ logger = logging.getLogger(__name__)
 
 # A leader tries a paused job for this long, on its monotonic clock, before the job can expire.
 _EXPIRY_GRACE_MS = 600_000
+_MAX_REASON_LENGTH = 10_000
 
 
 @dataclass
@@ -69,7 +71,10 @@ class Coordinator:
                     run.pipeline.advance(job, time_ms, may_open_queries)
             except PlannerError as error:
                 reason = str(error) or "the search failed"
+            except RejectedError as error:
+                reason = f"the ledger cannot accept the search's entry: {error}"
             if reason:
+                reason = reason[:_MAX_REASON_LENGTH]
                 run.pipeline.propose_entry(entries.JobFailed(job.job_id, reason, time_ms))
 
     def _upgrade_format_if_ready(self) -> None:

@@ -9,14 +9,15 @@ import itertools
 from collections.abc import Callable
 from typing import NamedTuple
 
-from choiceledger.ledger.entries import NodeRegistered
+from choiceledger.ledger.entries import NodeRegistered, NodeSigned
 from choiceledger.ledger.nodes import Node
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
-from choiceledger.ledger.verification import verify_entry
+from choiceledger.ledger.verification import validate_node_statement, verify_entry
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.queries.fleet import Fleet
 from choiceledger.protocol import (
     MAX_STATEMENT_BYTES,
+    ROSTER_PAGE_SIZE,
     NodeRecord,
     OperatorToRelay,
     RelayedSyncRequest,
@@ -30,6 +31,8 @@ _MAX_QUEUED_REQUEST_COUNT = 65_536
 _BATCH_BYTES = 192 * 1024
 _MINIMUM_REQUEST_BYTES = 1024
 _MINIMUM_ENTRY_BYTES = 4096
+# A sixty-fourth of the largest sizes, so that the replies of a batch stay below about 12 MB.
+_ROSTER_ROW_BYTES, _DICTIONARY_BYTES = 9, 4096
 
 
 class _Queued(NamedTuple):
@@ -63,13 +66,22 @@ class NodeSyncServer:
         batch, batch_bytes = [], 0
         for queued in self._queue.values():
             batch.append(queued)
-            batch_bytes += _estimate_work_bytes(queued.request)
+            batch_bytes += _estimate_work_bytes(queued.request) + self._estimate_reply_bytes(queued)
             if batch_bytes >= _BATCH_BYTES:
                 break
         for queued in batch:
             del self._queue[queued.node_name]
         self._is_confirming = True
         self._ledger.confirm_read(functools.partial(self._serve_batch, batch))
+
+    def _estimate_reply_bytes(self, queued: _Queued) -> int:
+        """Weigh a reply's large parts, so that one batch fits into a relay's write buffer."""
+        state, request = self._ledger.state, queued.request
+        node = state.registry.nodes_by_name.get(queued.node_name)
+        row_count = len(state.consent.get_roster(node.index)) - request.roster_size if node else 0
+        has_dictionary = request.dictionary_version != state.dictionary_version
+        row_count = min(max(row_count, 0), ROSTER_PAGE_SIZE)
+        return _ROSTER_ROW_BYTES * row_count + _DICTIONARY_BYTES * has_dictionary
 
     def _serve_batch(self, batch: list[_Queued], is_confirmed: bool) -> None:
         self._is_confirming = False
@@ -80,7 +92,11 @@ class NodeSyncServer:
             try:
                 self._admit_request(queued)
             except RejectedError as error:
-                self._send_reply(queued, Outcome(0, error.code, str(error)), None)
+                outcome = Outcome(0, error.code, str(error))
+                if error.code is ErrorCode.STALE:
+                    self._send_record(queued, outcome)
+                else:
+                    self._send_reply(queued, outcome, None)
                 continue
             if queued.request.entry is None:
                 self._send_record(queued, Outcome())
@@ -111,6 +127,8 @@ class NodeSyncServer:
             ErrorCode.FORBIDDEN,
             f"node {queued.node_name!r} cannot act for {author!r}",
         )
+        if isinstance(entry, NodeSigned):
+            validate_node_statement(ledger.state, entry)
 
     def _send_record(self, queued: _Queued, outcome: Outcome) -> None:
         state, request = self._ledger.state, queued.request
@@ -124,9 +142,7 @@ class NodeSyncServer:
         roster, roster_start = state.consent.get_roster(node.index), 0
         if is_same_history:
             roster_start = min(max(0, request.roster_size), len(roster))
-        # Reading from the end takes no time for the residents that the node knows.
-        newest_first = itertools.islice(reversed(roster.items()), len(roster) - roster_start)
-        new_residents = reversed(list(newest_first))
+        new_residents = _list_roster_page(roster, roster_start)
         record = NodeRecord(
             state.genesis_hash,
             checkpoint,
@@ -141,6 +157,7 @@ class NodeSyncServer:
             tuple((name, index, state.consent.public_keys[index]) for name, index in new_residents),
             state.dictionary_version,
             None if request.dictionary_version == state.dictionary_version else state.dictionary,
+            len(roster),
         )
         self._send_reply(queued, outcome, record)
 
@@ -149,6 +166,13 @@ class NodeSyncServer:
         self._send(
             queued.relay_name, SyncReply(queued.node_name, request_id, view_id, outcome, record)
         )
+
+
+def _list_roster_page(roster: dict[str, int], start: int) -> list[tuple[str, int]]:
+    if len(roster) - start > ROSTER_PAGE_SIZE:
+        return list(itertools.islice(roster.items(), start, start + ROSTER_PAGE_SIZE))
+    # Reading from the end takes no time for the residents that the node knows.
+    return list(itertools.islice(reversed(roster.items()), len(roster) - start))[::-1]
 
 
 def _estimate_work_bytes(request: SyncRequest) -> int:

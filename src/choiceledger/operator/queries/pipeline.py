@@ -16,8 +16,8 @@ import numpy as np
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import Job, JobState, Query, Seal
-from choiceledger.ledger.outcomes import ErrorCode, Outcome
-from choiceledger.ledger.query_table import has_valid_check_words
+from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError
+from choiceledger.ledger.query_table import has_valid_check_words, validate_plan
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.messages import PeerMessage, ShareReply
 from choiceledger.operator.peers import PeerMonitor
@@ -110,20 +110,24 @@ class QueryPipeline:
                 run.sums.tick()
 
     def advance(self, job: Job, time_ms: int, may_open_queries: bool) -> None:
-        """Propose the entries that are due. A step shares its batch with those that follow it."""
+        """Propose the entries that are due. A step shares its batch with those that follow it.
+
+        Raise RejectedError instead of proposing an entry that is invalid or too large.
+        """
         self._collect_sums(job, time_ms)
-        queries = job.queries
+        queries, incumbent = job.queries, job.incumbent
         if job.query and job.query.seal:
             step = self._unmask_query(job, job.query, job.query.seal, time_ms)
             if step is None or step.estimate.progress >= 1:
                 return
             queries = queries[1:]
+            incumbent = job.query.entry.plan.get_candidates()[step.accepted_index].tobytes()
         elif job.is_queued or not (queries or self._prepare_first_query(job, time_ms)):
             return
         if queries and not self._advance_oldest_query(job, queries[0], time_ms):
             return
         if may_open_queries and all(query.index in self._runs for query in queries):
-            self._open_query(job, len(queries), time_ms)
+            self._open_query(job, len(queries), incumbent, time_ms)
 
     def propose_entry(self, entry: entries.Entry) -> int:
         def record_outcome(outcome: Outcome) -> None:
@@ -196,8 +200,8 @@ class QueryPipeline:
             self._pause_job(job, reason, time_ms)
         return not is_rate_limited
 
-    def _open_query(self, job: Job, depth: int, time_ms: int) -> None:
-        """depth counts the queries that stay in flight after the entries proposed so far.
+    def _open_query(self, job: Job, depth: int, incumbent: bytes, time_ms: int) -> None:
+        """depth, the queries in flight, and incumbent are as of the entries proposed so far.
 
         A batch opens one query, because a revocation waits while earlier entries are applied.
         """
@@ -214,6 +218,7 @@ class QueryPipeline:
         # Only the next step's plan allows for void results, so a later one may exceed the budget.
         if depth and plan.rho_units > job.remaining_rho_units - job.unsealed_rho_units:
             return
+        validate_plan(plan, job, b"" if depth else incumbent)
         index = self.propose_entry(self._create_opening(job, plan, time_ms))
         self._runs[index] = _QueryRun(depth + 1)
         self._opened_ms, self._resume_ms = self._ledger.now_ms, 0
@@ -276,6 +281,12 @@ class QueryPipeline:
                 imbalance = self._outage.compute_imbalance(job, sums.has_answered, sums.calibration)
             run, seal = self._runs[query.index], sums.create_seal(job, imbalance, time_ms)
             assert run.shares is not None
+            try:
+                state.validate_seal(job, query, seal)
+            except RejectedError as error:
+                self._abandon_queries(query, str(error))
+                self._back_off(_MIN_BACKOFF_MS)
+                return False
             self.propose_entry(seal)
             run.shares.announce_seal(seal)
             run.is_sealing, run.sums = True, None
