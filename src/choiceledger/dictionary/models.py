@@ -2,7 +2,7 @@
 
 import itertools
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 import msgspec
 import tomli_w
@@ -21,9 +21,10 @@ from choiceledger.model.expressions import (
     Column,
     Expression,
     LabelMatch,
-    Number,
     Operation,
     iterate_column_names,
+    match_number_comparison,
+    match_service_test,
 )
 from choiceledger.model.specification import parse_model
 from choiceledger.model.structure import Alternative, Model
@@ -67,18 +68,37 @@ def get_column(name: str, dictionary: Dictionary) -> ColumnDefinition:
 
 
 def select_constraints(
-    column_names: Iterable[str], dictionary: Dictionary | None
+    column_names: Iterable[str], dictionary: Dictionary | None, weight_names: Iterable[str] = ()
 ) -> tuple[ColumnDefinition, ...]:
-    """Return what nodes need of the definitions of a job's columns, or raise ModelError."""
+    """Return what nodes need of the definitions of a job's columns, or raise ModelError.
+
+    A weight above its maximum is not missing: the task, which records that maximum, caps it.
+    """
     if dictionary is None:
         return ()
     columns = dict.fromkeys(get_column(name, dictionary) for name in column_names)
+    weight_keys = set(map(str.casefold, weight_names))
     return tuple(
         msgspec.structs.replace(
-            column, description="", unit="", mode=None, median_range=None, per_resident=False
+            column,
+            description="",
+            unit="",
+            mode=None,
+            maximum=None if column.name.casefold() in weight_keys else column.maximum,
+            median_range=None,
+            per_resident=False,
         )
         for column in columns
     )
+
+
+def list_column_labels(dictionary: Dictionary | None) -> dict[str, tuple[str, ...]]:
+    """Return all values of each indicator and category, by the column's name in lower case."""
+    return {
+        column.name.casefold(): column.labels or ("0", "1")
+        for column in (dictionary.columns if dictionary else ())
+        if (column.labels or column.type == "indicator") and not column.unavailable_values
+    }
 
 
 def check_expression(expression: Expression, dictionary: Dictionary) -> None:
@@ -86,17 +106,15 @@ def check_expression(expression: Expression, dictionary: Dictionary) -> None:
     match expression:
         case Column(name):
             column = get_column(name, dictionary)
-            keys = map(compute_label_key, column.labels)
-            if column.labels and not any(isinstance(key, float) for key in keys):
+            if texts := [x for x in column.labels if isinstance(compute_label_key(x), str)]:
                 raise ModelError(
                     f"column {name!r} holds labels, not numbers; compare it with one, as in "
-                    f"({name} == {column.labels[0]!r})"
+                    f"({name} == {texts[0]!r})"
                 )
         case LabelMatch(name, label):
             _check_label(label, get_column(name, dictionary))
-        case Operation("equal" | "not_equal", (Column(name), other) | (other, Column(name))) if (
-            literal := _format_literal(other)
-        ):
+        case Operation() if comparison := match_number_comparison(expression):
+            name, literal = comparison[0], format_label(comparison[1])
             column = get_column(name, dictionary)
             # A trip without a choice is never used, so a filter such as choice != 0 is harmless.
             is_choice = name.casefold() == dictionary.choice_column.casefold()
@@ -105,16 +123,6 @@ def check_expression(expression: Expression, dictionary: Dictionary) -> None:
         case Operation(_, operands):
             for operand in operands:
                 check_expression(operand, dictionary)
-
-
-def _format_literal(expression: Expression) -> str | None:
-    """Return the text of a number, which the parser represents as a product if it is negative."""
-    match expression:
-        case Number(value):
-            return format_label(value)
-        case Operation("multiply", (Number(value), Number(sign))):
-            return format_label(sign * value)
-    return None
 
 
 def _check_label(label: str, column: ColumnDefinition) -> None:
@@ -183,8 +191,19 @@ def _list_implied_conditions(alternative: Alternative, dictionary: Dictionary) -
     name = (mode and mode.availability) or conventional_names.get(format_mode_key(alternative.name))
     stated_names = iterate_column_names(alternative.available) if alternative.available else ()
     is_implied = name and name.casefold() not in map(str.casefold, stated_names)
+    tested_names = set(_iterate_tested_names(alternative.available))
     return ([f"`{name}`"] if is_implied else []) + [
         f"`{column.name}` < 1e30"
         for column in dictionary.columns
         if column.unavailable_values and mode and column.mode == mode.name
+        if column.name.casefold() not in tested_names
     ]
+
+
+def _iterate_tested_names(condition: Expression | None) -> Iterator[str]:
+    """Yield the columns, in lower case, whose no-service codes already make condition false."""
+    if condition and (name := match_service_test(condition)):
+        yield name.casefold()
+    elif isinstance(condition, Operation) and condition.operator == "logical_and":
+        for operand in condition.operands:
+            yield from _iterate_tested_names(operand)

@@ -3,11 +3,22 @@
 from msgspec.structs import replace
 
 from choiceledger.dictionary.constraints import compute_label_key
-from choiceledger.dictionary.models import check_expression, get_column, resolve_model
+from choiceledger.dictionary.models import (
+    check_expression,
+    get_column,
+    list_column_labels,
+    resolve_model,
+)
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.dictionary.tables import resolve_segmentation, resolve_table
 from choiceledger.model.errors import ModelError
-from choiceledger.model.expressions import Column, iterate_column_names, parse_data_expression
+from choiceledger.model.expressions import (
+    Column,
+    iterate_column_names,
+    parse_data_expression,
+    parse_utility,
+)
+from choiceledger.model.redundancy import check_redundant_parameters
 from choiceledger.model.specification import parse_model
 from choiceledger.queries import records
 from choiceledger.queries.records import Task, Weight
@@ -18,7 +29,12 @@ def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
     if isinstance(task, records.FitTask):
         task = replace(task, model_text=resolve_model(task.model_text, dictionary))
         _check_weight_level(task.model_text, dictionary, task.proposer)
+        check_redundant_parameters(parse_model(task.model_text), list_column_labels(dictionary))
         return task
+    if not isinstance(task, records.TabulationTask):
+        # Nodes apply today's codes and ranges, so an earlier fit needs today's conditions.
+        fits = (replace(x, model_text=resolve_model(x.model_text, dictionary)) for x in task.fits)
+        task = replace(task, fits=tuple(fits))
     if isinstance(task, records.ComparisonTask | records.ScreeningTask):
         for fit in task.fits:
             _check_weight_level(fit.model_text, dictionary)
@@ -26,6 +42,12 @@ def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
         return task
     for text in _list_expressions(task):
         check_expression(parse_data_expression(text, ()), dictionary)
+    if isinstance(task, records.PredictionTask) and task.surplus:
+        names = [item.name for item in parse_model(task.fits[0].model_text).coefficients]
+        # A surplus without a coefficient has an error of its own.
+        for name, term in parse_utility(task.surplus, names).items():
+            if name:
+                check_expression(term, dictionary)
     match task:
         case records.ComparisonTask() | records.ScreeningTask():
             return task
@@ -39,6 +61,13 @@ def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
     if isinstance(task, records.PredictionTask | records.ElasticityTask):
         task = replace(task, column_ranges=_list_column_ranges(task, dictionary))
     return replace(task, weight=task.weight and _resolve_weight(task.weight, dictionary))
+
+
+def list_weight_columns(task: Task) -> list[str]:
+    if weight := getattr(task, "weight", None):
+        return [weight.column]
+    fits = [task] if isinstance(task, records.FitTask) else getattr(task, "fits", ())
+    return [name for fit in fits if (name := parse_model(fit.model_text).weight_column)]
 
 
 def _check_weight_level(

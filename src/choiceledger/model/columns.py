@@ -1,4 +1,11 @@
-"""Evaluates expressions on diary columns, with work that does not depend on their values."""
+"""Evaluates expressions on diary columns, with work that does not depend on their values.
+
+Every utility, filter, segment, weight, scenario and appraisal reads a cell in this way:
+
+- A missing or out-of-range value is NaN, and so is every result that depends on it.
+- A no-service code, stored as infinity, is missing too, except in `match_service_test`.
+- A label that spells no number differs from every number, and is missing in any other operation.
+"""
 
 from collections.abc import Mapping
 from functools import partial, reduce
@@ -10,11 +17,14 @@ from choiceledger.model.arithmetic import apply_operator, limit_magnitudes, mark
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import (
     CONDITION_OPERATORS,
+    SERVICE_TEST_LIMIT,
     Column,
     Expression,
     LabelMatch,
     Number,
     Operation,
+    match_number_comparison,
+    match_service_test,
 )
 from choiceledger.model.labels import LabelTable, get_label_table
 from choiceledger.model.structure import normalize_label
@@ -41,6 +51,11 @@ class ColumnReader:
         """Return shape (trip_count,), NaN where an input is missing or the result undefined."""
         return np.broadcast_to(self._evaluate_node(expression), self._diaries.trip_count)
 
+    def find_service_codes(self, name: str) -> NDArray[np.bool]:
+        """Flag the trips on which the column holds a no-service code."""
+        flags: NDArray[np.bool] = self._read_cells(name) == np.inf
+        return flags
+
     def match_labels(self, name: str, indexes: Mapping[str | float, int]) -> NDArray[np.int8]:
         """Return the index of each trip's normalized label, or -1."""
         table = self._get_label_table(name)
@@ -57,11 +72,16 @@ class ColumnReader:
             self._label_tables[name] = get_label_table(self._diaries.labels.get(name, ()))
         return self._label_tables[name]
 
-    def _read_column(self, name: str, label_values: NDArray[np.float64]) -> NDArray[np.float64]:
-        """Return a numeric column's values, or label_values at a text column's labels."""
+    def _read_cells(self, name: str) -> NDArray[np.float64]:
         if name.casefold() not in self._names:
             return np.full(self._diaries.trip_count, np.nan)
-        values = limit_magnitudes(self._diaries.columns[self._names[name.casefold()]])
+        return limit_magnitudes(self._diaries.columns[self._names[name.casefold()]])
+
+    @np.errstate(invalid="ignore")
+    def _read_column(self, name: str, label_values: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Return a numeric column's values, or label_values at a text column's labels."""
+        values = self._read_cells(name)
+        values += values * 0  # Infinity becomes NaN.
         return self._get_label_table(name).decode_values(values, label_values)
 
     def _evaluate_node(self, expression: Expression) -> NDArray[np.float64]:
@@ -76,6 +96,17 @@ class ColumnReader:
                 return mark_missing(codes == table.get_code(normalize_label(label)), codes)
             case Operation(operator) if self._condition_reader and operator in CONDITION_OPERATORS:
                 return self._condition_reader.evaluate_expression(expression)
+            case Operation() if tested_name := match_service_test(expression):
+                cells = self._read_cells(tested_name)
+                return mark_missing(cells < SERVICE_TEST_LIMIT, cells)
+            case Operation(operator) if comparison := match_number_comparison(expression):
+                name, number = comparison
+                table = self._get_label_table(name)
+                is_equal = self._read_column(name, table.numbers) == limit_magnitudes(
+                    np.array([number])
+                )
+                codes = self._read_column(name, table.codes)
+                return mark_missing(is_equal == (operator == "equal"), codes)
             case Operation(operator, (operand,)):
                 return apply_operator(operator, self._evaluate_node(operand))
         assert isinstance(expression, Operation), f"{expression=} is not data"

@@ -15,6 +15,8 @@ from choiceledger.model.errors import ModelError
 
 MAX_EXPRESSION_LENGTH = 8192
 MAX_NESTING_DEPTH = 64
+# Jobs record the test for a no-service code in their models, as a comparison with this number.
+SERVICE_TEST_LIMIT = 1e30
 
 
 @dataclass(frozen=True)
@@ -107,6 +109,27 @@ def iterate_column_names(expression: Expression) -> Iterator[str]:
     elif isinstance(expression, Operation):
         for operand in expression.operands:
             yield from iterate_column_names(operand)
+
+
+def match_service_test(expression: Expression) -> str | None:
+    """Return the name of the column in `column < 1e30`, which is false at a no-service code."""
+    match expression:
+        case Operation("less", (Column(name), Number(limit))) if limit == SERVICE_TEST_LIMIT:
+            return name
+    return None
+
+
+def match_number_comparison(expression: Expression) -> tuple[str, float] | None:
+    """Return the column's name and the number in `column == number` or `column != number`."""
+    match expression:
+        case Operation("equal" | "not_equal", (Column(name), other) | (other, Column(name))):
+            match other:
+                case Number(value):
+                    return name, value
+                # The parser represents a negative number as a product.
+                case Operation("multiply", (Number(value), Number(sign))):
+                    return name, sign * value
+    return None
 
 
 def has_reference(expression: Expression) -> bool:

@@ -19,8 +19,8 @@ class LabelTable(tuple[str, ...]):
     """A column's labels. A numeric column has none, and goes through the same operations.
 
     Attributes:
-        numbers: by label, the number that it spells, or NaN.
-        stored_numbers: the same without a limit on the magnitude, and with 0 or 1 for a Boolean.
+        numbers: by label, the number that it spells, 0 or 1 for a Boolean, or NaN.
+        stored_numbers: the same without a limit on the magnitude.
         codes: by label, a number that is equal for labels that differ only in spelling.
     """
 
@@ -31,7 +31,7 @@ class LabelTable(tuple[str, ...]):
         numbers = np.array([*(key if isinstance(key, float) else np.nan for key in keys), 0.0])
         booleans = [*(BOOLEAN_LABELS.get(str(key), np.nan) for key in keys), 0.0]
         self.stored_numbers = np.fmax(numbers, booleans)
-        self.numbers = limit_magnitudes(numbers)
+        self.numbers = limit_magnitudes(self.stored_numbers)
         self.codes = np.array([*(self._codes[key] for key in keys), 0.0])
 
     def get_code(self, key: str | float) -> float:

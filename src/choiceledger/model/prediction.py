@@ -16,7 +16,13 @@ from choiceledger.model.arithmetic import apply_operator, clip_values, flush_to_
 from choiceledger.model.columns import ColumnReader
 from choiceledger.model.design import MAX_FEATURE_MAGNITUDE, build_terms
 from choiceledger.model.diaries import Diaries
-from choiceledger.model.expressions import ONE, Expression, iterate_column_names
+from choiceledger.model.expressions import (
+    ONE,
+    Expression,
+    Operation,
+    iterate_column_names,
+    match_service_test,
+)
 from choiceledger.model.families.correlated import compute_coefficients
 from choiceledger.model.families.nested import compute_log_probabilities
 from choiceledger.model.families.nonlinear import evaluate_term
@@ -81,6 +87,9 @@ class ChoicePredictor:
         self._model, self._terms = model, build_terms(model)
         self._scenarios, self._fixed_conditions = scenarios, fixed_conditions
         self._shares_draws = shares_draws
+        self._other_conditions = [
+            _remove_service_tests(item.available or ONE) for item in model.alternatives
+        ]
         self._changed_indexes = [
             [
                 index
@@ -105,11 +114,22 @@ class ChoicePredictor:
             self._evaluate_alternative(index, evaluator.select_scenario({}), coefficients)
             for index in range(len(self._model.alternatives))
         ]
+        # Only a change of its other conditions adds a mode to a trip with a no-service code.
+        can_be_available = [
+            (item.conditions != 0) | (evaluator.select_scenario({})(condition) == 0)
+            for item, condition in zip(recorded, self._other_conditions, strict=True)
+        ]
         probabilities, is_defined, logsums, evaluators = [], [], [], []
         for scenario, changed_indexes in zip(self._scenarios, self._changed_indexes, strict=True):
             alternatives, evaluate = list(recorded), evaluator.select_scenario(scenario)
             for index in changed_indexes:
-                conditions = recorded[index].conditions if self._fixed_conditions else None
+                conditions = recorded[index].conditions
+                if not self._fixed_conditions:
+                    conditions = apply_operator(
+                        "logical_and",
+                        evaluate(self._model.alternatives[index].available or ONE),
+                        1.0 * can_be_available[index],
+                    )
                 alternatives[index] = self._evaluate_alternative(
                     index, evaluate, coefficients, conditions
                 )
@@ -181,6 +201,14 @@ class ChoicePredictor:
         return _AlternativeArrays(utilities, conditions, is_valid | is_unavailable)
 
 
+def _remove_service_tests(condition: Expression) -> Expression:
+    if match_service_test(condition):
+        return ONE
+    if isinstance(condition, Operation) and condition.operator == "logical_and":
+        return Operation(condition.operator, tuple(map(_remove_service_tests, condition.operands)))
+    return condition
+
+
 def _is_changed(expression: Expression, scenario: Scenario) -> bool:
     names = map(str.casefold, iterate_column_names(expression))
     return not set(map(str.casefold, scenario)).isdisjoint(names)
@@ -190,15 +218,14 @@ class _ScenarioEvaluator:
     """Evaluates an expression once for all the scenarios that change none of its columns."""
 
     def __init__(self, trips: Diaries, fixed_conditions: bool) -> None:
-        self._trips, reader = trips, ColumnReader(trips)
+        self._trips = trips
+        self._reader = reader = ColumnReader(trips)
         self._condition_reader = reader if fixed_conditions else None
         self._evaluate_recorded = cache(reader.evaluate_expression)
 
     def select_scenario(self, scenario: Scenario) -> _Evaluator:
         trips = self._trips
-        changed = {
-            name.casefold(): self._evaluate_recorded(value) for name, value in scenario.items()
-        }
+        changed = {name.casefold(): self._change_column(name, x) for name, x in scenario.items()}
         kept_names = [name for name in trips.columns if name.casefold() not in changed]
         columns = {name: trips.columns[name] for name in kept_names} | changed
         labels = {name: trips.labels[name] for name in kept_names if name in trips.labels}
@@ -208,3 +235,13 @@ class _ScenarioEvaluator:
             if _is_changed(expression, scenario)
             else self._evaluate_recorded(expression)
         )
+
+    @np.errstate(all="ignore")
+    def _change_column(self, name: str, expression: Expression) -> Array:
+        """A no-service code remains unless expression gives the trip a value without it."""
+        values = self._evaluate_recorded(expression)
+        values = values + values * 0  # An overflow is missing, and no code.
+        is_code = self._reader.find_service_codes(name) & np.isnan(values)
+        # The second operand is infinity where is_code, and NaN elsewhere.
+        changed: Array = np.fmax(values, is_code / 0.0)
+        return changed

@@ -9,7 +9,7 @@ from choiceledger.api import dictionary as api
 from choiceledger.dictionary.errors import DictionaryError
 from choiceledger.dictionary.models import select_constraints
 from choiceledger.dictionary.records import ColumnDefinition
-from choiceledger.dictionary.tasks import resolve_task
+from choiceledger.dictionary.tasks import list_weight_columns, resolve_task
 from choiceledger.dictionary.validation import MAX_DICTIONARY_BYTES, validate_dictionary
 from choiceledger.ledger.entries import DictionaryPublished
 from choiceledger.ledger.state import LedgerState
@@ -36,7 +36,9 @@ async def check_task(call: Call, task: Task) -> CheckedTask:
     def run_checks() -> CheckedTask:
         resolved = resolve_task(task, dictionary)
         description = describe_task(resolved)
-        return resolved, description, select_constraints(description.column_names, dictionary)
+        names = description.column_names
+        constraints = select_constraints(names, dictionary, list_weight_columns(resolved))
+        return resolved, description, constraints
 
     return await run_in_background(run_checks)
 

@@ -1,0 +1,139 @@
+"""Codes, labels and out-of-range weights mean the same in every expression."""
+
+import numpy as np
+import pytest
+
+from choiceledger.dictionary.constraints import apply_constraints
+from choiceledger.dictionary.files import create_dictionary
+from choiceledger.dictionary.models import resolve_model, select_constraints
+from choiceledger.dictionary.tasks import list_weight_columns, resolve_task
+from choiceledger.model.columns import ColumnReader
+from choiceledger.model.diaries import Diaries
+from choiceledger.model.errors import ModelError
+from choiceledger.model.expressions import parse_data_expression
+from choiceledger.model.prediction import ChoicePredictor
+from choiceledger.model.specification import parse_model
+from choiceledger.model.weights import compute_trip_weights
+from choiceledger.queries import records
+
+CAR_LABELS = "0", "1", "2", "3+"
+DICTIONARY = create_dictionary(
+    {
+        "modes": {"drive": {}, "transit": {}},
+        "columns": {
+            "available_transit": {"type": "indicator"},
+            "cost_transit": {"minimum": 0, "maximum": 10, "unavailable_values": [-1]},
+            "cars": {"labels": list(CAR_LABELS)},
+            "expansion": {"minimum": 0, "maximum": 500, "missing_values": [9999]},
+        },
+    }
+)
+MODEL = """
+choice = "choice"
+parameters.b = {}
+alternatives = { drive.utility = 0, transit.utility = "b * cost_transit" }
+"""
+FIT = records.FittedModel(MODEL, (-1.0,))
+
+
+def create_trips(constraints=DICTIONARY.columns, labels=None, **columns):
+    arrays = {name: np.array(values, float) for name, values in columns.items()}
+    offsets = np.arange(1 + len(next(iter(arrays.values()))))
+    return apply_constraints(Diaries(offsets, arrays, labels or {}), constraints)
+
+
+def evaluate_text(text, trips):
+    return ColumnReader(trips).evaluate_expression(parse_data_expression(text, ()))
+
+
+def predict_transit_shares(model_text, changes):
+    """The trips have service, a no-service code, and both a code and an indicator of 0."""
+    trips = create_trips(cost_transit=[4, -1, -1], available_transit=[1, 1, 0])
+    scenario = {name: parse_data_expression(text, ()) for name, text in changes.items()}
+    predictor = ChoicePredictor(parse_model(model_text), [scenario])
+    result = predictor.predict_trips(trips, np.array([FIT.values]), 2, np.random.default_rng(0))
+    assert result.is_defined.all()
+    return result.probabilities[0, 1, 0]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [("cars != 0", [0, 1, 1, np.nan]), ("1 == cars", [0, 1, 0, np.nan])],
+)
+def test_text_label_differs_from_every_number(text, expected):
+    trips = create_trips(labels={"cars": CAR_LABELS}, cars=[0, 1, 3, np.nan])
+    np.testing.assert_array_equal(evaluate_text(text, trips), expected)
+
+
+def test_boolean_label_has_its_number_in_a_column_stored_as_text():
+    trips = create_trips((), {"student": ("yes", "no", "unknown")}, student=[0, 1, 2])
+    np.testing.assert_array_equal(evaluate_text("student == 1", trips), [1, 0, 0])
+
+
+@pytest.mark.parametrize("text", ["cars > 0", "cars", "min(cars, 2) == 2"])
+def test_arithmetic_on_a_column_with_a_text_label_is_refused(text):
+    with pytest.raises(ModelError, match=r"holds labels.*cars == '3\+'"):
+        resolve_task(records.TabulationTask((), filter=text), DICTIONARY)
+
+
+def test_surplus_is_checked_against_the_dictionary():
+    task = records.PredictionTask((FIT,), {"cost_transit": "0"}, surplus="b * (cars == 'many')")
+    with pytest.raises(ModelError, match="no label 'many'"):
+        resolve_task(task, DICTIONARY)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("cost_transit > 3", [1, np.nan]),
+        ("cost_transit != 4", [0, np.nan]),
+        ("min(cost_transit, 2)", [2, np.nan]),
+        ("1 / cost_transit", [0.25, np.nan]),
+        ("cost_transit < 1e30", [1, 0]),
+    ],
+)
+def test_no_service_code_is_missing_except_in_the_service_test(text, expected):
+    np.testing.assert_array_equal(evaluate_text(text, create_trips(cost_transit=[4, -1])), expected)
+
+
+@pytest.mark.parametrize(
+    ("changes", "fares"),
+    [
+        ({"cost_transit": "0"}, [0, np.inf, np.inf]),
+        ({"cost_transit": "min(cost_transit, 2)"}, [2, np.inf, np.inf]),
+        ({"cost_transit": "0 * cost_transit"}, [0, np.inf, np.inf]),
+        ({"available_transit": "1"}, [4, np.inf, np.inf]),
+        ({"available_transit": "1", "cost_transit": "2"}, [2, np.inf, 2]),
+    ],
+)
+def test_only_a_change_of_an_availability_adds_a_mode(changes, fares):
+    actual = predict_transit_shares(resolve_model(MODEL, DICTIONARY), changes)
+    np.testing.assert_allclose(actual, 1 / (1 + np.exp(fares)), atol=1e-12)
+
+
+def test_earlier_fit_gets_the_conditions_of_a_later_dictionary_once():
+    task = resolve_task(records.ValidationTask((FIT,)), DICTIONARY)
+    actual = predict_transit_shares(task.fits[0].model_text, {})
+    np.testing.assert_allclose(actual, [1 / (1 + np.exp(4)), 0, 0], atol=1e-12)
+    assert resolve_task(task, DICTIONARY) == task
+
+
+@pytest.mark.parametrize(
+    "task",
+    [
+        records.TabulationTask((), weight=records.Weight("expansion", np.inf)),
+        records.FitTask('weight = "Expansion"' + MODEL),
+        records.ValidationTask(
+            (records.FittedModel('weight = "expansion"\nmax_weight = 1000' + MODEL, (-1.0,)),)
+        ),
+    ],
+)
+def test_weight_above_the_maximum_is_capped(task):
+    task = resolve_task(task, DICTIONARY)
+    constraints = select_constraints(["expansion"], DICTIONARY, list_weight_columns(task))
+    trips = create_trips(constraints, expansion=[100, 600, 9999])
+    if isinstance(task, records.TabulationTask):
+        maximum = task.weight.maximum
+    else:
+        maximum = parse_model(getattr(task, "fits", [task])[0].model_text).max_weight
+    assert compute_trip_weights(trips, "expansion", maximum).tolist() == [100, 500, 0]

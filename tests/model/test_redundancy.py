@@ -1,0 +1,83 @@
+"""A model that no data could identify is refused before any charge, and no other is."""
+
+import re
+
+import pytest
+
+from benchmarks.cases.families import FAMILIES
+from choiceledger.dictionary.files import create_dictionary
+from choiceledger.dictionary.tasks import resolve_task
+from choiceledger.model.specification import ModelError, parse_model
+from choiceledger.queries.records import FitTask
+
+DICTIONARY = create_dictionary(
+    {
+        "modes": {"drive": {}, "bus": {}, "rail": {}},
+        "columns": {
+            "senior": {"type": "indicator"},
+            "has_rail": {"type": "indicator"},
+            "purpose": {"labels": ["work", "shop", "other"]},
+            "year": {"labels": ["2019", "2020", "2021"]},
+            "time": {},
+        },
+    }
+)
+
+
+def create_task(bus="0", rail="0", available="1", theta=None):
+    names = sorted(set(re.findall(r"\bb\d\b", f"{bus} {rail}")))
+    lines = ['choice = "choice"', *(f"parameters.{x} = {{}}" for x in ["c_bus", "c_rail", *names])]
+    lines += [
+        "alternatives.drive.utility = 0",
+        f'alternatives.bus.utility = "c_bus + {bus}"',
+        f'alternatives.rail = {{ utility = "c_rail + {rail}", available = "{available}" }}',
+    ]
+    if theta:
+        lines += [f"parameters.theta = {theta}"]
+        lines += ['nests.transit = { parameter = "theta", alternatives = ["bus", "rail"] }']
+    return FitTask("\n".join(lines))
+
+
+@pytest.mark.parametrize(
+    ("task", "name"),
+    [
+        (create_task(theta="{}"), "theta"),
+        (create_task("b1 * senior", "b2 * senior", theta="{}"), "theta"),
+        (create_task("b1 * (time > 300)", "b2 * (time > 300)", theta="{}"), "theta"),
+        (create_task("b1 * (senior == 1) + b2 * (senior == 0)"), "b2"),
+        (create_task("b1 * time + b2 * time * senior + b3 * time * (not senior)"), "b3"),
+        (create_task("b1 * boxcox(1 + senior, b2)"), "b2"),
+        (create_task("b1 * exp(b2) * time"), "b2"),
+    ],
+)
+def test_unidentified_model_is_refused_but_remains_readable(task, name):
+    with pytest.raises(ModelError, match=f"not identified by any data: .*{name}"):
+        resolve_task(task, DICTIONARY)
+    assert name in parse_model(task.model_text).parameter_names
+
+
+@pytest.mark.parametrize(
+    "task",
+    [
+        create_task(theta="{ fixed = 0.5 }"),
+        create_task(available="has_rail", theta="{}"),
+        create_task(available="time < 1e6", theta="{}"),
+        create_task("b1 * senior", theta="{}"),
+        create_task("b1 * time / 1e9", theta="{}"),
+        create_task("b1 * max(time - 300, 0) + b2 * (time - 1.7e9) + b3 * log(time - 5)"),
+        create_task("b1 * (purpose == 'work') + b2 * (purpose == 'shop')"),
+        create_task("b1 * time * (purpose == 'work' and senior) + b2 * senior * time"),
+        create_task("b1 * year", theta="{}"),
+        create_task("b1 * exp(-b2 * year)"),
+        create_task("b1 * (time - b2) ** 2"),
+        create_task("b1 * log(b2 - time)"),
+    ],
+)
+def test_identified_model_is_accepted(task):
+    assert resolve_task(task, DICTIONARY) == task
+
+
+@pytest.mark.parametrize("family", FAMILIES.values(), ids=FAMILIES)
+def test_every_family_is_accepted(family):
+    task = FitTask(family.model_text)
+    assert resolve_task(task, None) == task
