@@ -8,7 +8,7 @@ from scipy.special import logsumexp
 
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.families import create_likelihood
-from choiceledger.model.families.correlated import compute_normal_moments
+from choiceledger.model.families.correlated import compute_normal_moments, summarize_covariance
 from choiceledger.model.specification import parse_model
 
 
@@ -92,3 +92,7 @@ def test_unlisted_pairs_are_independent_in_every_order(pairs):
             assert (abs(correlations[j, k]) > 1e-12) == is_listed
             if (expected := by_name.get(f"{second}.correlation.{first}")) is not None:
                 assert correlations[j, k] == pytest.approx(expected)
+
+
+def test_model_without_random_coefficients_has_no_moments():
+    assert summarize_covariance(parse_binary_model("a + b * x"), np.ones(2), np.eye(2)) == {}

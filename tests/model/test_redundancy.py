@@ -64,7 +64,7 @@ def test_unidentified_model_is_refused_but_remains_readable(task, name):
         create_task(available="time < 1e6", theta="{}"),
         create_task("b1 * senior", theta="{}"),
         create_task("b1 * time / 1e9", theta="{}"),
-        create_task("b1 * max(time - 300, 0) + b2 * (time - 1.7e9) + b3 * log(time - 5)"),
+        create_task("b1 * max(time - 300, 0) + b2 * (time - 2e4) + b3 * log(time - 5)"),
         create_task("b1 * (purpose == 'work') + b2 * (purpose == 'shop')"),
         create_task("b1 * time * (purpose == 'work' and senior) + b2 * senior * time"),
         create_task("b1 * year", theta="{}"),

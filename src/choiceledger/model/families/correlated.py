@@ -111,7 +111,8 @@ def summarize_covariance(
     factors = compute_normal_moments(model, candidates)[..., 1:]
     names, results = [item.name for item in model.random_coefficients], {}
     is_listed = np.array(
-        [[name in dict(item.correlations) for name in names] for item in model.random_coefficients]
+        [[name in dict(item.correlations) for name in names] for item in model.random_coefficients],
+        np.bool,
     )
     # The product leaves rounding error in an independent pair.
     matrices = np.where(
