@@ -108,6 +108,26 @@ def test_write_is_refused_only_if_no_attempt_can_take_effect(operators, behaviou
     assert caught.value.code == expected_code
 
 
+@pytest.mark.parametrize(
+    ("path", "expected_code"),
+    [
+        ("/v1/jobs", "unconfirmed"),
+        ("/v1/admin/membership", "unconfirmed"),
+        ("/v1/resident/grant", "unconfirmed"),
+        ("/v1/plan", "stale"),
+    ],
+)
+@pytest.mark.parametrize("behaviour", ["hang", "unconfirmed"])
+def test_write_is_not_rejected_while_a_copy_can_take_effect(
+    operators, behaviour, path, expected_code
+):
+    servers = [operators.start_server(behaviour), operators.start_server("stale")]
+    with operators.connect(*servers) as connection, pytest.raises(ApiError) as caught:
+        connection._preferred_name = "o0"
+        connection.request_bytes("POST", path, timeout_seconds=3)
+    assert caught.value.code == expected_code
+
+
 def test_connection_that_is_dropped_before_its_handshake_is_repeated(operators):
     server = operators.start_server("succeed")
 

@@ -21,6 +21,7 @@ ROLES_BY_PREFIX = {
     "/v1/plan": {"researcher"},
     "/v1/columns": {"researcher"},
     "/v1/jobs": {"researcher"},
+    "/v1/withdrawals": {"researcher", "administrator"},
     "/v1/audit/": {"auditor"},
     "/v1/admin/": {"administrator"},
     **dict.fromkeys(("/v1/status/", "/metrics/"), ("administrator", "auditor", "operator")),

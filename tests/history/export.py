@@ -15,7 +15,8 @@ _LENGTH = struct.Struct("!I")
 _FIELD_NAMES = {
     "Genesis": "format_version authority_certificate delta nonce",
     "OperatorKeyPublished": "operator_name epoch public_key",
-    "CredentialRevoked": "name administrator",
+    "CredentialRevoked": "name administrator request_id",
+    "RequestWithdrawn": "caller request_id",
     "ResidentSigned": "public_key message signature allowance",
     "NodeRegistered": "certificate",
     "NodeSigned": "node_name message signature",
@@ -24,12 +25,13 @@ _FIELD_NAMES = {
     "NodeSessionStarted": "replaces_index key_version sealed_keys",
     "JobSubmitted": "job_id researcher institution name purpose task parameter_names column_names "
     "epsilon delta rho_units seed time_ms timeout_ms participation_percent "
-    "sample waits_for_reservations constraints outage_limits allows_refusals",
-    "OutageLimitsSet": "job_id researcher replaces limits excluded_node_indices",
+    "sample waits_for_reservations constraints outage_limits allows_refusals request_id",
+    "OutageLimitsSet": "job_id researcher replaces limits excluded_node_indices request_id "
+    "read_index",
     "AbsentNodesListed": "node_indices time_ms",
-    "DictionaryPublished": "replaces_version dictionary administrator",
-    "ConsentFormPublished": "replaces_version content administrator",
-    "JobCancelled": "job_id researcher time_ms",
+    "DictionaryPublished": "replaces_version dictionary administrator request_id",
+    "ConsentFormPublished": "replaces_version content administrator request_id",
+    "JobCancelled": "job_id researcher time_ms request_id",
     "JobPaused": "job_id reason time_ms missing_node_indices",
     "JobFailed": "job_id reason time_ms",
     "QueryOpened": "job_id step plan minimum_node_count collusion_bound time_ms quorum_percent",

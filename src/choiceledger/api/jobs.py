@@ -6,11 +6,12 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
+from choiceledger.api.protocol import LogIndex
 from choiceledger.api.tasks import FitRequest, TaskRequest
 from choiceledger.privacy.accounting import DEFAULT_DELTA, PrivacyParameterError, validate_delta
 from choiceledger.queries.results import ResultTable
 
-JOB_ID_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z"
+JOB_ID_PATTERN = r"\A[A-Za-z0-9_-]{1,64}\Z"
 
 JobId = Annotated[str, Meta(pattern=JOB_ID_PATTERN)]
 Sample = Literal["all", "estimation", "holdout"]
@@ -58,11 +59,13 @@ class OutageRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     """Changes how an active job treats outages. None keeps a limit.
 
     exclude_missing_nodes removes the nodes for which the job is paused from the rest of the job.
+    The request fails if the limits, or the pause that it ends, were recorded after read_index.
     """
 
     outage_limit_percent: Percent | None = None
     outage_tolerance_percent: Percent | None = None
     exclude_missing_nodes: bool = False
+    read_index: LogIndex | None = None
 
 
 class Allowance(msgspec.Struct, frozen=True):

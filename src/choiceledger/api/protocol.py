@@ -2,6 +2,7 @@
 
 import re
 from enum import StrEnum
+from typing import Annotated
 
 import msgspec
 
@@ -15,6 +16,17 @@ CHECKPOINT_HEADER = "Choiceledger-Checkpoint"
 EPOCH_HEADER = "Choiceledger-Epoch"
 # Response: an OperatorDirectory as JSON, if its epoch differs from that of the request.
 OPERATORS_HEADER = "Choiceledger-Operators"
+# Request: the same in every copy of one write, so that only one of them is decided.
+REQUEST_HEADER = "Choiceledger-Request"
+REQUEST_ID_PATTERN = r"\A[A-Za-z0-9_-]{16,64}\Z"
+WITHDRAWALS_PATH = "/v1/withdrawals"
+# The POST routes that read REQUEST_HEADER, and those that change nothing.
+WITHDRAWABLE_PATHS = re.compile(
+    r"/v1/jobs.*|/v1/admin/(dictionary|consent-form|limits|revocations|cancellations)"
+)
+READ_ONLY_PATHS = re.compile(r"/v1/plan|/v1/resident/(record|choices|receipt).*")
+
+LogIndex = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 
 _CHECKPOINT_PATTERN = re.compile(r"([0-9]{1,18}):([0-9a-f]{64}):([0-9]{1,9})")
 
@@ -38,6 +50,16 @@ class ErrorDetail(msgspec.Struct, frozen=True):
 
 class ErrorDocument(msgspec.Struct, frozen=True):
     error: ErrorDetail
+
+
+class Withdrawal(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    request_id: Annotated[str, msgspec.Meta(pattern=REQUEST_ID_PATTERN)]
+
+
+class WithdrawalResult(msgspec.Struct, frozen=True):
+    """Unless has_taken_effect, the request never will."""
+
+    has_taken_effect: bool
 
 
 class OperatorDirectory(msgspec.Struct, frozen=True):

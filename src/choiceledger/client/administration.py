@@ -41,7 +41,8 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
     def change_limits(self, **changes: int) -> api.LimitsDocument:
         """Replace the given fields of JobLimits. Started jobs continue, at their minimum charge."""
         current = self.get_limits().limits
-        change = api.LimitsChange(current, msgspec.structs.replace(current, **changes))
+        limits = msgspec.structs.replace(current, **changes)
+        change = api.LimitsChange(current, limits, self._connection.view.checkpoint.index)
         return self._request("POST", api.LIMITS_PATH, api.LimitsDocument, change)
 
     def cancel_job(self, job_id: str, reason: str = "") -> api.CancellationResult:

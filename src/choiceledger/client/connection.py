@@ -4,11 +4,15 @@ Any operator serves any request, and every request is idempotent. A connection s
 operator and stays with the last one that answered. A paused or partitioned operator gives no
 error, so a request that is still unanswered after a short delay also goes to the next operator,
 and the first conclusive answer wins.
+
+A rejection of a write is not conclusive while another copy may still take effect. The write is then
+withdrawn through the ledger, and reported as unconfirmed if that fails.
 """
 
 import contextlib
 import queue
 import random
+import secrets
 import ssl
 import threading
 import time
@@ -19,6 +23,7 @@ from typing import NamedTuple, Self, TypeVar
 import httpx
 import msgspec
 
+from choiceledger.api import protocol
 from choiceledger.api.protocol import ErrorDocument, HttpErrorCode
 from choiceledger.client.config import ClientConfig
 from choiceledger.client.connection_pool import ConnectionPool
@@ -40,6 +45,14 @@ _HEDGE_DELAY_SECONDS = 0.4
 _RETRY_DELAY_SECONDS = 0.25
 _NO_EFFECT_CODES = (ErrorCode.REFUSED, HttpErrorCode.RATE_LIMITED)
 _UNKNOWN_EFFECT_CODES = (ErrorCode.UNCONFIRMED, HttpErrorCode.INTERNAL)
+# Every copy of a request gets the same one of these, whenever it arrives.
+_PERMANENT_CODES = (ErrorCode.DIVERGED, HttpErrorCode.UNAUTHENTICATED, HttpErrorCode.TOO_LARGE)
+# On the routes without withdrawals, these are permanent too.
+_MALFORMED_OR_OUTDATED_CODES = (
+    HttpErrorCode.BAD_REQUEST,
+    ErrorCode.FORBIDDEN,
+    ErrorCode.VERSION_CONFLICT,
+)
 
 _Document = TypeVar("_Document")
 
@@ -53,6 +66,19 @@ class _Request(NamedTuple):
     content: bytes | None
     query: Mapping[str, str | int] | None
     timeout_seconds: float
+    request_id: str  # Empty unless the request can be withdrawn.
+
+    @property
+    def is_write(self) -> bool:
+        return self.method != "GET" and not protocol.READ_ONLY_PATHS.fullmatch(self.path)
+
+    def is_final(self, error: ApiError) -> bool:
+        """Whether error settles the request even if another copy of it is unanswered."""
+        return (
+            not self.is_write
+            or error.code in _PERMANENT_CODES
+            or (not self.request_id and error.code in _MALFORMED_OR_OUTDATED_CODES)
+        )
 
 
 class _Failure(NamedTuple):
@@ -143,9 +169,45 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
             content = None if body is None else _encoder.encode(body)
         except UnicodeEncodeError as error:
             raise ApiError(HttpErrorCode.BAD_REQUEST, f"invalid request: {error}") from error
-        request = _Request(method, path, content, query, timeout_seconds)
-        retry_deadline = time.monotonic() + retry_seconds
+        is_withdrawable = method == "POST" and protocol.WITHDRAWABLE_PATHS.fullmatch(path)
+        request_id = secrets.token_hex(16) if is_withdrawable else ""
+        request = _Request(method, path, content, query, timeout_seconds, request_id)
         failures: list[_Failure] = []
+        try:
+            return self._repeat_request(request, failures, retry_seconds)
+        except UnavailableError:
+            raise
+        except ApiError as error:
+            if request.is_final(error) or not any(each.may_have_effect for each in failures):
+                raise
+            return self._settle_write(request, error, retry_seconds)
+
+    def _settle_write(self, request: _Request, rejection: ApiError, retry_seconds: float) -> bytes:
+        """Raise rejection once no copy can take effect, or return the response if one has."""
+        has_taken_effect = True
+        try:
+            if request.request_id:
+                has_taken_effect = self.request_document(
+                    "POST",
+                    protocol.WITHDRAWALS_PATH,
+                    protocol.WithdrawalResult,
+                    protocol.Withdrawal(request.request_id),
+                    retry_seconds=retry_seconds,
+                ).has_taken_effect
+                if has_taken_effect:
+                    return self._repeat_request(request, [], retry_seconds)
+        except ApiError as error:
+            # A revoked credential bars every copy.
+            has_taken_effect = not (error.code == rejection.code == ErrorCode.FORBIDDEN)
+        if not has_taken_effect:
+            raise rejection
+        cause = f"one operator rejected the request ({rejection}), but another has not answered"
+        raise _summarize_failures(request, [_Failure(True, True, cause)]) from rejection
+
+    def _repeat_request(
+        self, request: _Request, failures: list[_Failure], retry_seconds: float
+    ) -> bytes:
+        retry_deadline = time.monotonic() + retry_seconds
         while (response := self._try_operators(request, failures)) is None:
             if time.monotonic() >= retry_deadline:
                 raise _summarize_failures(request, failures)
@@ -165,7 +227,11 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
         return [*operators, *fallbacks.items()]
 
     def _try_operators(self, request: _Request, failures: list[_Failure]) -> bytes | None:
-        """Make one pass. Return None if it is inconclusive, having appended to failures."""
+        """Make one pass, and return None if it is inconclusive.
+
+        Every attempt without a response or a rejection is appended to failures.
+        """
+        rejection: ApiError | None = None
         deadline = time.monotonic() + request.timeout_seconds
         untried = self._order_operators()
         addresses = dict(untried)
@@ -195,14 +261,22 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
                 failures.append(outcome)
                 failure_counts[name] += 1
                 has_time = deadline - time.monotonic() > _MIN_CONNECT_TIMEOUT_SECONDS
-                if outcome.is_dropped and has_time and failure_counts[name] < _MAX_CONNECT_COUNT:
+                may_reconnect = failure_counts[name] < _MAX_CONNECT_COUNT and not rejection
+                if outcome.is_dropped and has_time and may_reconnect:
                     untried.append((name, addresses[name]))
                 continue
             self._preferred_name = name
-            if isinstance(outcome, Exception):
+            if isinstance(outcome, ApiError) and not request.is_final(outcome):
+                rejection, untried = outcome, []
+                if request.request_id:  # A withdrawal is quicker than a paused operator.
+                    deadline = min(deadline, time.monotonic() + _HEDGE_DELAY_SECONDS)
+            elif isinstance(outcome, Exception):
                 raise outcome
-            return outcome
+            else:
+                return outcome
         failures += [_Failure(False, True, f"{name} timed out") for name in pending_names]
+        if rejection:
+            raise rejection
         return None
 
     def _send_request(
@@ -213,6 +287,9 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
             _MIN_CONNECT_TIMEOUT_SECONDS, remaining_seconds - _CONNECT_MARGIN_SECONDS
         )
         timeout = httpx.Timeout(request.timeout_seconds, connect=connect_seconds)
+        headers = {**self.view.create_headers(), "Content-Type": "application/json"}
+        if request.request_id:
+            headers[protocol.REQUEST_HEADER] = request.request_id
         try:
             with self._pool.borrow_client(address) as client:
                 response = client.request(
@@ -220,7 +297,7 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
                     f"https://{address}{request.path}",
                     content=request.content,
                     params=request.query,
-                    headers={**self.view.create_headers(), "Content-Type": "application/json"},
+                    headers=headers,
                     timeout=timeout,
                 )
         except httpx.TransportError as error:
@@ -263,7 +340,7 @@ def _is_closed_by_peer(error: BaseException | None) -> bool:
 def _summarize_failures(request: _Request, failures: list[_Failure]) -> UnavailableError:
     answers = [failure.message for failure in failures if failure.has_answered]
     cause = answers[-1] if answers else f"no operator is reachable ({failures[-1].message})"
-    if request.method != "GET" and any(failure.may_have_effect for failure in failures):
+    if request.is_write and any(failure.may_have_effect for failure in failures):
         message = f"unconfirmed: {cause}; the request may still take effect and is safe to repeat"
         return UnavailableError(ErrorCode.UNCONFIRMED, message)
     return UnavailableError(ErrorCode.REFUSED, f"refused: {cause}")

@@ -17,10 +17,13 @@ class ApiError(ChoiceLedgerError):
 
 
 class UnavailableError(ApiError):
-    """No operator completed the request, which is safe to repeat.
+    """No operator completed the request.
 
-    code is "refused" if the request certainly had no effect, and "unconfirmed" otherwise.
+    code is "refused" if the request certainly had no effect, and "unconfirmed" otherwise. A call
+    that starts a job is safe to repeat only with this error's job_id; any other is as it is.
     """
+
+    job_id: str | None = None
 
 
 class DivergedError(ApiError):

@@ -7,6 +7,8 @@ import secrets
 import time
 from typing import Required, Self, TypedDict, TypeVar, Unpack
 
+from msgspec.structs import replace
+
 from choiceledger.api import jobs as api
 from choiceledger.api import tasks
 from choiceledger.client.config import load_config
@@ -93,7 +95,12 @@ class JobClient:
                 "POST", "/v1/jobs", api.JobStatus, request, retry_seconds=_RETRY_SECONDS
             )
         except UnavailableError as error:
-            raise UnavailableError(error.code, f"job {job_id}: {error}") from None
+            message = f"job {job_id}: {error}"
+            if error.code == ErrorCode.UNCONFIRMED:
+                message += f" only with --job-id {job_id} (in Python, job_id={job_id!r})"
+            job_error = UnavailableError(error.code, message)
+            job_error.job_id = job_id
+            raise job_error from None
 
     def get_job(self, job_id: str) -> api.JobStatus:
         """Return the job as of its latest committed step. This read is linearizable."""
@@ -172,6 +179,8 @@ class JobClient:
         )
 
     def _post_outage_request(self, job_id: str, request: api.OutageRequest) -> api.JobStatus:
+        self._read_job_document(job_id, "", api.JobStatus, _RETRY_SECONDS)
+        request = replace(request, read_index=self._connection.view.checkpoint.index)
         path = f"{_get_job_path(job_id)}/outage"
         return self._connection.request_document(
             "POST", path, api.JobStatus, request, retry_seconds=_RETRY_SECONDS

@@ -5,6 +5,9 @@ new type, or a last field whose default is the old meaning. Operators of an earl
 neither, so such entries are appended only after FormatUpgraded. Times are milliseconds since the
 Unix epoch.
 
+`requests` explains request_id. An entry with omit_defaults stays decodable by earlier formats while
+it has none.
+
 Unknown fields are forbidden. Skipping one recurses, so whether a deeply nested field decodes would
 depend on the caller's stack, and an entry could pass its check and then fail to replay.
 """
@@ -71,11 +74,19 @@ class OperatorKeyPublished(_Record, frozen=True):
     public_key: bytes
 
 
-class CredentialRevoked(_Record, frozen=True):
+class CredentialRevoked(_Record, frozen=True, omit_defaults=True):
     """Bars every certificate issued to name, including later ones."""
 
     name: str
     administrator: str
+    request_id: str = ""
+
+
+class RequestWithdrawn(_Record, frozen=True):
+    """No later entry of caller with request_id takes effect."""
+
+    caller: str
+    request_id: str
 
 
 class DictionaryPublished(_Record, frozen=True):
@@ -84,6 +95,7 @@ class DictionaryPublished(_Record, frozen=True):
     replaces_version: int
     dictionary: Dictionary
     administrator: str
+    request_id: str = ""
 
 
 # Residents
@@ -134,6 +146,7 @@ class ConsentFormPublished(_Record, frozen=True):
     replaces_version: int
     content: bytes
     administrator: str
+    request_id: str = ""
 
 
 # Data nodes
@@ -216,12 +229,14 @@ class JobLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class JobLimitsSet(_Record, frozen=True):
-    """Names the limits that it replaces, so that a delayed repeat cannot undo a later change."""
+    """It is rejected if the limits differ from replaces, or were set after read_index."""
 
     replaces: JobLimits
     limits: JobLimits
     administrator: str
     time_ms: int
+    request_id: str = ""
+    read_index: int | None = None
 
 
 class OutageLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -244,6 +259,7 @@ class JobSubmitted(_Record, frozen=True):
     """A job. The researcher chooses job_id, which makes a repeated submission harmless.
 
     Attributes:
+        job_id: ends in @ and the researcher's name if another researcher had the chosen one.
         rho_units: the conversion of (epsilon, delta).
         timeout_ms: how long one query waits for a node that is slow but alive.
         participation_percent: the job pauses while a smaller share of the eligible residents on
@@ -274,10 +290,11 @@ class JobSubmitted(_Record, frozen=True):
     constraints: tuple[ColumnDefinition, ...] = ()
     outage_limits: OutageLimits = NO_OUTAGE_LIMITS
     allows_refusals: bool = True
+    request_id: str = ""
 
 
 class OutageLimitsSet(_Record, frozen=True):
-    """Applies to the job's later queries. replaces keeps a repeat from undoing a later change.
+    """Applies to the job's later queries. replaces and read_index are as in JobLimitsSet.
 
     excluded_node_indices is a Roaring bitmap of nodes that the job no longer expects, or empty.
     Their residents stay ineligible even if they return, so that the cohort does not change again.
@@ -288,19 +305,23 @@ class OutageLimitsSet(_Record, frozen=True):
     replaces: OutageLimits
     limits: OutageLimits
     excluded_node_indices: bytes
+    request_id: str = ""
+    read_index: int | None = None
 
 
-class JobCancelled(_Record, frozen=True):
+class JobCancelled(_Record, frozen=True, omit_defaults=True):
     job_id: str
     researcher: str
     time_ms: int
+    request_id: str = ""
 
 
-class JobCancelledByAdministrator(_Record, frozen=True):
+class JobCancelledByAdministrator(_Record, frozen=True, omit_defaults=True):
     job_id: str
     administrator: str
     reason: str
     time_ms: int
+    request_id: str = ""
 
 
 class JobPaused(_Record, frozen=True):
@@ -401,6 +422,7 @@ Entry = (
     | FormatUpgraded
     | OperatorKeyPublished
     | CredentialRevoked
+    | RequestWithdrawn
     | DictionaryPublished
     | ResidentSigned
     | ConsentFormPublished

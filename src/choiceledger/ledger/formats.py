@@ -31,6 +31,7 @@ class FormatRules:
             instead of when it ends unsealed.
         validates_proposals: the leader checks plans and nodes' statements before it appends them,
             so a malformed one in the log fails an audit.
+        records_change_indices: the state has the log indexes of the latest limits and pauses.
     """
 
     has_job_limits: bool = True
@@ -45,12 +46,14 @@ class FormatRules:
     forgets_clock_errors: bool = True
     takes_token_at_opening: bool = True
     validates_proposals: bool = True
+    records_change_indices: bool = True
 
 
 _FORMAT_4 = FormatRules()
 _FORMAT_3 = replace(
     _FORMAT_4,
     validates_proposals=False,
+    records_change_indices=False,
 )
 _FORMAT_2 = replace(
     _FORMAT_3,

@@ -66,6 +66,7 @@ class JobTable:
         summaries: every job in that order. That of an active job is as of its submission.
         end_hashes: the hash of the entry that ended each archived job, by its submitted index.
         refill_times_ms: by researcher, when the token bucket of unsealed queries is full again.
+        limits_index: that of the latest JobLimitsSet, or 0.
     """
 
     limits: JobLimits = field(default_factory=JobLimits)
@@ -73,6 +74,7 @@ class JobTable:
     summaries: dict[str, JobSummary] = field(default_factory=dict)
     end_hashes: dict[int, bytes] = field(default_factory=dict)
     refill_times_ms: dict[str, int] = field(default_factory=dict)
+    limits_index: int = 0
 
     def attach_tables(self, consent: ConsentTable, registry: NodeRegistry) -> None:
         self.archive = JobArchive()
@@ -89,6 +91,12 @@ class JobTable:
             return self.active.get(job_id)
         submitted_index = self.summaries[job_id].submitted_index
         return self.archive.read_job(submitted_index, self.end_hashes[submitted_index])
+
+    def qualify_job_id(self, chosen_id: str, researcher: str) -> str:
+        """Return the ledger's identifier for a researcher's own. See get_chosen_id."""
+        summary = self.summaries.get(chosen_id)
+        is_taken = summary is not None and summary.researcher != researcher
+        return f"{chosen_id}@{researcher}" if is_taken else chosen_id
 
     def get_job(self, job_id: str) -> Job:
         job = self.find_job(job_id)
@@ -187,15 +195,17 @@ class JobTable:
                 f"a job's epsilon must be at least {minimum_epsilon:.3g}, the minimum charge",
             )
 
-    def submit_job(self, entry: entries.JobSubmitted, index: int, format_version: int) -> int:
-        """Create the job and return the index of its first submission."""
+    def validate_submission(
+        self, entry: entries.JobSubmitted, format_version: int
+    ) -> Job | CohortForecast:
+        """Return the job that entry repeats, or else the forecast of its cohort."""
         if existing := self.find_job(entry.job_id):
             require(
                 _identify_request(existing.submission) == _identify_request(entry),
                 ErrorCode.FORBIDDEN,
                 f"job_id {entry.job_id!r} belongs to a different job",
             )
-            return existing.submitted_index
+            return existing
         require(
             0 < entry.rho_units <= MAX_JOB_RHO_UNITS
             and entry.timeout_ms > 0
@@ -216,6 +226,14 @@ class JobTable:
         )
         reason = describe_excess_refusals(entry, resident_count, forecast.consenting_count)
         require(not reason, ErrorCode.TOO_FEW_RESIDENTS, reason)
+        return forecast
+
+    def submit_job(self, entry: entries.JobSubmitted, index: int, format_version: int) -> int:
+        """Create the job and return the index of its first submission."""
+        result = self.validate_submission(entry, format_version)
+        if isinstance(result, Job):
+            return result.submitted_index
+        forecast, rules = result, get_format_rules(format_version)
         job = Job(entry, index, _create_context(entry, forecast), format_version, entry.time_ms)
         job.outage_limits = entry.outage_limits
         if rules.has_job_limits:
@@ -235,21 +253,22 @@ class JobTable:
         if job.job_id in self.active:
             self.end_job(job, JobState.CANCELLED, reason.removesuffix(": "), entry.time_ms)
 
-    def pause_job(self, entry: entries.JobPaused) -> None:
+    def pause_job(self, entry: entries.JobPaused, index: int) -> None:
         job = self.get_active_job(entry.job_id)
         require(not job.is_queued, ErrorCode.STALE, f"job {job.job_id!r} is queued")
         missing_nodes = self._decode_nodes(entry.missing_node_indices)
         job.record_pause(entry.reason, entry.time_ms)
-        job.missing_nodes = missing_nodes
+        job.missing_nodes, job.pause_index = missing_nodes, index
         if missing_nodes and job.outage_started_ms is None:
             job.outage_started_ms = entry.time_ms
         self._queue_check_ms = entry.time_ms
 
-    def set_outage_limits(self, entry: entries.OutageLimitsSet) -> None:
+    def set_outage_limits(self, entry: entries.OutageLimitsSet, index: int) -> None:
         job = self.get_active_job(entry.job_id)
         _require_owner(job, entry.researcher)
         require(
-            job.outage_limits in (entry.replaces, entry.limits),
+            job.outage_limits in (entry.replaces, entry.limits)
+            and was_read(job.outage_limits_index, entry.read_index),
             ErrorCode.VERSION_CONFLICT,
             "the job's outage limits have changed meanwhile",
         )
@@ -263,7 +282,7 @@ class JobTable:
                 f"fewer than {MINIMUM_COHORT_SIZE} eligible residents are on the other nodes, "
                 "so the job keeps waiting",
             )
-        job.outage_limits = entry.limits
+        job.outage_limits, job.outage_limits_index = entry.limits, index
         job.excluded_nodes |= excluded_nodes
         if job.missing_nodes:
             job.missing_nodes, job.reason = BitMap(), "applying the changed outage rules"
@@ -272,13 +291,14 @@ class JobTable:
         job = self.get_active_job(entry.job_id)
         self.end_job(job, JobState.FAILED, entry.reason, entry.time_ms)
 
-    def set_limits(self, entry: entries.JobLimitsSet) -> None:
+    def set_limits(self, entry: entries.JobLimitsSet, index: int) -> None:
         require(
-            self.limits in (entry.replaces, entry.limits),
+            self.limits == entry.limits
+            or (self.limits == entry.replaces and was_read(self.limits_index, entry.read_index)),
             ErrorCode.VERSION_CONFLICT,
             "the job limits have changed meanwhile",
         )
-        self.limits, self._queue_check_ms = entry.limits, entry.time_ms
+        self.limits, self.limits_index, self._queue_check_ms = entry.limits, index, entry.time_ms
 
     def end_job(self, job: Job, state: JobState, reason: str, time_ms: int) -> None:
         """End the job and its queries, and release its reservations."""
@@ -447,6 +467,11 @@ def describe_excess_refusals(
         f"most consenting residents would be refused for lack of allowance at epsilon "
         f"{entry.epsilon:g}; lower it (see `choiceledger plan`), or pass --allow-refusals"
     )
+
+
+def was_read(change_index: int, read_index: int | None) -> bool:
+    """Whether a request's sender had seen the change. One without read_index is unconditional."""
+    return read_index is None or change_index <= read_index
 
 
 def _takes_token_at_opening(job: Job) -> bool:

@@ -25,6 +25,11 @@ from choiceledger.ledger.nodes import Session
 from choiceledger.queries.records import Estimate, JobContext, NodeImbalance
 
 
+def get_chosen_id(job_id: str) -> str:
+    """Return the identifier by which the job's own researcher knows it."""
+    return job_id.partition("@")[0]
+
+
 class JobState(StrEnum):
     RUNNING = "running"
     PAUSED = "paused"
@@ -183,6 +188,7 @@ class Job:
         is_small_consortium: as of the job's start.
         missing_nodes: the nodes for which the job is paused.
         outage_started_ms: the time of the first such pause since a seal was within the tolerance.
+        outage_limits_index, pause_index: of the latest OutageLimitsSet and JobPaused, or 0.
     """
 
     submission: JobSubmitted
@@ -222,6 +228,8 @@ class Job:
     missing_nodes: BitMap = field(default_factory=BitMap)
     outage_started_ms: int | None = None
     coverage: Coverage = field(default_factory=Coverage)
+    outage_limits_index: int = 0
+    pause_index: int = 0
 
     @property
     def job_id(self) -> str:

@@ -1,8 +1,8 @@
 """The replicated state machine: a function of the committed log alone.
 
 It has no clock, randomness or I/O, and its decisions use no floating-point arithmetic. A rejected
-entry stays in the log and changes nothing. Signatures are checked by `verification`, before an
-entry is appended and again in an audit.
+entry stays in the log, and changes nothing but the record of its request's outcome. Signatures are
+checked by `verification`, before an entry is appended and again in an audit.
 """
 
 from collections.abc import Iterable
@@ -20,6 +20,7 @@ from choiceledger.ledger.jobs import Job, JobState, Query
 from choiceledger.ledger.nodes import Node, NodeRegistry
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.query_table import QueryTable
+from choiceledger.ledger.requests import RequestTable, identify_request
 from choiceledger.transport.decoding import DECODE_ERRORS
 from choiceledger.transport.identity import read_identity
 
@@ -64,6 +65,7 @@ class LedgerState:
     consent_form_version: int = 0
     known_purposes: dict[str, str] = field(default_factory=dict)
     known_institutions: dict[str, str] = field(default_factory=dict)
+    requests: RequestTable = field(default_factory=RequestTable)
 
     def __post_init__(self) -> None:
         self._set_format_version(self.format_version)
@@ -83,13 +85,9 @@ class LedgerState:
         self.applied_index, self.applied_hash = index, log_entry.hash
         if log_entry.membership is not None:
             self._change_membership(log_entry.membership)
-        try:
-            outcome = Outcome(index if entry is None else self._apply_payload(entry))
-        except RejectedError as error:
-            return Outcome(index, error.code, str(error))
-        except DECODE_ERRORS as error:
-            return Outcome(index, ErrorCode.INVALID, f"malformed signed message: {error}")
-        self.jobs.finish_entry(log_entry.hash)
+        request = identify_request(entry)
+        outcome = self.requests.find_outcome(*request) or self._decide_entry(entry)
+        self.requests.record_outcome(*request, outcome)
         return outcome
 
     def validate_seal(self, job: Job, query: Query, entry: entries.CohortSealed) -> None:
@@ -115,9 +113,21 @@ class LedgerState:
             f"the credential of {name!r} is revoked",
         )
 
+    def _decide_entry(self, entry: entries.Entry | None) -> Outcome:
+        index = self.applied_index
+        try:
+            outcome = Outcome(index if entry is None else self._apply_payload(entry))
+        except RejectedError as error:
+            return Outcome(index, error.code, str(error))
+        except DECODE_ERRORS as error:
+            return Outcome(index, ErrorCode.INVALID, f"malformed signed message: {error}")
+        self.jobs.finish_entry(self.applied_hash)
+        return outcome
+
     def _apply_payload(self, entry: entries.Entry) -> int:
         """Return the index at which entry took effect."""
         index = self.applied_index
+        change_index = index if get_format_rules(self.format_version).records_change_indices else 0
         match entry:
             case entries.QueryOpened():
                 self._queries.open_query(entry, index, self.applied_hash)
@@ -146,13 +156,13 @@ class LedgerState:
                 self.jobs.cancel_job(entry)
             case entries.JobLimitsSet():
                 self.require_valid_credential(entry.administrator)
-                self.jobs.set_limits(entry)
+                self.jobs.set_limits(entry, change_index)
             case entries.OutageLimitsSet():
-                self.jobs.set_outage_limits(entry)
+                self.jobs.set_outage_limits(entry, change_index)
             case entries.AbsentNodesListed():
                 self.registry.record_absences(entry)
             case entries.JobPaused():
-                self.jobs.pause_job(entry)
+                self.jobs.pause_job(entry, change_index)
             case entries.JobFailed():
                 self.jobs.fail_job(entry)
             case entries.OperatorKeyPublished():
@@ -165,6 +175,8 @@ class LedgerState:
                 self.registry.publish_operator_key(entry, index)
             case entries.CredentialRevoked():
                 self._revoke_credential(entry)
+            case entries.RequestWithdrawn():
+                self.requests.withdraw_request(entry, index)
             case entries.DictionaryPublished():
                 self._publish_dictionary(entry)
             case entries.ConsentFormPublished():

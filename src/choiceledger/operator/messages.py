@@ -63,6 +63,7 @@ Command = (
     | entries.OutageLimitsSet
     | entries.DictionaryPublished
     | entries.ConsentFormPublished
+    | entries.RequestWithdrawn
 )
 
 

@@ -10,6 +10,7 @@ from choiceledger.ledger.outcomes import ErrorCode, require
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.http.admission import RequestClass
 from choiceledger.operator.http.job_requests import validate_label
+from choiceledger.operator.http.request_routes import submit_request
 from choiceledger.operator.http.routing import Call, Route
 from choiceledger.transport.identity import Role, validate_name
 
@@ -57,7 +58,7 @@ async def revoke_credential(call: Call) -> api.RevocationResult:
         ErrorCode.FORBIDDEN,
         f"{name!r} cannot revoke its own credential; use another administrator's",
     )
-    commit_index = await call.service.submit(CredentialRevoked(name, call.caller.name))
+    commit_index = await submit_request(call, CredentialRevoked(name, call.caller.name))
     state = call.service.state
     is_known_name = name in state.registry.nodes_by_name or any(
         job.researcher == name for job in state.jobs.list_summaries()
@@ -79,8 +80,11 @@ async def get_limits(call: Call) -> api.LimitsDocument:
 
 async def change_limits(call: Call) -> api.LimitsDocument:
     change, time_ms = call.decode_body(api.LimitsChange), call.service.get_time_ms()
-    await call.service.submit(
-        JobLimitsSet(change.replaces, change.limits, call.caller.name, time_ms)
+    await submit_request(
+        call,
+        JobLimitsSet(
+            change.replaces, change.limits, call.caller.name, time_ms, read_index=change.read_index
+        ),
     )
     return await get_limits(call)
 
@@ -89,8 +93,9 @@ async def cancel_job(call: Call) -> api.CancellationResult:
     service, request = call.service, call.decode_body(api.JobCancellation)
     job_id, reason = request.job_id, validate_label("reason", request.reason)
     if job_id in service.state.jobs.active:
-        await service.submit(
-            JobCancelledByAdministrator(job_id, call.caller.name, reason, service.get_time_ms())
+        await submit_request(
+            call,
+            JobCancelledByAdministrator(job_id, call.caller.name, reason, service.get_time_ms()),
         )
     job = service.state.jobs.get_job(job_id)
     return api.CancellationResult(job_id, job.submission.researcher, job.state, job.reason)

@@ -15,6 +15,7 @@ from choiceledger.ledger.entries import DictionaryPublished
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.http.admission import RequestClass
 from choiceledger.operator.http.background import run_in_background
+from choiceledger.operator.http.request_routes import submit_request
 from choiceledger.operator.http.routing import PUBLIC, Call, Route
 from choiceledger.queries.records import Task
 from choiceledger.transport.identity import Role
@@ -56,8 +57,8 @@ async def get_columns(call: Call) -> api.ColumnsDocument:
 async def publish_dictionary(call: Call) -> api.DictionaryDocument:
     request = call.decode_body(api.Publication)
     await run_in_background(lambda: validate_dictionary(request.dictionary))
-    await call.service.submit(
-        DictionaryPublished(request.replaces_version, request.dictionary, call.caller.name)
+    await submit_request(
+        call, DictionaryPublished(request.replaces_version, request.dictionary, call.caller.name)
     )
     return await get_dictionary(call)
 

@@ -12,6 +12,7 @@ from choiceledger.dictionary.errors import suggest_name
 from choiceledger.ledger.entries import ConsentFormPublished
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.operator.http.admission import RequestClass
+from choiceledger.operator.http.request_routes import submit_request
 from choiceledger.operator.http.routing import Call, Route
 from choiceledger.transport.identity import Role
 
@@ -31,7 +32,7 @@ async def publish_form(call: Call) -> VersionedForm:
             "correct the name, or add this holder after the node's first start",
         )
     content = msgspec.json.encode(request.form)
-    await call.service.submit(ConsentFormPublished(request.version, content, call.caller.name))
+    await submit_request(call, ConsentFormPublished(request.version, content, call.caller.name))
     return await get_form(call)
 
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from choiceledger.api import jobs as api
 from choiceledger.fit.matrices import unpack_triangle
-from choiceledger.ledger.jobs import Job, JobState, JobSummary
+from choiceledger.ledger.jobs import Job, JobState, JobSummary, get_chosen_id
 from choiceledger.operator.http.job_coverage import create_coverage, list_coverage_warnings
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.privacy.units import RHO_UNIT
@@ -160,7 +160,7 @@ def _is_partly_converged(job: Job, estimate: Estimate) -> bool:
 
 def _collect_summary_fields(summary: JobSummary) -> dict[str, Any]:
     return {
-        "job_id": summary.job_id,
+        "job_id": get_chosen_id(summary.job_id),
         "kind": summary.kind,
         "name": summary.name,
         "purpose": summary.purpose,

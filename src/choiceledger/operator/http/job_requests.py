@@ -21,7 +21,8 @@ _MAX_PERIODS_PER_LINE = 512
 
 def get_own_job(call: Call, job_id: str) -> Job:
     """Another researcher's job is reported exactly as a job that does not exist."""
-    job = call.service.state.jobs.find_job(job_id)
+    jobs = call.service.state.jobs
+    job = jobs.find_job(jobs.qualify_job_id(job_id, call.caller.name))
     if job is None or job.submission.researcher != call.caller.name:
         raise RejectedError(ErrorCode.UNKNOWN_JOB, f"unknown job {job_id!r}")
     return job

@@ -1,7 +1,9 @@
 """The researcher's routes: plan, submit, read and cancel jobs."""
 
+import contextlib
 import secrets
 import weakref
+from collections.abc import Iterator
 from typing import Annotated
 
 import msgspec
@@ -10,12 +12,15 @@ from choiceledger.api import jobs as api
 from choiceledger.ledger.consent import DataUse
 from choiceledger.ledger.entries import (
     DEFAULT_OUTAGE_LIMIT_PERCENT,
+    FORMAT_VERSION,
     JobCancelled,
     JobSubmitted,
     OutageLimits,
     OutageLimitsSet,
 )
-from choiceledger.ledger.jobs import Job
+from choiceledger.ledger.job_table import was_read
+from choiceledger.ledger.jobs import Job, get_chosen_id
+from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.operator.http import job_documents
 from choiceledger.operator.http.admission import RequestClass
 from choiceledger.operator.http.background import run_in_background
@@ -28,6 +33,7 @@ from choiceledger.operator.http.job_requests import (
     get_own_job,
     validate_label,
 )
+from choiceledger.operator.http.request_routes import find_effect_index, submit_request
 from choiceledger.operator.http.routing import Call, Route
 from choiceledger.queries.records import FitTask, JobContext
 from choiceledger.transport.identity import Role
@@ -73,35 +79,48 @@ async def plan_job(call: Call) -> api.Plan:
 
 async def submit_job(call: Call) -> bytes:
     request = call.decode_body(api.JobRequest)
+    if not find_effect_index(call):
+        entry = await _create_submission(call, request)
+        with _hide_ledger_id(entry.job_id):
+            # A rejected or repeated submission must not put its model in the log for ever.
+            result = call.service.state.jobs.validate_submission(entry, FORMAT_VERSION)
+            if not isinstance(result, Job):
+                await submit_request(call, entry)
+    return _encode_status(call, get_own_job(call, request.job_id))
+
+
+async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitted:
     rho_units = compute_budget(request)
     task = create_task(call, request.task)
     task, description, constraints = await check_task(call, task)
+    jobs = call.service.state.jobs
+    job_id = jobs.qualify_job_id(request.job_id, call.caller.name)
+    earlier = jobs.summaries.get(job_id)
+    if earlier and (earlier.epsilon, earlier.delta) == (request.epsilon, request.delta):
+        rho_units = earlier.rho_units  # The conversion may differ between machines.
     limit_percent = min(DEFAULT_OUTAGE_LIMIT_PERCENT, 100 - request.participation_percent)
-    await call.service.submit(
-        JobSubmitted(
-            job_id=request.job_id,
-            researcher=call.caller.name,
-            institution=call.caller.institution,
-            name=validate_label("name", request.name),
-            purpose=validate_label("purpose", request.purpose),
-            task=task,
-            parameter_names=description.parameter_names,
-            column_names=description.column_names,
-            epsilon=request.epsilon,
-            delta=request.delta,
-            rho_units=rho_units,
-            seed=secrets.randbits(63),
-            time_ms=call.service.get_time_ms(),
-            timeout_ms=round(1000 * request.query_timeout_seconds),
-            participation_percent=request.participation_percent,
-            sample=request.sample,
-            waits_for_reservations=request.queue,
-            constraints=constraints,
-            outage_limits=_update_outage_limits(OutageLimits(limit_percent), request),
-            allows_refusals=request.allow_refusals,
-        )
+    return JobSubmitted(
+        job_id=job_id,
+        researcher=call.caller.name,
+        institution=call.caller.institution,
+        name=validate_label("name", request.name),
+        purpose=validate_label("purpose", request.purpose),
+        task=task,
+        parameter_names=description.parameter_names,
+        column_names=description.column_names,
+        epsilon=request.epsilon,
+        delta=request.delta,
+        rho_units=rho_units,
+        seed=secrets.randbits(63),
+        time_ms=call.service.get_time_ms(),
+        timeout_ms=round(1000 * request.query_timeout_seconds),
+        participation_percent=request.participation_percent,
+        sample=request.sample,
+        waits_for_reservations=request.queue,
+        constraints=constraints,
+        outage_limits=_update_outage_limits(OutageLimits(limit_percent), request),
+        allows_refusals=request.allow_refusals,
     )
-    return _encode_status(call, get_own_job(call, request.job_id))
 
 
 async def list_jobs(call: Call) -> api.JobList:
@@ -131,22 +150,42 @@ async def list_steps(call: Call) -> api.StepPage:
 async def cancel_job(call: Call) -> bytes:
     job, service = _get_addressed_job(call), call.service
     if job.job_id in service.state.jobs.active:
-        await service.submit(JobCancelled(job.job_id, call.caller.name, service.get_time_ms()))
+        await submit_request(
+            call, JobCancelled(job.job_id, call.caller.name, service.get_time_ms())
+        )
     return _encode_status(call, _get_addressed_job(call))
 
 
 async def set_outage_limits(call: Call) -> bytes:
     job, request = _get_addressed_job(call), call.decode_body(api.OutageRequest)
-    await call.service.submit(
-        OutageLimitsSet(
-            job.job_id,
-            call.caller.name,
-            job.outage_limits,
-            _update_outage_limits(job.outage_limits, request),
-            job.missing_nodes.serialize() if request.exclude_missing_nodes else b"",
-        )
+    excludes_nodes = request.exclude_missing_nodes and bool(job.missing_nodes)
+    require(
+        not excludes_nodes
+        or was_read(job.pause_index, request.read_index)
+        or find_effect_index(call),
+        ErrorCode.VERSION_CONFLICT,
+        "the nodes that the job waits for have changed meanwhile; see `choiceledger job show`",
     )
+    entry = OutageLimitsSet(
+        job.job_id,
+        call.caller.name,
+        job.outage_limits,
+        _update_outage_limits(job.outage_limits, request),
+        job.missing_nodes.serialize() if excludes_nodes else b"",
+        read_index=request.read_index,
+    )
+    with _hide_ledger_id(job.job_id):
+        await submit_request(call, entry)
     return _encode_status(call, _get_addressed_job(call))
+
+
+@contextlib.contextmanager
+def _hide_ledger_id(job_id: str) -> Iterator[None]:
+    """A qualified job_id in an error would reveal that another researcher has the chosen one."""
+    try:
+        yield
+    except RejectedError as error:
+        raise RejectedError(error.code, str(error).replace(job_id, get_chosen_id(job_id))) from None
 
 
 def _update_outage_limits(
@@ -180,6 +219,7 @@ def _encode_status(call: Call, job: Job) -> bytes:
         job.missing_column_count,
         job.consenting_count,
         job.unexpected_count,
+        job.outage_limits,
     )
     cached = cache.get(job.job_id)
     if cached is None or cached[0] != version:

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from choiceledger.ledger import entries
 from choiceledger.ledger.cohorts import create_bitmap, encode_indices
 from choiceledger.ledger.consent import extend_column
-from choiceledger.ledger.jobs import Job
+from choiceledger.ledger.jobs import Job, get_chosen_id
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.queries.fleet import Fleet
 from choiceledger.queries.node_weights import (
@@ -204,7 +204,7 @@ def _describe_outage(job: Job, missing_counts: MissingCounts, eligible_count: in
     return (
         f"outage: {missing_count / eligible_count:.1%} of the eligible residents are on "
         f"{node_count} unreachable node{'s' if node_count > 1 else ''}. The job waits {condition}, "
-        f"at no cost; `choiceledger job continue {job.job_id}` goes on without them"
+        f"at no cost; `choiceledger job continue {get_chosen_id(job.job_id)}` goes on without them"
     )
 
 

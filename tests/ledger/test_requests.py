@@ -1,0 +1,37 @@
+"""Copies of one request in the log have one outcome."""
+
+from choiceledger.ledger import entries
+from choiceledger.ledger.outcomes import ErrorCode
+from tests.ledger.harness import Ledger
+
+
+def test_copy_of_a_rejected_submission_is_rejected_although_there_is_room():
+    ledger = Ledger()
+    ledger.state.jobs.limits = entries.JobLimits(1, 1, minimum_charge_rho_units=0)
+    ledger.submit_job("first")
+    assert ledger.submit_job(request_id="request").error is ErrorCode.TOO_MANY_JOBS
+    ledger.commit_entry(entries.JobCancelled("first", "lab", 0))
+    ledger.restore_from_snapshot()
+    assert ledger.submit_job(request_id="request").error is ErrorCode.TOO_MANY_JOBS
+    assert ledger.submit_job(request_id="another").error is None
+
+
+def test_withdrawal_bars_only_its_callers_undecided_request():
+    ledger = Ledger()
+    index = ledger.submit_job("first", request_id="decided").index
+    for caller, request_id in [("lab", "decided"), ("lab", "withdrawn"), ("other", "foreign")]:
+        ledger.commit_entry(entries.RequestWithdrawn(caller, request_id))
+    assert ledger.submit_job("first", request_id="decided").index == index
+    assert ledger.submit_job("second", request_id="withdrawn").error is ErrorCode.STALE
+    assert ledger.submit_job("third", request_id="foreign").error is None
+    assert list(ledger.state.jobs.active) == ["first", "third"]
+
+
+def test_outage_limits_reject_a_request_that_predates_their_last_change():
+    ledger = Ledger()
+    read_index, limits = ledger.submit_job().index, ledger.get_job().outage_limits
+    ledger.commit_entry(entries.OutageLimitsSet("job", "lab", limits, limits, b""))
+    entry = entries.OutageLimitsSet(
+        "job", "lab", limits, entries.OutageLimits(60), b"", "", read_index
+    )
+    assert ledger.apply_entry(entry).error is ErrorCode.VERSION_CONFLICT
