@@ -138,7 +138,7 @@ def report_unusable_trips(estimate: Estimate, unusable: Release) -> Estimate:
 
 
 def compute_fit_statistics(
-    releases: dict[str, Release], cohort_size: int, parameter_count: int
+    releases: dict[str, Release], cohort_size: int, parameter_count: int, mean_weight_error: float
 ) -> Statistics:
     """Return name -> (value, noise). The sample size in the BIC is the number of residents."""
     release = releases["log_likelihoods"]
@@ -150,10 +150,13 @@ def compute_fit_statistics(
     layer_count = min(max(precise_count, 1 + int(np.argmax(fractions > 3 / 4))), means.layer_count)
     pair, pair_noise = release.sum_layers(layer_count)
     value, null_value = (cohort_size * pair * (pair @ means.values) / (pair @ pair)).tolist()
-    noise = cohort_size * math.sqrt(means.variance)
+    noise, null_noise = (
+        math.hypot(cohort_size * math.sqrt(means.variance), mean_weight_error * item)
+        for item in (value, null_value)
+    )
     statistics = {
         "log_likelihood": (value, noise),
-        "null_log_likelihood": (null_value, noise),
+        "null_log_likelihood": (null_value, null_noise),
         "aic": (2 * parameter_count - 2 * value, 2 * noise),
         "bic": (parameter_count * math.log(cohort_size) - 2 * value, 2 * noise),
     }

@@ -1,7 +1,7 @@
 """Finds each parameter's unit from log-likelihoods along a ladder of growing values."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
 import scipy
@@ -21,7 +21,7 @@ SHORT_LADDER_LENGTH, LONG_LADDER_LENGTH = 9, 21
 _NEGLIGIBLE_MU = -24.0
 # A trip bends a ladder where the standard deviation of its utilities reaches about this: 1.15
 # for a constant, and 2.3 for a normal attribute.
-_BEND_UTILITY = 1.6
+BEND_UTILITY = 1.6
 
 
 def create_null_parameters(model: Model, null_names: Collection[str] = ()) -> FloatArray:
@@ -40,6 +40,17 @@ def create_null_parameters(model: Model, null_names: Collection[str] = ()) -> Fl
     return np.array([get_value(item) for item in model.parameters])
 
 
+def find_integrated_names(model: Model) -> list[str]:
+    """Return the parameters whose ladders change a coefficient with a nonzero variance."""
+    names = []
+    for item in model.random_coefficients:
+        stddev = item.standard_deviation
+        assert stddev is not None
+        has_variance = (stddev.value if stddev.is_fixed else stddev.lower) > 0
+        names += [stddev.name, item.location.name][: 1 + has_variance]
+    return names
+
+
 def compute_peak_threshold(noise: float) -> float:
     """Return the least significant mass in two bins that each have that noise."""
     return -float(scipy.special.ndtri(TUNING.significance_level)) * math.sqrt(2) * noise
@@ -52,8 +63,11 @@ def measure_ladders(
     share: float,
     other_blocks: Sequence[Block] = (),
     origin: FloatArray | None = None,
+    argument_signs: Mapping[str, float] | None = None,
 ) -> Procedure[tuple[FloatArray, FloatArray, dict[str, Release]]]:
     """Climb a ladder for each of the parameters at indices, by default from the null parameters.
+
+    argument_signs has the direction of each ladder whose parameter is inside a function.
 
     Returns:
         For each, the typical standard deviation of its attribute across a trip's alternatives, or
@@ -67,7 +81,12 @@ def measure_ladders(
     block = Block("unit_histograms", ladder_count * (ladder_length - 1), 0.7, share / len(slots))
     plans = [
         _create_plan(
-            session, indices[row], lengths, (block, *(() if index else other_blocks)), origin
+            session,
+            indices[row],
+            lengths,
+            (block, *(() if index else other_blocks)),
+            origin,
+            argument_signs or {},
         )
         for index, row in enumerate(slots)
     ]
@@ -85,6 +104,7 @@ def _create_plan(
     lengths: FloatArray,
     blocks: tuple[Block, ...],
     origin: FloatArray | None,
+    argument_signs: Mapping[str, float],
 ) -> QueryPlan:
     parameters = [session.model.parameters[index] for index in indices]
     is_null = session.is_first_start and origin is None
@@ -98,10 +118,11 @@ def _create_plan(
             candidates[slot, :, index] = np.logaddexp(value, np.log(changes))
         else:
             # A negative coefficient loses nothing on a huge time that stands for a missing path.
-            sign = 1 if parameter.lower >= 0 else -1
+            sign = argument_signs.get(parameter.name, 1 if parameter.lower >= 0 else -1)
             candidates[slot, :, index] = value + sign * changes
-    # The log-likelihood never straightens in a standard deviation, so only its first bend counts.
-    limits = tuple(1.0 if item.is_standard_deviation else math.inf for item in parameters)
+    # Where the log-likelihood never straightens, only its first bend counts.
+    curved_names = {*find_integrated_names(session.model), *argument_signs}
+    limits = tuple(1.0 if item.name in curved_names else math.inf for item in parameters)
     return session.create_plan(
         FitStatistic(blocks, ladder_limits=limits, has_null_incumbent=is_null),
         [session.incumbent, *candidates.reshape(-1, len(session.incumbent))],
@@ -125,6 +146,4 @@ def _locate_peaks(
     if len(lengths) == SHORT_LADDER_LENGTH:
         # The end bins also hold whatever lies beyond them.
         is_found &= (positions > 1 / 2) & (positions < masses.shape[1] - 3 / 2)
-    return np.where(
-        is_found, _BEND_UTILITY / (lengths[0] * LADDER_RATIO**positions), np.nan
-    ), totals
+    return np.where(is_found, BEND_UTILITY / (lengths[0] * LADDER_RATIO**positions), np.nan), totals

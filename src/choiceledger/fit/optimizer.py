@@ -25,7 +25,7 @@ from choiceledger.fit.schedule import count_estimation_iterations
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.surrogate import Surrogate
 from choiceledger.fit.tuning import TUNING
-from choiceledger.model.families.reparameterization import find_products
+from choiceledger.model.families.reparameterization import list_terms
 from choiceledger.model.structure import Model
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
@@ -97,14 +97,19 @@ def search_optimum(session: FitSession, scales: Scales) -> Procedure[SearchResul
 
 
 def _hold_exponents(model: Model, scales: Scales, point: FloatArray) -> Scales:
-    """Return scales that fix each exponent whose coefficients are all 0, or scales if none is.
+    """Return scales that fix each exponent whose terms are all 0, or scales if none is.
 
-    Only noise would move such an exponent (journal/model-families.md).
+    Only noise would move such an exponent (journal/model-families.md). In the search's model, every
+    parameter inside a transform has that kind.
     """
-    values = model.name_values(point)
-    products = find_products(model) if model.nonlinear_names else []
-    names = {item.exponent for item in products}
-    names -= {item.exponent for item in products if values.get(item.name) != 0}
+    values = {name.removesuffix(".mean"): x for name, x in model.name_values(point).items()}
+    names = exponent_names = {item.name for item in model.parameters if item.kind == "exponent"}
+    for term in list_terms(model) if names else []:
+        factor_names = {
+            name for name in term.names | term.inner_names if name not in exponent_names
+        }
+        if all(values.get(name) != 0 for name in factor_names):
+            names = names - term.names - term.inner_names
     if not any(is_held := [name in names for name in model.parameter_names]):
         return scales
     lower, lowest_centre, upper = np.where(
@@ -131,7 +136,7 @@ def _approach_optimum(
             break
         start = yield from measure_move(session, scales, point, basis, blocks, 1, _DRAW_COUNT)
         path.append(start)
-        surrogate = Surrogate(scales, start)
+        surrogate = Surrogate(_hold_exponents(session.model, scales, point), start)
         surrogate.add_earlier_moves(path)
         point, basis = surrogate.propose_point(), surrogate.basis
         step = point - surrogate.centre

@@ -12,7 +12,7 @@ from choiceledger.fit import diagnostics
 from choiceledger.fit.correlations import add_correlation_table
 from choiceledger.fit.estimand import count_capped_residents
 from choiceledger.fit.estimation import commit_estimate, estimate_optimum
-from choiceledger.fit.ladders import create_null_parameters
+from choiceledger.fit.nonlinear_starts import create_first_incumbent
 from choiceledger.fit.optimizer import search_optimum
 from choiceledger.fit.plain_annealing import run_plain_annealing
 from choiceledger.fit.reparameterized import run_reparameterized_fit
@@ -60,7 +60,7 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         advice = diagnostics.advise_epsilon(session.context.rho_units, 1.0)
         estimate = diagnostics.create_failed_estimate(model, f"{_TOO_NOISY} ({advice})")
     statistics = diagnostics.compute_fit_statistics(
-        releases, session.cohort_size, len(inference.point)
+        releases, session.cohort_size, len(inference.point), session.mean_weight_error
     )
     context = session.context
     capped_count = count_capped_residents(context.rho_units, context.resident_count)
@@ -79,7 +79,7 @@ class FitPlanner:
     def __init__(self, task: FitTask, context: JobContext) -> None:
         self._task, self._model = task, parse_model(task.model_text)
         self._step_count, self._progress = 0, 0.0
-        self._start_fit(task, context, create_null_parameters(self._model))
+        self._start_fit(task, context, create_first_incumbent(self._model))
 
     def propose_query(self, remaining_rho_units: int) -> QueryPlan:
         # A voided query is charged without a result, so less may be left than the fit knows.
@@ -146,7 +146,7 @@ def _is_same_query(recorded: QueryPlan, proposed: QueryPlan) -> bool:
     return (
         _describe_blocks(recorded) == _describe_blocks(proposed)
         and actual.shape == expected.shape
-        and np.allclose(actual, expected, 1e-5, np.ptp(expected[1:], axis=0) / 64)
+        and np.allclose(actual, expected, 1e-5, np.ptp(expected[len(expected) > 1 :], axis=0) / 64)
     )
 
 

@@ -11,12 +11,10 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
-from choiceledger.fit.ladders import LONG_LADDER_LENGTH, create_null_parameters, measure_ladders
 from choiceledger.fit.matrices import unpack_triangle
+from choiceledger.fit.nonlinear_starts import NonlinearStarts, measure_nonlinear_starts
 from choiceledger.fit.session import FitSession, Procedure
-from choiceledger.fit.tuning import TUNING
 from choiceledger.model.families.reparameterization import (
-    Product,
     Reparameterization,
     find_products,
 )
@@ -36,69 +34,37 @@ def run_reparameterized_fit(
 ) -> Procedure[Estimate]:
     """If the estimate would leave a bound, fit again with that coefficient in its reported form."""
     model = session.model
-    if not (products := find_products(model) if model.nonlinear_names else []):
+    if not model.nonlinear_names:
         return (yield from run_fit(session, task))
-    log_references = yield from _measure_log_references(session, products)
+    starts, products = (yield from measure_nonlinear_starts(session, task)), find_products(model)
     excluded_names: set[str] = set()
     while True:
-        mapping = Reparameterization(model, products, log_references, excluded_names)
+        mapping = Reparameterization(
+            starts.model, products, starts.references, excluded_names, starts.argument_scales
+        )
         inner = FitSession(
             mapping.model,
             replace(
                 session.context,
                 rho_units=round(session.remaining_share * session.context.rho_units),
             ),
-            mapping.convert_to_search(session.incumbent),
+            mapping.convert_to_search(session.incumbent).clip(-_MAX_MAGNITUDE, _MAX_MAGNITUDE),
             session.remaining_step_count,
-            is_first_start=session.is_first_start and not excluded_names,
+            is_first_start=False,
         )
-        procedure = run_fit(inner, _convert_task(mapping, task))
+        procedure = run_fit(inner, _convert_task(mapping, starts, task))
         outcome = yield from _run_procedure(mapping, procedure, inner, session)
         if isinstance(outcome, Estimate):
             return outcome
         excluded_names |= outcome
 
 
-def _measure_log_references(
-    session: FitSession, products: list[Product]
-) -> Procedure[dict[str, float]]:
-    """Return the logarithm of a typical x for each b * boxcox(x, power) or b * x**power.
-
-    The term's unit at a power of 1, over that at -1, is (x - 1) / (1 - 1 / x) = x. If the level
-    cancels among the alternatives, or there is none, it is x**2.
-    """
-    model, names = session.model, session.model.parameter_names
-    locations = {item.name: item.location.name for item in model.coefficients}
-    products = [
-        item
-        for item in products
-        if item.exponent and {locations[item.name], locations[item.exponent]} <= set(names)
-    ]
-    if not products:
-        return {}
-    indices = np.array([names.index(locations[item.name]) for item in products])
-    exponent_indices = [names.index(locations[item.exponent or ""]) for item in products]
-    origin, stddevs = create_null_parameters(model, [item.name for item in products]), []
-    for exponent in (1, -1):
-        origin[exponent_indices] = exponent
-        values, _, _ = yield from measure_ladders(
-            session, indices, LONG_LADDER_LENGTH, TUNING.min_round_share / 2, origin=origin
-        )
-        stddevs.append(values)
-    logarithms = np.nan_to_num(np.log(stddevs[0] / stddevs[1])).tolist()
-    pairs = zip(products, logarithms, strict=True)
-    return {item.name: value / (1 if item.has_level else 2) for item, value in pairs}
-
-
-def _convert_task(mapping: Reparameterization, task: FitTask) -> FitTask:
-    parameters = mapping.model.parameters
-    values = np.array([task.start_values.get(item.name, item.value) for item in parameters])
-    starts = {
-        item.name: float(value)
-        for item, value in zip(parameters, mapping.convert_to_search(values), strict=True)
-        if item.has_start or item.name in task.start_values
-    }
-    return msgspec.structs.replace(task, start_values=starts, start_covariance=b"")
+def _convert_task(mapping: Reparameterization, starts: NonlinearStarts, task: FitTask) -> FitTask:
+    names = mapping.model.parameter_names
+    values = [starts.given_values.get(item.name, item.value) for item in starts.model.parameters]
+    pairs = zip(names, mapping.convert_to_search(np.array(values)).tolist(), strict=True)
+    start_values = {name: value for name, value in pairs if name in starts.given_values}
+    return msgspec.structs.replace(task, start_values=start_values, start_covariance=b"")
 
 
 def _run_procedure(

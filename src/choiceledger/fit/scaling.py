@@ -12,10 +12,12 @@ from choiceledger.fit.ladders import (
     LONG_LADDER_LENGTH,
     SHORT_LADDER_LENGTH,
     compute_peak_threshold,
+    find_integrated_names,
     measure_ladders,
 )
 from choiceledger.fit.matrices import estimate_scalar, unpack_triangle
 from choiceledger.fit.session import FitSession, Procedure
+from choiceledger.fit.statistics import FitStatistic
 from choiceledger.fit.tuning import TUNING
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
@@ -36,6 +38,8 @@ LOGNORMAL_UTILITY_RANGE = np.array([0.05, 4])
 _MIN_CENTRE_COORDINATE = 0.04
 # A larger start would saturate a lognormal coefficient's utilities.
 _MAX_START_FACTOR = 3
+# Each query lowers the knots by a factor of at least 128, and typically 10,000.
+_MAX_WEIGHT_QUERY_COUNT = 6
 
 
 @dataclass(frozen=True)
@@ -131,7 +135,7 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
     active_fraction = min(sum(map(abs, estimate_scalar(releases["is_active"]))), 1.0)
     trip_count = max(*estimate_scalar(releases["trip_count"]), active_fraction)
     if model.weight_column:
-        session.mean_weight = max(estimate_scalar(releases["weight"])) / active_fraction
+        yield from _measure_mean_weight(session, releases, active_fraction)
     given = np.array([item.scale or np.nan for item in model.parameters])
     is_scale_known = ~np.isnan(np.fmax(stddevs, given))
     stddevs = np.where(np.isnan(stddevs), _INDICATOR_STDDEV / np.nan_to_num(given, nan=1), stddevs)
@@ -188,6 +192,28 @@ def create_unusable_block(share: float) -> Block:
     return Block("unusable", 2, math.sqrt(1 / 2), share)
 
 
+def _create_weight_block(first_knot: float) -> Block:
+    return Block("weight", 1, first_knot, TUNING.min_round_share, SCALAR_LAYER_COUNT)
+
+
+def _measure_mean_weight(
+    session: FitSession, releases: dict[str, Release], active_fraction: float
+) -> Procedure[None]:
+    """Set the session's mean_weight. Lower the knots until the weights exceed the first one."""
+    release = releases["weight"]
+    for _ in range(_MAX_WEIGHT_QUERY_COUNT):
+        if (mean := max(estimate_scalar(release))) > release.knots[0]:
+            break
+        block = _create_weight_block(mean / 2 ** (SCALAR_LAYER_COUNT // 2 - 1))
+        outcome, _ = yield from session.run_query(FitStatistic((block,)))
+        release = outcome["weight"]
+    mean, noise = estimate_scalar(release)
+    session.mean_weight = max(mean, noise) / active_fraction
+    # active_fraction errs high by its noise, unless it is limited to 1.
+    fraction_error = math.sqrt(2) * estimate_scalar(releases["is_active"])[1] / active_fraction
+    session.mean_weight_error = math.hypot(noise / max(mean, noise), fraction_error)
+
+
 def _measure_attributes(
     session: FitSession,
 ) -> Procedure[tuple[FloatArray, FloatArray, Mask, dict[str, Release]]]:
@@ -217,7 +243,7 @@ def _measure_attributes(
     ]
     if model.weight_column:
         first_knot = model.max_weight / 2 ** (SCALAR_LAYER_COUNT - 1)
-        blocks.append(Block("weight", 1, first_knot, TUNING.min_round_share, SCALAR_LAYER_COUNT))
+        blocks.append(_create_weight_block(first_knot))
     stddevs, masses, releases = yield from measure_ladders(
         session, probed, SHORT_LADDER_LENGTH, share, blocks
     )
@@ -231,9 +257,9 @@ def _measure_attributes(
         # Three ladders share a resident's vector, so each has about half of a unit mass.
         nonzero_fractions[is_hidden] = np.minimum(2 * masses, 1)
     is_rare = np.isnan(stddevs) | (nonzero_fractions * len(names) < 1)
-    # All trips of a diary share a draw, so they bend a standard deviation's ladder together.
-    is_stddev = np.array([model.parameters[index].is_standard_deviation for index in probed])
-    stddevs /= max(*estimate_scalar(releases["trip_count"]), 1) ** (is_stddev / 2)
+    # All trips of a diary share a draw, so they bend a random coefficient's ladder together.
+    is_integrated = np.isin(names, find_integrated_names(model))[probed]
+    stddevs /= max(*estimate_scalar(releases["trip_count"]), 1) ** (is_integrated / 2)
     return (
         np.where(has_attribute, stddevs[positions], np.nan),
         np.where(has_attribute, nonzero_fractions[positions], 1.0),

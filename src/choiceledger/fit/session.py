@@ -34,6 +34,7 @@ class FitSession:
         remaining_step_count: how many more queries the job must make, if the researcher chose.
         has_derivatives: whether nodes differentiate, instead of evaluating the probes.
         is_first_start: whether the job had no steps yet, so that it began at the null model.
+        mean_weight_error: the relative standard error of mean_weight.
         is_searching: whether queries only steer, and so need not wait for slow nodes.
         search_axes: whitening axes from the end of the search, or of the latest round.
         standard_errors: the latest that are known, for reads of a running job.
@@ -48,6 +49,7 @@ class FitSession:
     is_first_start: bool = True
     remaining_share: float = 1.0
     mean_weight: float = 1.0
+    mean_weight_error: float = 0.0
     is_searching: bool = True
     search_axes: FloatArray | None = None
     standard_errors: tuple[float | None, ...] = ()

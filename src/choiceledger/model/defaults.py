@@ -5,6 +5,8 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from choiceledger.model.expressions import Expression, Operation, Reference, iterate_references
 from choiceledger.model.identification import expand_expression
 from choiceledger.model.structure import MIN_NEST_PARAMETER, Alternative, ParameterKind
@@ -69,7 +71,10 @@ def _find_multipliers(alternatives: Sequence[Alternative]) -> Iterator[tuple[str
     """
     monomials = _list_monomials(alternatives)
     products = [sorted(names) for names, _ in monomials if len(names) > 1]
-    weights = {names[0]: weight for names, weight in monomials if len(names) == 1}
+    # Most of a multiplier's own terms are costs, and the others discounts. The first breaks a tie.
+    weights: dict[str, float] = {}
+    for name, weight in ((names[0], weight) for names, weight in monomials if len(names) == 1):
+        weights[name] = weights.get(name, np.sign(weight) / 2) + np.sign(weight)
     counts = Counter(name for names in products for name in names)
     for names in products:
         for name in filter(weights.__contains__, names):

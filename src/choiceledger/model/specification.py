@@ -176,7 +176,7 @@ def _parse_coefficient(name: str, value: object, defaults: Defaults | None) -> C
                 raise ModelError("'sd' and 'sigma' require a distribution")
             kind = defaults.kind if defaults else "coefficient"
             parameter = _create_parameter(name, kind, _apply_defaults(table, defaults))
-            return Coefficient(name, None, parameter, None)
+            return Coefficient(name, None, _mark_default_start(parameter, table), None)
         distribution: Any = table.distribution.casefold()
         if distribution not in _KINDS:
             raise ModelError(
@@ -192,10 +192,11 @@ def _parse_coefficient(name: str, value: object, defaults: Defaults | None) -> C
                 f"is named {standard_deviation_kind!r}"
             )
         location_table = _apply_defaults(table, defaults if distribution == "normal" else None)
+        location = _create_parameter(f"{name}.{location_kind}", location_kind, location_table)
         return Coefficient(
             name,
             distribution,
-            _create_parameter(f"{name}.{location_kind}", location_kind, location_table),
+            _mark_default_start(location, table),
             _create_parameter(
                 f"{name}.{standard_deviation_kind}",
                 standard_deviation_kind,
@@ -263,6 +264,10 @@ def _apply_defaults(table: _ParameterTable, defaults: Defaults | None) -> _Param
         upper=upper if math.isfinite(defaults.upper) else table.upper,
         scale=defaults.scale if table.scale is None else table.scale,
     )
+
+
+def _mark_default_start(parameter: Parameter, table: _ParameterTable) -> Parameter:
+    return replace(parameter, is_default_start=parameter.has_start and table.start is None)
 
 
 def _create_parameter(name: str, kind: ParameterKind, table: _ParameterTable) -> Parameter:

@@ -34,8 +34,9 @@ class Parameter:
     Attributes:
         name: the reported name, such as b_cost or b_time.mu.
         value: the starting value or, if is_fixed, the value.
-        has_start: whether the model file gave that value.
+        has_start: whether the model file or the parameter's role gave that value.
         scale: the size of a substantial change, if the model file gave one.
+        is_default_start: whether value is a constant that the parameter's role gave.
     """
 
     name: str
@@ -46,6 +47,7 @@ class Parameter:
     lower: float = -math.inf
     upper: float = math.inf
     scale: float | None = None
+    is_default_start: bool = False
 
     @property
     def is_standard_deviation(self) -> bool:
