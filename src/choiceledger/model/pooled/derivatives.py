@@ -43,11 +43,11 @@ class Derivatives:
     @property
     def is_finite(self) -> bool:
         """False where a nonlinear utility is undefined."""
-        return bool(
-            np.isfinite(self.log_likelihood + self.score.sum() + self.negative_hessian.sum())
-        )
+        parts = self.log_likelihood, self.score, self.negative_hessian, self.score_covariance
+        return all(np.isfinite(part).all() for part in parts)
 
 
+@np.errstate(all="ignore")
 def merge_derivatives(parts: list[Derivatives]) -> Derivatives:
     merged: dict[str, Any] = {}
     for field in fields(Derivatives):
@@ -57,6 +57,7 @@ def merge_derivatives(parts: list[Derivatives]) -> Derivatives:
     return Derivatives(**merged)
 
 
+@np.errstate(all="ignore")
 def sum_row_derivatives(
     chunks: Iterable[RowDerivatives],
     value_count: int,

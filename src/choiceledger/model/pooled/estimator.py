@@ -18,7 +18,7 @@ from choiceledger.model.pooled.capping import solve_capped_scores
 from choiceledger.model.pooled.derivatives import Derivatives
 from choiceledger.model.pooled.formulation import LOGIT_TOLERANCE, Formulation
 from choiceledger.model.pooled.generic import formulate_generic_model
-from choiceledger.model.pooled.inference import Inference, compute_inference
+from choiceledger.model.pooled.inference import Inference, compute_inference, widen_errors
 from choiceledger.model.pooled.objective import Objective, ProgressCallback, Workers
 from choiceledger.model.pooled.optimizer import Optimum, SearchSpace, maximize_likelihood
 from choiceledger.model.pooled.standard import formulate_standard_model
@@ -38,6 +38,10 @@ _MAX_CHEAP_EVALUATION_COUNT = 30_000_000
 _CHEAP_TOLERANCE = 0.04
 _SIGN_TEST_LEVEL = 0.001
 _MAX_CAPPED_FRACTION = 0.5
+_WIDENED = (
+    "The standard errors of {} are widened: the log-likelihood falls more slowly than its Hessian "
+    "implies."
+)
 
 _Solver = Callable[[Callable[..., Derivatives], SearchSpace, Array, float], Optimum]
 
@@ -140,10 +144,17 @@ def fit_pooled(
             if capped_fraction:
                 optimum = solve(partial(evaluate, 1), space, optimum.values, LOGIT_TOLERANCE)
             is_unstable = np.zeros(len(optimum.values), np.bool)
-            stage = _Stage(optimum, compute_inference(space, optimum), 1, is_unstable)
+            inference = widen_errors(compute_inference(space, optimum), formulation.error_factors)
+            if not optimum.converged:
+                unknown = np.full(inference.covariance.shape, np.nan)
+                inference = replace(inference, covariance=unknown, hessian_covariance=unknown)
+            stage = _Stage(optimum, inference, 1, is_unstable)
     optimum, inference, free = stage.optimum, stage.inference, formulation.parameter_positions
     unstable_names = list(compress(model.parameter_names, stage.has_unstable_error[free]))
     warnings = _check_signs(model, formulation)
+    factors = formulation.error_factors[free]
+    if widened_names := list(compress(model.parameter_names, (factors > 1) & (factors < np.inf))):
+        warnings += (_WIDENED.format(", ".join(widened_names)),)
     return PooledResult(
         parameter_names=model.parameter_names,
         estimates=inference.estimates[free],

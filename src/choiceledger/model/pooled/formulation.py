@@ -26,6 +26,7 @@ class Formulation:
         parameter_positions: for each free parameter, its index among the values.
         start: the values that follow from logit.
         logit_indexes: by coefficient name, its index in logit and logit_optimum, if it has one.
+        error_factors: for each value, as in `Profiles`.
     """
 
     evaluate: Callable[..., Derivatives]
@@ -35,6 +36,7 @@ class Formulation:
     logit_optimum: Optimum
     logit: Inference
     logit_indexes: Mapping[str, int]
+    error_factors: Array
 
 
 def derive_start(logit_estimates: Array, signs: Array, units: Array) -> tuple[Array, Array]:

@@ -9,7 +9,7 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.model.design import build_design, build_terms
+from choiceledger.model.design import Design, build_design, build_terms
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
 from choiceledger.model.formulas import Array
@@ -61,7 +61,7 @@ class Objective:
 
     def __init__(self, model: Model, diaries: Diaries, rows: Indexes, workers: Workers) -> None:
         self._workers, terms = workers, build_terms(model)
-        self._pass_count = 0
+        self._model, self._diaries, self._pass_count = model, diaries, 0
 
         max_trip_count = _BATCH_ELEMENT_COUNT // (terms.coefficient_count * len(model.alternatives))
         shifts = np.random.default_rng(0).random((len(rows), 1 + terms.random_count))
@@ -86,6 +86,19 @@ class Objective:
         self.attribute_units: Array = (
             np.where(variances > 0, variances / self.trip_count, 1) ** -0.5
         )
+
+    @property
+    def designs(self) -> list[Design]:
+        return [batch.design for batch in self._batches]
+
+    def create_sample(self, max_trip_count: int) -> "Objective":
+        """Return the objective of evenly spaced residents with about that many usable trips."""
+        rows = self.usable_rows[:: -(-self.trip_count // max_trip_count)]
+        return Objective(self._model, self._diaries, rows, self._workers)
+
+    def map_designs(self, function: Callable[[Design], _Result]) -> list[_Result]:
+        description = f"Scoring {len(self.usable_rows):,} residents"
+        return self._workers.map_batches(description, function, self.designs)
 
     def sum_derivatives(
         self,

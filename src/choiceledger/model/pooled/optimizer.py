@@ -1,7 +1,7 @@
 """Newton's method within bounds and a rectangular trust region."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -43,6 +43,10 @@ class SearchSpace:
         """Return the trust region's shape. It grows with a value whose unit was too small."""
         return np.where(self.has_natural_unit, self.units, np.maximum(self.units, np.abs(values)))
 
+    def hold_values(self, values: Array, is_held: NDArray[np.bool]) -> "SearchSpace":
+        lower, upper = np.where(is_held, values, [self.lower_bounds, self.upper_bounds])
+        return replace(self, lower_bounds=lower, upper_bounds=upper)
+
     def apply_bounds(self, values: Array) -> Array:
         magnitudes = np.maximum(np.abs(values), _MIN_STANDARD_DEVIATION * self.units)
         reflected = np.where(self.is_standard_deviation, magnitudes, values)
@@ -74,12 +78,16 @@ class Step:
 
 
 def maximize_likelihood(
-    evaluate: Callable[[Array], Derivatives], space: SearchSpace, values: Array, tolerance: float
+    evaluate: Callable[[Array], Derivatives],
+    space: SearchSpace,
+    values: Array,
+    tolerance: float,
+    max_iteration_count: int = _MAX_ITERATION_COUNT,
 ) -> Optimum:
     """Step from values until the Newton step is below tolerance, in standard errors."""
     current, radius = evaluate(values), 1.0
     first_step = full_step = compute_step(space, values, current, _MAX_RADIUS)
-    for _ in range(_MAX_ITERATION_COUNT):
+    for _ in range(max_iteration_count if current.is_finite else 0):
         is_diverging = full_step.length > 1 and full_step.distance > _DIVERGENCE_TOLERANCE
         if full_step.distance < tolerance and not is_diverging:
             log_likelihood = current.log_likelihood + full_step.gain

@@ -47,6 +47,7 @@ def formulate_standard_model(model: Model, objective: Objective) -> Formulation:
         logit_optimum=optimum,
         logit=logit,
         logit_indexes={name: index for index, name in enumerate(terms.coefficient_names)},
+        error_factors=np.ones(len(space.units)),
     )
 
 

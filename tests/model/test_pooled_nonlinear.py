@@ -1,0 +1,128 @@
+"""Pooled fits of nonlinear and nested models end at an independent maximum, or say otherwise."""
+
+import numpy as np
+import pytest
+from scipy.optimize import minimize
+from scipy.special import log_softmax
+
+from choiceledger.model.diaries import Diaries
+from choiceledger.model.pooled import fit_pooled
+from choiceledger.model.specification import parse_model
+
+CONSTANTS = {"asc_1": -0.3, "asc_2": -0.6}
+# A term of every utility, and its generating values.
+CASES = {
+    "power": ("b * T ** power + c * C", {"b": -0.43, "power": 0.6, "c": -0.3}),
+    "negative_power": ("b * T ** power + c * C", {"b": 12, "power": -0.7, "c": -0.3}),
+    "decay": ("b * exp(-k * T) + c * C", {"b": 4, "k": 0.05, "c": -0.3}),
+    "decay_in_seconds": ("b * exp(-k * (60 * T)) + c * C", {"b": 4, "k": 0.001, "c": -0.3}),
+    "divisor": ("b * T + c * C / (1 + k * income)", {"b": -0.05, "c": -0.7, "k": 2e-5}),
+    "generalized_cost": ("b * (T + w * C) ** power", {"b": -0.5, "w": 4, "power": 0.6}),
+    "saving": ("b * (-1 * C + w * T)", {"b": 0.3, "w": -0.17}),
+    "positive_multiplier": ("b * ((7 - C) + w * T)", {"b": 0.3, "w": -0.17}),
+    "discount": ("b * (2 * C - rebate_J + w * T)", {"b": -0.15, "w": 0.3}),
+    "yen": ("b * (150 * C + w * T)", {"b": -0.002, "w": 25}),
+    "peak": ("b * (T - peak) ** 2 + c * C", {"b": -0.002, "peak": 20, "c": -0.3}),
+    "shift": ("b * log(T + shift) + c * C", {"b": -1, "shift": -2.5, "c": -0.3}),
+    "scale": ("exp(s * is_work) * (b * T + c * C)", {"s": 0.5, "b": -0.05, "c": -0.3}),
+    "time_constant": ("b * exp(-T / tau) + c * C", {"b": 4, "tau": 20, "c": -0.3}),
+}
+
+
+def list_utilities(term):
+    texts = (term.replace("T", "time_J").replace("C", "cost_J") for _ in range(3))
+    return [text.replace("J", str(j)) + f" + asc_{j}" * (j > 0) for j, text in enumerate(texts)]
+
+
+def create_model(term, names, extra=""):
+    lines = ['choice = "choice"', *(f"parameters.{name} = {{}}" for name in names)]
+    lines += [f'alternatives.{j}.utility = "{x}"' for j, x in enumerate(list_utilities(term))]
+    return parse_model("\n".join([*lines, extra]))
+
+
+def compute_utilities(term, values, columns):
+    names = {"exp": np.exp, "log": np.log, "sqrt": np.sqrt} | columns | values
+    with np.errstate(all="ignore"):
+        return np.array([eval(text, names) for text in list_utilities(term)])
+
+
+def generate_diaries(term, values, seed, trip_count=24_000):
+    generator = np.random.default_rng(seed)
+    distances = generator.lognormal(1.2, 0.6, trip_count).clip(0.3, 25)
+    columns = {"income": generator.lognormal(10.7, 0.5, trip_count)}
+    columns["is_work"] = 1.0 * (generator.random(trip_count) < 0.4)
+    for j, (pace, max_cost) in enumerate([(2, 6), (3.5, 4), (5, 1)]):
+        columns[f"time_{j}"] = 3 + pace * distances * generator.lognormal(0, 0.3, trip_count)
+        columns[f"cost_{j}"] = generator.uniform(0.5, max_cost, trip_count)
+        columns[f"rebate_{j}"] = generator.uniform(0, 1, trip_count)
+    utilities = compute_utilities(term, values, columns)
+    columns["choice"] = 1.0 * (utilities + generator.gumbel(size=utilities.shape)).argmax(axis=0)
+    return Diaries(np.arange(0, trip_count + 1, 4), columns)
+
+
+def maximize_independently(term, start, diaries, held=()):
+    """Return the maximum that is nearest to start, and its log-likelihood."""
+    chosen = diaries.columns["choice"].astype(int)
+    names = [name for name in start if name not in held]
+
+    def scale_values(factors):
+        return start | {name: start[name] * x for name, x in zip(names, factors, strict=True)}
+
+    def compute_loss(factors):
+        utilities = compute_utilities(term, scale_values(factors), diaries.columns)
+        return np.nan_to_num(-np.choose(chosen, log_softmax(utilities, axis=0)).mean(), nan=9)
+
+    result = minimize(compute_loss, np.ones(len(names)), jac="3-point", options={"gtol": 1e-8})
+    return scale_values(result.x), -result.fun * len(chosen)
+
+
+@pytest.mark.parametrize(("term", "values"), CASES.values(), ids=CASES)
+def test_default_starts_reach_the_independent_maximum(term, values):
+    values = CONSTANTS | values
+    diaries = generate_diaries(term, values, 0)
+    expected, log_likelihood = maximize_independently(term, values, diaries)
+    result = fit_pooled(create_model(term, values), diaries, thread_count=1)
+    assert result.converged
+    assert result.log_likelihood == pytest.approx(log_likelihood, abs=0.01)
+    assert (np.abs(result.estimates - [*expected.values()]) < 0.1 * result.standard_errors).all()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_likelihood_falls_as_far_as_the_errors_claim_on_a_flattening_ridge(seed):
+    term, values = CASES["divisor"]
+    values = CONSTANTS | values
+    diaries = generate_diaries(term, values, seed, 4000)
+    result = fit_pooled(create_model(term, values), diaries, thread_count=1)
+    estimates = dict(zip(values, result.estimates, strict=True))
+    assert np.isfinite(result.standard_errors[2])
+    if np.isfinite(error := result.hessian_standard_errors[-1]):
+        start = estimates | {"k": estimates["k"] + 2.5 * error}
+        assert maximize_independently(term, start, diaries, "k")[1] < result.log_likelihood - 1.9
+
+
+def test_optimum_at_the_edge_of_the_domain_has_no_errors():
+    diaries = generate_diaries("-log(T - 3)", CONSTANTS, 0)
+    model = create_model("b * sqrt(T + shift)", [*CONSTANTS, "b", "shift"])
+    result = fit_pooled(model, diaries, thread_count=1)
+    assert not result.converged
+    assert np.isnan(result.standard_errors).all()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_nest_of_constants_is_unidentified_and_leaves_the_other_errors_whole(seed):
+    diaries = generate_diaries("0 * T", CONSTANTS, seed, 4000)
+    nest = 'nests.old = { parameter = "theta", alternatives = [0, 1] }'
+    result = fit_pooled(create_model("0", [*CONSTANTS, "theta"], nest), diaries, thread_count=1)
+    assert not result.converged
+    assert result.unidentified_names == (*CONSTANTS, "theta")
+    assert not result.bounded_names
+
+
+def test_duplicate_columns_do_not_narrow_the_other_errors():
+    values = CONSTANTS | {"b": -0.05}
+    diaries = generate_diaries("b * T", values, 0, 4000)
+    diaries.columns.update({f"cost_{j}": diaries.columns[f"time_{j}"] for j in range(3)})
+    expected = fit_pooled(create_model("b * T", values), diaries, thread_count=1)
+    result = fit_pooled(create_model("b * T + c * C", [*values, "c"]), diaries, thread_count=1)
+    assert result.unidentified_names == ("b", "c")
+    np.testing.assert_allclose(result.standard_errors[:2], expected.standard_errors[:2], rtol=1e-4)
