@@ -13,7 +13,7 @@ from choiceledger.client.connection import Connection, _Failure
 from choiceledger.client.errors import ApiError, UnavailableError
 from choiceledger.consortium import Consortium
 from choiceledger.transport.identity import Role
-from tests.cluster.population import MODEL_TEXT, PURPOSE, write_small_population
+from tests.cluster.population import DICTIONARY_TEXT, MODEL_TEXT, PURPOSE, write_small_population
 
 TABLE = TabulationRequest(("share choice",))
 BUDGET = {"purpose": PURPOSE, "epsilon": 20}
@@ -81,6 +81,17 @@ def test_rejected_and_repeated_submissions_stay_out_of_the_log(cluster):
     expected_count = cluster.export_ledger().read_bytes().count(b"marker of the model")
     cluster.client.submit_task(task, job_id="_repeated", **BUDGET)
     assert cluster.export_ledger().read_bytes().count(b"marker of the model") == expected_count
+
+
+def test_submission_can_be_repeated_after_the_dictionary_changes(cluster, tmp_path):
+    job = cluster.client.submit_task(TABLE, job_id="before", **BUDGET)
+    path = tmp_path / "dictionary.toml"
+    path.write_text(DICTIONARY_TEXT.replace("transit = {}", "transit = {}\nwalk = {}"))
+    cluster.run_json("dictionary", "publish", path)
+    repeated = cluster.client.submit_task(TABLE, job_id="before", **BUDGET)
+    path.write_text(DICTIONARY_TEXT)
+    cluster.run_json("dictionary", "publish", path)
+    assert repeated.submitted_at_ms == job.submitted_at_ms
 
 
 def test_late_copy_does_not_undo_a_change_of_limits(administrator, delay_next_write):

@@ -1,12 +1,15 @@
 """An operator replaces a child process that dies, and no child outlives its operator."""
 
 import contextlib
+import os
 import signal
+import subprocess
 import sys
 
 import psutil
 import pytest
 
+from choiceledger.operator.source_digest import DIGEST_VARIABLE, REPLACED_EXIT_CODE
 from choiceledger.simulation.processes import get_state
 from tests.cluster.harness import wait_until
 
@@ -75,3 +78,14 @@ def test_no_child_outlives_its_operator(shared_cluster, signal_number, is_frozen
     cluster.wait_for_exit(name)
     wait_until(lambda: all(get_state(child) == "stopped" for child in children))
     cluster.start_processes()
+
+
+@pytest.mark.parametrize("kind", CHILD_KINDS)
+@pytest.mark.parametrize("variables", [{}, {DIGEST_VARIABLE: "0" * 64}], ids=["none", "other"])
+def test_child_refuses_to_serve_a_parent_of_another_release(kind, variables):
+    command = [sys.executable, "-m", "choiceledger.operator.child", kind]
+    result = subprocess.run(
+        command, stdin=subprocess.DEVNULL, capture_output=True, env=os.environ | variables
+    )
+    assert result.returncode == REPLACED_EXIT_CODE
+    assert b"restart this operator" in result.stderr

@@ -25,7 +25,8 @@ _FIELD_NAMES = {
     "NodeSessionStarted": "replaces_index key_version sealed_keys",
     "JobSubmitted": "job_id researcher institution name purpose task parameter_names column_names "
     "epsilon delta rho_units seed time_ms timeout_ms participation_percent "
-    "sample waits_for_reservations constraints outage_limits allows_refusals request_id",
+    "sample waits_for_reservations constraints outage_limits allows_refusals request_id "
+    "request_hash",
     "OutageLimitsSet": "job_id researcher replaces limits excluded_node_indices request_id "
     "read_index",
     "AbsentNodesListed": "node_indices time_ms",

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.ledger.case_folding import fold_names
 from choiceledger.ledger.entries import (
     PUBLIC_KEY_SIZE,
     Grant,
@@ -49,11 +50,6 @@ class DataUse:
         return cls(entry.purpose, entry.institution, entry.column_names, entry.sample)
 
 
-def fold_names(names: tuple[str, ...]) -> frozenset[str]:
-    """Return names in the form in which they are compared: letter case is ignored."""
-    return frozenset(name.casefold() for name in names)
-
-
 class _Scope(NamedTuple):
     """The part of a rule that many residents share."""
 
@@ -61,9 +57,10 @@ class _Scope(NamedTuple):
     institutions: tuple[str, ...] | None
     columns: tuple[str, ...] | None
 
-    def permits_use(self, use: DataUse) -> bool:
+    def permits_use(self, use: DataUse, has_fixed_folding: bool) -> bool:
         return all(
-            permitted is None or fold_names(requested) <= fold_names(permitted)
+            permitted is None
+            or fold_names(requested, has_fixed_folding) <= fold_names(permitted, has_fixed_folding)
             for permitted, requested in (
                 (self.purposes, (use.purpose,)),
                 (self.institutions, (use.institution,)),
@@ -124,6 +121,10 @@ class ConsentTable:
         for row, node_index in enumerate(self["node_index"].tolist()):
             self._rows_by_node.setdefault(node_index, {})[self.resident_ids[row]] = row
         self._permissions: dict[DataUse, NDArray[np.bool_]] = {}
+        self._has_fixed_folding = True
+
+    def set_case_folding(self, has_fixed_folding: bool) -> None:
+        self._has_fixed_folding, self._permissions = has_fixed_folding, {}
 
     def __len__(self) -> int:
         return len(self.resident_ids)
@@ -155,7 +156,9 @@ class ConsentTable:
             if len(self._permissions) >= _MAX_CACHED_USE_COUNT:
                 self._permissions.clear()
             scopes = self._scope_table.scopes
-            is_permitted = np.array([scope.permits_use(use) for scope in scopes], np.bool_)
+            is_permitted = np.array(
+                [scope.permits_use(use, self._has_fixed_folding) for scope in scopes], np.bool_
+            )
             self._permissions[use] = is_permitted.take(self["scope_index"])
         consent: NDArray[np.bool_] = self._permissions[use] & ~self["is_revoked"]
         consent &= self["expires_at_ms"] > time_ms
@@ -228,7 +231,7 @@ class ConsentTable:
     def _write_rule(self, row: int, rule: Rule, allowance: int) -> None:
         scope = _Scope(rule.purposes, rule.institutions, rule.columns)
         for use, is_permitted in self._permissions.items():
-            is_permitted[row] = scope.permits_use(use)
+            is_permitted[row] = scope.permits_use(use, self._has_fixed_folding)
         columns = self.columns
         columns["scope_index"][row] = self._scope_table.acquire_scope(scope)
         columns["expires_at_ms"][row] = (

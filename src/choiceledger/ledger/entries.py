@@ -268,6 +268,7 @@ class JobSubmitted(_Record, frozen=True):
             it residents. Otherwise it starts, and refuses those residents.
         constraints: the data dictionary's definitions of column_names at the submission.
         allows_refusals: whether the job may refuse most of its consenting residents.
+        request_hash: identifies the job as requested, before the data dictionary completed task.
     """
 
     job_id: str
@@ -291,6 +292,7 @@ class JobSubmitted(_Record, frozen=True):
     outage_limits: OutageLimits = NO_OUTAGE_LIMITS
     allows_refusals: bool = True
     request_id: str = ""
+    request_hash: bytes = b""
 
 
 class OutageLimitsSet(_Record, frozen=True):

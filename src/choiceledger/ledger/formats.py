@@ -32,6 +32,7 @@ class FormatRules:
         validates_proposals: the leader checks plans and nodes' statements before it appends them,
             so a malformed one in the log fails an audit.
         records_change_indices: the state has the log indexes of the latest limits and pauses.
+        has_fixed_folding: names are compared as in Unicode 14, instead of by the interpreter.
     """
 
     has_job_limits: bool = True
@@ -47,6 +48,7 @@ class FormatRules:
     takes_token_at_opening: bool = True
     validates_proposals: bool = True
     records_change_indices: bool = True
+    has_fixed_folding: bool = True
 
 
 _FORMAT_4 = FormatRules()
@@ -54,6 +56,7 @@ _FORMAT_3 = replace(
     _FORMAT_4,
     validates_proposals=False,
     records_change_indices=False,
+    has_fixed_folding=False,
 )
 _FORMAT_2 = replace(
     _FORMAT_3,

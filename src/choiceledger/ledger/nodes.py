@@ -7,8 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
+from choiceledger.ledger.case_folding import fold_name, fold_names
 from choiceledger.ledger.cohorts import decode_indices
-from choiceledger.ledger.consent import fold_names
 from choiceledger.ledger.entries import (
     AbsentNodesListed,
     DiariesImported,
@@ -81,6 +81,10 @@ class NodeRegistry:
         for node in self.nodes:
             node.column_names = self._schemas.setdefault(node.column_names, node.column_names)
         self._availability: dict[tuple[str, ...], NDArray[np.int8]] = {}
+        self._has_fixed_folding = True
+
+    def set_case_folding(self, has_fixed_folding: bool) -> None:
+        self._has_fixed_folding, self._availability = has_fixed_folding, {}
 
     @property
     def counted_node_count(self) -> int:
@@ -99,7 +103,9 @@ class NodeRegistry:
     def find_unknown_columns(self, column_names: tuple[str, ...]) -> list[str]:
         """Return those of column_names that no node holds."""
         known = frozenset[str]().union(*{node.column_names for node in self.nodes})
-        return [name for name in column_names if name.casefold() not in known]
+        return [
+            name for name in column_names if fold_name(name, self._has_fixed_folding) not in known
+        ]
 
     def get_node_availability(self, column_names: tuple[str, ...]) -> NDArray[np.int8]:
         """Return each node's NodeAvailability for a job that reads column_names.
@@ -109,7 +115,7 @@ class NodeRegistry:
         if column_names not in self._availability:
             if len(self._availability) >= _MAX_CACHED_COLUMN_SET_COUNT:
                 self._availability.clear()
-            required = fold_names(column_names)
+            required = fold_names(column_names, self._has_fixed_folding)
             unusable = {schema for schema in self._schemas if schema and not required <= schema}
             availability = np.full(len(self.nodes), NodeAvailability.USABLE, np.int8)
             for node in self.nodes:
@@ -170,7 +176,7 @@ class NodeRegistry:
             f"import_counter={statement.import_counter} is behind {node.import_counter}",
         )
         node.import_counter = statement.import_counter
-        schema = fold_names(statement.column_names)
+        schema = fold_names(statement.column_names, self._has_fixed_folding)
         node.column_names = self._schemas.setdefault(schema, schema)
         self._availability.clear()
 

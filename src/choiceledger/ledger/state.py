@@ -13,6 +13,7 @@ from choiceledger.consensus.entries import LogEntry, Membership
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
+from choiceledger.ledger.case_folding import fold_name
 from choiceledger.ledger.consent import ConsentTable
 from choiceledger.ledger.formats import get_format_rules
 from choiceledger.ledger.job_table import JobTable
@@ -213,7 +214,10 @@ class LedgerState:
                 f"but this release reads up to {entries.FORMAT_VERSION}"
             )
         self.format_version = format_version
-        self.registry.counts_revoked_nodes = get_format_rules(format_version).counts_revoked_nodes
+        rules = get_format_rules(format_version)
+        self.registry.counts_revoked_nodes = rules.counts_revoked_nodes
+        self.registry.set_case_folding(rules.has_fixed_folding)
+        self.consent.set_case_folding(rules.has_fixed_folding)
 
     def _publish_dictionary(self, entry: entries.DictionaryPublished) -> None:
         self.require_valid_credential(entry.administrator)
@@ -304,4 +308,4 @@ def _require_version(document_name: str, replaces_version: int, current_version:
 
 def _record_names(known_names: dict[str, str], names: Iterable[str]) -> None:
     for name in filter(None, names):
-        known_names.setdefault(name.casefold(), name)
+        known_names.setdefault(fold_name(name, has_fixed_folding=True), name)

@@ -3,23 +3,34 @@
 Each kind imports only what it runs, which keeps its start short.
 """
 
+import logging
+import os
 import socket
 import sys
 from collections.abc import Callable
 from typing import Any
 
 from choiceledger.operator.channel import Channel
+from choiceledger.operator.source_digest import (
+    DIGEST_VARIABLE,
+    REPLACED_EXIT_CODE,
+    compute_source_digest,
+)
 from choiceledger.runtime import exit_with_parent, run_process
 
 
 def main() -> None:
     # A child also exits when its channel closes, but a stopped or busy one would not notice that.
     exit_with_parent()
+    run_process(_run_child(sys.argv[1]))
+
+
+async def _run_child(kind: str) -> None:
+    if os.environ.get(DIGEST_VARIABLE) != compute_source_digest():
+        # The pickles and the plans of two releases do not agree, and a job would pay for that.
+        logging.getLogger(__name__).error("Another release is installed; restart this operator")
+        os._exit(REPLACED_EXIT_CODE)  # The parent kills a child whose channel closes earlier.
     connection = socket.fromfd(sys.stdin.fileno(), socket.AF_UNIX, socket.SOCK_STREAM)
-    run_process(_run_child(sys.argv[1], connection))
-
-
-async def _run_child(kind: str, connection: socket.socket) -> None:
     match kind:
         case "planner":
             from choiceledger.analysis.registry import create_planner

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import socket
 import subprocess
 import sys
@@ -11,17 +12,28 @@ from collections.abc import Callable, Sequence
 from typing import Any, NoReturn
 
 from choiceledger.operator.channel import Channel
+from choiceledger.operator.source_digest import (
+    DIGEST_VARIABLE,
+    REPLACED_EXIT_CODE,
+    compute_source_digest,
+)
 
 logger = logging.getLogger(__name__)
 
+_SOURCE_DIGEST = compute_source_digest()
 _MIN_START_INTERVAL_SECONDS = 1.0
 _EXIT_POLL_INTERVAL_SECONDS = 0.01
 
 
 class ChildSupervisor:
-    """Each child has its own channel, and inherits inherited_descriptors."""
+    """Each child has its own channel, and inherits inherited_descriptors.
+
+    Attributes:
+        is_code_replaced: whether the last child exited because another release is installed.
+    """
 
     def __init__(self, kind: str, inherited_descriptors: Sequence[int] = ()) -> None:
+        self.is_code_replaced = False
         self._kind = kind
         self._inherited_descriptors = inherited_descriptors
         self._channel = Channel()
@@ -57,6 +69,7 @@ class ChildSupervisor:
             self._process = subprocess.Popen(
                 [sys.executable, "-P", "-m", "choiceledger.operator.child", self._kind],
                 stdin=child_connection.fileno(),
+                env={**os.environ, DIGEST_VARIABLE: _SOURCE_DIGEST},
                 pass_fds=self._inherited_descriptors,
                 process_group=0,  # A terminal's Ctrl-C then reaches only the parent.
             )
@@ -71,6 +84,7 @@ class ChildSupervisor:
     ) -> None:
         try:
             async for message in self._channel.receive_messages(connection):
+                self.is_code_replaced = False
                 handle_message(message)
             process.kill()
             while process.poll() is None:
@@ -78,4 +92,5 @@ class ChildSupervisor:
         finally:
             process.kill()
             process.wait()
+        self.is_code_replaced = process.returncode == REPLACED_EXIT_CODE
         logger.error("Restarting the %s process after exit code %d", self._kind, process.returncode)

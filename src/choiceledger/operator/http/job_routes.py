@@ -1,6 +1,7 @@
 """The researcher's routes: plan, submit, read and cancel jobs."""
 
 import contextlib
+import hashlib
 import secrets
 import weakref
 from collections.abc import Iterator
@@ -79,7 +80,7 @@ async def plan_job(call: Call) -> api.Plan:
 
 async def submit_job(call: Call) -> bytes:
     request = call.decode_body(api.JobRequest)
-    if not find_effect_index(call):
+    if not (find_effect_index(call) or _is_repetition(call, request)):
         entry = await _create_submission(call, request)
         with _hide_ledger_id(entry.job_id):
             # A rejected or repeated submission must not put its model in the log for ever.
@@ -87,6 +88,18 @@ async def submit_job(call: Call) -> bytes:
             if not isinstance(result, Job):
                 await submit_request(call, entry)
     return _encode_status(call, get_own_job(call, request.job_id))
+
+
+def _hash_request(request: api.JobRequest) -> bytes:
+    fields = request.purpose, request.task, request.epsilon, request.delta, request.sample
+    return hashlib.sha256(msgspec.msgpack.encode(fields)).digest()
+
+
+def _is_repetition(call: Call, request: api.JobRequest) -> bool:
+    """The dictionary may have changed since, so that the task is now another or is invalid."""
+    jobs = call.service.state.jobs
+    job = jobs.find_job(jobs.qualify_job_id(request.job_id, call.caller.name))
+    return job is not None and job.submission.request_hash == _hash_request(request)
 
 
 async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitted:
@@ -120,6 +133,7 @@ async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitte
         constraints=constraints,
         outage_limits=_update_outage_limits(OutageLimits(limit_percent), request),
         allows_refusals=request.allow_refusals,
+        request_hash=_hash_request(request),
     )
 
 

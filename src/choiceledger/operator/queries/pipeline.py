@@ -108,6 +108,8 @@ class QueryPipeline:
         for run in self._runs.values():
             if run.sums:
                 run.sums.tick()
+            if run.shares:
+                run.shares.tick(self._context.peers.list_reachable_peers)
 
     def advance(self, job: Job, time_ms: int, may_open_queries: bool) -> None:
         """Propose the entries that are due. A step shares its batch with those that follow it.

@@ -45,7 +45,8 @@ from choiceledger.queries.records import NodeImbalance
 _BATCH_RETRY_INTERVAL_MS = 2000
 _SHARE_RETRY_INTERVAL_MS = 250
 _SESSIONS_UNMASKED_PER_MS = 20
-_SHARE_TIMEOUT_MS = 30_000
+# 5 minutes without any holder of a key. Ticks do not count a pause of this operator.
+_SHARE_TIMEOUT_TICK_COUNT = 15_000
 
 
 def derive_word_format(query: Query) -> WordFormat:
@@ -250,7 +251,7 @@ class ShareCollection:
         self._ledger, self._send, self._query = ledger, send, query
         self._shares: list[bytes] = []
         self._retry_ms: float | None = None
-        self._deadline_ms = float("inf")
+        self._unreachable_tick_count = 0
         names = list(query.operator_keys)
         # For each missing key, the operators that may still supply it.
         self._holders = {
@@ -278,7 +279,14 @@ class ShareCollection:
 
     @property
     def has_failed(self) -> bool:
-        return not all(self._holders.values()) or self._ledger.now_ms >= self._deadline_ms
+        has_timed_out = self._unreachable_tick_count >= _SHARE_TIMEOUT_TICK_COUNT
+        return has_timed_out or not all(self._holders.values())
+
+    def tick(self, list_reachable_peers: Callable[[], list[str]]) -> None:
+        """A void loses the query's charge, so a holder that is only slow never causes one."""
+        if self._retry_ms is not None:
+            names = {self._ledger.replica.name, *list_reachable_peers()}
+            self._unreachable_tick_count += any(map(names.isdisjoint, self._holders.values()))
 
     def announce_seal(self, seal: CohortSealed) -> None:
         """Have the holders subtract the absent nodes' masks while seal commits."""
@@ -289,11 +297,9 @@ class ShareCollection:
     def retry_requests(self) -> None:
         """Call this repeatedly once the query is sealed."""
         now_ms = self._ledger.now_ms
-        if self._retry_ms is None:
-            self._deadline_ms = now_ms + _SHARE_TIMEOUT_MS
-        elif now_ms < self._retry_ms:
-            return
-        else:
+        if self._retry_ms is not None:
+            if now_ms < self._retry_ms:
+                return
             requests: dict[str, list[int]] = {}
             for key_index, holders in self._holders.items():
                 for name in holders:
