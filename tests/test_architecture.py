@@ -27,7 +27,7 @@ ALLOWED_IMPORTS = {
     "ledger": LIBRARIES - {"model", "fit", "analysis"},
     "protocol": LIBRARIES,
     "peer_links": LIBRARIES | {"protocol"},
-    "runtime": set(),
+    "runtime": {"errors"},
     "api": LIBRARIES,
     "consortium": LIBRARIES,
     "operator": SERVERS | CLIENTS,

@@ -15,6 +15,8 @@ from typing import Any, NoReturn
 
 import uvloop
 
+from choiceledger.errors import ChoiceLedgerError
+
 logger = logging.getLogger(__name__)
 
 _PR_SET_PDEATHSIG = 1
@@ -37,16 +39,33 @@ def read_monotonic_ms() -> float:
     return time.monotonic() * 1000
 
 
-def run_process(main: Coroutine[Any, Any, None]) -> None:
+def run_process(
+    main: Coroutine[Any, Any, None], handled_errors: tuple[type[Exception], ...] = ()
+) -> None:
     """Run main until SIGTERM or SIGINT, logging JSON lines to standard error.
 
-    An exception in any event loop callback stops the process and is raised here, because the
-    process's state is then unknown, and a restart is always safe.
+    An exception in main or in any event loop callback is logged and exits with status 1, because
+    the process's state is then unknown, and a restart is always safe. One of handled_errors is
+    raised instead. A fault of one connection or one dial is only logged.
     """
     handler = logging.StreamHandler()
     handler.setFormatter(_JsonFormatter())
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
-    uvloop.run(_supervise(main))
+    logging.captureWarnings(True)
+    try:
+        uvloop.run(_supervise(main))
+    except handled_errors:
+        raise
+    except Exception as error:
+        is_expected = isinstance(error, ChoiceLedgerError | OSError)
+        logger.error("%s", str(error) or type(error).__name__, exc_info=not is_expected)
+        sys.exit(1)
+
+
+def raise_task_exception(task: asyncio.Task[Any]) -> None:
+    """As a done callback, this makes the failure of a task that nobody awaits stop the process."""
+    if not task.cancelled():
+        task.result()
 
 
 async def _supervise(main: Coroutine[Any, Any, None]) -> None:
@@ -55,8 +74,9 @@ async def _supervise(main: Coroutine[Any, Any, None]) -> None:
 
     def handle_exception(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         error = context.get("exception")
-        # A failure that names a transport or protocol concerns one connection only.
-        if error is None or "transport" in context or "protocol" in context:
+        # A future or task whose exception nobody read belongs to a connection or a dial, since
+        # the tasks that change state are awaited or use raise_task_exception.
+        if error is None or context.keys() & {"transport", "protocol", "future"}:
             logger.warning("%s: %r", context["message"], error)
         else:
             failures.append(error)

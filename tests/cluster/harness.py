@@ -48,6 +48,10 @@ def get_error_line(result: subprocess.CompletedProcess[str]) -> str:
     assert result.returncode != 0, result.stdout
     assert "Traceback" not in result.stderr, result.stderr
     error_line = result.stderr.splitlines()[-1]
+    if error_line.startswith("{"):  # A server logs its cause.
+        record = json.loads(error_line)
+        assert record["level"] == "error", result.stderr
+        return record["message"]
     assert error_line.startswith("Error: "), result.stderr
     return error_line
 

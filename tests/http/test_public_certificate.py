@@ -76,3 +76,9 @@ def test_unusable_public_certificate_is_reported(credentials, tmp_path):
     paths, _ = write_public_certificate(tmp_path, "127.0.0.1")
     with pytest.raises(CredentialError, match="must cover a host name"):
         ContextTable(credentials, [paths])
+
+
+def test_public_host_name_requires_tls_1_3(credentials, tmp_path):
+    paths, _ = write_public_certificate(tmp_path, "a.test")
+    context = ContextTable(credentials, [paths]).select_context("a.test")
+    assert context.minimum_version == ssl.TLSVersion.TLSv1_3

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 from nacl.signing import SigningKey
 
-from choiceledger.api.residents import SignedRequest
+from choiceledger.api.residents import RecordRequest, SignedRequest
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.resident_routes import ROUTES
 from choiceledger.operator.http.routing import Call
@@ -19,7 +19,8 @@ def create_call(query, job_count=2000, resident_index=0):
     service, key = mock.Mock(), SigningKey(bytes(32))
     service.state.jobs.summaries = range(job_count)
     service.state.consent.find_resident.return_value = resident_index
-    body = SignedRequest(bytes(key.verify_key), b"", key.sign(b"").signature)
+    message = msgspec.json.encode(RecordRequest(0))
+    body = SignedRequest(bytes(key.verify_key), message, key.sign(message).signature)
     return Call(service, mock.Mock(query=query), None, msgspec.json.encode(body))
 
 

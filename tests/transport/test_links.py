@@ -6,6 +6,7 @@ import socket
 import ssl
 import struct
 import time
+from unittest import mock
 
 import msgspec
 import pytest
@@ -328,3 +329,13 @@ async def test_address_in_use_is_named(network):
     address = f"127.0.0.1:{(await network.start_server()).port}"
     with pytest.raises(AddressError, match=f"cannot listen on {address}"):
         await serve_links(address, network.node, {Role.NODE}, RecordingHandler())
+
+
+@with_network
+async def test_unexpected_failure_of_one_dial_does_not_end_dialling(network):
+    relay = await network.start_server()
+    with mock.patch.object(links, "_connect_socket", side_effect=RuntimeError) as connect_socket:
+        client = network.start_client([relay])
+        await wait_until(lambda: connect_socket.called)
+    await wait_until(lambda: client.links or client.task.done())
+    assert client.links

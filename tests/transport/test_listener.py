@@ -41,6 +41,7 @@ def set_limits(network, **limits):
         "HANDSHAKE_TIMEOUT_SECONDS": 600,
         "QUEUE_TIMEOUT_SECONDS": 600,
         "DEDICATED_QUEUE_TIMEOUT_SECONDS": 600,
+        "OVERDUE_SECONDS": 600,
     }
     for name, value in (timeouts | limits).items():
         patch.setattr(listener, name, value)
@@ -79,7 +80,8 @@ async def test_sources_take_turns_and_close_drops_the_queue(network):
     await wait_until(lambda: relay.server._queued_count == 6)
     for _ in range(3):
         relay.server._start_next_handshake()
-    assert list(relay.server._handshakes.values()) == ["127.0.0.2", "127.0.0.3"] * 2
+    sources = [source for source, _ in relay.server._handshakes.values()]
+    assert sources == ["127.0.0.2", "127.0.0.3"] * 2
     await asyncio.sleep(0.01)
     relay.server.close()
     await wait_until(lambda: count_closed(connections) == len(connections))
@@ -235,3 +237,22 @@ async def test_recent_connection_precedes_only_an_excessive_backlog(network):
         assert server._start_next_handshake()
         assert (queue[-1].connection.getpeername() != recent.getsockname()) == is_overloaded
     await asyncio.sleep(0)
+
+
+@with_network
+async def test_overdue_connections_yield_their_slots_to_their_own_source(network):
+    set_limits(network, MAX_HANDSHAKE_COUNT=1, MAX_HANDSHAKE_COUNT_PER_SOURCE=1)
+    set_limits(network, MAX_QUEUED_CONNECTION_COUNT=2)
+    [server] = await start_dedicated_listeners(network, 1)
+    hello, connections = create_client_hello(), []
+    for count in range(1, 17):
+        connections += open_silent_connections(network, server, ["127.0.0.1"])
+        if count <= 8:
+            connections[-1].sendall(hello)
+        await wait_until(lambda n=count: len(server._handshakes) + server._queued_count == n)
+    assert (len(server._handshakes), server._queued_count) == (8, 8)
+    set_limits(network, OVERDUE_SECONDS=0)
+    context = network.node.create_client_context(check_hostname=False)
+    _, writer = await asyncio.open_connection("127.0.0.1", server.port, ssl=context)
+    writer.close()
+    assert count_closed(connections[8:]) == 1

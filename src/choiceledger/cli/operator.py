@@ -64,7 +64,8 @@ def run_operator_command(
         run_process(
             run_operator(
                 directory, listen, http, public_certificates, public_addresses, http_process_count
-            )
+            ),
+            handled_errors=(DamagedArchiveError,),
         )
     except DamagedArchiveError as error:
         # The operator has deleted the archive. The new program keeps this process identifier.

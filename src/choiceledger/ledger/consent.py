@@ -212,10 +212,18 @@ class ConsentTable:
 
     def grant_consent(self, public_key: bytes, grant: Grant, allowance: int) -> None:
         """Replace a resident's rule. What the resident has spent stays spent."""
+        row = self.require_replaced_version(public_key, grant)
+        _validate_allowance(allowance)
+        self._scope_table.release_scope(int(self["scope_index"][row]))
+        self._write_rule(row, grant.rule, allowance)
+        self["is_revoked"][row] = False
+        self["version"][row] += 1
+
+    def require_replaced_version(self, public_key: bytes, grant: Grant) -> int:
+        """Return the resident's row, or raise RejectedError."""
         row = self.find_resident(public_key)
         if row is None:
             raise RejectedError(ErrorCode.UNKNOWN_RESIDENT, "no resident is enrolled with this key")
-        _validate_allowance(allowance)
         version = int(self["version"][row])
         require(
             grant.replaces_version == version,
@@ -223,10 +231,7 @@ class ConsentTable:
             f"the grant replaces rule version {grant.replaces_version}, "
             f"but the current version is {version}",
         )
-        self._scope_table.release_scope(int(self["scope_index"][row]))
-        self._write_rule(row, grant.rule, allowance)
-        self["is_revoked"][row] = False
-        self["version"][row] += 1
+        return row
 
     def _write_rule(self, row: int, rule: Rule, allowance: int) -> None:
         scope = _Scope(rule.purposes, rule.institutions, rule.columns)

@@ -99,6 +99,14 @@ class LedgerState:
         """Return the ascending log indexes of a key's grants and revocations that took effect."""
         return list(self.request_indices.get(public_key, {}).values())
 
+    def require_applicable_grant(self, public_key: bytes, grant: entries.Grant) -> None:
+        require(
+            grant.ledger_id == self.genesis_hash.hex(),
+            ErrorCode.FORBIDDEN,
+            "the grant is addressed to another ledger",
+        )
+        self.consent.require_replaced_version(public_key, grant)
+
     def get_node(self, node_name: str) -> Node:
         """Return a registered node whose credential is not revoked."""
         self.require_valid_credential(node_name)
@@ -273,11 +281,7 @@ class LedgerState:
             if isinstance(request, entries.Revocation):
                 self.consent.revoke_consent(entry.public_key)
             else:
-                require(
-                    request.ledger_id == self.genesis_hash.hex(),
-                    ErrorCode.FORBIDDEN,
-                    "the grant is addressed to another ledger",
-                )
+                self.require_applicable_grant(entry.public_key, request)
                 self.consent.grant_consent(entry.public_key, request, entry.allowance_rho_units)
             indices[request_key] = self.applied_index
             self.request_indices[entry.public_key] = indices

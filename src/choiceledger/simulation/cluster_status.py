@@ -1,5 +1,7 @@
 """Observes a simulated cluster: which processes run, who leads, and whether it is ready."""
 
+import contextlib
+import json
 import socket
 import ssl
 import time
@@ -111,6 +113,8 @@ def describe_exit(cluster: Cluster, name: str) -> str:
     log_path = cluster.get_log_path(name)
     lines = log_path.read_text(errors="replace").splitlines() if log_path.exists() else []
     cause = lines[-1].removeprefix("Error: ") if lines else "no output"
+    with contextlib.suppress(ValueError, TypeError, KeyError):
+        cause = json.loads(cause)["message"]
     return f"{name} exited: {cause} (from {log_path})"
 
 

@@ -298,7 +298,7 @@ async def maintain_link(
                 logged_failures.clear()
                 # The next server may have frozen together with this one.
                 is_failover = len(addresses) > 2
-        except OSError as error:
+        except Exception as error:  # Nobody awaits this task, so no failure may end it.
             failure = str(error) or type(error).__name__
             # An attempt that timed out has waited already, so a partition's end shows sooner.
             attempt_seconds = loop.time() - started_at

@@ -13,7 +13,8 @@ handshakes in every loop iteration, so they take the CPU time that open connecti
 its clients may share one address, so a burst is queued for as long as a client waits, and clients
 that are slow to finish their handshakes do not block the others of their source. If a source's
 backlog would outlast that wait, arrival order would serve every client too late. Its recent
-connections then go first, and the earlier ones get the remaining time.
+connections then go first, and the earlier ones get the remaining time. A burst takes longer on a
+busy machine, so an overdue connection is closed only when another needs its slot.
 
 Several such processes can share the sockets. They take turns at accepting, because the kernel wakes
 them in a fixed order, and the first would otherwise get most connections.
@@ -50,8 +51,11 @@ MAX_HANDSHAKE_COUNT_PER_SOURCE = 32
 # key exchange, which is most of the cost, is not left for later.
 DEDICATED_CAPACITY_FACTOR = 16
 DEDICATED_QUEUE_FACTOR = 4
-# A revocation's deadline. A client that gives up earlier leaves the queue without a handshake.
-DEDICATED_QUEUE_TIMEOUT_SECONDS = 10.0
+# For the queue and for the handshake: as long as an idle HTTP connection may stay open. A client
+# that gives up earlier leaves the queue without a handshake.
+DEDICATED_QUEUE_TIMEOUT_SECONDS = 75.0
+# A revocation's deadline. After it, a queued connection or a handshake yields its slot.
+OVERDUE_SECONDS = 10.0
 DEDICATED_BATCH_SIZE = 3
 # The longest backlog that is served in arrival order. A resident's client waits for 6 s.
 MAX_BACKLOG_SECONDS = 5.0
@@ -124,6 +128,9 @@ class TlsListener:
         self._queue_timeout_seconds = (
             DEDICATED_QUEUE_TIMEOUT_SECONDS if dedicated_process else QUEUE_TIMEOUT_SECONDS
         )
+        self._handshake_timeout_seconds = (
+            DEDICATED_QUEUE_TIMEOUT_SECONDS if dedicated_process else HANDSHAKE_TIMEOUT_SECONDS
+        )
         self.sockets = tuple(sockets)
         self._context = context
         self._name_reader = ServerNameReader()
@@ -132,8 +139,8 @@ class TlsListener:
         # No queue is empty. The first source is the next in the round robin.
         self._queues: dict[str, collections.deque[_QueuedConnection]] = {}
         self._queued_count = 0
-        # The source of each unfinished handshake, oldest first.
-        self._handshakes: dict[asyncio.Task[None], str] = {}
+        # The source and start time of each unfinished handshake, oldest first.
+        self._handshakes: dict[asyncio.Task[None], tuple[str, float]] = {}
         # A moving average of the time between two handshakes while connections wait.
         self._interval_seconds = 0.0
         self._timer: asyncio.Handle | None = None
@@ -190,14 +197,21 @@ class TlsListener:
 
     def _queue_connection(self, source: str, connection: socket.socket) -> None:
         if self._queued_count >= self._queue_factor * MAX_QUEUED_CONNECTION_COUNT:
-            if len(self._queues.get(source, ())) * len(self._queues) >= self._queued_count:
+            queue = self._queues.get(source, ())
+            if len(queue) * len(self._queues) < self._queued_count:
+                longest_source = max(self._queues, key=lambda each: len(self._queues[each]))
+                self._take_connection(longest_source).close()
+            elif queue and self._is_overdue(queue[0].deadline - self._queue_timeout_seconds):
+                self._take_connection(source).close()
+            else:
                 connection.close()  # This source has at least an equal share of the queue.
                 return
-            longest_source = max(self._queues, key=lambda each: len(self._queues[each]))
-            self._take_connection(longest_source).close()
         queued = _QueuedConnection(connection, self._loop.time() + self._queue_timeout_seconds)
         self._queues.setdefault(source, collections.deque()).append(queued)
         self._queued_count += 1
+
+    def _is_overdue(self, start_time: float) -> bool:
+        return self._loop.time() >= start_time + OVERDUE_SECONDS
 
     def _take_connection(self, source: str, index: int = 0) -> socket.socket:
         """Dequeue a connection of source, which moves to the end of the round robin."""
@@ -233,7 +247,7 @@ class TlsListener:
 
     def _start_next_handshake(self) -> bool:
         """Return False if no source may start one."""
-        counts = collections.Counter(self._handshakes.values())
+        counts = collections.Counter(source for source, _ in self._handshakes.values())
         for source in self._queues:
             if (index := self._select_connection(source, counts[source])) is not None:
                 break
@@ -245,13 +259,15 @@ class TlsListener:
             return True
         if len(self._handshakes) >= self._capacity_factor * MAX_HANDSHAKE_COUNT:
             # Waiting for a timeout instead would let silent connections block all others.
-            oldest_task = next(iter(self._handshakes))
-            del self._handshakes[oldest_task]
-            oldest_task.cancel()
+            self._abort_handshake(next(iter(self._handshakes)))
         task = self._loop.create_task(self._perform_handshake(connection))
-        self._handshakes[task] = source
+        self._handshakes[task] = source, self._loop.time()
         task.add_done_callback(lambda _: self._handshakes.pop(task, None))
         return True
+
+    def _abort_handshake(self, task: asyncio.Task[None]) -> None:
+        del self._handshakes[task]
+        task.cancel()
 
     def _select_connection(self, source: str, handshake_count: int) -> int | None:
         """Return the index of a connection that may start in the queue of source, if any."""
@@ -259,8 +275,13 @@ class TlsListener:
             return self._find_next_index(source)
         # A source may take half of a dedicated process's capacity.
         source_limit = self._capacity_factor * MAX_HANDSHAKE_COUNT // 2
-        if not self._dedicated_process or handshake_count >= source_limit:
+        if not self._dedicated_process:
             return None
+        if handshake_count >= source_limit:
+            task = next(task for task, (each, _) in self._handshakes.items() if each == source)
+            if not self._is_overdue(self._handshakes[task][1]):
+                return None
+            self._abort_handshake(task)
         queue = self._queues[source]
         indices = range(len(queue))
         # The random ones keep a run of silent connections from blocking those behind it.
@@ -282,7 +303,7 @@ class TlsListener:
         if isinstance(self._context, ssl.SSLContext):
             return self._context
         try:
-            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+            async with asyncio.timeout(self._handshake_timeout_seconds):
                 return self._context(await self._name_reader.peek_server_name(connection))
         except BaseException:
             connection.close()
@@ -294,7 +315,7 @@ class TlsListener:
                 self._create_protocol,
                 connection,
                 ssl=await self._select_context(connection),
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+                ssl_handshake_timeout=self._handshake_timeout_seconds,
                 ssl_shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
             )
 

@@ -25,6 +25,7 @@ class ContextTable:
         self._default_context = self.consortium_context
         for chain_path, key_path in reversed(public_certificates):  # The first takes precedence.
             context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+            context.minimum_version = ssl.TLSVersion.TLSv1_3
             try:
                 context.load_cert_chain(chain_path, key_path)
                 names = _read_host_names(x509.load_pem_x509_certificate(chain_path.read_bytes()))

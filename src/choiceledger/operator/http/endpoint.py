@@ -15,6 +15,7 @@ from choiceledger.ledger.archive import ArchiveError
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.operator.http.admission import Limiter, RequestClass
+from choiceledger.operator.http.connections import get_connection
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.read_scheduler import ReadScheduler
 from choiceledger.operator.http.routing import Call, Route
@@ -46,6 +47,8 @@ class Endpoint:
     async def handle_request(self, request: web.Request) -> web.StreamResponse:
         service, route = self._service, self._route
         identity = self._authorize_caller(request) if route.roles else None
+        if identity is not None:  # A credential that is known to be revoked takes no slot.
+            service.state.require_valid_credential(identity.name)
         checkpoint = self._read_checkpoint(request)
         # The body comes before admission, so that a slow sender holds no slot.
         body = await self._read_body(request) if request.can_read_body else b""
@@ -53,7 +56,8 @@ class Endpoint:
         request_class = route.request_class
         if callable(request_class):
             request_class = request_class(call)
-        async with self._limiters[request_class].admit_request():
+        caller = identity.name if identity else get_connection(request).source
+        async with self._limiters[request_class].admit_request(caller):
             if route.has_read_barrier:
                 await service.confirm_read()
                 connection = request.get_extra_info("ssl_object")

@@ -13,6 +13,7 @@ from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 
 _logger = logging.getLogger(__name__)
 
+INTERNAL_MESSAGE = "internal error; see the operator's log"
 _STATUS_BY_CODE: dict[str, HTTPStatus] = {
     HttpErrorCode.UNAUTHENTICATED: HTTPStatus.UNAUTHORIZED,
     ErrorCode.FORBIDDEN: HTTPStatus.FORBIDDEN,
@@ -61,7 +62,11 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
         raise
     except Exception:
         _logger.exception("an HTTP handler failed")
-        code, message = HttpErrorCode.INTERNAL, "internal error; see the operator's log"
+        code, message = HttpErrorCode.INTERNAL, INTERNAL_MESSAGE
+    return create_error_response(code, message)
+
+
+def create_error_response(code: str, message: str) -> web.Response:
     return web.Response(
         status=_STATUS_BY_CODE.get(code, HTTPStatus.BAD_REQUEST),
         body=msgspec.json.encode(ErrorDocument(ErrorDetail(code, message))),

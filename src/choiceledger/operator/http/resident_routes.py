@@ -1,7 +1,8 @@
 """Residents' requests. A signature is the only credential, and statements are signed as receipts.
 
 A request is classified before admission. Only one that an enrolled resident has signed, within
-that key's own rate, counts against the limits that other residents depend on.
+that key's own rate, counts against the limits that other residents depend on. Signed changes are
+in the log, where auditors read them, so one that can no longer take effect does not use that rate.
 """
 
 import functools
@@ -20,9 +21,10 @@ from choiceledger.api.residents import (
     SignedRequest,
 )
 from choiceledger.ledger.entries import Grant, ResidentSigned, Revocation
-from choiceledger.ledger.outcomes import ErrorCode, require
+from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.ledger.verification import verify_resident_signature
 from choiceledger.operator.http.admission import RequestClass
+from choiceledger.operator.http.connections import get_connection
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.key_rates import KeyRates
 from choiceledger.operator.http.resident_choices import create_choices
@@ -42,10 +44,13 @@ _MAX_REQUEST_AGE_MS = 300_000
 _MAX_SHORT_BODY_BYTES = 1024
 _KEY_REQUESTS_PER_SECOND = 10
 _KEY_BURST_COUNT = 100
-# Anyone can make a key and revoke it, and each such entry stays in the log and in memory.
+# Anyone can make a key and revoke it, and each such entry stays in the log and in memory. Beyond
+# this count, each source address gets a rate that suits a person.
 _MAX_UNENROLLED_REQUEST_COUNT = 100_000
+_UNENROLLED_INTERVAL_SECONDS = 3600
+_UNENROLLED_BURST_COUNT = 10
 
-_Request = TypeVar("_Request", Revocation, Grant, RecordRequest)
+_Request = TypeVar("_Request", bound=Revocation | Grant | RecordRequest)
 _decode_message = msgspec.json.Decoder(Revocation | Grant | RecordRequest).decode
 # A read is verified when it is classified, and again by its handler.
 _verify_signature = functools.lru_cache(1024)(verify_resident_signature)
@@ -58,9 +63,19 @@ class _ReceiptQuery(msgspec.Struct):
 async def revoke_consent(call: Call) -> Receipt:
     signed, revocation = _decode_request(call, Revocation)
     service = call.service
-    if service.state.unenrolled_request_count >= _MAX_UNENROLLED_REQUEST_COUNT:
-        await service.confirm_read()
-        get_resident_index(service.state, signed.public_key)
+    if (
+        service.state.unenrolled_request_count >= _MAX_UNENROLLED_REQUEST_COUNT
+        and service.state.consent.find_resident(signed.public_key) is None
+        and _find_commit_index(service, signed, revocation) is None
+        and not _get_source_rates(service).record_request(
+            get_connection(call.request).source.encode()
+        )
+    ):
+        raise HttpError(
+            HttpErrorCode.RATE_LIMITED,
+            "this key is not enrolled, and this address has revoked too many such keys; the limit "
+            f"is one in {_UNENROLLED_INTERVAL_SECONDS} s",
+        )
     return await _commit_request(service, signed, revocation, 0)
 
 
@@ -122,9 +137,22 @@ def _decode_request(call: Call, request_type: type[_Request]) -> tuple[SignedReq
 async def _commit_request(
     service: HttpService, signed: SignedRequest, request: Revocation | Grant, allowance: int
 ) -> Receipt:
-    entry = ResidentSigned(signed.public_key, signed.message, signed.signature, allowance)
-    commit_index = await service.submit(entry, str(request.__struct_config__.tag))
+    _verify_signature(signed.public_key, signed.message, signed.signature)
+    commit_index = _find_commit_index(service, signed, request)
+    if commit_index is None:
+        if isinstance(request, Grant):  # Its route has a read barrier.
+            service.state.require_applicable_grant(signed.public_key, request)
+        entry = ResidentSigned(signed.public_key, signed.message, signed.signature, allowance)
+        commit_index = await service.submit(entry, str(request.__struct_config__.tag))
     return _sign_statement(service, create_confirmation(service, signed.public_key, commit_index))
+
+
+def _find_commit_index(
+    service: HttpService, signed: SignedRequest, request: Revocation | Grant
+) -> int | None:
+    """Return the index at which request has already taken effect, if any."""
+    indices = service.state.request_indices.get(signed.public_key, {})
+    return indices.get((type(request).__name__, request.request_id))
 
 
 def _sign_statement(service: HttpService, statement: Confirmation | ResidentRecord) -> Receipt:
@@ -135,6 +163,23 @@ def _sign_statement(service: HttpService, statement: Confirmation | ResidentReco
 @functools.cache
 def _get_key_rates(service: HttpService, request_class: RequestClass) -> KeyRates:
     return KeyRates(_KEY_REQUESTS_PER_SECOND, _KEY_BURST_COUNT)
+
+
+@functools.cache
+def _get_source_rates(service: HttpService) -> KeyRates:
+    return KeyRates(1 / _UNENROLLED_INTERVAL_SECONDS, _UNENROLLED_BURST_COUNT)
+
+
+def _is_replay(call: Call, request_type: type[Revocation | Grant]) -> bool:
+    """Return whether the change has taken effect, or is a grant that cannot take effect."""
+    signed, request = _decode_request(call, request_type)
+    is_enrolled = call.service.state.consent.find_resident(signed.public_key) is not None
+    if isinstance(request, Grant) and is_enrolled:
+        try:
+            call.service.state.require_applicable_grant(signed.public_key, request)
+        except RejectedError:
+            return True
+    return _find_commit_index(call.service, signed, request) is not None
 
 
 def _classify_call(
@@ -150,16 +195,21 @@ def _classify_call(
 
 
 def _classify_revocation(call: Call) -> RequestClass:
+    if _is_replay(call, Revocation):
+        return RequestClass.REPEATED_CHANGE
     surplus = RequestClass.SURPLUS_REVOCATION
     return _classify_call(RequestClass.REVOCATION, surplus, surplus, call)
 
 
 def _classify_grant(call: Call) -> RequestClass:
+    if _is_replay(call, Grant):
+        return RequestClass.REPEATED_CHANGE
     surplus = RequestClass.SURPLUS_RESIDENT
     return _classify_call(RequestClass.WRITE, surplus, surplus, call)
 
 
 def _classify_read(call: Call) -> RequestClass:
+    _decode_request(call, RecordRequest)
     return _classify_call(
         RequestClass.RESIDENT_READ, RequestClass.FREQUENT_READ, RequestClass.SURPLUS_RESIDENT, call
     )
@@ -170,6 +220,7 @@ def _classify_record_read(call: Call) -> RequestClass:
     job_indices = call.decode_query(JobRange).select_indices(len(call.service.state.jobs.summaries))
     if len(job_indices) <= JOB_BATCH_SIZE:
         return _classify_read(call)
+    _decode_request(call, RecordRequest)
     surplus = RequestClass.SURPLUS_RESIDENT
     return _classify_call(RequestClass.LONG_RECORD, surplus, surplus, call)
 

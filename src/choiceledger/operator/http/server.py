@@ -16,6 +16,12 @@ from choiceledger.ledger.outcomes import RejectedError
 from choiceledger.operator import http
 from choiceledger.operator.http.admission import create_limiters
 from choiceledger.operator.http.certificates import ContextTable
+from choiceledger.operator.http.connections import (
+    HttpConnection,
+    get_transport_source,
+    guard_request_factory,
+    schedule_request,
+)
 from choiceledger.operator.http.endpoint import Endpoint
 from choiceledger.operator.http.errors import convert_errors
 from choiceledger.operator.http.health_log import LOG_INTERVAL_SECONDS, HealthLog
@@ -24,8 +30,9 @@ from choiceledger.operator.http.monitor import MONITOR, PROBE_INTERVAL_SECONDS, 
 from choiceledger.operator.http.read_scheduler import ReadScheduler
 from choiceledger.operator.http.routing import PUBLIC_ADDRESSES, Route
 from choiceledger.operator.http.service import HttpService
+from choiceledger.operator.http.source_scheduler import SourceScheduler
 from choiceledger.operator.tasks import run_until_first_exit
-from choiceledger.transport.listener import DedicatedProcess, TlsListener, get_source
+from choiceledger.transport.listener import DedicatedProcess, TlsListener
 
 _logger = logging.getLogger(__name__)
 
@@ -40,7 +47,7 @@ async def serve_http(service: HttpService, settings: HttpSettings) -> None:
     monitor, health_log = Monitor(service), HealthLog()
     limiters = create_limiters(settings.process_count)
     scheduler = ReadScheduler(lambda: listener.has_queued_connections)
-    application = web.Application(middlewares=[convert_errors])
+    application = web.Application(middlewares=[convert_errors, schedule_request])
     application[PUBLIC_ADDRESSES] = settings.public_addresses
     application[MONITOR] = monitor
     application.on_response_prepare.append(_allow_other_origins)
@@ -49,16 +56,12 @@ async def serve_http(service: HttpService, settings: HttpSettings) -> None:
         application.router.add_route(route.method, route.path, endpoint.handle_request)
         if route.accepts_monitoring_token:
             application.router.add_route("OPTIONS", route.path, _answer_preflight)
-    runner = web.AppRunner(
-        application,
-        access_log=None,
-        auto_decompress=False,
-        keepalive_timeout=75,
-        shutdown_timeout=0.5,
-    )
+    runner = web.AppRunner(application, shutdown_timeout=0.5)
     await runner.setup()
     server = runner.server
     assert server is not None, "setup() creates the server"
+    guard_request_factory(server)
+    source_scheduler = SourceScheduler()
     # Half of the file descriptors stay available for queued connections, links and files.
     descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
     max_connection_count = min(_MAX_CONNECTION_COUNT, descriptor_limit // 2)
@@ -69,7 +72,7 @@ async def serve_http(service: HttpService, settings: HttpSettings) -> None:
             transports = [handler.transport for handler in handlers if handler.transport]
             # Ranking takes linear time, so one call frees capacity for many connections.
             close_surplus_connections(transports, max_connection_count * 15 // 16)
-        return server()
+        return HttpConnection(server, source_scheduler)
 
     async def announce_readiness() -> None:
         await monitor.probe_readiness()
@@ -111,8 +114,7 @@ def close_surplus_connections(transports: Sequence[asyncio.Transport], kept_coun
     counts: collections.Counter[str] = collections.Counter()
     ranked = []
     for transport in reversed(transports):
-        host, *_ = transport.get_extra_info("peername") or ("",)
-        source = get_source(host)
+        source = get_transport_source(transport)
         counts[source] += 1
         ranked.append((counts[source], transport))
     ranked.sort(key=lambda item: item[0])

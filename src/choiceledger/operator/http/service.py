@@ -31,7 +31,7 @@ from choiceledger.operator.messages import Command, MembershipChange
 from choiceledger.operator.queries.node_presence import NodePresence
 from choiceledger.operator.storage.caches import ARCHIVE_FILE_NAME, read_snapshot_file
 from choiceledger.operator.storage.files import LEDGER_FILE_NAME
-from choiceledger.runtime import read_monotonic_ms
+from choiceledger.runtime import raise_task_exception, read_monotonic_ms
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 
@@ -197,6 +197,7 @@ class HttpService:
         task = asyncio.create_task(run_round())
         self._round_tasks.add(task)
         task.add_done_callback(self._round_tasks.remove)
+        task.add_done_callback(raise_task_exception)
 
     async def _wait_for_replica(self) -> None:
         """Wait until state has reached the position in the latest reply."""
