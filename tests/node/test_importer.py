@@ -80,7 +80,7 @@ def test_appends_match_a_multiset_union(host, seed):
             for _ in range(2)
         ]
         texts = [HEADER + "".join("{},{},{}\n".format(*row) for row in rows) for rows in files]
-        host.import_files(*texts, residents=residents)
+        host.import_files(*texts, residents=residents, mapping='verified = ["trip_id"]')
         for rows in files:
             expected |= collections.Counter(rows)
     assert expected == collections.Counter(

@@ -2,6 +2,7 @@
 
 import pytest
 
+from choiceledger.node.inputs.errors import InputError
 from tests.node.hosts import Host
 
 FIRST, SECOND, THIRD = (f"2026-03-0{day},10" for day in (2, 3, 4))
@@ -38,6 +39,10 @@ def test_relabelled_trip_is_removed_or_reported(
 ):
     host, exports = Host(tmp_path), [format_export(*earlier), format_export(*later)]
     mapping = 'unknown_modes = "skip"\nmodes = {car = "car", bus = "bus"}'
+    if later == ["bus,,1", "bus,,2"]:
+        with pytest.raises(InputError, match="does not repeat that whole diary"):
+            host.import_files(*exports, mapping=mapping)
+        mapping += '\nverified = ["trip_id"]'
     if not is_one_import:
         host.import_files(exports.pop(0), mapping=mapping)
     summary = host.import_files(*exports, mapping=mapping)

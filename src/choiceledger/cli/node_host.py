@@ -16,6 +16,7 @@ from choiceledger.cli.options import (
 if TYPE_CHECKING:
     from choiceledger.dictionary.records import Dictionary
     from choiceledger.node.importer import ImportSummary
+    from choiceledger.node.inputs.mapping import DiaryMapping
     from choiceledger.node.residents import ResidentRow
     from choiceledger.node.store import StoreSnapshot
 
@@ -81,7 +82,7 @@ def import_command(
     from choiceledger.transport.credentials import Credentials
     from choiceledger.transport.identity import Role
 
-    if not diary_paths and not residents_path:
+    if not (diary_paths or residents_path or mapping_paths["resident_attributes"]):
         raise ChoiceLedgerError("name at least one diary file, or --residents")
     if operator_address is not None:
         parse_address(operator_address)
@@ -95,9 +96,11 @@ def import_command(
     summary = import_diaries(
         directory,
         diary_paths,
-        _select_residents(residents_path, node_name) if residents_path else [],
+        _select_residents(residents_path, node_name, mapping) if residents_path else [],
         mapping=mapping,
-        dictionary=_load_dictionary(directory, dictionary_path) if diary_paths else None,
+        dictionary=_load_dictionary(directory, dictionary_path)
+        if diary_paths or mapping.resident_attributes
+        else None,
         operator_address=operator_address,
         replace_trips=replace_trips,
     )
@@ -131,11 +134,13 @@ def _load_dictionary(directory: Path, path: Path | None) -> "Dictionary | None":
     return dictionary
 
 
-def _select_residents(path: Path, node_name: str | None) -> list["ResidentRow"]:
+def _select_residents(
+    path: Path, node_name: str | None, mapping: "DiaryMapping"
+) -> list["ResidentRow"]:
     from choiceledger.node.inputs.errors import InputError
     from choiceledger.node.inputs.resident_files import read_residents
 
-    residents = read_residents(path)
+    residents = read_residents(path, mapping.ignore)
     node_names = {resident.node for resident in residents}
     if node_name is None and len(node_names) > 1:
         raise InputError(f"{path} covers {len(node_names)} nodes; select one with --node")
@@ -147,6 +152,8 @@ def _select_residents(path: Path, node_name: str | None) -> list["ResidentRow"]:
 def _format_summary(summary: "ImportSummary") -> str:
     details = {
         "Trips already stored": summary.duplicate_trip_count,
+        "Trips corrected": summary.corrected_trip_count,
+        "Stored trips with new resident attributes": summary.updated_trip_count,
         "Stored trips removed (their new version is skipped)": summary.removed_trip_count,
         **{f"Trips skipped ({cause})": count for cause, count in summary.skipped_trips.items()},
         "Rows that may correct earlier trips, which were kept (without a trip_id, import the "

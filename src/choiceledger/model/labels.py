@@ -25,18 +25,18 @@ class LabelTable(tuple[str, ...]):
     """
 
     def __init__(self, labels: Iterable[str]) -> None:
-        keys = [normalize_label(label) for label in self]
+        keys = [_replace_boolean(normalize_label(label)) for label in self]
         self._codes = {key: float(index) for index, key in enumerate(keys)}
         # The last entry serves missing values, and every value of a numeric column.
         numbers = np.array([*(key if isinstance(key, float) else np.nan for key in keys), 0.0])
-        booleans = [*(BOOLEAN_LABELS.get(str(key), np.nan) for key in keys), 0.0]
-        self.stored_numbers = np.fmax(numbers, booleans)
-        self.numbers = limit_magnitudes(self.stored_numbers)
+        self.stored_numbers = numbers
+        self.numbers = limit_magnitudes(numbers)
         self.codes = np.array([*(self._codes[key] for key in keys), 0.0])
 
     def get_code(self, key: str | float) -> float:
         """Return the code of a normalized label; in a numeric column, its stored number."""
         number = _convert_label_to_number(key)
+        key = _replace_boolean(key)
         return self._codes.get(key, np.nan) if self._codes else number
 
     def decode_values(
@@ -57,6 +57,10 @@ def get_label_table(labels: Sequence[str]) -> LabelTable:
     if isinstance(labels, LabelTable):
         return labels
     return LabelTable(labels) if labels else _EMPTY_TABLE
+
+
+def _replace_boolean(key: str | float) -> str | float:
+    return BOOLEAN_LABELS.get(key, key) if isinstance(key, str) else key
 
 
 def _convert_label_to_number(key: str | float) -> float:

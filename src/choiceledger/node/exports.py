@@ -6,7 +6,7 @@ import math
 import msgspec
 
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.node.residents import format_csv
+from choiceledger.node.residents import MAX_TIME_SECONDS, format_csv
 from choiceledger.node.store import StoredColumn, StoreSnapshot
 
 ExportedValue = str | int | float | None
@@ -95,4 +95,4 @@ def _decode_value(column: StoredColumn, value: float) -> ExportedValue:
 
 
 def _format_time(seconds: float) -> str:
-    return datetime.datetime.fromtimestamp(seconds, datetime.UTC).isoformat()
+    return datetime.datetime.fromtimestamp(min(seconds, MAX_TIME_SECONDS), datetime.UTC).isoformat()

@@ -29,6 +29,8 @@ class ImportSummary(msgspec.Struct, frozen=True):
         changed_rule_count: stored residents whose rule differs in the residents file. The ledger
             keeps the rule of a resident who is enrolled already.
         duplicate_trip_count: trips that the store or an earlier file already held.
+        corrected_trip_count: rows that replaced other values of such a trip.
+        updated_trip_count: stored trips that got new values from the residents' attributes.
         removed_trip_count: stored trips that were deleted, because their new version is skipped.
         ambiguous_trip_count: rows without a trip identifier that may correct a trip that was kept.
         skipped_trip_count: trips left out for their mode, their location or a missing value.
@@ -45,6 +47,8 @@ class ImportSummary(msgspec.Struct, frozen=True):
     trip_count: int
     new_trip_count: int
     duplicate_trip_count: int
+    corrected_trip_count: int
+    updated_trip_count: int
     removed_trip_count: int
     ambiguous_trip_count: int
     skipped_trip_count: int
@@ -95,9 +99,7 @@ def import_diaries(
             return resident_rows[resident_id]
 
         if not replace_trips:
-            merger.add_snapshot(
-                previous, _list_erased_rows(merged), settings.mapping.index_missing_codes()
-            )
+            merger.add_snapshot(previous, _list_erased_rows(merged), settings)
         retained_trip_count = merger.input_trip_count
         problems = InputProblems()
         for path in diary_paths:
@@ -116,7 +118,12 @@ def import_diaries(
         changed_rule_count=count_changed_rules(previous.residents, merged),
         trip_count=trip_count,
         new_trip_count=trip_count - retained_trip_count + merger.removed_trip_count,
-        duplicate_trip_count=merger.input_trip_count - trip_count - merger.removed_trip_count,
+        duplicate_trip_count=merger.input_trip_count
+        - trip_count
+        - merger.removed_trip_count
+        - merger.corrected_trip_count,
+        corrected_trip_count=merger.corrected_trip_count,
+        updated_trip_count=merger.updated_trip_count,
         removed_trip_count=merger.removed_trip_count,
         ambiguous_trip_count=merger.ambiguous_trip_count,
         skipped_trip_count=merger.skipped_counts.total(),

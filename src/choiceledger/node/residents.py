@@ -8,6 +8,8 @@ import msgspec
 
 # A spreadsheet evaluates a cell that starts with one of these.
 FORMULA_PREFIXES = ("=", "+", "-", "@")
+# The last second of the year 9999, and so of the times that a file can hold.
+MAX_TIME_SECONDS = 253_402_300_799
 
 
 class ResidentRow(msgspec.Struct, frozen=True):

@@ -4,12 +4,13 @@ from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import TypeVar
 
-from choiceledger.node.inputs.diary_files import parse_identifier
+from choiceledger.node.inputs.identifiers import parse_identifier
 from choiceledger.node.inputs.table_files import TableFile
 from choiceledger.node.inputs.values import ValueParser
 from choiceledger.simulation.cluster import ClusterError
 
 NODES_FILE_NAME = "nodes.csv"
+OFFLINE_COLUMN = "offline_probability"
 
 _Value = TypeVar("_Value")
 _Parse = Callable[[ValueParser, str], _Value | None]
@@ -18,7 +19,7 @@ _Parse = Callable[[ValueParser, str], _Value | None]
 def read_offline_probabilities(directory: Path) -> dict[str, float]:
     """Return the probability of each resident who has one."""
     path = directory / "residents.csv"
-    return _read_column(path, "resident_id", "offline_probability", _parse_probability)
+    return _read_column(path, "resident_id", OFFLINE_COLUMN, _parse_probability)
 
 
 def read_frozen_probabilities(directory: Path, node_names: Collection[str]) -> dict[str, float]:

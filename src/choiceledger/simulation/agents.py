@@ -16,6 +16,7 @@ from choiceledger.client.errors import ApiError
 from choiceledger.client.resident import ResidentClient
 from choiceledger.node.inputs.resident_files import read_residents
 from choiceledger.simulation.cluster import Cluster
+from choiceledger.simulation.population_files import list_ignored_columns
 from choiceledger.simulation.resident_keys import derive_resident_seed
 
 _RETRY_DELAY_SECONDS = 1.0
@@ -48,7 +49,8 @@ def _revoke_until_confirmed(client: ResidentClient, resident_id: str) -> None:
 
 def _run_agent(cluster: Cluster) -> None:
     workload = cluster.workload
-    residents = read_residents(Path(workload.population_directory) / "residents.csv")
+    directory = Path(workload.population_directory)
+    residents = read_residents(directory / "residents.csv", list_ignored_columns(directory))
     resident_ids = [resident.resident_id for resident in residents]
     schedule = schedule_revocations(resident_ids, workload.revocations_per_hour, random.Random())
     with Connection.from_config(load_config(cluster.config_path), None) as connection:

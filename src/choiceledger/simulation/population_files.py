@@ -23,7 +23,7 @@ from choiceledger.node.presence import PRESENCE_FILE_NAME, write_presence
 from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import DiaryStore, StoreError
 from choiceledger.node.tables import profile_file
-from choiceledger.simulation.absence_files import read_offline_probabilities
+from choiceledger.simulation.absence_files import OFFLINE_COLUMN, read_offline_probabilities
 from choiceledger.simulation.cluster import Cluster, ClusterError
 from choiceledger.simulation.presence import PresenceModel
 from choiceledger.simulation.process_pool import map_in_processes
@@ -50,7 +50,7 @@ def read_population(directory: Path) -> list[NodeInput]:
     residents_path = directory / "residents.csv"
     resident_ids: set[str] = set()
     probabilities = read_offline_probabilities(directory)
-    for resident in read_residents(residents_path):
+    for resident in read_residents(residents_path, list_ignored_columns(directory)):
         description = f"{residents_path}: resident {resident.resident_id!r}"
         if resident.node is None:
             raise ClusterError(f"{description} has no value in column 'node'")
@@ -67,6 +67,12 @@ def read_population(directory: Path) -> list[NodeInput]:
         if resident.resident_id in probabilities:
             node.offline_probabilities[resident.resident_id] = probabilities[resident.resident_id]
     return list(nodes.values())
+
+
+def list_ignored_columns(directory: Path) -> list[str]:
+    """Return the columns of the population's residents file that are no part of a rule."""
+    mapping_path = directory / "mapping.toml"
+    return [OFFLINE_COLUMN, *(read_mapping(mapping_path).ignore if mapping_path.exists() else ())]
 
 
 def _find_diaries(diary_directory: Path) -> dict[str, NodeInput]:

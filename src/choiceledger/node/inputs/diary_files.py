@@ -1,12 +1,11 @@
 """Reads one diary file as blocks of trips, and checks each row."""
 
 import collections
-import contextlib
-import copy
-import hashlib
+import functools
+import math
 import re
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import TypeVar
 
@@ -14,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from choiceledger.dictionary.constraints import compute_label_key, match_codes
+from choiceledger.dictionary.constraints import find_valid_values, match_codes
 from choiceledger.dictionary.naming import (
     compute_column_key,
     find_availability_keys,
@@ -23,13 +22,19 @@ from choiceledger.dictionary.naming import (
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.model.structure import normalize_label
 from choiceledger.node.inputs.errors import InputError, InputProblems
+from choiceledger.node.inputs.identifiers import (
+    SERIAL_NUMBER,
+    encode_trip_id,
+    normalize_trip_id_part,
+    parse_identifier,
+)
 from choiceledger.node.inputs.mapping import CHOICE_COLUMN, list_names
 from choiceledger.node.inputs.modes import invert_labels
-from choiceledger.node.inputs.settings import ImportSettings
+from choiceledger.node.inputs.settings import ImportSettings, holds_text
 from choiceledger.node.inputs.sorter import TripBlock
 from choiceledger.node.inputs.table_files import Batch, Cells, TableFile, format_location
 from choiceledger.node.inputs.units import compute_unit_factor
-from choiceledger.node.inputs.values import ColumnEncoder, ValueParser
+from choiceledger.node.inputs.values import ColumnEncoder, Value, ValueParser
 from choiceledger.node.store import TRIP_ID_COLUMN
 
 ERASED_ROW = -1
@@ -39,30 +44,11 @@ UNKNOWN_MODE_CAUSE = "unknown or missing mode"
 _MAX_INCOMPLETE_SHARE = 0.1
 _MAX_INCOMPLETE_COUNT = 10
 
-_SERIAL_NUMBER = re.compile("0|[1-9][0-9]{0,14}")
 # The words of a column name that announce a date, and a spreadsheet's numbers for 1954 to 2091.
 _DATE_NAME = re.compile(r"(?:.*[\W_])?(?:date|datetime|timestamp)|date[\W_](?:of[\W_].*|time)")
 _SERIAL_DATE_RANGE = (20_000, 70_000)
-_WHOLE_NUMBER = re.compile(r"(\d+)\.0+")
 
 _Value = TypeVar("_Value")
-
-
-def parse_identifier(text: str) -> str:
-    """Return an identifier without the '.0' that a whole number gains in a float column."""
-    if not text:
-        raise ValueError("the value is missing")
-    return match[1] if (match := _WHOLE_NUMBER.fullmatch(text)) else text
-
-
-def _encode_trip_id(trip_id: str) -> float:
-    """Return a serial number as it is, and any other identifier as a negative 53-bit hash.
-
-    Two of one resident's 5,000 trips share a hash with probability 1e-9.
-    """
-    if _SERIAL_NUMBER.fullmatch(trip_id):
-        return float(trip_id)
-    return ~(int.from_bytes(hashlib.blake2b(trip_id.encode(), digest_size=8).digest()) >> 11)
 
 
 def _refuse_serial_dates(cells: Cells, values: NDArray[np.float64]) -> None:
@@ -77,22 +63,22 @@ def _refuse_serial_dates(cells: Cells, values: NDArray[np.float64]) -> None:
         )
 
 
-def _holds_text(definition: ColumnDefinition | None) -> bool:
-    return definition is not None and (
-        definition.type == "text"
-        or any(isinstance(compute_label_key(label), str) for label in definition.labels)
-    )
-
-
 def _convert_unit(
     cells: Cells,
     values: NDArray[np.float64],
     unit: str | float | None,
     definition: ColumnDefinition | None,
+    declared_codes: Collection[str | float],
+    is_verified: bool,
 ) -> NDArray[np.float64]:
-    """Convert values from unit to that of definition. Its codes are not quantities, and stay."""
+    """Convert values from unit to that of definition. Its codes are not quantities, and stay.
+
+    A code that would be a permitted quantity too is a code if it is among declared_codes, a
+    quantity if is_verified, and otherwise an error.
+    """
     definition = definition or ColumnDefinition(cells.column_name)
-    if unit is None and definition.unit and pa.types.is_duration(cells.values.type):
+    is_duration = pa.types.is_duration(cells.values.type)
+    if unit is None and definition.unit and is_duration:
         unit = "seconds"
     if unit is None:
         return values
@@ -100,8 +86,23 @@ def _convert_unit(
         factor = compute_unit_factor(unit, definition.unit)
     except ValueError as error:
         raise InputError(f"{cells.path}, column {cells.column_name}: {error}") from None
+    converted = values * float(factor.numerator) / float(factor.denominator)
+    if is_duration or factor == 1:
+        return converted
     is_code = match_codes(values, definition.missing_values + definition.unavailable_values)
-    return np.where(is_code, values, values * float(factor.numerator) / float(factor.denominator))
+    is_ambiguous = is_code & (values > 0) & find_valid_values(definition, converted)
+    is_ambiguous &= ~match_codes(
+        values, [each for each in declared_codes if isinstance(each, float)]
+    )
+    if is_ambiguous.any() and not is_verified:
+        index = is_ambiguous.argmax()
+        raise InputError(
+            f"{cells.locate_cell(index)}: {values[index]:.12g} may be the data dictionary's code, "
+            f"or a real value of {converted[index]:.6g} {definition.unit}; in the mapping file, "
+            "list the column under verified if it is real, or declare the code with "
+            f'labels."{cells.column_name}" = {{ "{values[index]:.12g}" = [] }}'
+        )
+    return np.where(is_code & ~is_ambiguous, values, converted)
 
 
 @dataclass(frozen=True)
@@ -111,12 +112,14 @@ class ImportContext:
     Attributes:
         find_resident_row: returns a resident's row or ERASED_ROW, or raises ValueError.
         encoders: by stored column key; it creates missing ones.
+        resident_id_parts: the parts of each composite resident identifier that has been read.
     """
 
     settings: ImportSettings
     find_resident_row: Callable[[str], int]
     encoders: Mapping[str, ColumnEncoder]
     spill_directory: Path | None
+    resident_id_parts: dict[str, tuple[str, ...]] = field(default_factory=dict)
 
 
 class DiaryFile:
@@ -129,6 +132,9 @@ class DiaryFile:
         resident_ids: resident row -> identifier, for the rows read so far.
         skipped_counts: cause -> the number of trips left out.
         skipped_blocks: those trips' identifiers or, without any, the values that could be read.
+        withdrawn_blocks: the skipped trips whose mode the file names and the mapping excludes.
+        former_trip_ids: arrays of shape (3, count): a resident row, the hash of an identifier as
+            it is spelled, which older stores hold, and the different hash that is stored now.
         problems: the errors after which reading went on. The blocks are invalid if there are any.
     """
 
@@ -140,13 +146,13 @@ class DiaryFile:
         self.erased_trip_count = 0
         self.skipped_counts = collections.Counter[str]()
         self.skipped_blocks: list[TripBlock] = []
+        self.withdrawn_blocks: list[TripBlock] = []
+        self.former_trip_ids: list[NDArray[np.float64]] = []
         self.problems = InputProblems()
         self._incomplete_examples: dict[str, str] = {}
         resident_names = list_names(mapping.resident_id)
         self.table = TableFile(path, resident_names[0], mapping.encoding)
-        self.parser = ValueParser(
-            self.table.delimiter, mapping.decimal_separator, mapping.missing_values
-        )
+        self.parser = self.create_parser()
         self._resident_keys = self.find_keys(resident_names)
         self._text_keys = self.find_keys(mapping.text)
         self._optional_keys = self.find_keys([*mapping.optional, *mapping.missing])
@@ -161,9 +167,11 @@ class DiaryFile:
             list_names(mapping.trip_id or ([TRIP_ID_COLUMN] if has_trip_ids else []))
         )
 
-        new_names = dict(
-            zip(self.find_keys(mapping.columns.values()), mapping.columns, strict=True)
-        )
+        new_names: dict[str, list[str]] = {}
+        for source_key, name in zip(
+            self.find_keys(mapping.columns.values()), mapping.columns, strict=True
+        ):
+            new_names.setdefault(source_key, []).append(name)
         excluded_keys = {*self._resident_keys, *self.trip_id_keys, *self.find_keys(special_names)}
         if mapping.keep is not None:
             kept_keys = {CHOICE_COLUMN, *self.find_keys(mapping.keep)}
@@ -172,13 +180,19 @@ class DiaryFile:
         self.source_keys: dict[str, str] = {}
         for source_key, name in self.table.column_names.items():
             if source_key in new_names or source_key not in (*excluded_keys, *ignored_keys):
-                self.source_keys[self.add_column(new_names.get(source_key, name))] = source_key
+                for stored_name in new_names.get(source_key, [name]):
+                    self.source_keys[self.add_column(stored_name)] = source_key
         # A column that the store already holds as numbers stays that way.
         self._date_keys = {
             key
             for key in filter(_DATE_NAME.fullmatch, self.source_keys)
             if key not in context.encoders or context.encoders[key].kind != "number"
         }
+
+    def create_parser(self) -> ValueParser:
+        """Return a parser that has not observed any cell's decimal separator."""
+        mapping = self.mapping
+        return ValueParser(self.table.delimiter, mapping.decimal_separator, mapping.missing_values)
 
     def find_keys(self, names: Iterable[str]) -> list[str]:
         """Return the source keys of columns that the mapping file names."""
@@ -238,7 +252,11 @@ class DiaryFile:
         for batch in self.table.read_batches():
             for key in (*self._resident_keys, *self.trip_id_keys):
                 cells = batch.get_cells(key)
+                cells.check_exact_integers()
                 is_missing = cells.find_missing_cells()
+                if self.mapping.missing_values or key in self._missing_codes:
+                    is_code = functools.partial(self._is_missing_identifier, key)
+                    is_missing = is_missing | (cells.parse_numbers(is_code) == 1)
                 if is_missing.any():
                     cause = f"missing {cells.column_name}"
                     self.skipped_counts[cause] += int(is_missing.sum())
@@ -247,52 +265,109 @@ class DiaryFile:
                     if self.mapping.long:  # The row's trip would remain, with one mode fewer.
                         self.problems.setdefault(cause, example)
                     batch = batch.select_rows(~is_missing)
-            rows = self._parse_identifiers(batch, self._resident_keys, self._find_resident_row)
-            yield batch, rows.astype(np.int64)
+            yield batch, self._find_resident_rows(batch)
 
-    def encode_trip_ids(self, batch: Batch) -> NDArray[np.float64]:
-        if len(self.trip_id_keys) == 1:
-            # Nearly every cell is distinct, so a Python call for each would dominate the import.
-            serial_numbers = batch.get_cells(self.trip_id_keys[0]).cast_matching(_SERIAL_NUMBER)
-            if serial_numbers is not None:
-                return serial_numbers
-        return self._parse_identifiers(batch, self.trip_id_keys, _encode_trip_id)
+    def encode_trip_ids(
+        self, batch: Batch, resident_rows: NDArray[np.int64]
+    ) -> NDArray[np.float64]:
+        columns = [batch.get_cells(key) for key in self.trip_id_keys]
+        # Nearly every cell is distinct, so a Python call for each would dominate the import.
+        if len(columns) == 1 and (numbers := columns[0].cast_matching(SERIAL_NUMBER)) is not None:
+            return numbers
+
+        def parse_part(text: str) -> tuple[str, str]:
+            part = parse_identifier(text)
+            return part, normalize_trip_id_part(part)
+
+        @functools.cache
+        def encode_parts(*parts: tuple[str, str]) -> tuple[float, float]:
+            spelled_parts, normalized_parts = zip(*parts, strict=True)
+            return encode_trip_id(spelled_parts), encode_trip_id(normalized_parts)
+
+        pairs = list(map(encode_parts, *(cells.parse_values(parse_part) for cells in columns)))
+        table = np.vstack([resident_rows, np.array(pairs, np.float64).reshape(-1, 2).T])
+        self.former_trip_ids.append(table[:, table[1] != table[2]])
+        return np.array(table[2], np.float64)
 
     def encode_column(self, batch: Batch, key: str, encoder: ColumnEncoder) -> NDArray[np.float64]:
         """Return the stored values, or NaN after adding the column to problems."""
         with self.problems.collect_error(key):
-            return self._encode_cells(batch, key, encoder, self.parser)
+            cells = batch.get_cells(source_key := self.source_keys[key])
+            is_text = self._is_text(key)
+            if source_key in self._stored_labels or (is_text and source_key in self._missing_codes):
+                cells = cells.replace_values(
+                    cells.parse_values(functools.partial(self._recode_text, key))
+                )
+            values = encoder.encode_cells(cells, self.parser, is_text)
+            if encoder.kind != "number":
+                return values
+            if key in self._date_keys:
+                _refuse_serial_dates(cells, values)
+            return self._convert_numbers(key, cells, values, self._is_verified(key))
         return np.full(len(batch.row_numbers), np.nan)
 
     def encode_skipped_rows(self, batch: Batch) -> dict[str, NDArray[np.float64]]:
-        """Return the columns that can be read. Skipped rows cause no error and store no label."""
+        """Return the values that trips stored from these rows have, or infinity where none can.
+
+        Skipped rows cause no error and store no label, so each cell is read by itself.
+        """
         columns = {}
         for key in self.source_keys.keys() - {CHOICE_COLUMN}:
-            encoder, parser = copy.deepcopy((self.context.encoders[key], self.parser))
-            with contextlib.suppress(InputError):
-                columns[key] = self._encode_cells(batch, key, encoder, parser)
+            with self.problems.collect_error(key):
+                columns[key] = self._encode_skipped_cells(
+                    key, batch.get_cells(self.source_keys[key])
+                )
         return columns
 
-    def _encode_cells(
-        self, batch: Batch, key: str, encoder: ColumnEncoder, parser: ValueParser
+    def _encode_skipped_cells(self, key: str, cells: Cells) -> NDArray[np.float64]:
+        encoder, is_text = self.context.encoders[key], self._is_text(key)
+
+        def parse_cell(text: str) -> Value:
+            parser, text = self.create_parser(), self._recode_text(key, text)
+            return parser.parse_text(text) if is_text else parser.parse_value(text)
+
+        values: list[Value]
+        values, indices = cells.parse_distinct(parse_cell, fallback=math.inf)
+        others = np.array(list(map(encoder.find_stored_value, values)), np.float64)[indices]
+        numbers = np.array([each if isinstance(each, float) else math.nan for each in values])[
+            indices
+        ]
+        if not is_text and (
+            pa.types.is_duration(cells.values.type) or pa.types.is_float32(cells.values.type)
+        ):
+            numbers = self.create_parser().widen_numbers(cells.values)
+        converted = self._convert_numbers(key, cells, numbers, is_verified=True)
+        if encoder.kind != "number":
+            converted = np.where(np.isnan(converted), np.nan, np.inf)
+        return np.where(np.isnan(numbers), others, converted)
+
+    def parse_mode_label(self, text: str) -> str | None:
+        codes = self._missing_codes.get(self.source_keys[CHOICE_COLUMN], ())
+        return None if normalize_label(text) in codes else self.parser.parse_text(text)
+
+    def _is_text(self, key: str) -> bool:
+        """It must not depend on the column's kind so far, which any one cell can decide."""
+        return holds_text(self.find_definition(key)) or self.source_keys[key] in self._text_keys
+
+    def _is_verified(self, key: str) -> bool:
+        return self.mapping.is_verified(key) or self.mapping.is_verified(self.source_keys[key])
+
+    def _recode_text(self, key: str, text: str) -> str:
+        """Apply the column's [labels] and, in a text column, its [missing]."""
+        source_key = self.source_keys[key]
+        text = self._stored_labels.get(source_key, {}).get(normalize_label(text), text)
+        codes = self._missing_codes.get(source_key, ()) if self._is_text(key) else ()
+        return "" if normalize_label(text) in codes else text
+
+    def _convert_numbers(
+        self, key: str, cells: Cells, values: NDArray[np.float64], is_verified: bool
     ) -> NDArray[np.float64]:
         source_key = self.source_keys[key]
-        cells = batch.get_cells(source_key)
-        if labels := self._stored_labels.get(source_key):
-            cells = cells.replace_values(
-                cells.parse_values(lambda text: labels.get(normalize_label(text), text))
-            )
-        definition = self.find_definition(key)
-        # A column that the store already holds as numbers or dates stays that way.
-        is_text = encoder.kind in (None, "text") and _holds_text(definition)
-        values = encoder.encode_cells(cells, parser, is_text or source_key in self._text_keys)
-        if encoder.kind != "number":
-            return values
-        if key in self._date_keys:
-            _refuse_serial_dates(cells, values)
         if codes := self._missing_codes.get(source_key):
             values = np.where(match_codes(values, codes), np.nan, values)
-        return _convert_unit(cells, values, self._units.get(source_key), definition)
+        labels = map(normalize_label, self._stored_labels.get(source_key, {}).values())
+        unit, definition = self._units.get(source_key), self.find_definition(key)
+        return _convert_unit(cells, values, unit, definition, set(labels), is_verified)
 
     def requires_value(self, key: str, default: bool = False) -> bool:
         """Return whether a blank cell makes a trip incomplete; default if key is undefined."""
@@ -302,7 +377,12 @@ class DiaryFile:
         return not (definition.optional or definition.missing_values) if definition else default
 
     def skip_trips(
-        self, block: TripBlock, is_skipped: NDArray[np.bool_], cause: str, example: str = ""
+        self,
+        block: TripBlock,
+        is_skipped: NDArray[np.bool_],
+        cause: str,
+        example: str = "",
+        is_withdrawn: bool = False,
     ) -> None:
         """Record trips that the caller leaves out. example describes an incomplete one."""
         if not is_skipped.any():
@@ -312,7 +392,10 @@ class DiaryFile:
             self._incomplete_examples.setdefault(cause, example)
         if self.trip_id_keys:
             block = replace(block, columns={TRIP_ID_COLUMN: block.columns[TRIP_ID_COLUMN]})
-        self.skipped_blocks.append(block.select_rows(is_skipped))
+        blocks = (
+            self.withdrawn_blocks if is_withdrawn and self.trip_id_keys else self.skipped_blocks
+        )
+        blocks.append(block.select_rows(is_skipped))
 
     def skip_incomplete_trips(
         self, block: TripBlock, missing_cells: Mapping[str, NDArray[np.bool_]]
@@ -350,11 +433,28 @@ class DiaryFile:
     def _index_by_key(self, table: Mapping[str, _Value]) -> dict[str, _Value]:
         return dict(zip(self.find_keys(table), table.values(), strict=True))
 
-    def _parse_identifiers(
-        self, batch: Batch, source_keys: list[str], convert: Callable[[str], float]
-    ) -> NDArray[np.float64]:
-        cells = batch.get_cells(source_keys[0])
-        if len(source_keys) > 1:
-            parts = [batch.get_cells(key).parse_values(parse_identifier) for key in source_keys]
-            cells = cells.replace_values(list(map("-".join, zip(*parts, strict=True))))
-        return cells.parse_numbers(lambda text: convert(parse_identifier(text)))
+    def _is_missing_identifier(self, source_key: str, text: str) -> bool:
+        # Residents are numbered like 99, which may be a code of the other columns.
+        is_resident = source_key in self._resident_keys and SERIAL_NUMBER.fullmatch(text)
+        codes = self._missing_codes.get(source_key, ())
+        return normalize_label(text) in codes or (not is_resident and self.parser.is_missing(text))
+
+    def _find_resident_rows(self, batch: Batch) -> NDArray[np.int64]:
+        cells = batch.get_cells(self._resident_keys[0])
+        if len(self._resident_keys) > 1:
+            columns = (
+                batch.get_cells(key).parse_values(parse_identifier) for key in self._resident_keys
+            )
+            resident_ids = []
+            for index, parts in enumerate(zip(*columns, strict=True)):
+                resident_ids.append(resident_id := "-".join(parts))
+                if (
+                    other := self.context.resident_id_parts.setdefault(resident_id, parts)
+                ) != parts:
+                    raise InputError(
+                        f"{cells.locate_cell(index)}: {parts} and {other} are both resident "
+                        f"{resident_id!r}; give the residents identifiers in one column"
+                    )
+            cells = cells.replace_values(resident_ids)
+        rows = cells.parse_numbers(lambda text: self._find_resident_row(parse_identifier(text)))
+        return rows.astype(np.int64)

@@ -105,7 +105,7 @@ class LongDiaryFile(DiaryFile):
         mode_cells = batch.get_cells(compute_column_key(self._layout.mode))
         mode_indices = mode_cells.parse_numbers(self._find_mode_index)
         columns = {
-            TRIP_ID_COLUMN: self.encode_trip_ids(batch),
+            TRIP_ID_COLUMN: self.encode_trip_ids(batch, resident_rows[is_included]),
             _MODE_INDEX: mode_indices,
             _IS_CHOSEN: is_chosen,
             _IS_AVAILABLE: is_available,
@@ -130,6 +130,7 @@ class LongDiaryFile(DiaryFile):
     def _pivot_group(self, group: TripBlock) -> TripBlock:
         """Return one row per trip, from the rows of whole residents."""
         trip_indices, first_rows = _number_trips(group)
+        self._fill_trip_columns(group, trip_indices)
         is_usable = self._find_usable_rows(group, trip_indices, first_rows)
         if not is_usable.all():
             group = group.select_rows(is_usable)
@@ -158,7 +159,7 @@ class LongDiaryFile(DiaryFile):
         is_included = mode_indices[chosen_rows] >= 0
         self.skip_trips(group.select_rows(chosen_rows), ~is_included, UNKNOWN_MODE_CAUSE)
         for key in self.source_keys.keys() - self._wide_keys.keys():
-            values = group.columns[key]
+            values = self._encoders[key].unify_spellings(group.columns[key])
             self._check_rows(
                 group.row_numbers[np.abs(values - values[chosen_rows][trip_indices]) > 0],
                 self.table.column_names[self.source_keys[key]],
@@ -177,6 +178,27 @@ class LongDiaryFile(DiaryFile):
             for key, row_numbers in zip(keys, mode_row_numbers, strict=True)
         }
         return TripBlock(trips.resident_rows, trips.row_numbers, columns, cell_row_numbers)
+
+    def _fill_trip_columns(self, group: TripBlock, trip_indices: NDArray[np.intp]) -> None:
+        """Copy a trip's value to its rows that lack one, as merged cells are saved."""
+        for key in self.source_keys.keys() - self._wide_keys.keys():
+            values = group.columns[key]
+            is_missing = np.isnan(values)
+            trip_values = np.full(len(values), np.nan)
+            trip_values[trip_indices[~is_missing]] = values[~is_missing]
+            values[is_missing] = trip_values[trip_indices[is_missing]]
+
+    def _list_fragments(
+        self, group: TripBlock, trip_indices: NDArray[np.intp], trips: TripBlock
+    ) -> TripBlock:
+        """Return trips with their availabilities, by which the rest of one can be recognized."""
+        columns = {TRIP_ID_COLUMN: trips.columns[TRIP_ID_COLUMN]}
+        for index, key in enumerate(self._wide_keys[_IS_AVAILABLE]):
+            is_listed = (group.columns[_MODE_INDEX] == index) & (group.columns[_IS_AVAILABLE] == 1)
+            columns[key] = np.isin(np.arange(len(trips)), trip_indices[is_listed]).astype(
+                np.float64
+            )
+        return TripBlock(trips.resident_rows, trips.row_numbers, columns)
 
     def _find_usable_rows(
         self, group: TripBlock, trip_indices: NDArray[np.intp], first_rows: NDArray[np.intp]
@@ -201,6 +223,9 @@ class LongDiaryFile(DiaryFile):
             for row_number in trips.row_numbers[is_missing & is_complete][:1]:
                 example = f"{format_location(self.table.path, row_number, str(name))}: {problem}"
                 self.skip_trips(trips, is_missing & is_complete, f"missing {name}", example)
+                if problem == _ONE_CHOICE_RULE:
+                    fragments = self._list_fragments(group, trip_indices, trips)
+                    self.skipped_blocks[-1] = fragments.select_rows(is_missing & is_complete)
             is_complete &= ~is_missing
         is_usable = is_complete[trip_indices]
         mode_indices = np.nan_to_num(columns[_MODE_INDEX]).astype(np.intp)

@@ -94,12 +94,16 @@ class DiaryMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if self.unknown_modes == "keep" and self.modes:
             raise ValueError('unknown_modes = "keep" cannot be combined with [modes]')
 
+    def is_verified(self, key: str) -> bool:
+        return key in map(compute_column_key, self.verified)
+
     def index_missing_codes(self) -> dict[str, list[float]]:
-        """Return the entries of missing by the key of the stored column."""
+        """Return the entries of missing by stored key, for the columns that keep their unit."""
         new_names = {compute_column_key(name): new for new, name in self.columns.items()}
         return {
             compute_column_key(new_names.get(compute_column_key(name), name)): codes
             for name, codes in self.missing.items()
+            if compute_column_key(name) not in map(compute_column_key, self.units)
         }
 
 

@@ -4,9 +4,13 @@ With trip identifiers, a trip is its (resident, identifier), and its latest vers
 later file's version is skipped, the trip is removed. Without, a trip is its resident, its values
 and its ordinal among the equal rows of its source: two equal rows in one file are two trips, and
 importing that file again adds none. `relabelling` decides which of them a later file removes.
+
+Where either rule may merge different trips, or keep a trip in two versions, the merge stops, unless
+the mapping file lists trip_id under verified.
 """
 
 import collections
+import functools
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
@@ -15,7 +19,8 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from choiceledger.dictionary.constraints import match_codes
+from choiceledger.dictionary.constraints import compute_label_key, match_codes
+from choiceledger.dictionary.naming import find_availability_keys, format_label
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.model.weights import find_varying_diaries
 from choiceledger.node.inputs.diary_files import DiaryFile, ImportContext
@@ -25,9 +30,14 @@ from choiceledger.node.inputs.long_format import LongDiaryFile
 from choiceledger.node.inputs.mapping import CHOICE_COLUMN
 from choiceledger.node.inputs.phone_files import PhoneDiaryFile
 from choiceledger.node.inputs.profiles import FileProfile
-from choiceledger.node.inputs.relabelling import find_dated_rows, match_relabelled_trips
-from choiceledger.node.inputs.resident_attributes import AttributeJoiner
-from choiceledger.node.inputs.settings import ImportSettings
+from choiceledger.node.inputs.relabelling import (
+    count_earlier_occurrences,
+    find_dated_rows,
+    match_relabelled_trips,
+)
+from choiceledger.node.inputs.resident_attributes import AttributeTable
+from choiceledger.node.inputs.reused_ids import compare_dates, find_rewritten_trips, is_renumbered
+from choiceledger.node.inputs.settings import ImportSettings, holds_text
 from choiceledger.node.inputs.sorter import ResidentSorter, TripBlock
 from choiceledger.node.inputs.values import ColumnEncoder
 from choiceledger.node.inputs.wide_format import WideDiaryFile
@@ -37,6 +47,15 @@ from choiceledger.node.store import TRIP_ID_COLUMN, StoredColumn, StoreSnapshot
 _SOURCE_INDEX = "source index"
 _STORE_SOURCE = "the store"
 _SKIPPED_SOURCE = "skipped trips of a file"
+_REUSE_REMEDY = (
+    "if each file numbers its trips anew, add a column that tells them apart, such as the date, to "
+    "trip_id in the mapping file, and import every file with --replace; if the rows are "
+    'corrections, add verified = ["trip_id"]'
+)
+_OVERLAP_REMEDY = (
+    "give the files a trip_id or a date, or import only the current files with --replace; to take "
+    'equal rows as repeats and keep all others, add verified = ["trip_id"] to the mapping file'
+)
 
 
 class TripMerger(ResidentSorter):
@@ -45,7 +64,11 @@ class TripMerger(ResidentSorter):
     Attributes:
         input_trip_count: the trips that all sources supplied, duplicates included.
         removed_trip_count: the stored trips whose latest version is skipped; set by read_groups.
+        corrected_trip_count: the rows that replace other values of a trip; set by read_groups.
+        updated_trip_count: the stored trips that get new attributes; set by read_groups.
         ambiguous_trip_count: the rows that may be versions of trips that stay; set by read_groups.
+        overriding_paths: pairs of files of which the second changes or removes a trip of the
+            first; set by read_groups.
     """
 
     def __init__(self, spill_directory: Path | None = None) -> None:
@@ -53,41 +76,69 @@ class TripMerger(ResidentSorter):
         self.input_trip_count = 0
         self.erased_trip_count = 0
         self.removed_trip_count = 0
+        self.corrected_trip_count = 0
+        self.updated_trip_count = 0
         self.ambiguous_trip_count = 0
         self.skipped_counts = collections.Counter[str]()
+        self.overriding_paths: set[tuple[Path, Path]] = set()
         self._spill_directory = spill_directory
         self._encoders: dict[str, ColumnEncoder] = collections.defaultdict(ColumnEncoder)
+        # A file's trips have its index here, and its skipped trips the one before.
         self._sources: list[str] = []
         self._column_names: dict[str, str] = {}
         self._column_source = ""
-        self._joined_keys: set[str] = set()
         self._per_resident_columns: dict[str, ColumnDefinition] = {}
+        self._missing_codes: Mapping[str, list[float]] = {}
+        self._is_verified = False
+        self._attributes: AttributeTable | None = None
+        self._attribute_updates: TripBlock | None = None
+        self._resident_id_parts: dict[str, tuple[str, ...]] = {}
+        self._former_trip_ids = [np.zeros((3, 0))]
+        # Both by source index.
+        self._repeated_counts = collections.Counter[int]()
+        self._rewritten_row_numbers = collections.defaultdict[int, list[int]](list)
 
     def add_snapshot(
         self,
         snapshot: StoreSnapshot,
         excluded_rows: Sequence[int] = (),
-        missing_codes: Mapping[str, list[float]] | None = None,
+        settings: ImportSettings | None = None,
     ) -> None:
-        """Apply missing_codes to the stored trips too, so that they still match their files."""
+        """Add the stored trips, before any file. settings may have new attributes for them."""
+        names = {column.name.casefold(): column.name for column in snapshot.columns}
+        definitions = settings.definitions if settings else {}
 
         def read_blocks() -> Iterator[TripBlock]:
             for resident_rows, arrays in snapshot.read_row_groups():
                 is_included = ~np.isin(resident_rows, excluded_rows)
                 columns = {
-                    key: self._encoders[key].recode_values(
-                        values[is_included], column.kind, column.labels, _STORE_SOURCE
+                    key: self._recode_stored_values(
+                        column, values[is_included], definitions.get(key)
                     )
                     for key, column, values in zip(names, snapshot.columns, arrays, strict=True)
                 }
-                for key, codes in (missing_codes or {}).items():
-                    if key in columns and self._encoders[key].kind == "number":
-                        columns[key][match_codes(columns[key], codes)] = np.nan
                 resident_rows = resident_rows[is_included]
+                columns[_SOURCE_INDEX] = np.zeros(len(resident_rows))
                 yield TripBlock(resident_rows, np.zeros_like(resident_rows), columns)
 
-        names = {column.name.casefold(): column.name for column in snapshot.columns}
-        self._add_source(_STORE_SOURCE, names, read_blocks())
+        # The first pass gives the encoders the stored kinds and labels.
+        trip_counts = np.zeros(len(snapshot.residents), np.int64)
+        for block in read_blocks():
+            trip_counts += np.bincount(block.resident_rows, minlength=len(trip_counts))
+        self._column_names, self._column_source = names, _STORE_SOURCE
+        self._sources.append(_STORE_SOURCE)
+        self.input_trip_count = int(trip_counts.sum())
+        if not self.input_trip_count:
+            return
+        blocks = map(self._update_stored_trips, read_blocks())
+        self.set_sorted_blocks(blocks, [*names, _SOURCE_INDEX], trip_counts)
+        if settings and (table := self._load_attributes(settings)):
+            self._check_columns(str(table.path), names | table.column_names)
+            resident_ids = {
+                row: snapshot.residents[row].resident_id
+                for row in np.flatnonzero(trip_counts).tolist()
+            }
+            self._attribute_updates = table.create_updates(resident_ids, self._encoders)
 
     def add_file(
         self,
@@ -97,20 +148,28 @@ class TripMerger(ResidentSorter):
         check_profile: Callable[[FileProfile], None] = lambda profile: None,
     ) -> FileProfile:
         """Add a file's trips and return their profile, or raise one InputError for all problems."""
-        context = ImportContext(settings, find_resident_row, self._encoders, self._spill_directory)
+        context = ImportContext(
+            settings,
+            find_resident_row,
+            self._encoders,
+            self._spill_directory,
+            self._resident_id_parts,
+        )
+        for encoder in self._encoders.values():
+            encoder.start_file()
         file = _open_diary_file(path, context)
         blocks = map(file.select_stored_columns, file.read_blocks())
-        if settings.mapping.resident_attributes and file.table.column_names:
-            own_keys = set(file.column_names)
-            joiner = AttributeJoiner(settings.mapping.resident_attributes, file)
-            self._joined_keys = file.column_names.keys() - own_keys
-            blocks = map(joiner.join_attributes, blocks)
+        if file.table.column_names and (table := self._load_attributes(settings)):
+            for name in table.column_names.values():
+                file.add_column(name, table.path)
+            blocks = map(functools.partial(table.join_attributes, file), blocks)
         inspector = FileInspector(file)
         self._per_resident_columns = {
             key: column for key, column in settings.definitions.items() if column.per_resident
         }
+        self._missing_codes = settings.mapping.index_missing_codes()
+        self._is_verified = settings.mapping.is_verified(TRIP_ID_COLUMN)
         earlier_trip_count = self.input_trip_count
-        # Skipped trips precede the file's other trips, so a usable version in the same file wins.
         skipped_source_index = len(self._sources)
         self._sources.append(_SKIPPED_SOURCE)
         with file.problems.collect_error("the rows"):
@@ -120,10 +179,13 @@ class TripMerger(ResidentSorter):
             check_profile(inspector.create_profile())
         file.problems.raise_errors()
         for block in file.skipped_blocks if earlier_trip_count else ():
-            unknown = np.full(len(block), np.inf)  # It equals no stored value.
-            columns = {key: block.columns.get(key, unknown) for key in self._column_names}
-            columns[_SOURCE_INDEX] = np.full(len(block), skipped_source_index, np.float64)
-            self.add_block(replace(block, columns=columns))
+            # Only a withdrawal outranks a usable row of its own file, so only it keeps its number.
+            row_numbers = -block.row_numbers
+            self._add_skipped_block(replace(block, row_numbers=row_numbers), skipped_source_index)
+        for block in file.withdrawn_blocks if self.input_trip_count else ():
+            self._add_skipped_block(block, skipped_source_index)
+        if self._sources[0] == _STORE_SOURCE == self._column_source:
+            self._former_trip_ids += file.former_trip_ids
         self.erased_trip_count += file.erased_trip_count
         self.skipped_counts += file.skipped_counts
         return inspector.create_profile()
@@ -137,13 +199,112 @@ class TripMerger(ResidentSorter):
         """Yield the distinct trips by resident, with columns in the order of describe_columns."""
         for group in super().read_groups():
             if TRIP_ID_COLUMN in self._column_names:
-                is_duplicate = self._find_superseded_trips(group)
+                is_duplicate = self._find_superseded_trips(self._create_comparable_block(group))
             else:
-                is_duplicate = self._find_repeated_trips(group)
+                is_duplicate = self._merge_repeated_trips(group)
             group = group.select_rows(~is_duplicate) if is_duplicate.any() else group
             for key in sorted(self._per_resident_columns.keys() & self._column_names.keys()):
                 self._check_resident_values(group, key)
             yield replace(group, columns={key: group.columns[key] for key in self._column_names})
+        for index, row_numbers in self._rewritten_row_numbers.items():
+            if is_renumbered(len(row_numbers), self._repeated_counts[index]):
+                self._refuse_ambiguity(
+                    f"{self._sources[index]}, row {min(row_numbers)}: an earlier trip has the same "
+                    f"trip_id but other values, as in {len(row_numbers):,} of "
+                    f"{self._repeated_counts[index]:,} repeated identifiers; {_REUSE_REMEDY}"
+                )
+
+    def _locate_row(self, group: TripBlock, sources: NDArray[np.intp], row: int) -> str:
+        return f"{self._sources[sources[row]]}, row {abs(group.row_numbers[row])}"
+
+    def _refuse_ambiguity(self, message: str) -> None:
+        if not self._is_verified:
+            raise InputError(message)
+
+    def _load_attributes(self, settings: ImportSettings) -> AttributeTable | None:
+        if self._attributes is None and (path := settings.mapping.resident_attributes):
+            self._attributes = AttributeTable(path, settings)
+        return self._attributes
+
+    def _recode_stored_values(
+        self, column: StoredColumn, values: NDArray[np.float64], definition: ColumnDefinition | None
+    ) -> NDArray[np.float64]:
+        """Numbers become labels once the dictionary gives their column a text label."""
+        kind, labels = column.kind, column.labels
+        if kind == "number" and definition and holds_text(definition):
+            is_present = ~np.isnan(values)
+            numbers, values[is_present] = np.unique(values[is_present], return_inverse=True)
+            spellings = {compute_label_key(label): label for label in definition.labels}
+            kind, labels = (
+                "text",
+                tuple(spellings.get(each) or format_label(each) for each in numbers.tolist()),
+            )
+        return self._encoders[column.name.casefold()].recode_values(
+            values, kind, labels, _STORE_SOURCE
+        )
+
+    def _update_stored_trips(self, block: TripBlock) -> TripBlock:
+        """Give stored trips their residents' new attributes and their identifiers' current hash."""
+        residents = block.resident_rows
+        if updates := self._attribute_updates:
+            is_listed, before = (
+                np.isin(residents, updates.resident_rows),
+                block.pack_rows(updates.columns),
+            )
+            indices = np.searchsorted(updates.resident_rows, residents[is_listed])
+            for key, values in updates.columns.items():
+                block.columns[key][is_listed] = values[indices]
+            self.updated_trip_count += int((before != block.pack_rows(updates.columns)).sum())
+        self._former_trip_ids = [table := np.hstack(self._former_trip_ids)]
+        if (table := table[:, np.isin(table[0], residents)]).size:
+            # A complex number is a pair that NumPy can sort and search.
+            former_ids, indices = np.unique(table[0] + 1j * table[1], return_index=True)
+            stored_ids = residents + 1j * block.columns[TRIP_ID_COLUMN]
+            positions = np.searchsorted(former_ids, stored_ids) % len(former_ids)
+            is_former = former_ids[positions] == stored_ids
+            block.columns[TRIP_ID_COLUMN][is_former] = table[2, indices[positions[is_former]]]
+        return block
+
+    def _add_skipped_block(self, block: TripBlock, source_index: int) -> None:
+        unknown = np.full(len(block), np.inf)  # It equals no stored value.
+        columns = {key: block.columns.get(key, unknown) for key in self._column_names}
+        columns[_SOURCE_INDEX] = np.full(len(block), source_index, np.float64)
+        self.add_block(replace(block, columns=columns))
+
+    def _create_comparable_block(self, group: TripBlock) -> TripBlock:
+        """Return group without the differences of spelling, or of a code that is declared later."""
+        columns = group.columns | {
+            key: self._encoders[key].unify_spellings(group.columns[key])
+            for key in self._column_names
+        }
+        for key, codes in self._missing_codes.items():
+            if key in self._column_names and self._encoders[key].kind == "number":
+                is_code = match_codes(columns[key], codes) & (group.row_numbers == 0)
+                columns[key] = np.where(is_code, np.nan, columns[key])
+        return replace(group, columns=columns)
+
+    def _list_trip_keys(self) -> list[str]:
+        """Return the columns that describe a trip itself, other than its mode."""
+        other_keys = {
+            CHOICE_COLUMN,
+            TRIP_ID_COLUMN,
+            *(self._attributes.column_names if self._attributes else ()),
+        }
+        return [key for key in self._column_names if key not in other_keys]
+
+    def _list_date_keys(self) -> list[str]:
+        return [key for key in self._list_trip_keys() if self._encoders[key].kind == "time"]
+
+    def _record_overrides(
+        self, earlier_indices: NDArray[np.intp], later_indices: NDArray[np.intp]
+    ) -> None:
+        for earlier, later in set(
+            zip(earlier_indices.tolist(), later_indices.tolist(), strict=True)
+        ):
+            if earlier != later and self._sources[earlier] != _STORE_SOURCE:
+                self.overriding_paths.add(
+                    (Path(self._sources[earlier]), Path(self._sources[later]))
+                )
 
     def _add_source(
         self, source: str, column_names: dict[str, str], blocks: Iterable[TripBlock]
@@ -193,52 +354,120 @@ class TripMerger(ResidentSorter):
             )
 
     def _find_superseded_trips(self, group: TripBlock) -> NDArray[np.bool_]:
-        trip_ids, sources = group.columns[TRIP_ID_COLUMN], group.columns[_SOURCE_INDEX]
-        order = np.lexsort((sources, trip_ids, group.resident_rows))
+        trip_ids, sources = (
+            group.columns[TRIP_ID_COLUMN],
+            group.columns[_SOURCE_INDEX].astype(np.intp),
+        )
+        is_skipped = (np.array(self._sources) == _SKIPPED_SOURCE)[sources]
+        sources += is_skipped
+        order = np.lexsort((group.row_numbers, sources, trip_ids, group.resident_rows))
         is_same = (np.diff(trip_ids[order]) == 0) & (np.diff(group.resident_rows[order]) == 0)
         earlier, later = order[:-1][is_same], order[1:][is_same]
-        source_names, source_indices = np.array(self._sources), sources.astype(np.intp)
-        is_skipped = (source_names == _SKIPPED_SOURCE)[source_indices]
-        pairs = np.flatnonzero((sources[earlier] == sources[later]) & ~is_skipped[later])
-        first, second = (
-            group.select_rows(rows[pairs]).pack_rows(self._column_names)
-            for rows in (earlier, later)
-        )
-        for pair in pairs[first != second][:1]:
-            raise InputError(
-                f"{self._sources[int(sources[later[pair]])]}, row {group.row_numbers[later[pair]]}"
-                f", column trip_id: row {group.row_numbers[earlier[pair]]} has the same resident "
-                "and trip_id, but other values; if several columns identify a trip, list them all "
-                "under trip_id in the mapping file"
-            )
+        is_usable = ~is_skipped[earlier] & ~is_skipped[later]
+        self._check_versions(group, sources, earlier[is_usable], later[is_usable])
+        is_mixed = is_skipped[earlier] != is_skipped[later]
+        self._check_fragments(group, sources, earlier[is_mixed], later[is_mixed])
         oldest, latest = order[np.append(True, ~is_same)], order[np.append(~is_same, True)]
-        is_stored = (source_names == _STORE_SOURCE)[source_indices[oldest]]
-        self.removed_trip_count += int((is_stored & is_skipped[latest]).sum())
+        # A file that has a usable version after its skipped one overrides nothing by that.
+        is_final = np.isin(later, latest)
+        self._record_overrides(
+            sources[earlier[is_mixed & is_final]], sources[later[is_mixed & is_final]]
+        )
+        self.removed_trip_count += int(
+            ((group.row_numbers[oldest] == 0) & is_skipped[latest]).sum()
+        )
         is_superseded: NDArray[np.bool_] = is_skipped.copy()
         is_superseded[earlier] = True
         return is_superseded
 
-    def _find_repeated_trips(self, group: TripBlock) -> NDArray[np.bool_]:
+    def _check_versions(
+        self,
+        group: TripBlock,
+        sources: NDArray[np.intp],
+        earlier: NDArray[np.intp],
+        later: NDArray[np.intp],
+    ) -> None:
+        """Count the corrections among pairs of rows with one identifier, or raise InputError."""
+        self._repeated_counts.update(sources[later].tolist())
+        first, second = (
+            group.select_rows(rows).pack_rows(self._column_names) for rows in (earlier, later)
+        )
+        # An older store may hold one trip under two spellings of its identifier.
+        is_changed = (first != second) & (group.row_numbers[later] > 0)
+        earlier, later = earlier[is_changed], later[is_changed]
+        for pair in np.flatnonzero(sources[earlier] == sources[later])[:1]:
+            raise InputError(
+                f"{self._sources[sources[later[pair]]]}, row {group.row_numbers[later[pair]]}"
+                f", column trip_id: row {group.row_numbers[earlier[pair]]} has the same resident "
+                "and trip_id, but other values; if several columns identify a trip, list them all "
+                "under trip_id in the mapping file"
+            )
+        is_same_day, is_other_day = compare_dates(group, earlier, later, self._list_date_keys())
+        for pair in np.flatnonzero(is_other_day)[:1]:
+            self._refuse_ambiguity(
+                f"{self._locate_row(group, sources, later[pair])}: "
+                f"{self._sources[sources[earlier[pair]]]} has a trip of another day with the same "
+                f"resident and trip_id; {_REUSE_REMEDY}"
+            )
+        is_rewritten = find_rewritten_trips(group, earlier, later, self._list_trip_keys())
+        is_serial = group.columns[TRIP_ID_COLUMN][later] >= 0
+        for row in later[is_rewritten & is_serial & ~is_same_day].tolist():
+            self._rewritten_row_numbers[sources[row]].append(group.row_numbers[row])
+        self.corrected_trip_count += len(later)
+        self._record_overrides(sources[earlier], sources[later])
+
+    def _check_fragments(
+        self,
+        group: TripBlock,
+        sources: NDArray[np.intp],
+        earlier: NDArray[np.intp],
+        later: NDArray[np.intp],
+    ) -> None:
+        """Raise InputError if two long files list different modes of a trip, and one no choice."""
+        keys = find_availability_keys(self._column_names).values()
+        # Shape (2, mode_count, pair_count). Other skipped trips hold infinity.
+        is_listed = np.array(
+            [[group.columns[key][rows] == 1 for key in keys] for rows in (earlier, later)], np.bool_
+        ).reshape(2, len(keys), len(later))
+        is_split = is_listed.any(axis=1).all(axis=0) & ~is_listed.all(axis=0).any(axis=0)
+        for pair in np.flatnonzero(is_split)[:1]:
+            raise InputError(
+                f"{self._locate_row(group, sources, later[pair])}: "
+                f"this trip's other modes are in {self._sources[sources[earlier[pair]]]}; put all "
+                "rows of a trip into one file"
+            )
+
+    def _merge_repeated_trips(self, group: TripBlock) -> NDArray[np.bool_]:
+        """Return the rows to leave out, and give a repeated trip the values of its last row."""
         is_repeated = np.zeros(len(group), bool)
         # Only a resident who appears in several sources can have duplicates.
         changes_source = np.diff(group.columns[_SOURCE_INDEX]) != 0
         shared_rows = group.resident_rows[1:][changes_source & (np.diff(group.resident_rows) == 0)]
         indices = np.flatnonzero(np.isin(group.resident_rows, shared_rows))
-        shared = group.select_rows(indices)
+        shared = self._create_comparable_block(group.select_rows(indices))
         contents = _encode_rows(shared, self._column_names)
         sources = shared.columns[_SOURCE_INDEX].astype(np.int64)
-        ordinals = _count_earlier_occurrences(contents * len(self._sources) + sources)
+        ordinals = count_earlier_occurrences(contents * len(self._sources) + sources)
         _, trips = np.unique(contents * len(shared) + ordinals, return_inverse=True)
-        is_repeated[np.delete(indices, self._select_current_rows(shared, trips))] = True
+        current = self._select_current_rows(shared, trips)
+        is_repeated[np.delete(indices, current)] = True
+        last_rows = np.zeros(len(shared), np.intp)
+        np.maximum.at(last_rows, trips, indices)
+        for key in self._missing_codes.keys() & self._column_names.keys():
+            group.columns[key][indices[current]] = group.columns[key][last_rows[trips[current]]]
         return is_repeated
 
     def _select_current_rows(self, group: TripBlock, trips: NDArray[np.intp]) -> NDArray[np.intp]:
-        """Return the first row of each of trips, unless a later file skips that trip."""
-        keys = self._column_names.keys() - self._joined_keys - {CHOICE_COLUMN}
-        attributes, sources = _encode_rows(group, keys), group.columns[_SOURCE_INDEX]
-        is_dated = find_dated_rows(
-            group, (key for key in keys if self._encoders[key].kind == "time")
+        """Return the first row of each of trips, unless a later file relabels that trip."""
+        attributes, dates = (
+            _encode_rows(group, keys) for keys in (self._list_trip_keys(), self._list_date_keys())
         )
+        sources, residents = group.columns[_SOURCE_INDEX].astype(np.intp), group.resident_rows
+        is_dated = find_dated_rows(group, self._list_date_keys())
+        # The first file that holds each trip, or -1. A stored trip that one holds is up to date.
+        file_indices = np.full(len(group), -1)
+        file_rows = np.flatnonzero(group.row_numbers > 0)[::-1]
+        file_indices[trips[file_rows]] = sources[file_rows]
         current = skipped = np.zeros(0, np.intp)
         for source_index, source in enumerate(self._sources):
             rows = np.flatnonzero(sources == source_index)
@@ -246,18 +475,43 @@ class TripMerger(ResidentSorter):
                 skipped = rows
             elif len(rows) or len(skipped):
                 omitted = current[~np.isin(trips[current], trips[rows])]
+                omitted = omitted[file_indices[trips[omitted]] < source_index]
                 is_repeated = np.isin(trips[rows], trips[current])
-                added, residents = rows[~is_repeated], group.resident_rows
+                added, repeated = rows[~is_repeated], rows[is_repeated]
+                # Files that each repeat their own stored trips do not overlap one another.
+                unconfirmed_residents = residents[omitted[file_indices[trips[omitted]] < 0]]
+                overlapping = repeated[
+                    (file_indices[trips[repeated]] < source_index)
+                    | np.isin(residents[repeated], unconfirmed_residents)
+                ]
                 # Any other skipped row shows no sign of an earlier version.
                 skipped = skipped[
                     np.isin(attributes[skipped], attributes[omitted])
-                    | np.isin(residents[skipped], residents[rows[is_repeated]])
+                    | np.isin(residents[skipped], residents[overlapping])
                 ]
-                removed, ambiguous_count = match_relabelled_trips(
-                    omitted, skipped, added, residents, attributes, is_dated
+                removed, ambiguous = match_relabelled_trips(
+                    omitted, skipped, added, residents, attributes, is_dated, dates
                 )
-                self.removed_trip_count += int((group.row_numbers[removed] == 0).sum())
-                self.ambiguous_trip_count += ambiguous_count
+                kept = np.setdiff1d(omitted, removed)
+                changed = np.append(
+                    added, ambiguous[np.isin(attributes[ambiguous], attributes[kept])]
+                )
+                is_partial = np.isin(residents, np.intersect1d(residents[kept], residents[changed]))
+                for row in repeated[(is_partial & ~is_dated)[repeated]][:1]:
+                    self._refuse_ambiguity(
+                        f"{self._locate_row(group, sources, row)}: the row equals an earlier trip, "
+                        "but the file does not repeat that whole diary, so its rows may be "
+                        f"repeats, corrections or new trips; {_OVERLAP_REMEDY}"
+                    )
+                is_corrected = np.isin(attributes[removed], attributes[added])
+                self.corrected_trip_count += int(is_corrected.sum())
+                self.removed_trip_count += int(
+                    (group.row_numbers[removed[~is_corrected]] == 0).sum()
+                )
+                self.ambiguous_trip_count += len(ambiguous)
+                earlier_indices = file_indices[trips[removed]]
+                earlier_indices = earlier_indices[earlier_indices >= 0]
+                self._record_overrides(earlier_indices, np.full_like(earlier_indices, source_index))
                 current = np.append(current[~np.isin(current, removed)], added)
         return current
 
@@ -277,10 +531,3 @@ def _open_diary_file(path: Path, context: ImportContext) -> DiaryFile:
     if settings.mapping.long:
         return LongDiaryFile(path, context, settings.mapping.long)
     return WideDiaryFile(path, context)
-
-
-def _count_earlier_occurrences(values: NDArray[np.int64]) -> NDArray[np.int64]:
-    order = np.argsort(values, kind="stable")
-    counts = np.empty_like(order)
-    counts[order] = np.arange(len(values)) - np.searchsorted(values[order], values[order])
-    return counts

@@ -1,9 +1,8 @@
 """Reads trips that have only a chosen mode, coordinates and a time, and adds the skims' values."""
 
-import contextlib
-import copy
 import dataclasses
 import datetime
+import math
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -35,7 +34,6 @@ _PAIR_PATTERN = (
 )
 # Seconds since 1970 for the years 1973 to 2286; milliseconds and serial dates lie outside.
 _TIMESTAMP_RANGE = (1e8, 1e10)
-_SECONDS_PER_DAY = 86_400
 
 
 class PhoneDiaryFile(WideDiaryFile):
@@ -44,6 +42,7 @@ class PhoneDiaryFile(WideDiaryFile):
     def __init__(self, path: Path, context: ImportContext, network: "Network") -> None:
         self._network = network
         self._locations = locations = context.settings.mapping.locations or Locations()
+        self._point_names = locations.origin, locations.destination
         self._has_periods = len(network.period_names) > 1
         coordinate_names = [*list_names(locations.origin), *list_names(locations.destination)]
         super().__init__(path, context, coordinate_names)
@@ -62,9 +61,14 @@ class PhoneDiaryFile(WideDiaryFile):
     def read_blocks(self) -> Iterator[TripBlock]:
         network, located_count = self._network, 0
         for batch, block in self.encode_batches():
-            origins, destinations = self._locate_trips(batch)
+            points = [self._parse_coordinates(batch, names) for names in self._point_names]
+            origins, destinations = map(network.zones.locate_points, points)
             is_located = (origins >= 0) & (destinations >= 0)
-            self.skip_trips(block, ~is_located, OUTSIDE_ZONES_CAUSE)
+            is_blank = np.isnan(np.hstack(points).sum(axis=1))
+            for row_number in block.row_numbers[is_blank][:1]:
+                example = f"{self.table.path}, row {row_number}: a coordinate is missing"
+                self.skip_trips(block, is_blank, "missing coordinates", example)
+            self.skip_trips(block, ~is_located & ~is_blank, OUTSIDE_ZONES_CAUSE)
             origins, destinations = origins[is_located], destinations[is_located]
             batch, block = batch.select_rows(is_located), block.select_rows(is_located)
             located_count += len(block)
@@ -72,7 +76,7 @@ class PhoneDiaryFile(WideDiaryFile):
             is_complete = np.ones(len(block), np.bool_)
             if self._has_periods:
                 cells = batch.get_cells(compute_column_key(self._locations.departure))
-                seconds = self._parse_local_seconds(cells)
+                seconds = cells.parse_numbers(lambda text: self._parse_departure(text, self.parser))
                 is_complete = ~np.isnan(seconds)
                 for index in np.flatnonzero(~is_complete)[:1]:
                     example = f"{cells.locate_cell(index)}: the time is missing"
@@ -108,27 +112,35 @@ class PhoneDiaryFile(WideDiaryFile):
 
     def encode_skipped_rows(self, batch: Batch) -> dict[str, NDArray[np.float64]]:
         network, columns = self._network, super().encode_skipped_rows(batch)
-        with contextlib.suppress(InputError):
-            origins, destinations = self._locate_trips(batch)
-            is_known, periods = (origins >= 0) & (destinations >= 0), np.zeros_like(origins)
-            if self._has_periods:
-                cells = batch.get_cells(compute_column_key(self._locations.departure))
-                periods = network.find_periods(seconds := self._parse_local_seconds(cells))
-                is_known &= ~np.isnan(seconds)
-                encoder = copy.deepcopy(self.context.encoders[PERIOD_COLUMN])
-                columns[PERIOD_COLUMN] = encoder.recode_values(
-                    periods.astype(np.float64), "text", network.period_names, str(network.path)
-                )
-            skims = network.look_up_trips(periods, origins * is_known, destinations * is_known)
-            columns |= {key: np.where(is_known, values, np.inf) for key, values in skims.items()}
-        return columns
+        origins, destinations = (
+            network.zones.locate_points(self._parse_skipped_coordinates(batch, names))
+            for names in self._point_names
+        )
+        is_known, periods = (origins >= 0) & (destinations >= 0), np.zeros_like(origins)
+        if self._has_periods:
+            seconds = batch.get_cells(compute_column_key(self._locations.departure)).parse_numbers(
+                lambda text: self._parse_departure(text, self.create_parser()), fallback=math.nan
+            )
+            periods = network.find_periods(seconds)
+            is_known &= ~np.isnan(seconds)
+            find_value = self.context.encoders[PERIOD_COLUMN].find_stored_value
+            columns[PERIOD_COLUMN] = np.take(list(map(find_value, network.period_names)), periods)
+        skims = network.look_up_trips(periods, origins * is_known, destinations * is_known)
+        return columns | {key: np.where(is_known, values, np.inf) for key, values in skims.items()}
 
-    def _locate_trips(self, batch: Batch) -> list[NDArray[np.int64]]:
-        """Return the zone indices of the origins and of the destinations, or -1 outside."""
-        return [
-            self._network.zones.locate_points(self._parse_coordinates(batch, names))
-            for names in (self._locations.origin, self._locations.destination)
-        ]
+    def _parse_skipped_coordinates(
+        self, batch: Batch, names: str | tuple[str, str]
+    ) -> NDArray[np.float64]:
+        """Read each cell by itself, with NaN for an invalid one."""
+        parts = [batch.get_cells(compute_column_key(name)) for name in list_names(names)]
+
+        def parse_cell(text: str) -> float:
+            parser = ValueParser(None, ".") if isinstance(names, str) else self.create_parser()
+            return value if isinstance(value := parser.parse_value(text), float) else math.nan
+
+        if len(parts) == 1:
+            parts = self._split_pairs(parts[0], is_skipped=True)
+        return np.column_stack([cells.parse_numbers(parse_cell, math.nan) for cells in parts])
 
     def _requires_skim(self, key: str) -> bool:
         is_stored = key in self.column_names and self.context.settings.is_checked(key)
@@ -146,7 +158,7 @@ class PhoneDiaryFile(WideDiaryFile):
                 is_feasible |= is_chosen & (block.columns[key] == 1)
                 self.skip_trips(block, is_chosen & ~is_feasible, NO_PATH_CAUSE)
             elif self.mapping.unknown_modes == "skip":
-                self.skip_trips(block, is_chosen, UNKNOWN_MODE_CAUSE)
+                self.skip_trips(block, is_chosen, UNKNOWN_MODE_CAUSE, is_withdrawn=True)
             else:
                 cells = batch.get_cells(self.source_keys[CHOICE_COLUMN])
                 raise InputError(
@@ -174,7 +186,7 @@ class PhoneDiaryFile(WideDiaryFile):
                 )
         return np.column_stack(columns)
 
-    def _split_pairs(self, cells: Cells) -> list[Cells]:
+    def _split_pairs(self, cells: Cells, is_skipped: bool = False) -> list[Cells]:
         texts = cells.values
         if pa.types.is_list(texts.type):
             texts = pc.binary_join(texts.cast(pa.list_(pa.string())), ",")
@@ -182,48 +194,22 @@ class PhoneDiaryFile(WideDiaryFile):
             texts = pa.array(cells.parse_values(str), pa.string())
         pairs = pc.extract_regex(texts, _PAIR_PATTERN)
         for index in np.flatnonzero(pairs.is_null()).tolist():
-            if not self.parser.is_missing((texts[index].as_py() or "").strip()):
+            if not (is_skipped or self.parser.is_missing((texts[index].as_py() or "").strip())):
                 raise InputError(f"{cells.locate_cell(index)}: expected (longitude, latitude)")
         return [dataclasses.replace(cells, values=values) for values in pairs.flatten()]
 
-    def _parse_local_seconds(self, cells: Cells) -> NDArray[np.float64]:
-        """Return each departure's seconds since midnight in the network's time zone, or NaN."""
-        import pandas as pd
-
-        times = _cast_timestamps(cells.values)
-        if times is None:
-            seconds = cells.parse_numbers(self._parse_timestamp)
-            times = pa.array(
-                np.nan_to_num(seconds).astype(np.int64), pa.timestamp("s", "UTC"), np.isnan(seconds)
-            )
-        index = pd.DatetimeIndex(times.to_pandas())
-        if index.tz:
-            index = index.tz_convert(self._network.time_zone).tz_localize(None)
-        return np.where(index.isna(), np.nan, index.as_unit("s").asi8 % _SECONDS_PER_DAY)
-
-    def _parse_timestamp(self, text: str) -> float:
-        if self.parser.is_missing(text):
-            return np.nan
-        number = self.parser.parse_number(text)
+    def _parse_departure(self, text: str, parser: ValueParser) -> float:
+        """Return the seconds since midnight in the network's time zone, or NaN."""
+        if parser.is_missing(text):
+            return math.nan
+        number, time_zone = parser.parse_number(text), self._network.time_zone
         if number is None and ":" in text:
-            return parse_time(text, self._network.time_zone).timestamp()
-        if number is None or not _TIMESTAMP_RANGE[0] <= number <= _TIMESTAMP_RANGE[1]:
+            # A time that is in time_zone already stays, even in the hour that the clocks skip.
+            time = parse_time(text, time_zone).astimezone(time_zone)
+        elif number is not None and _TIMESTAMP_RANGE[0] <= number <= _TIMESTAMP_RANGE[1]:
+            time = datetime.datetime.fromtimestamp(number, time_zone)
+        else:
             raise ValueError(
                 f"{text!r} is not a time such as 2027-12-31T08:15:00, or seconds since 1970"
             )
-        return number
-
-
-def _cast_timestamps(values: pa.Array) -> pa.Array | None:
-    """Return values as timestamps if Arrow reads every one as a date with a time of day."""
-    if values.null_count:
-        return None
-    if pa.types.is_timestamp(values.type):
-        return values
-    if pa.types.is_string(values.type) and pc.all(pc.match_substring(values, ":")).as_py():
-        for time_zone in (datetime.UTC, None):
-            with contextlib.suppress(pa.ArrowInvalid):
-                # A cast does not stop at its first failure, and each failure is slow.
-                values[:1].cast(pa.timestamp("us", time_zone))
-                return values.cast(pa.timestamp("us", time_zone))
-    return None
+        return 3600 * time.hour + 60 * time.minute + time.second

@@ -1,7 +1,8 @@
 """Finds the trips without identifiers whose mode a later file has changed.
 
 A skipped row that equals an earlier trip but for its mode may be that trip, or another day's. It is
-that trip if the file holds the resident's whole diary again, or if the two share a date.
+that trip if the file holds the resident's whole diary again, or if the two share a date. A row
+with another usable mode is that trip only if the two share a date.
 """
 
 from collections.abc import Iterable
@@ -30,8 +31,9 @@ def match_relabelled_trips(
     residents: NDArray[np.int64],
     attributes: NDArray[np.int64],
     is_dated: NDArray[np.bool_],
-) -> tuple[NDArray[np.intp], int]:
-    """Return the omitted rows that one file now skips, and how many others it may have changed.
+    dates: NDArray[np.int64],
+) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return the omitted rows that one file relabels, and the file's rows that may change others.
 
     Args:
         omitted: the rows of the earlier trips that the file does not repeat.
@@ -40,21 +42,32 @@ def match_relabelled_trips(
         residents: for every row, its resident.
         attributes: for every row, an integer that identifies its resident and its values other
             than the mode.
+        dates: likewise for its resident and its dates.
     """
     omitted_attributes = attributes[omitted]
-    is_matched = _count_matches(attributes[skipped], omitted_attributes) >= _count_matches(
-        omitted_attributes, omitted_attributes
-    )
+    is_matched = _count_matches(
+        attributes[np.append(skipped, added[is_dated[added]])], omitted_attributes
+    ) >= _count_matches(omitted_attributes, omitted_attributes)
     is_diary_repeated = ~np.isin(residents[omitted], residents[omitted[~is_matched]])
     is_removed = is_matched & (is_diary_repeated | is_dated[omitted])
-    # A skipped row may differ from its earlier version in any value.
+    kept = omitted[~is_removed]
+    # A skipped row may differ from its earlier version in any value but its date.
+    is_candidate = ~is_dated[skipped] | np.isin(dates[skipped], dates[kept])
     candidates = np.append(
-        skipped[~np.isin(attributes[skipped], omitted_attributes[is_removed])],
-        added[np.isin(attributes[added], omitted_attributes[~is_removed])],
+        skipped[is_candidate & ~np.isin(attributes[skipped], omitted_attributes[is_removed])],
+        added[np.isin(attributes[added], attributes[kept])],
     )
-    candidate_residents, counts = np.unique(residents[candidates], return_counts=True)
-    kept_counts = _count_matches(residents[omitted[~is_removed]], candidate_residents)
-    return omitted[is_removed], int(np.minimum(counts, kept_counts).sum())
+    ordinals = count_earlier_occurrences(residents[candidates])
+    return omitted[is_removed], candidates[
+        ordinals < _count_matches(residents[kept], residents[candidates])
+    ]
+
+
+def count_earlier_occurrences(values: NDArray[np.int64]) -> NDArray[np.int64]:
+    order = np.argsort(values, kind="stable")
+    counts = np.empty_like(order)
+    counts[order] = np.arange(len(values)) - np.searchsorted(values[order], values[order])
+    return counts
 
 
 def _count_matches(values: NDArray[np.int64], targets: NDArray[np.int64]) -> NDArray[np.intp]:

@@ -3,19 +3,19 @@
 import difflib
 import functools
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
 
-from choiceledger.dictionary.naming import normalize_column_name
+from choiceledger.dictionary.naming import compute_column_key, normalize_column_name
 from choiceledger.ledger.entries import Rule
-from choiceledger.node.inputs.diary_files import parse_identifier
 from choiceledger.node.inputs.errors import InputError, InputProblems
+from choiceledger.node.inputs.identifiers import parse_identifier
 from choiceledger.node.inputs.table_files import MISSING_TEXTS, TableFile, format_location
 from choiceledger.node.inputs.values import ValueParser, parse_time
-from choiceledger.node.residents import FORMULA_PREFIXES, ResidentRow
+from choiceledger.node.residents import FORMULA_PREFIXES, MAX_TIME_SECONDS, ResidentRow
 
 MAX_RESIDENT_ID_LENGTH = 128
 
@@ -23,11 +23,20 @@ _REQUIRED_COLUMNS = ("resident_id", "purposes", "epsilon_allowance")
 # A misspelled restriction that was ignored would widen a resident's consent.
 _RESTRICTION_COLUMNS = ("institutions", "columns", "expires_at", "public_key", "erased")
 
+# These describe a person. Any other column may be a restriction, and enrolment is for ever.
+_DESCRIPTIVE_COLUMN = re.compile(
+    "(?:(?:first|last|full|given|family|sur)_?)?name|e[-_]?mail(?:_address)?|(?:tele)?phone(?:_number)?"
+    "|address|city|post_?code|zip(?:_?code)?|age|gender|sex|household(?:_id)?|notes?|comments?"
+)
+
 _Value = TypeVar("_Value")
 
 
-def read_residents(path: Path) -> list[ResidentRow]:
-    """Return the rows of a residents file, or raise InputError. Other columns are ignored."""
+def read_residents(path: Path, ignored_names: Iterable[str] = ()) -> list[ResidentRow]:
+    """Return the rows of a residents file, or raise InputError.
+
+    A column that is neither known, descriptive nor among ignored_names is an error.
+    """
     table = TableFile(path, "resident_id")
     table.require_columns(_REQUIRED_COLUMNS)
     parser = ValueParser(table.delimiter)
@@ -43,16 +52,21 @@ def read_residents(path: Path) -> list[ResidentRow]:
         "public_key": ("public_key", _parse_public_key),
         "erased": ("is_erased", lambda text: bool(text) and parser.parse_flag(text)),
     }
-    for key in table.column_names.keys() - fields.keys():
-        for expected in difflib.get_close_matches(key, _RESTRICTION_COLUMNS, 1, cutoff=0.62):
-            if expected not in table.column_names:
-                raise InputError(
-                    f"{path} has a column {table.column_names[key]}; name it {expected} if that "
-                    "is what it holds, and otherwise remove it"
-                )
+    problems = InputProblems()
+    known_keys = {*fields, *map(compute_column_key, ignored_names)}
+    for key, name in table.column_names.items():
+        if key not in known_keys and not _DESCRIPTIVE_COLUMN.fullmatch(key):
+            similar = difflib.get_close_matches(key, _RESTRICTION_COLUMNS, 1, cutoff=0.62)
+            problems[key] = (
+                f"{path} has a column {name}; name it "
+                f"{' or '.join(similar or ('expires_at', 'institutions', 'columns'))} if that is "
+                "what it holds, or else remove it, or list it under ignore in the mapping file"
+            )
+    problems.raise_errors()
 
     first_rows: dict[tuple[str | None, str], tuple[int, ResidentRow]] = {}
     for batch in table.read_batches():
+        batch.get_cells("resident_id").check_exact_integers()
         columns, problems = {}, InputProblems()
         for key in filter(table.column_names.get, fields):
             field, parse = fields[key]
@@ -131,7 +145,8 @@ def _parse_allowance(text: str, parser: ValueParser) -> float:
 def _parse_expiry(text: str) -> int | None:
     if not text:
         return None
-    return _check_rule_field("expires_at_ms", round(parse_time(text).timestamp() * 1000))
+    expires_at_ms = round(min(parse_time(text).timestamp(), MAX_TIME_SECONDS) * 1000)
+    return _check_rule_field("expires_at_ms", expires_at_ms)
 
 
 def _parse_public_key(text: str) -> bytes | None:

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
+from choiceledger.dictionary.constraints import compute_label_key
 from choiceledger.dictionary.naming import compute_column_key, find_availability_keys
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.node.inputs.errors import InputError
@@ -49,6 +50,14 @@ class ImportSettings:
         """The dictionary's columns by key."""
         columns = self.dictionary.columns if self.dictionary else ()
         return {column.name.casefold(): column for column in columns}
+
+
+def holds_text(definition: ColumnDefinition | None) -> bool:
+    """Return whether the dictionary requires a column to be stored as text."""
+    return definition is not None and (
+        definition.type == "text"
+        or any(isinstance(compute_label_key(label), str) for label in definition.labels)
+    )
 
 
 def create_settings(
@@ -95,6 +104,7 @@ def _split_mapping(mapping: DiaryMapping, path: Path) -> tuple[DiaryMapping, Dia
             return (compute_column_key(name) in keys) == is_attribute
 
         return {
+            "keep": mapping.keep and list(filter(is_selected, mapping.keep)),
             "text": list(filter(is_selected, mapping.text)),
             "optional": list(filter(is_selected, mapping.optional)),
             "columns": {new: name for new, name in mapping.columns.items() if is_selected(name)},
@@ -106,6 +116,6 @@ def _split_mapping(mapping: DiaryMapping, path: Path) -> tuple[DiaryMapping, Dia
     return (
         msgspec.structs.replace(mapping, **select_entries(False)),
         msgspec.structs.replace(
-            mapping, **select_entries(True), resident_id="resident_id", trip_id=None, keep=None
+            mapping, **select_entries(True), resident_id="resident_id", trip_id=None
         ),
     )

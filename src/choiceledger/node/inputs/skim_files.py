@@ -11,11 +11,10 @@ from numpy.typing import NDArray
 
 from choiceledger.dictionary.errors import suggest_name
 from choiceledger.dictionary.naming import compute_column_key, format_label
-from choiceledger.model.structure import normalize_label
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.table_files import TableFile
 from choiceledger.node.inputs.values import ColumnEncoder, ValueParser
-from choiceledger.node.inputs.zones import Zones
+from choiceledger.node.inputs.zones import Zones, normalize_zone_id
 
 # Shape (zone_count, zone_count), by origin and then destination; NaN where there is no path.
 Matrix = NDArray[np.floating]
@@ -50,9 +49,15 @@ def _read_omx(
     if len(shape) != 2 or shape[0] != shape[1]:
         raise InputError(f"{path} is not an OMX file with square matrices of one shape under /data")
     positions = {
-        normalize_label(zone_id.decode() if isinstance(zone_id, bytes) else str(zone_id)): position
+        normalize_zone_id(
+            zone_id.decode() if isinstance(zone_id, bytes) else str(zone_id)
+        ): position
         for position, zone_id in enumerate(_read_lookup(path, file, lookup_name, shape[0]))
     }
+    if len(positions) < shape[0]:
+        raise InputError(
+            f'{path}: the lookup lists a zone twice; name another with lookup = "NAME"'
+        )
     _require_zones(path, zones, [zone_id in positions for zone_id in zones.indices])
     order = [positions[zone_id] for zone_id in zones.indices]
     by_key = {name.casefold(): dataset for name, dataset in datasets.items()}
@@ -98,7 +103,7 @@ def _read_table(path: Path, names: Collection[str] | None, zones: Zones) -> dict
     for batch in table.read_batches():
         origins, destinations = (
             batch.get_cells(key)
-            .parse_numbers(lambda text: zones.indices.get(normalize_label(text), -1))
+            .parse_numbers(lambda text: zones.indices.get(normalize_zone_id(text), -1))
             .astype(np.intp)
             for key in _PAIR_KEYS
         )

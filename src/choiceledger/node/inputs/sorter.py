@@ -1,6 +1,8 @@
 """An external merge sort by resident, which bounds the memory of an import."""
 
+import contextlib
 import itertools
+import mmap
 import tempfile
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
@@ -73,6 +75,7 @@ class ResidentSorter:
         self._buffer: list[NDArray[np.float64]] = []
         self._run_lengths: list[int] = []
         self._row_counts = np.zeros(0, np.int64)
+        self._sorted_matrices: Iterator[NDArray[np.float64]] = iter(())
         # The file has no name, so a killed import leaves no copy of a diary behind.
         self._file = tempfile.TemporaryFile(dir=spill_directory)  # noqa: SIM115
 
@@ -86,20 +89,30 @@ class ResidentSorter:
         if not len(block):
             return
         self._keys = self._keys or list(block.columns)
-        columns = [block.columns[key] for key in self._keys]
-        matrix = np.array([block.resident_rows, block.row_numbers, *columns], float)
-        self._buffer.append(_transpose_matrix(matrix))
+        self._buffer.append(self._create_matrix(block))
         if sum(matrix.nbytes for matrix in self._buffer) >= BUFFER_BYTES:
             self._write_run()
 
+    def set_sorted_blocks(
+        self, blocks: Iterable[TripBlock], keys: Iterable[str], row_counts: NDArray[np.int64]
+    ) -> None:
+        """Let blocks precede all added ones. They are read only by read_groups, and never spilled.
+
+        Args:
+            blocks: in resident order, with row_counts[r] rows of resident r.
+        """
+        self._keys, self._row_counts = list(keys), row_counts
+        self._sorted_matrices = map(self._create_matrix, blocks)
+
     def read_groups(self) -> Iterator[TripBlock]:
-        """Yield blocks of about BUFFER_BYTES. All rows of a resident are in one block."""
-        if not self._run_lengths:
+        """Yield blocks of about BUFFER_BYTES, once. All rows of a resident are in one block."""
+        if not len(self._row_counts):
             if self._buffer:
                 yield self._create_block(self._take_buffer())
             return
         if self._buffer:
             self._write_run()
+        self._file.flush()
         row_bytes = 8 * (2 + len(self._keys))
         group_indices = np.cumsum(self._row_counts) * row_bytes // BUFFER_BYTES
         boundaries = [0, *np.flatnonzero(np.diff(group_indices)) + 1, len(group_indices)]
@@ -109,10 +122,38 @@ class ResidentSorter:
             start + np.searchsorted(self._read_rows(start, stop)[:, 0], boundaries)
             for start, stop in itertools.pairwise(run_starts)
         ]
-        for group in range(len(boundaries) - 1):
-            self._buffer = [self._read_rows(run[group], run[group + 1]) for run in positions]
+        pending = np.zeros((0, 2 + len(self._keys)))
+        for group, boundary in enumerate(boundaries[1:]):
+            while (
+                not (len(pending) and pending[-1, 0] >= boundary)
+                and (matrix := next(self._sorted_matrices, None)) is not None
+            ):
+                pending = np.concatenate([pending, matrix])
+            first, pending = np.split(pending, [np.searchsorted(pending[:, 0], boundary)])
+            self._buffer = [
+                first,
+                *(self._read_rows(run[group], run[group + 1]) for run in positions),
+            ]
+            for run in positions:
+                self._release_bytes(int(run[group]) * row_bytes, int(run[group + 1]) * row_bytes)
             if len(block := self._create_block(self._take_buffer())):
                 yield block
+
+    def _release_bytes(self, start: int, stop: int) -> None:
+        """Free the file's whole pages in a range, where possible, for the store being written."""
+        start, stop = start + -start % mmap.PAGESIZE, stop - stop % mmap.PAGESIZE
+        if start < stop and hasattr(mmap, "MADV_REMOVE"):
+            with (
+                contextlib.suppress(OSError),
+                mmap.mmap(self._file.fileno(), stop - start, offset=start) as pages,
+            ):
+                pages.madvise(mmap.MADV_REMOVE)
+
+    def _create_matrix(self, block: TripBlock) -> NDArray[np.float64]:
+        columns = [block.columns[key] for key in self._keys]
+        return _transpose_matrix(
+            np.array([block.resident_rows, block.row_numbers, *columns], float)
+        )
 
     def _take_buffer(self) -> NDArray[np.float64]:
         matrix = self._buffer[0] if len(self._buffer) == 1 else np.concatenate(self._buffer)

@@ -35,6 +35,9 @@ _IDENTIFIER_REMEDY = '; for a diary, name another with resident_id = "COLUMN" in
 _CSV_BLOCK_BYTES = 2**21
 # With smaller batches, threads that read several files spend their time contending for the GIL.
 _PARQUET_BATCH_CELL_COUNT = 2**22
+_PARQUET_BATCH_TEXT_BYTES = 2**26
+
+_TEXT_TYPES = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary())
 
 _Result = TypeVar("_Result")
 
@@ -66,6 +69,16 @@ class Cells:
         flags: NDArray[np.bool_] = is_missing.to_numpy(zero_copy_only=False)
         return flags
 
+    def check_exact_integers(self) -> None:
+        """Raise InputError for an identifier that a floating-point type may have rounded."""
+        if pa.types.is_floating(self.values.type):
+            numbers = self.values.to_numpy(zero_copy_only=False)
+            for index in np.flatnonzero(np.spacing(np.abs(numbers)) > 1)[:1]:
+                raise InputError(
+                    f"{self.locate_cell(index)}: {numbers[index]:.0f} is an identifier that the "
+                    f"type {self.values.type} has rounded; export the original column as text"
+                )
+
     def cast_matching(self, pattern: re.Pattern[str]) -> NDArray[np.float64] | None:
         """Return the cells as numbers if every one matches pattern, and otherwise None."""
         if not pa.types.is_string(self.values.type) and not pa.types.is_integer(self.values.type):
@@ -79,11 +92,12 @@ class Cells:
         return numbers
 
     def parse_distinct(
-        self, parse: Callable[[str], _Result]
+        self, parse: Callable[[str], _Result], fallback: _Result | None = None
     ) -> tuple[list[_Result], NDArray[np.int32]]:
         """Apply parse once to each distinct text, and return each cell's index in the results.
 
-        An empty cell is passed as "". A ValueError becomes an InputError that locates the cell.
+        An empty cell is passed as "". A ValueError becomes an InputError that locates the cell,
+        unless there is a fallback to use as that cell's result.
         """
         try:
             encoded = self.values.dictionary_encode(null_encoding="encode")
@@ -94,16 +108,20 @@ class Cells:
             ) from None
         indices = encoded.indices.to_numpy()
         results = []
-        for position, value in enumerate(encoded.dictionary.to_pylist()):
+        for position, value in enumerate(encoded.dictionary):
             try:
-                results.append(parse(_format_cell(value)))
-            except ValueError as error:
-                location = self.locate_cell(np.argmax(indices == position))
-                raise InputError(f"{location}: {error}") from None
+                results.append(parse(_format_cell(value.as_py())))
+            except (ValueError, OverflowError) as error:
+                if fallback is None:
+                    location = self.locate_cell(np.argmax(indices == position))
+                    raise InputError(f"{location}: {error}") from None
+                results.append(fallback)
         return results, indices
 
-    def parse_numbers(self, parse: Callable[[str], float]) -> NDArray[np.float64]:
-        results, indices = self.parse_distinct(parse)
+    def parse_numbers(
+        self, parse: Callable[[str], float], fallback: float | None = None
+    ) -> NDArray[np.float64]:
+        results, indices = self.parse_distinct(parse, fallback)
         return np.array(results, np.float64)[indices]
 
     def parse_values(self, parse: Callable[[str], _Result]) -> list[_Result]:
@@ -127,6 +145,16 @@ def _format_cell(value: object) -> str:
         raise ValueError(f"the value is longer than {MAX_TEXT_LENGTH} characters")
     # Splitting also removes no-break spaces.
     return " ".join(text.split())
+
+
+def _measure_longest_text(records: pa.RecordBatch) -> int:
+    """Return the bytes of the longest dictionary-encoded text, and at least 1."""
+    lengths = (
+        pc.max(pc.binary_length(values.dictionary)).as_py()
+        for values in records.columns
+        if pa.types.is_dictionary(values.type) and values.type.value_type in _TEXT_TYPES
+    )
+    return max(filter(None, lengths), default=1)
 
 
 @dataclass(frozen=True)
@@ -215,12 +243,20 @@ class TableFile:
 
     def _read_parquet(self) -> Iterator[Batch]:
         batch_size = _PARQUET_BATCH_CELL_COUNT // len(self._header)
+        schema = pyarrow.parquet.read_schema(self.path)
+        text_names = [field.name for field in schema if field.type in _TEXT_TYPES]
         # Without a buffer size, a whole row group is read at once.
-        with pyarrow.parquet.ParquetFile(self.path, buffer_size=2**16, pre_buffer=False) as file:
+        with pyarrow.parquet.ParquetFile(
+            self.path, buffer_size=2**16, pre_buffer=False, read_dictionary=text_names
+        ) as file:
             row_number = 1
             for records in file.iter_batches(batch_size, use_threads=False):
-                yield Batch(self, records, np.arange(row_number, row_number + len(records)))
-                row_number += len(records)
+                # A text is stored once, but takes memory for each row when it is decoded.
+                row_count = max(1, _PARQUET_BATCH_TEXT_BYTES // _measure_longest_text(records))
+                for start in range(0, len(records), row_count):
+                    part = records.slice(start, row_count)
+                    yield Batch(self, part, np.arange(row_number, row_number + len(part)))
+                    row_number += len(part)
 
     def _open_stream(self) -> pa.NativeFile:
         """Open the file, and decompress it if its suffix names a compression."""
@@ -295,11 +331,33 @@ class TableFile:
                 for row_number in [number for number in irregular_rows if number < next_row]:
                     del irregular_rows[row_number]
                 last_value = records.column(names[-1])[-1].as_py()
+                self._check_quotes(records, row_numbers)
                 yield self._drop_blank_rows(Batch(self, records, row_numbers))
         self._check_field_counts(irregular_rows)
         # The parser accepts a quote that is never closed, and takes the rest of the file as text.
         if last_value and any(self.delimiter in line for line in last_value.splitlines()[1:]):
             raise InputError(f"{self.path}, row {next_row - 1}: a quotation mark is not closed")
+
+    def _check_quotes(self, records: pa.RecordBatch, row_numbers: NDArray[np.int64]) -> None:
+        """Raise InputError for a quoted value whose lines complete rows of the table.
+
+        A stray quotation mark makes one value of everything up to the next such mark.
+        """
+        delimiter, delimiter_count = str(self.delimiter), len(self._header) - 1
+        for index, values in enumerate(records.columns):
+            has_break = pc.or_(pc.match_substring(values, "\n"), pc.match_substring(values, "\r"))
+            for row in pc.indices_nonzero(has_break).to_pylist():
+                first, *middle, last = re.split("[\r\n]+", values[row].as_py())
+                has_whole_row = any(line.count(delimiter) >= delimiter_count for line in middle)
+                if first.count(delimiter) >= delimiter_count - index and (
+                    last.count(delimiter) >= index
+                    and (has_whole_row or not "".join(middle).strip())
+                ):
+                    raise InputError(
+                        f"{format_location(self.path, row_numbers[row], self._header[index])}: a "
+                        "quotation mark is not closed in its row, so the value includes further "
+                        "rows; remove the mark, or the value's line breaks"
+                    )
 
     def _check_field_counts(self, irregular_rows: dict[int, int]) -> None:
         for row_number, field_count in list(irregular_rows.items()):

@@ -5,6 +5,7 @@ row. Otherwise one resident's diary could change the others' contributions, and 
 a query would not be bounded. Cells that disagree therefore stop the import.
 """
 
+import contextlib
 import datetime
 import math
 import re
@@ -16,6 +17,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from choiceledger.dictionary.constraints import compute_label_key
 from choiceledger.model.diaries import BOOLEAN_LABELS
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.table_files import MISSING_TEXTS, Cells
@@ -36,6 +38,12 @@ _DATE_FORMS = (
     re.compile(r"(?P<day>\d\d?)([-/ ])(?P<month>[A-Za-z]{3,9})\2(?P<year>\d{4})"),
     re.compile(r"(?P<month>[A-Za-z]{3,9}) (?P<day>\d\d?),? (?P<year>\d{4})"),
 )
+# 8:15, 08:15:00.5, 8:15 PM or ISO 8601's 0815, each with an optional offset.
+_TIME_OF_DAY = re.compile(
+    r"(?P<hour>\d\d?(?=:)|\d\d)(?P<rest>(?::\d\d){0,2}|:\d\d:\d\d[.,]\d+|\d\d|\d{4}(?:[.,]\d+)?)"
+    r"(?: ?(?P<half>[AP])M)? ?(?P<offset>Z|[-+]\d\d(?::?\d\d){0,2})?",
+    re.IGNORECASE,
+)
 _MONTH_NUMBERS = {
     name.casefold(): number
     for number in range(1, 13)
@@ -43,6 +51,12 @@ _MONTH_NUMBERS = {
 }
 # The powers that float64 holds exactly.
 _POWERS_OF_TEN = np.array([float(10**exponent) for exponent in range(23)])
+_NUMBER_TYPE_TESTS = (
+    pa.types.is_integer,
+    pa.types.is_floating,
+    pa.types.is_decimal,
+    pa.types.is_duration,
+)
 _KIND_DESCRIPTIONS = {"number": "a number", "time": "a date", "text": "text"}
 
 Value = float | datetime.datetime | str | None
@@ -56,16 +70,43 @@ def _normalize_date(text: str) -> str:
     return text
 
 
+def parse_time_of_day(text: str) -> datetime.time:
+    """Check the form first, since `fromisoformat` reads 08.45 as 0.45 seconds past eight."""
+    match = _TIME_OF_DAY.fullmatch(text)
+    if not match or (match["half"] and not 1 <= int(match["hour"]) <= 12):
+        raise ValueError(f"{text!r} is not a time such as 08:15")
+    hour = int(match["hour"])
+    if match["half"]:
+        hour = hour % 12 + 12 * (match["half"].upper() == "P")
+    return datetime.time.fromisoformat(f"{hour:02}{match['rest']}{match['offset'] or ''}".upper())
+
+
 def parse_time(text: str, time_zone: datetime.tzinfo = datetime.UTC) -> datetime.datetime:
     """Parse a date with an optional time, which is in time_zone unless it has an offset."""
     iso_text = text if _ISO_DATE.match(text) else _normalize_date(text)
-    try:
-        time = datetime.datetime.fromisoformat(iso_text) if _ISO_DATE.match(iso_text) else None
-    except ValueError:
-        time = None
-    if time is None:
-        raise ValueError(f"{text!r} is not a date such as 2027-12-31 or 2027-12-31T08:15:00")
-    return time if time.tzinfo else time.replace(tzinfo=time_zone)
+    if _ISO_DATE.match(iso_text) and iso_text[10:11] in "Tt _":
+        with contextlib.suppress(ValueError):
+            time = parse_time_of_day(iso_text[11:]) if iso_text[10:] else datetime.time()
+            date = datetime.date.fromisoformat(iso_text[:10])
+            return datetime.datetime.combine(date, time, time.tzinfo or time_zone)
+    raise ValueError(f"{text!r} is not a date such as 2027-12-31 or 2027-12-31T08:15:00")
+
+
+def _identify_code(text: str) -> float | datetime.datetime | str:
+    """Return a key that is equal for all spellings of a missing-value code."""
+    if _NUMBER.fullmatch(digits := text.replace("\N{MINUS SIGN}", "-")) and "," not in text:
+        return float(digits)
+    with contextlib.suppress(ValueError):
+        return parse_time(text)
+    return text.casefold()
+
+
+def _identify_label(label: str) -> str | float | datetime.time:
+    """Return a key that is equal for all spellings of a text."""
+    if ":" in label:
+        with contextlib.suppress(ValueError):
+            return parse_time_of_day(label)
+    return compute_label_key(label)
 
 
 def widen_floats(values: NDArray[np.floating]) -> NDArray[np.float64]:
@@ -100,15 +141,13 @@ class ValueParser:
         self._delimiter = delimiter
         self._declared_separator = decimal_separator
         self._observed_separator = decimal_separator
-        self._missing_texts = MISSING_TEXTS | {str(value).casefold() for value in missing_values}
-        self._missing_numbers = [
-            float(text)
-            for text in self._missing_texts
-            if _NUMBER.fullmatch(text) and "," not in text
-        ]
+        self._missing_codes = {_identify_code(str(value)) for value in missing_values}
+        self._missing_numbers = [code for code in self._missing_codes if isinstance(code, float)]
 
     def is_missing(self, text: str) -> bool:
-        return text.casefold() in self._missing_texts
+        return text.casefold() in MISSING_TEXTS or bool(
+            self._missing_codes and _identify_code(text) in self._missing_codes
+        )
 
     def parse_text(self, text: str) -> str | None:
         return None if self.is_missing(text) else text
@@ -163,21 +202,26 @@ class ValueParser:
                 and pc.any(pc.match_substring(cells.values, ".")).as_py()
             ):
                 self._observed_separator = "."
-        elif pa.types.is_decimal(value_type):
-            # A direct cast is not correctly rounded, so it would differ from the same CSV value.
-            values = values.cast(pa.string()).cast(pa.float64())
-        elif pa.types.is_float32(value_type):
-            values = pa.array(widen_floats(values.to_numpy(zero_copy_only=False)))
-        elif pa.types.is_duration(value_type):
-            values = pa.array(values.to_numpy(zero_copy_only=False) / np.timedelta64(1, "s"))
-        elif pa.types.is_integer(value_type) or pa.types.is_floating(value_type):
-            values = values.cast(pa.float64(), safe=False)
-        else:
+        elif not any(is_type(value_type) for is_type in _NUMBER_TYPE_TESTS):
             return None
-        numbers: NDArray[np.float64] = values.to_numpy(zero_copy_only=False)
+        numbers = self.widen_numbers(values)
+        return None if np.isinf(numbers).any() else numbers
+
+    def widen_numbers(self, values: pa.Array) -> NDArray[np.float64]:
+        """Convert values of a numeric type, with NaN for a missing-value code."""
+        if pa.types.is_decimal(values.type):
+            # A direct cast is not correctly rounded, so it would differ from the same CSV value.
+            values = values.cast(pa.string())
+        elif pa.types.is_float32(values.type):
+            values = pa.array(widen_floats(values.to_numpy(zero_copy_only=False)))
+        elif pa.types.is_duration(values.type):
+            values = pa.array(values.to_numpy(zero_copy_only=False) / np.timedelta64(1, "s"))
+        numbers: NDArray[np.float64] = values.cast(pa.float64(), safe=False).to_numpy(
+            zero_copy_only=False
+        )
         if self._missing_numbers:
             numbers = np.where(np.isin(numbers, self._missing_numbers), np.nan, numbers)
-        return None if np.isinf(numbers).any() else numbers
+        return numbers
 
     def _remove_grouping(self, digits: str, grouping: str) -> str:
         """Remove thousands separators, unless the only one is really a decimal separator."""
@@ -214,6 +258,35 @@ class ColumnEncoder:
         self.kind: ColumnKind | None = None
         self._kind_origin = ""
         self._label_indices: dict[str, int] = {}
+        self._first_indices: dict[str | float | datetime.time, int] = {}
+        # By label index, the index of the label's first spelling.
+        self._canonical_indices: list[int] = []
+        self._earlier_label_count = 0
+
+    def start_file(self) -> None:
+        """Exempt the labels of earlier sources from MAX_LABEL_COUNT."""
+        self._earlier_label_count = len(self._label_indices)
+
+    def find_stored_value(self, value: Value) -> float:
+        """Return how an equal value is stored, or infinity if none can be. Nothing is added."""
+        match value, self.kind:
+            case None, _:
+                return math.nan
+            case float() as number, "number":
+                return number
+            case datetime.datetime() as time, "time":
+                return time.timestamp()
+            case str() as label, "text":
+                return self._first_indices.get(_identify_label(label), math.inf)
+        return math.inf
+
+    def unify_spellings(self, values: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Return values that are equal for labels that differ only in spelling."""
+        if len(self._first_indices) == len(self._label_indices):
+            return values
+        unified, is_label = values.copy(), np.isfinite(values)
+        unified[is_label] = np.take(self._canonical_indices, values[is_label].astype(np.intp))
+        return unified
 
     def describe_column(self, name: str) -> StoredColumn:
         return StoredColumn(name, self.kind, tuple(self._label_indices))
@@ -250,7 +323,7 @@ class ColumnEncoder:
             if kind != self.kind:
                 location = cells.locate_cell(np.argmax(indices == position))
                 self._declare_kind(kind, repr(str(value)), location)
-        if len(self._label_indices) > MAX_LABEL_COUNT:
+        if len(self._label_indices) - self._earlier_label_count > MAX_LABEL_COUNT:
             raise InputError(
                 f"{cells.path}, column {cells.column_name}: more than {MAX_LABEL_COUNT} different "
                 "texts; list the column under ignore or trip_id in the mapping file"
@@ -275,7 +348,11 @@ class ColumnEncoder:
         return values
 
     def _intern_label(self, label: str) -> int:
-        return self._label_indices.setdefault(label, len(self._label_indices))
+        if label not in self._label_indices:
+            index = self._label_indices[label] = len(self._label_indices)
+            first_index = self._first_indices.setdefault(_identify_label(label), index)
+            self._canonical_indices.append(first_index)
+        return self._label_indices[label]
 
     def _declare_kind(self, kind: ColumnKind, subject: str, location: str) -> None:
         if self.kind:

@@ -51,7 +51,9 @@ class WideDiaryFile(DiaryFile):
             is_included = resident_rows != ERASED_ROW
             self.erased_trip_count += int((~is_included).sum())
             batch, resident_rows = batch.select_rows(is_included), resident_rows[is_included]
-            columns = {TRIP_ID_COLUMN: self.encode_trip_ids(batch)} if self.trip_id_keys else {}
+            columns = {}
+            if self.trip_id_keys:
+                columns[TRIP_ID_COLUMN] = self.encode_trip_ids(batch, resident_rows)
             block = TripBlock(resident_rows, batch.row_numbers, columns)
             if CHOICE_COLUMN in self.source_keys:
                 cells = batch.get_cells(self.source_keys[CHOICE_COLUMN])
@@ -84,7 +86,7 @@ class WideDiaryFile(DiaryFile):
 
         The commonest skipped labels are named, since a host may recognize an unmapped mode.
         """
-        labels, indices = cells.parse_distinct(self.parser.parse_text)
+        labels, indices = cells.parse_distinct(self.parse_mode_label)
         modes: list[str | float | None] = [None] * len(labels)
         _, first_rows, counts = np.unique(indices, return_index=True, return_counts=True)
         unnamed_indices = []
@@ -100,11 +102,13 @@ class WideDiaryFile(DiaryFile):
             is_named = cause in self.skipped_counts or len(self.skipped_counts) < _MAX_CAUSE_COUNT
             if label and example:
                 self.problems.setdefault(cause, example)
-            elif is_named or example:
-                self.skip_trips(block, indices == index, cause, example)
+            elif is_named or example or not label:
+                self.skip_trips(block, indices == index, cause, example, is_withdrawn=bool(label))
             else:
                 unnamed_indices.append(index)
-        self.skip_trips(block, np.isin(indices, unnamed_indices), UNKNOWN_MODE_CAUSE)
+        self.skip_trips(
+            block, np.isin(indices, unnamed_indices), UNKNOWN_MODE_CAUSE, is_withdrawn=True
+        )
         return modes, indices
 
     def _find_missing_cells(self, block: TripBlock) -> dict[str, NDArray[np.bool_]]:

@@ -18,6 +18,12 @@ ZoneId = str | float
 _IDENTIFIER_PROPERTIES = ("zone", "zone_id", "taz", "taz_id", "id")
 
 
+def normalize_zone_id(text: str) -> ZoneId:
+    """Return a key under which 7 equals 007 and 7.0, but 1.1 differs from 1.10."""
+    key = normalize_label(text)
+    return text.strip() if isinstance(key, float) and not key.is_integer() else key
+
+
 class _Feature(msgspec.Struct):
     geometry: msgspec.Raw
     properties: dict[str, Any] | None = None
@@ -92,4 +98,21 @@ class Zones:
                     f'{suggest_name(key, table)}; name one with zone_id = "PROPERTY" in the skims '
                     "file"
                 )
-        return [normalize_label(str(table[key])) for table in tables]
+        zone_ids = [normalize_zone_id(str(table[key])) for table in tables]
+        spellings: dict[ZoneId, str] = {}
+        for zone_id, table in zip(zone_ids, tables, strict=True):
+            if isinstance(text := table[key], str) and spellings.setdefault(zone_id, text) != text:
+                raise InputError(
+                    f"{self.path}: the zones {spellings[zone_id]!r} and {text!r} cannot be told "
+                    "apart; rename one, or spell them alike"
+                )
+        for other in candidates:
+            # An id that only numbers the features is common, and no rival to a unique zone.
+            is_rival = other != "id" or len(set(zone_ids)) < len(zone_ids)
+            other_ids = [normalize_zone_id(str(table.get(other))) for table in tables]
+            if is_rival and other in tables[0] and other_ids != zone_ids:
+                raise InputError(
+                    f"{self.path}: the properties {key!r} and {other!r} differ; name the one that "
+                    'the skims use with zone_id = "PROPERTY" in a skims file'
+                )
+        return zone_ids
