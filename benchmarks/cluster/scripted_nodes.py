@@ -57,7 +57,9 @@ def create_resident(index, secret):
 class ScriptedNode:
     def __init__(self, credentials, residents, generator):
         name = credentials.identity.name
-        store = SimpleNamespace(import_counter=1, column_names=COLUMN_NAMES, residents=residents)
+        store = SimpleNamespace(
+            import_counter=1, lineage=((1, 1),), column_names=COLUMN_NAMES, residents=residents
+        )
         presence = PresenceModel(0.03).sample_presence
         self.core = NodeCore(name, credentials, store, None, self.send, os.urandom, presence)
         self.generator = generator

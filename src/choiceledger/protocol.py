@@ -167,6 +167,8 @@ class NodeRecord(msgspec.Struct, frozen=True, array_like=True):
         roster: (identifier, resident index, public key), from position roster_start on; at most
             ROSTER_PAGE_SIZE of the roster_size that the node has enrolled.
         dictionary: the data dictionary, or None if the request named dictionary_version.
+        erased_indices: a bitmap of the residents whose diaries are erased, or None if the ledger's
+            format does not record erasures.
     """
 
     genesis_hash: bytes
@@ -183,6 +185,7 @@ class NodeRecord(msgspec.Struct, frozen=True, array_like=True):
     dictionary_version: int = 0
     dictionary: Dictionary | None = None
     roster_size: int = 0
+    erased_indices: bytes | None = None
 
 
 class SyncReply(WireMessage, frozen=True):

@@ -115,6 +115,10 @@ class Store:
     residents: tuple[StoredResident, ...]
     column_names: tuple[str, ...] = COLUMN_NAMES
 
+    @property
+    def lineage(self) -> tuple[tuple[int, int], ...]:
+        return ((self.import_counter, self.import_counter),)
+
     @functools.cached_property
     def diaries(self) -> NDArray[np.int64]:
         return np.array([get_secret(resident.resident_id) for resident in self.residents])

@@ -21,6 +21,7 @@ _FIELD_NAMES = {
     "NodeRegistered": "certificate",
     "NodeSigned": "node_name message signature",
     "DiariesImported": "import_counter column_names",
+    "DiariesErased": "resident_ids",
     "ResidentsEnrolled": "resident_ids public_keys rule_indices rules allowances",
     "NodeSessionStarted": "replaces_index key_version sealed_keys",
     "JobSubmitted": "job_id researcher institution name purpose task parameter_names column_names "

@@ -57,7 +57,11 @@ def test_discarded_snapshot_closes_its_only_descriptor(host):
 def test_counter_increases_when_the_clock_goes_back(host, monkeypatch):
     counter = host.store.read_import_counter()
     monkeypatch.setattr(time, "time_ns", lambda: 0)
-    assert host.import_files(DIARY).import_counter == counter + 1
+    content, counters = host.store.path.read_bytes(), set()
+    for _ in range(3):
+        host.store.path.write_bytes(content)
+        counters.add(host.import_files(DIARY).import_counter)
+    assert len(counters) == 3 and min(counters) > counter
 
 
 def test_every_changed_byte_and_truncation_is_detected(host):

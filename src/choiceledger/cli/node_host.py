@@ -185,6 +185,8 @@ def status_command(directory: Path, as_json: bool) -> None:
     from choiceledger.dictionary.violations import describe_violations
     from choiceledger.node.dictionary_monitor import read_dictionary_copy
     from choiceledger.node.exports import inspect_store
+    from choiceledger.node.recovery import ImportHistoryGuard
+    from choiceledger.node.store_file import OUTDATED_STORE_REMEDY
 
     snapshot, dictionary = _load_snapshot(directory), read_dictionary_copy(directory)
     status = inspect_store(snapshot)
@@ -198,7 +200,10 @@ def status_command(directory: Path, as_json: bool) -> None:
         f"Columns: {', '.join(columns)}\n"
         f"Import counter: {status.import_counter}"
     ) + "".join(f"\nData dictionary: {violation}" for violation in violations)
-    print_result(msgspec.to_builtins(status) | {"dictionary_violations": violations}, text, as_json)
+    if is_outdated := ImportHistoryGuard(directory, snapshot).is_outdated:
+        text += f"\nThe store is outdated; {OUTDATED_STORE_REMEDY}"
+    problems = {"dictionary_violations": violations, "is_outdated": is_outdated}
+    print_result(msgspec.to_builtins(status) | problems, text, as_json)
 
 
 @click.command("export")

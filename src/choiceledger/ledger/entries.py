@@ -163,6 +163,12 @@ class DiariesImported(_Record, frozen=True):
     column_names: tuple[str, ...]
 
 
+class DiariesErased(_Record, frozen=True):
+    """The node must never use these residents' diaries again, even after a lost disk."""
+
+    resident_ids: tuple[str, ...]
+
+
 class ResidentsEnrolled(_Record, frozen=True):
     """Resident i has public_keys[i] and rules[rule_indices[i]]; allowances parallels rules."""
 
@@ -185,7 +191,7 @@ class NodeSessionStarted(_Record, frozen=True):
     sealed_keys: tuple[bytes, ...]
 
 
-NodeStatement = DiariesImported | ResidentsEnrolled | NodeSessionStarted
+NodeStatement = DiariesImported | DiariesErased | ResidentsEnrolled | NodeSessionStarted
 
 
 class NodeSigned(_Record, frozen=True):

@@ -33,6 +33,7 @@ class FormatRules:
             so a malformed one in the log fails an audit.
         records_change_indices: the state has the log indexes of the latest limits and pauses.
         has_fixed_folding: names are compared as in Unicode 14, instead of by the interpreter.
+        records_erasures: nodes report the diaries that they have erased.
     """
 
     has_job_limits: bool = True
@@ -49,6 +50,7 @@ class FormatRules:
     validates_proposals: bool = True
     records_change_indices: bool = True
     has_fixed_folding: bool = True
+    records_erasures: bool = True
 
 
 _FORMAT_4 = FormatRules()
@@ -57,6 +59,7 @@ _FORMAT_3 = replace(
     validates_proposals=False,
     records_change_indices=False,
     has_fixed_folding=False,
+    records_erasures=False,
 )
 _FORMAT_2 = replace(
     _FORMAT_3,

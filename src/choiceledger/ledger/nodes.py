@@ -33,6 +33,8 @@ class Session:
 
 @dataclass(slots=True)
 class Node:
+    """erased_indices lists, in ascending order, the residents whose diaries the node has erased."""
+
     index: int
     name: str
     certificates: list[bytes]
@@ -40,6 +42,7 @@ class Node:
     import_counter: int = 0
     column_names: frozenset[str] = frozenset()
     last_session_index: int = 0
+    erased_indices: tuple[int, ...] = ()
 
 
 class NodeAvailability(IntEnum):

@@ -299,6 +299,15 @@ class LedgerState:
                     _record_names(self.known_institutions, rule.institutions or ())
             case entries.DiariesImported():
                 self.registry.record_import(node, statement)
+            case entries.DiariesErased():
+                require(
+                    get_format_rules(self.format_version).records_erasures,
+                    ErrorCode.INVALID,
+                    f"format version {self.format_version} does not record erasures",
+                )
+                roster = self.consent.get_roster(node.index)
+                indices = (roster[each] for each in statement.resident_ids if each in roster)
+                node.erased_indices = tuple(sorted({*node.erased_indices, *indices}))
 
 
 def _require_version(document_name: str, replaces_version: int, current_version: int) -> None:

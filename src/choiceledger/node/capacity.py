@@ -61,7 +61,7 @@ def save_fixed_capacity(directory: Path, trip_capacity: int | None) -> None:
     path = directory / _FIXED_CAPACITY_FILE_NAME
     if trip_capacity is None:
         path.unlink(missing_ok=True)
-    else:
+    elif not path.exists() or path.read_bytes() != b"%d\n" % trip_capacity:
         write_file_atomically(path, b"%d\n" % trip_capacity)
 
 

@@ -2,7 +2,7 @@
 
 import base64
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 
 import msgspec
@@ -11,7 +11,7 @@ from nacl.signing import SigningKey
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.table_files import TableFile
 from choiceledger.node.residents import ResidentRow, format_csv
-from choiceledger.node.store import StoredResident
+from choiceledger.node.store import DiaryStore, StoredResident
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.files import write_file_atomically
 
@@ -26,7 +26,7 @@ class LinkFile:
     """
 
     def __init__(self, directory: Path, operator_address: str | None) -> None:
-        self.path = directory / "links.csv"
+        self.path = DiaryStore(directory).links_path
         self._directory = directory
         self._operator_address = operator_address
         self._links: dict[str, str] = {}
@@ -49,9 +49,10 @@ class LinkFile:
         self.issued_count += 1
         return _decode_seed(self._links[resident_id])
 
-    def save_links(self) -> None:
-        if self.issued_count:
-            text = format_csv(("resident_id", "link"), self._links.items())
+    def save_links(self, erased_ids: Collection[str]) -> None:
+        if self.issued_count or not self._links.keys().isdisjoint(erased_ids):
+            rows = (row for row in self._links.items() if row[0] not in erased_ids)
+            text = format_csv(("resident_id", "link"), rows)
             write_file_atomically(self.path, text.encode())
 
 
@@ -74,6 +75,7 @@ def merge_residents(
     stored: Sequence[StoredResident],
     rows: Sequence[ResidentRow],
     get_seed: Callable[[str], bytes],
+    erased_ids: Collection[str] = (),
 ) -> list[StoredResident]:
     """Return the stored residents, updated from rows, and then the new ones.
 
@@ -99,6 +101,8 @@ def merge_residents(
             row.expires_at_ms,
             row.is_erased or bool(previous and previous.is_erased),
         )
+    for resident_id in erased_ids:
+        residents[resident_id] = msgspec.structs.replace(residents[resident_id], is_erased=True)
     owners: dict[bytes, str] = {}
     for resident_id, resident in residents.items():
         if (owner := owners.setdefault(resident.public_key, resident_id)) != resident_id:

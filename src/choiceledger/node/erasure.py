@@ -8,7 +8,9 @@ erased and skip the checksums that change. A crash therefore harms no other diar
 erasure completes it.
 """
 
+import contextlib
 import os
+import re
 import zlib
 from typing import BinaryIO
 
@@ -18,13 +20,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from choiceledger.node.store import DiaryStore
-from choiceledger.node.store_file import (
-    Header,
-    RowGroup,
-    StoredColumn,
-    StoreFile,
-    advance_import_counter,
-)
+from choiceledger.node.store_file import Header, RowGroup, StoredColumn, StoreFile
 from choiceledger.transport.files import lock_directory
 
 
@@ -38,10 +34,19 @@ def erase_in_place(store: DiaryStore, row: int) -> int:
         if (interrupted := StoreFile(store.path)).header.erasing_row is not None:
             _finish_erasure(interrupted, output)
         header = StoreFile(store.path).header
-        import_counter = advance_import_counter(header.import_counter)
+        import_counter = header.import_counter + 1
         _write_durably(output, 0, Header(import_counter, header.manifest_offset, 0, row).encode())
         _finish_erasure(StoreFile(store.path), output)
+        erase_link(store, store.load_snapshot().residents[row].resident_id)
     return trip_count
+
+
+def erase_link(store: DiaryStore, resident_id: str) -> None:
+    """Overwrite the resident's row of the links file with a blank row, which needs no space."""
+    field = re.escape(resident_id.replace('"', '""').encode())
+    with contextlib.suppress(FileNotFoundError), store.links_path.open("r+b") as output:
+        for match in re.finditer(rb'(?m)^"?%b"?[,;\t]"?https:[^\r\n]*' % field, output.read()):
+            _write_durably(output, match.start(), b" " * len(match[0]))
 
 
 def _finish_erasure(file: StoreFile, output: BinaryIO) -> None:
@@ -51,6 +56,7 @@ def _finish_erasure(file: StoreFile, output: BinaryIO) -> None:
         _blank_trips(file, output, group, rows == row) if row in rows else group
         for group, rows in manifest.locate_row_groups()
     ]
+    output.flush()  # The labels in use are read through another descriptor.
     columns = [
         _blank_unused_labels(column, file.read_column(groups, index)) if column.labels else column
         for index, column in enumerate(manifest.columns)

@@ -10,7 +10,7 @@ import numpy as np
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.node.capacity import check_fixed_capacity, load_fixed_capacity
 from choiceledger.node.enrolment import LinkFile, count_changed_rules, merge_residents
-from choiceledger.node.erasure import erase_in_place
+from choiceledger.node.erasure import erase_in_place, erase_link
 from choiceledger.node.exports import find_resident_row
 from choiceledger.node.inputs.diary_files import ERASED_ROW
 from choiceledger.node.inputs.errors import InputError, InputProblems
@@ -18,8 +18,11 @@ from choiceledger.node.inputs.mapping import DiaryMapping
 from choiceledger.node.inputs.merger import TripMerger
 from choiceledger.node.inputs.plausibility import check_plausibility
 from choiceledger.node.inputs.settings import create_settings
+from choiceledger.node.recovery import ImportHistoryGuard
 from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import DiaryStore, StoredResident, StoreWriter
+from choiceledger.node.store_file import descends_from
+from choiceledger.node.store_records import StoreRecords
 
 
 class ImportSummary(msgspec.Struct, frozen=True):
@@ -85,7 +88,16 @@ def import_diaries(
     with store.open_writer() as writer, TripMerger(store.path.parent) as merger:
         previous = writer.previous
         links = LinkFile(directory, operator_address)
-        merged = merge_residents(previous.residents, residents, derive_seed or links.issue_seed)
+        guard = ImportHistoryGuard(directory, previous)
+        paths = guard.order_files(list(diary_paths))
+        replace_trips = replace_trips or guard.requires_replacement(paths)
+        if replace_trips or not previous.import_counter:
+            writer.start_lineage(guard.latest_counter)
+        resident_ids = [each.resident_id for each in previous.residents]
+        resident_ids += [each.resident_id for each in residents]
+        erased_ids = StoreRecords(directory).select_erased(resident_ids)
+        get_seed = derive_seed or links.issue_seed
+        merged = merge_residents(previous.residents, residents, get_seed, erased_ids)
         resident_rows = {
             resident.resident_id: ERASED_ROW if resident.is_erased else row
             for row, resident in enumerate(merged)
@@ -102,14 +114,18 @@ def import_diaries(
             merger.add_snapshot(previous, _list_erased_rows(merged), settings)
         retained_trip_count = merger.input_trip_count
         problems = InputProblems()
-        for path in diary_paths:
+        for path in paths:
             with problems.collect_error(str(path)):
                 merger.add_file(path, settings, find_row, check_plausibility)
         problems.raise_errors()
         if replace_trips and previous.diaries.trip_count and not merger.input_trip_count:
             raise InputError("the files hold no trips, so --replace would discard every diary")
         trip_count = _write_store(writer, merger, merged, load_fixed_capacity(directory))
-        links.save_links()
+        has_keys = any(resident.public_key for resident in residents)
+        is_recovery = guard.is_outdated or (has_keys and not previous.import_counter)
+        guard.check_overrides(merger.overriding_paths, is_recovery)
+        links.save_links({resident.resident_id for resident in merged if resident.is_erased})
+    guard.save_import(writer.import_counter, paths, keeps_trips=not replace_trips)
     stored_keys = {column.name.casefold() for column in merger.describe_columns()}
     return ImportSummary(
         import_counter=writer.import_counter,
@@ -148,11 +164,19 @@ def erase_diary(directory: Path, resident_id: str) -> int:
     # Checked before the writer creates a store in what may be a mistyped directory.
     row = find_resident_row(store.load_snapshot(), resident_id)
     try:
-        return _rewrite_without_diary(store, row)
+        trip_count = _rewrite_without_diary(store, row)
     except OSError as error:
         if error.errno not in (errno.ENOSPC, errno.EDQUOT):
             raise
-    return erase_in_place(store, row)
+        trip_count = erase_in_place(store, row)
+    records, snapshot = StoreRecords(directory), store.load_snapshot()
+    records.save_erasures([resident_id])
+    history = records.read_history()
+    if history.import_counter and descends_from(snapshot.lineage, history.import_counter):
+        records.save_history(
+            msgspec.structs.replace(history, import_counter=snapshot.import_counter)
+        )
+    return trip_count
 
 
 def _rewrite_without_diary(store: DiaryStore, row: int) -> int:
@@ -160,6 +184,7 @@ def _rewrite_without_diary(store: DiaryStore, row: int) -> int:
         residents = list(writer.previous.residents)
         residents[row] = msgspec.structs.replace(residents[row], is_erased=True)
         merger.add_snapshot(writer.previous, [row])
+        erase_link(store, residents[row].resident_id)
         return writer.previous.diaries.trip_count - _write_store(writer, merger, residents)
 
 

@@ -28,6 +28,7 @@ from choiceledger.node.capacity import (
 )
 from choiceledger.node.core import TICK_INTERVAL_MS, NodeCore, Presence
 from choiceledger.node.dictionary_monitor import DictionaryMonitor
+from choiceledger.node.erasure import erase_in_place
 from choiceledger.node.host import retain_freed_memory
 from choiceledger.node.padding import PaddedSource
 from choiceledger.node.presence import PRESENCE_FILE_NAME, read_presence, write_presence
@@ -35,13 +36,14 @@ from choiceledger.node.scoring import Scorer, SliceSummer
 from choiceledger.node.shards import ShardPool, compute_shard_count
 from choiceledger.node.store import DiaryStore, StoreError, StoreSnapshot
 from choiceledger.node.store_file import StoreChangedError
+from choiceledger.node.store_records import StoreRecords
 from choiceledger.node.warm_up import preload_node, warm_up_thread
 from choiceledger.node.worker import ScoringWorker
 from choiceledger.privacy.noise import sample_noise
-from choiceledger.protocol import NodeToRelay, RelayToNode, encode_message
+from choiceledger.protocol import NodeQuery, NodeToRelay, RelayToNode, encode_message
 from choiceledger.runtime import read_monotonic_ms, run_periodically
 from choiceledger.transport.credentials import Credentials
-from choiceledger.transport.files import lock_directory, write_file_atomically
+from choiceledger.transport.files import DirectoryLockedError, lock_directory, write_file_atomically
 from choiceledger.transport.identity import Role
 from choiceledger.transport.links import Link, maintain_link
 from choiceledger.transport.mirrors import MirrorClient
@@ -75,6 +77,10 @@ class _NodeDriver:
     ) -> None:
         self._presence_path = directory / PRESENCE_FILE_NAME
         self._store = DiaryStore(directory)
+        self._records = StoreRecords(directory)
+        self._saved_ledger_counter: int | None = None
+        self._saved_erased_ids = frozenset[str]()
+        self._pending_erasure_ids: set[str] = set()
         self._checkpoint_path = directory / CHECKPOINT_FILE_NAME
         self._saved_checkpoint = _read_checkpoint(self._checkpoint_path)
         self._checkpoint_due_ms = self._poll_due_ms = 0.0
@@ -93,7 +99,11 @@ class _NodeDriver:
             presence,
             read_presence(self._presence_path),
         )
-        save_fixed_capacity(directory, trip_capacity)
+        try:
+            save_fixed_capacity(directory, trip_capacity)
+        except OSError as error:
+            logger.error("Cannot record --trip-capacity, so imports do not check it: %s", error)
+        self._note_recorded_erasures()
         self.worker = ScoringWorker(self._core, Scorer(self._create_summer, sample_noise, shards))
 
     def tick(self) -> None:
@@ -108,10 +118,9 @@ class _NodeDriver:
             self._poll_due_ms = now_ms + _STORE_POLL_INTERVAL_MS
             if self.shards:
                 self.shards.check_heartbeats()
-            with contextlib.suppress(StoreChangedError):  # The next poll reads the change.
-                if self._store.read_import_counter() != self._core.import_counter:
-                    self._core.set_store(self._load_snapshot(), now_ms)
-                    self.worker.notify_change()
+            self._save_ledger_records()
+            self._erase_pending_diaries()
+            self._refresh_store(now_ms)
             if readiness := self._core.sync.readiness:
                 self._dictionary_monitor.check_store(self._core.sync.dictionary, readiness.store)
         if now_ms >= self._checkpoint_due_ms and self._core.sync.readiness:
@@ -141,8 +150,53 @@ class _NodeDriver:
             self._link = None
 
     def handle_frame(self, link: Link, frame: memoryview | bytes) -> None:
-        if self._core.receive(_decode_message(frame), read_monotonic_ms()):
+        message, now_ms = _decode_message(frame), read_monotonic_ms()
+        # A query that opens after an erasure must not wait for the next poll.
+        if isinstance(message, NodeQuery) and not self._refresh_store(now_ms):
+            return
+        if self._core.receive(message, now_ms):
             self.worker.notify_change()
+
+    def _refresh_store(self, now_ms: float) -> bool:
+        """Return whether the core has the current store. Otherwise the next call reads it."""
+        with contextlib.suppress(StoreChangedError):
+            if self._store.read_import_counter() != self._core.import_counter:
+                self._core.set_store(self._load_snapshot(), now_ms)
+                self._note_recorded_erasures()
+                self.worker.notify_change()
+            return True
+        return False
+
+    def _note_recorded_erasures(self) -> None:
+        """Exclude the diaries that a store from a backup or an old residents file still has."""
+        sync = self._core.sync
+        stored_ids = {each.resident_id for each in sync.store.residents if not each.is_erased}
+        sync.erased_ids |= self._records.select_erased(stored_ids)
+        self._pending_erasure_ids = stored_ids & sync.erased_ids
+
+    def _save_ledger_records(self) -> None:
+        """Tell imports what the ledger knows of the store."""
+        sync = self._core.sync
+        if sync.missing_import_counter not in (None, self._saved_ledger_counter):
+            self._saved_ledger_counter = sync.missing_import_counter
+            self._records.save_ledger_counter(sync.missing_import_counter or 0)
+        if new_ids := sync.erased_ids - self._saved_erased_ids:
+            self._saved_erased_ids = sync.erased_ids
+            self._records.save_erasures(new_ids)
+            self._note_recorded_erasures()
+
+    def _erase_pending_diaries(self) -> None:
+        """Erase one diary for each poll, since each erasure reads the whole store."""
+        if not self._pending_erasure_ids:
+            return
+        try:
+            for row, resident in enumerate(self._store.load_snapshot().residents):
+                if resident.resident_id in self._pending_erasure_ids and not resident.is_erased:
+                    erase_in_place(self._store, row)
+                    logger.warning("Erased the diary of %s again", resident.resident_id)
+                    return
+        except (OSError, DirectoryLockedError, StoreChangedError) as error:
+            logger.error("Cannot erase a diary that has returned to the store: %s", error)
 
     def _send_message(self, message: NodeToRelay) -> None:
         if self._link:
@@ -163,6 +217,7 @@ class _NodeDriver:
 
     def _load_snapshot(self) -> StoreSnapshot:
         snapshot = self._store.load_snapshot()
+        snapshot.verify_checksums()
         check_fixed_capacity(snapshot.diaries.offsets, self._trip_capacity)
         list(snapshot.diaries.labels.values())  # Builds the label tables, which no query may do.
         if long_count := np.count_nonzero(np.diff(snapshot.diaries.offsets) > MAX_DIARY_TRIP_COUNT):

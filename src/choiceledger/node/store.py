@@ -16,6 +16,7 @@ from choiceledger.model.labels import LabelTable
 from choiceledger.node.store_file import (
     HEADER_SIZE,
     Header,
+    Lineage,
     Manifest,
     RowGroup,
     StoreFile,
@@ -119,9 +120,17 @@ class StoreSnapshot:
         self.residents = manifest.residents
         self.columns = manifest.columns
         self.diaries = Diaries(np.zeros(1, np.int64), {})
+        self.lineage: Lineage = ()
         if file:
+            *earlier, (first, _) = manifest.lineage or [(self.import_counter, 0)]
+            self.lineage = (*earlier, (first, self.import_counter))
             self.diaries = _open_diaries(file, manifest, self._is_retained)
         self.column_names = tuple(self.diaries.columns)
+
+    def verify_checksums(self) -> None:
+        """Read every value, and raise StoreError if one is damaged."""
+        if self._file:
+            self._file.verify_chunks(self._manifest)
 
     def read_row_groups(self) -> Iterator[tuple[NDArray[np.int64], list[NDArray[np.float64]]]]:
         """Yield each row group's resident rows, one per trip, and its values by column."""
@@ -138,9 +147,17 @@ class StoreWriter:
     def __init__(self, file: BinaryIO, previous: StoreSnapshot) -> None:
         self.previous = previous
         self.import_counter = advance_import_counter(previous.import_counter)
+        self._earlier_lineage = previous.lineage
         self._file = file
         self._row_groups: list[RowGroup] = []
         file.seek(HEADER_SIZE)
+
+    def start_lineage(self, latest_counter: int) -> None:
+        """Declare that the new store replaces all others, up to the one with latest_counter."""
+        self.import_counter = advance_import_counter(
+            max(self.previous.import_counter, latest_counter)
+        )
+        self._earlier_lineage = ()
 
     def write_row_group(self, trip_count: int, columns: Iterable[NDArray[np.float64]]) -> None:
         group = RowGroup(self._file.tell(), trip_count, [])
@@ -158,7 +175,10 @@ class StoreWriter:
     ) -> None:
         assert len(residents) == len(trip_counts)
         assert sum(trip_counts) == sum(group.trip_count for group in self._row_groups)
-        data = msgspec.msgpack.encode(Manifest(residents, trip_counts, columns, self._row_groups))
+        lineage = (*self._earlier_lineage, (self.import_counter, self.import_counter))
+        data = msgspec.msgpack.encode(
+            Manifest(residents, trip_counts, columns, self._row_groups, lineage)
+        )
         header = Header(self.import_counter, self._file.tell(), zlib.crc32(data))
         self._file.write(data)
         self._file.seek(0)
@@ -170,6 +190,7 @@ class DiaryStore:
 
     def __init__(self, directory: Path) -> None:
         self.path = directory / "diaries" / "store"
+        self.links_path = directory / "links.csv"
 
     def read_import_counter(self) -> int:
         """Return the counter of the last import, or 0 if there is no store."""
@@ -195,9 +216,10 @@ class DiaryStore:
                 raise
 
     def delete_temporary_files(self) -> None:
-        """Delete what a killed import has left, which may hold a diary. Needs the lock."""
-        for temporary_path in self.path.parent.glob(f".{self.path.name}.*.tmp"):
-            temporary_path.unlink()
+        """Delete what a killed import has left, which may hold a diary or links. Needs the lock."""
+        for path in (self.path, self.links_path):
+            for temporary_path in path.parent.glob(f".{path.name}.*.tmp"):
+                temporary_path.unlink()
 
     def _open_file(self) -> StoreFile | None:
         try:

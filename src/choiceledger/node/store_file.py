@@ -7,6 +7,7 @@ column. Reading needs only NumPy and msgspec, because every node process does it
 """
 
 import os
+import secrets
 import struct
 import time
 import weakref
@@ -23,15 +24,24 @@ from choiceledger.errors import ChoiceLedgerError
 
 FORMAT_VERSION = 1
 
+OUTDATED_STORE_REMEDY = (
+    "run `choiceledger node import` on all current diary files, with --replace and the saved "
+    "output of `choiceledger node residents`"
+)
+
 _MAGIC = b"CLDIARY\n"
 # Marks an unfinished erasure in place, whose row then replaces the manifest checksum.
 _ERASING_MAGIC = b"CLERASE\n"
 # Magic, version, import counter, manifest offset, manifest checksum; then their own checksum.
 _HEADER_FIELDS = struct.Struct("<8sIQQI")
 HEADER_SIZE = _HEADER_FIELDS.size + 4
+_MAX_COUNTER_STEP = 2**20
 
 # A time is stored as seconds since 1970, and a text as an index into its column's labels.
 ColumnKind = Literal["number", "time", "text"]
+# The import counters of a store and its predecessors since the trips were last replaced, oldest
+# first. Each file has an inclusive range, since an erasure in place adds 1 to its counter.
+Lineage = tuple[tuple[int, int], ...]
 
 
 class StoreError(ChoiceLedgerError):
@@ -89,12 +99,16 @@ class RowGroup(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Manifest(msgspec.Struct, frozen=True):
-    """trip_counts includes the blank trips that an erasure in place has left."""
+    """trip_counts includes the blank trips that an erasure in place has left.
+
+    lineage is as of the file's creation. Older files lack it, and must keep their layout.
+    """
 
     residents: Sequence[StoredResident] = ()
     trip_counts: Sequence[int] = ()
     columns: Sequence[StoredColumn] = ()
     row_groups: Sequence[RowGroup] = ()
+    lineage: Lineage | msgspec.UnsetType = msgspec.UNSET
 
     def locate_row_groups(self) -> Iterator[tuple[RowGroup, NDArray[np.int64]]]:
         """Yield each row group with its resident rows, one per trip."""
@@ -107,7 +121,44 @@ class Manifest(msgspec.Struct, frozen=True):
 
 def advance_import_counter(import_counter: int) -> int:
     # Following the clock puts an import after a lost disk ahead of the ledger's counter.
-    return max(import_counter + 1, time.time_ns() // 1_000_000)
+    if (now_ms := time.time_ns() // 1_000_000) >= import_counter:
+        return max(import_counter + 1, now_ms)
+    # A restored backup must not take the same step as the store that was lost.
+    return import_counter + _MAX_COUNTER_STEP - secrets.randbelow(_MAX_COUNTER_STEP // 2)
+
+
+def descends_from(lineage: Lineage, import_counter: int) -> bool:
+    """Return whether a store has, or has replaced, everything of the one with import_counter."""
+    if not lineage:
+        return not import_counter
+    return import_counter < lineage[0][0] or any(
+        first <= import_counter <= last for first, last in lineage
+    )
+
+
+class _RawColumn(msgspec.Struct):
+    name: str
+    kind: ColumnKind | None
+    labels: list[msgspec.Raw]
+
+
+def _decode_torn_manifest(data: bytes) -> Manifest:
+    """An interrupted erasure may have overwritten a part of a label's multi-byte character."""
+
+    def decode_label(raw: msgspec.Raw) -> str:
+        try:
+            return msgspec.msgpack.decode(raw, type=str)
+        except UnicodeDecodeError:
+            prefix_size = {0xD9: 2, 0xDA: 3, 0xDB: 5}.get(bytes(raw)[0], 1)
+            return " " * (len(raw) - prefix_size)
+
+    fields = msgspec.msgpack.decode(data, type=dict[str, msgspec.Raw])
+    columns = [
+        StoredColumn(column.name, column.kind, tuple(map(decode_label, column.labels)))
+        for column in msgspec.msgpack.decode(fields.pop("columns"), type=list[_RawColumn])
+    ]
+    manifest = msgspec.msgpack.decode(msgspec.msgpack.encode(fields), type=Manifest)
+    return msgspec.structs.replace(manifest, columns=columns)
 
 
 class StoreFile:
@@ -133,15 +184,19 @@ class StoreFile:
         data = os.pread(self._descriptor, size, offset)
         if erasing_row is None:
             self._verify_checksum(data, checksum, "the manifest")
-        manifest = msgspec.msgpack.decode(data, type=Manifest)
-        if erasing_row is None:
-            return manifest
+            return msgspec.msgpack.decode(data, type=Manifest)
+        manifest = _decode_torn_manifest(data)
         self._erasing_group_offsets = {
             group.file_offset for group, rows in manifest.locate_row_groups() if erasing_row in rows
         }
         residents = list(manifest.residents)
         residents[erasing_row] = msgspec.structs.replace(residents[erasing_row], is_erased=True)
         return msgspec.structs.replace(manifest, residents=residents)
+
+    def verify_chunks(self, manifest: Manifest) -> None:
+        for group in manifest.row_groups:
+            for column_index in range(len(manifest.columns)):
+                self.read_column([group], column_index)
 
     def read_column(self, groups: Sequence[RowGroup], column_index: int) -> NDArray[np.float64]:
         values = np.empty(sum(group.trip_count for group in groups), "<f8")
@@ -166,5 +221,5 @@ class StoreFile:
             raise StoreChangedError(f"{self._path} changed while it was read; try again")
         raise StoreError(
             f"{self._path} is corrupt: {description} fails its checksum; "
-            "restore a backup, or delete the file and import the diaries again"
+            "delete the file, and import all diaries again"
         )

@@ -1,8 +1,8 @@
 """Brings the ledger's record of this node up to date, one statement at a time.
 
 Each reply from the leader shows the record, and the node sends the first statement that is still
-missing: its certificate, its import counter, new residents, then a session. With none missing, the
-node is ready for that view.
+missing: its certificate, its erasures, its import counter, new residents, then a session. With none
+missing, the node is ready for that view.
 """
 
 import itertools
@@ -13,12 +13,14 @@ from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
+from pyroaring import BitMap
 
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.ledger import entries
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.node.store import StoredResident, StoreSnapshot
+from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
 from choiceledger.privacy.masks import Keystream, create_session_keys
 from choiceledger.protocol import MAX_STATEMENT_BYTES, NodeRecord, SyncReply, SyncRequest
@@ -93,6 +95,9 @@ class LedgerSync:
     Attributes:
         readiness: None until the ledger and this process agree.
         dictionary: the published data dictionary. It is for the host; a job carries its own.
+        erased_ids: residents whose diaries are erased, even if store still has them.
+        missing_import_counter: the ledger's counter if store does not descend from that import,
+            and otherwise 0; None before the first reply.
     """
 
     def __init__(
@@ -107,10 +112,12 @@ class LedgerSync:
         self.readiness: Readiness | None = None
         self.checkpoint = checkpoint
         self.dictionary: Dictionary | None = None
+        self.erased_ids = frozenset[str]()
+        self.missing_import_counter: int | None = None
         self._dictionary_version = 0
         self._name = name
         self._signer = signer
-        self._store = store
+        self.store = store
         self._send = send
         self._random_bytes = random_bytes
         self._view_id = b""
@@ -129,7 +136,7 @@ class LedgerSync:
             self._start_request(None, now_ms)
 
     def set_store(self, store: StoreSnapshot, now_ms: float) -> None:
-        self._store, self.readiness = store, None
+        self.store, self.readiness = store, None
         self._start_request(None, now_ms)
 
     def record_commit(self, index: int, entry_hash: bytes) -> None:
@@ -205,16 +212,20 @@ class LedgerSync:
     def _create_missing_entry(
         self, record: NodeRecord
     ) -> entries.NodeRegistered | entries.NodeSigned | None:
-        store = self._store
-        if store.import_counter < record.import_counter:
-            raise _BlockedError(
-                f"the diary store (import {store.import_counter}) is behind the ledger "
-                f"(import {record.import_counter}); run `choiceledger node import` again"
-            )
+        store = self.store
         if self._signer.certificate_der not in record.certificates:
             return entries.NodeRegistered(self._signer.certificate_der)
+        is_current = descends_from(store.lineage, record.import_counter)
+        self.missing_import_counter = 0 if is_current else record.import_counter
         statement: entries.NodeStatement | None
-        if store.import_counter > record.import_counter:
+        if erasure := self._merge_erasures(record):
+            statement = erasure
+        elif not is_current:
+            raise _BlockedError(
+                f"the diary store (import {store.import_counter}) is behind the ledger "
+                f"(import {record.import_counter}); {OUTDATED_STORE_REMEDY}"
+            )
+        elif store.import_counter > record.import_counter:
             statement = entries.DiariesImported(store.import_counter, tuple(store.column_names))
         else:
             statement = self._create_enrolment(record.delta) or self._create_session(record)
@@ -223,11 +234,27 @@ class LedgerSync:
         message = entries.encode_entry(statement)
         return entries.NodeSigned(self._name, message, self._signer.sign(message))
 
+    def _merge_erasures(self, record: NodeRecord) -> entries.DiariesErased | None:
+        """Adopt the ledger's erasures, and return a statement of some that it lacks, if any."""
+        if record.erased_indices is None:
+            return None
+        indices = BitMap.deserialize(record.erased_indices)
+        self.erased_ids |= {name for name, index, _ in self._roster if index in indices}
+        erased_ids = self.erased_ids | {
+            each.resident_id for each in self.store.residents if each.is_erased
+        }
+        new_ids = [
+            name for name, index, _ in self._roster if name in erased_ids and index not in indices
+        ]
+        return entries.DiariesErased(tuple(new_ids[:_ENROLMENT_BATCH_SIZE])) if new_ids else None
+
     def _create_enrolment(self, delta: float) -> entries.ResidentsEnrolled | None:
-        known_ids = self._submitted_ids.union(resident_id for resident_id, _, _ in self._roster)
+        known_ids = self._submitted_ids.union(
+            self.erased_ids, (name for name, _, _ in self._roster)
+        )
         unenrolled = (
             resident
-            for resident in self._store.residents
+            for resident in self.store.residents
             if resident.resident_id not in known_ids and not resident.is_erased
         )
         batch = list(itertools.islice(unenrolled, _ENROLMENT_BATCH_SIZE))
@@ -250,11 +277,11 @@ class LedgerSync:
         return self._session.statement
 
     def _create_readiness(self, session_index: int, session: NodeSession) -> Readiness:
-        residents = self._store.residents
+        residents = self.store.residents
         rows_by_id = {
             resident.resident_id: row
             for row, resident in enumerate(residents)
-            if not resident.is_erased
+            if not resident.is_erased and resident.resident_id not in self.erased_ids
         }
         rows = [rows_by_id.get(resident_id, -1) for resident_id, _, _ in self._roster]
         matching_count = sum(
@@ -270,7 +297,7 @@ class LedgerSync:
             self._view_id,
             session_index,
             session,
-            self._store,
+            self.store,
             np.array([index for _, index, _ in self._roster], np.int64),
             np.array(rows, np.int64),
         )

@@ -79,7 +79,7 @@ def write_network_files(directory: Path) -> None:
         "zones": "zones.geojson",
         "skims": "skims.toml",
         "resident_attributes": ATTRIBUTES_FILE_NAME,
-        "keep": [*_KEPT_COLUMNS, *ATTRIBUTE_COLUMNS],
+        "keep": [*_KEPT_COLUMNS, *ATTRIBUTE_COLUMNS[1:]],
         "columns": {"choice": "mode"},
         "modes": _APP_MODES,
     }

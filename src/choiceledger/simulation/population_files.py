@@ -186,5 +186,6 @@ def _import_node(
         mapping=mapping,
         dictionary=dictionary,
         derive_seed=seeds,
+        replace_trips=True,
     )
     write_file_atomically(counter_path, str(summary.import_counter).encode())

@@ -50,6 +50,7 @@ def open_file_atomically(path: Path, mode: int = 0o600) -> Iterator[BinaryIO]:
         raise OSError(error.errno, error.strerror, str(path)) from None
     try:
         with os.fdopen(descriptor, "wb") as file:
+            inherit_owner(temporary_path)
             yield file
             file.flush()
             os.fsync(descriptor)
@@ -71,7 +72,16 @@ def create_directory(directory: Path, mode: int = 0o700) -> None:
     if not directory.is_dir():
         create_directory(directory.parent, 0o777)
         directory.mkdir(mode, exist_ok=True)
+        inherit_owner(directory)
         sync_directory(directory.parent)
+
+
+def inherit_owner(path: Path) -> None:
+    """Give what root has created to its directory's owner, whose service could not read it."""
+    if hasattr(os, "geteuid") and os.geteuid() == 0 and (status := path.parent.stat()).st_uid:
+        # Root may lack the right, as on a network file system.
+        with contextlib.suppress(OSError):
+            os.chown(path, status.st_uid, status.st_gid, follow_symlinks=False)
 
 
 def sync_directory(directory: Path) -> None:

@@ -326,7 +326,6 @@ class DiaryFile:
             parser, text = self.create_parser(), self._recode_text(key, text)
             return parser.parse_text(text) if is_text else parser.parse_value(text)
 
-        values: list[Value]
         values, indices = cells.parse_distinct(parse_cell, fallback=math.inf)
         others = np.array(list(map(encoder.find_stored_value, values)), np.float64)[indices]
         numbers = np.array([each if isinstance(each, float) else math.nan for each in values])[

@@ -8,7 +8,7 @@ import unicodedata
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeVar, cast
 
 import numpy as np
 import pyarrow as pa
@@ -92,7 +92,7 @@ class Cells:
         return numbers
 
     def parse_distinct(
-        self, parse: Callable[[str], _Result], fallback: _Result | None = None
+        self, parse: Callable[[str], _Result], fallback: float | None = None
     ) -> tuple[list[_Result], NDArray[np.int32]]:
         """Apply parse once to each distinct text, and return each cell's index in the results.
 
@@ -115,7 +115,7 @@ class Cells:
                 if fallback is None:
                     location = self.locate_cell(np.argmax(indices == position))
                     raise InputError(f"{location}: {error}") from None
-                results.append(fallback)
+                results.append(cast("_Result", fallback))
         return results, indices
 
     def parse_numbers(

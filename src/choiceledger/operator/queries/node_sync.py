@@ -9,7 +9,10 @@ import itertools
 from collections.abc import Callable
 from typing import NamedTuple
 
+from pyroaring import BitMap
+
 from choiceledger.ledger.entries import NodeRegistered, NodeSigned
+from choiceledger.ledger.formats import get_format_rules
 from choiceledger.ledger.nodes import Node
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.verification import validate_node_statement, verify_entry
@@ -143,6 +146,7 @@ class NodeSyncServer:
         if is_same_history:
             roster_start = min(max(0, request.roster_size), len(roster))
         new_residents = _list_roster_page(roster, roster_start)
+        records_erasures = get_format_rules(state.format_version).records_erasures
         record = NodeRecord(
             state.genesis_hash,
             checkpoint,
@@ -158,6 +162,7 @@ class NodeSyncServer:
             state.dictionary_version,
             None if request.dictionary_version == state.dictionary_version else state.dictionary,
             len(roster),
+            BitMap(node.erased_indices).serialize() if records_erasures else None,
         )
         self._send_reply(queued, outcome, record)
 

@@ -19,6 +19,7 @@ from choiceledger.operator.storage.files import LEDGER_FILE_NAME
 from choiceledger.transport.files import (
     DirectoryLockedError,
     create_directory,
+    inherit_owner,
     lock_directory,
     sync_directory,
     write_file_atomically,
@@ -54,6 +55,8 @@ def prepare_caches(directory: Path, report_progress: Callable[[int, int], None])
             if state.applied_index < commit_index:  # Follow the operator until one batch remains.
                 commit_index = storage.read_state().commit_index
         write_file_atomically(staging_directory / SNAPSHOT_FILE_NAME, encode_snapshot(state))
+        for path in staging_directory.iterdir():
+            inherit_owner(path)
     return state.applied_index
 
 

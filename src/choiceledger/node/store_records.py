@@ -1,0 +1,83 @@
+"""What a node's directory records about its store, outside that store's file.
+
+The records outlast a store that is deleted or restored from a backup. The ledger has the same
+erasures and the import counter, and a running node copies them here after a lost disk.
+"""
+
+import contextlib
+import hashlib
+from collections.abc import Iterable
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from choiceledger.node.store_file import StoreError
+from choiceledger.transport.files import (
+    create_directory,
+    inherit_owner,
+    sync_directory,
+    write_file_atomically,
+)
+
+_Record = TypeVar("_Record")
+
+
+class ImportHistory(msgspec.Struct, frozen=True):
+    """files holds the name and size of each file behind the store's trips, oldest first."""
+
+    import_counter: int = 0
+    files: tuple[tuple[str, int], ...] = ()
+
+
+class StoreRecords:
+    """A record that cannot be written is skipped, since a full disk must not fail an erasure."""
+
+    def __init__(self, directory: Path) -> None:
+        self._history_path = directory / "import-history.json"
+        self._counter_path = directory / "ledger-import-counter.json"
+        # It holds an empty file for each resident, so that writers need neither space nor a lock.
+        self._erasure_directory = directory / "erased"
+
+    def read_history(self) -> ImportHistory:
+        return _read_record(self._history_path, ImportHistory())
+
+    def save_history(self, history: ImportHistory) -> None:
+        with contextlib.suppress(OSError):
+            write_file_atomically(self._history_path, msgspec.json.encode(history))
+
+    def read_ledger_counter(self) -> int:
+        """Return the ledger's import counter if the node found its store outdated, or else 0."""
+        return _read_record(self._counter_path, 0)
+
+    def save_ledger_counter(self, import_counter: int) -> None:
+        with contextlib.suppress(OSError):
+            if import_counter:
+                write_file_atomically(self._counter_path, msgspec.json.encode(import_counter))
+            else:
+                self._counter_path.unlink()
+
+    def select_erased(self, resident_ids: Iterable[str]) -> set[str]:
+        names = {path.name for path in self._erasure_directory.glob("*")}
+        return {each for each in resident_ids if _name_marker(each) in names} if names else set()
+
+    def save_erasures(self, resident_ids: Iterable[str]) -> None:
+        with contextlib.suppress(OSError):
+            create_directory(self._erasure_directory)
+            for resident_id in resident_ids:
+                (path := self._erasure_directory / _name_marker(resident_id)).touch(0o600)
+                inherit_owner(path)
+            sync_directory(self._erasure_directory)
+
+
+def _name_marker(resident_id: str) -> str:
+    return hashlib.sha256(resident_id.encode()).hexdigest()
+
+
+def _read_record(path: Path, default: _Record) -> _Record:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=type(default))
+    except FileNotFoundError:
+        return default
+    except msgspec.DecodeError as error:
+        raise StoreError(f"{path} is corrupt ({error}); delete it") from None
