@@ -7,7 +7,10 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import pyarrow.parquet
 
+from choiceledger.dictionary.files import create_dictionary
+from choiceledger.dictionary.records import Dictionary
 from choiceledger.model.diaries import Diaries
 from choiceledger.node.exports import ExportedValue, export_diary
 from choiceledger.node.importer import ImportSummary, import_diaries
@@ -32,6 +35,11 @@ def read_diaries(
     return table.resident_ids, table.diaries
 
 
+def define_columns(text: str) -> Dictionary:
+    """Return a dictionary with the modes bus and car, and the columns that text defines."""
+    return create_dictionary({"modes": {"bus": {}, "car": {}}, "columns": tomllib.loads(text)})
+
+
 class Host:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(exist_ok=True)
@@ -45,6 +53,10 @@ class Host:
         path.write_bytes(content.encode() if isinstance(content, str) else content)
         return path
 
+    def write_parquet(self, columns: dict[str, Any], name: str = "diary.parquet") -> Path:
+        pyarrow.parquet.write_table(pyarrow.table(columns), self.directory / name)
+        return self.directory / name
+
     def import_files(
         self, *contents: str | bytes | Path, mapping: str = "", **options: Any
     ) -> ImportSummary:
@@ -54,7 +66,9 @@ class Host:
             self.directory,
             paths,
             options.pop("residents", RESIDENTS),
-            mapping=msgspec.convert(tomllib.loads(mapping), DiaryMapping),
+            mapping=msgspec.convert(
+                tomllib.loads(mapping), DiaryMapping, dec_hook=lambda _, text: Path(text)
+            ),
             **options,
         )
 

@@ -8,9 +8,14 @@ from pathlib import Path
 
 import pytest
 
+from choiceledger.node.erasure import erase_in_place
+from choiceledger.node.exports import inspect_store
+from choiceledger.node.store import DiaryStore
+from choiceledger.node.store_file import descends_from
 from choiceledger.simulation.workspace import open_workspace
 from tests.cluster.harness import RunningCluster, run_command
 from tests.cluster.population import PURPOSE
+from tests.release.create_fixture import LINKED_DIARY
 
 # Of 541 residents, r1 has too little allowance left, r2 another purpose, r3 an erased diary, and r4
 # has revoked.
@@ -74,6 +79,27 @@ def test_export_receipts_and_store_read_as_in_the_release(expected):
     node_directory = "cluster/data/node-0"
     assert_includes(read_json_lines("node", "status", node_directory), [expected["store"]])
     assert_includes(read_json_lines("node", "export", node_directory, "r0"), [expected["diary"]])
+
+
+def test_repeated_import_into_a_released_store_adds_no_trip(expected):
+    directory = Path("cluster/data/node-0")
+    before = DiaryStore(directory).load_snapshot()
+    Path("diary.csv").write_text(LINKED_DIARY)
+    [summary] = read_json_lines("node", "import", directory, "diary.csv")
+    assert (summary["trip_count"], summary["new_trip_count"]) == (before.diaries.trip_count, 0)
+    erase_in_place(DiaryStore(directory), 2)
+    assert descends_from(DiaryStore(directory).load_snapshot().lineage, before.import_counter)
+    assert_includes(read_json_lines("node", "export", directory, "r0"), [expected["diary"]])
+
+
+def test_released_store_can_be_erased_in_place(expected):
+    store = DiaryStore(Path("cluster/data/node-0"))
+    trip_count = erase_in_place(store, 2)
+    assert (
+        inspect_store(store.load_snapshot()).trip_count
+        == expected["store"]["trip_count"] - trip_count
+        < expected["store"]["trip_count"]
+    )
 
 
 def test_jobs_and_residents_read_as_in_the_release(cluster, expected):

@@ -39,9 +39,10 @@ class ImportHistoryGuard:
         is_history_current = self._ledger_counter in (0, self._history.import_counter)
         if is_history_current and self._positions.keys() <= set(map(_identify_file, paths)):
             return True
+        state = "outdated" if self._store.import_counter else "lost"
         raise InputError(
-            f"the diary store is {'outdated' if self._store.import_counter else 'lost'}, and these are not "
-            f"known to be all of its files; {OUTDATED_STORE_REMEDY}"
+            f"the diary store is {state}, and these are not known to be all of its files; "
+            + OUTDATED_STORE_REMEDY
         )
 
     def order_files(self, paths: Sequence[Path]) -> list[Path]:

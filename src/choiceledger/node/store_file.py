@@ -148,7 +148,7 @@ def _decode_torn_manifest(data: bytes) -> Manifest:
     def decode_label(raw: msgspec.Raw) -> str:
         try:
             return msgspec.msgpack.decode(raw, type=str)
-        except UnicodeDecodeError:
+        except (UnicodeDecodeError, msgspec.DecodeError):
             prefix_size = {0xD9: 2, 0xDA: 3, 0xDB: 5}.get(bytes(raw)[0], 1)
             return " " * (len(raw) - prefix_size)
 

@@ -178,11 +178,12 @@ class TripMerger(ResidentSorter):
             file.check_incomplete_trips(self.input_trip_count - earlier_trip_count)
             check_profile(inspector.create_profile())
         file.problems.raise_errors()
-        for block in file.skipped_blocks if earlier_trip_count else ():
+        compared_trip_count = self.input_trip_count if file.trip_id_keys else earlier_trip_count
+        for block in file.skipped_blocks if compared_trip_count else ():
             # Only a withdrawal outranks a usable row of its own file, so only it keeps its number.
             row_numbers = -block.row_numbers
             self._add_skipped_block(replace(block, row_numbers=row_numbers), skipped_source_index)
-        for block in file.withdrawn_blocks if self.input_trip_count else ():
+        for block in file.withdrawn_blocks if compared_trip_count else ():
             self._add_skipped_block(block, skipped_source_index)
         if self._sources[0] == _STORE_SOURCE == self._column_source:
             self._former_trip_ids += file.former_trip_ids

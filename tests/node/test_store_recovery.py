@@ -1,0 +1,278 @@
+"""Imports and erasures outlast kills, full disks, backups and lost disks."""
+
+import contextlib
+import errno
+import os
+import random
+import shutil
+import time
+
+import msgspec
+import pytest
+
+from choiceledger.node import erasure
+from choiceledger.node.capacity import save_fixed_capacity
+from choiceledger.node.importer import erase_diary
+from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.residents import ResidentRow
+from choiceledger.node.store import StoreWriter
+from choiceledger.node.store_file import descends_from
+from choiceledger.node.store_records import StoreRecords
+from tests.node.hosts import RESIDENTS, Host
+
+HEADER = "resident_id,trip_id,choice,note\n"
+MAPPING = 'unknown_modes = "skip"\nmodes = {car = [], bus = []}'
+MARCH = HEADER + "r001,1,car,a\nr001,2,car,a\n"
+APRIL = HEADER + "r001,1,bus,a\nr001,2,not_a_trip,a\nr001,3,car,a\n"
+RANDOM_KEYS = {"derive_seed": None, "operator_address": "ledger.example:8443"}
+
+
+class KilledError(BaseException):
+    pass
+
+
+@pytest.fixture
+def host(tmp_path):
+    return Host(tmp_path / "node")
+
+
+@contextlib.contextmanager
+def fill_disk():
+    def fail_write(*arguments):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(StoreWriter, "write_manifest", fail_write)
+        yield
+
+
+@contextlib.contextmanager
+def kill_at_sync(sync_count):
+    """Interrupt the block at its sync_count-th fsync, if it has that many."""
+    remaining = iter(range(sync_count - 1, -1, -1))
+
+    def sync_file(descriptor):
+        if not next(remaining, 0):
+            raise KilledError
+
+    with pytest.MonkeyPatch.context() as patch, contextlib.suppress(KilledError):
+        patch.setattr(os, "fsync", sync_file)
+        yield
+
+
+def read_all_files(directory):
+    return b"".join(path.read_bytes() for path in directory.rglob("*") if path.is_file())
+
+
+def write_months(tmp_path):
+    """Return the files in alphabetical order. March is a month older."""
+    files = Host(tmp_path / "files")
+    april, march = files.write_file(APRIL, "april.csv"), files.write_file(MARCH, "march.csv")
+    os.utime(march, (time.time() - 30 * 86_400,) * 2)
+    return april, march
+
+
+class ModelledNode:
+    """A store, the diaries that it must equal, and the ledger's side of a node's sync."""
+
+    def __init__(self, directory, generator):
+        self.host, self.files = Host(directory / "node"), Host(directory / "files")
+        self.backup_directory, self.generator = directory / "backup", generator
+        self.residents = [ResidentRow(f"r{index}", (), 1.0) for index in range(12)]
+        self.trips, self.erased_ids, self.paths = {}, set(), []
+        self.ledger_counter = 0
+
+    def import_files(self, *paths, **options):
+        self.host.import_files(*paths, mapping=MAPPING, residents=self.residents, **options)
+
+    def write_week(self):
+        """Return a file of new, corrected and withdrawn trips, and the trips after its import."""
+        draw, rows = self.generator.randrange, {}
+        for _ in range(8):
+            rows[f"r{draw(12)}", draw(6)] = self.generator.choice(["car", "bus", "not_a_trip"])
+        rows["r0", 100 + len(self.paths)] = "bus"
+        text = "".join(
+            f"{name},{trip},{mode},secret {name}.{trip}\n" for (name, trip), mode in rows.items()
+        )
+        path = self.files.write_file(HEADER + text, f"week{len(self.paths)}.csv")
+        os.utime(path, (604_800 * len(self.paths),) * 2)
+        return path, {
+            key: mode for key, mode in (self.trips | rows).items() if mode != "not_a_trip"
+        }
+
+    def add_week(self):
+        path, trips = self.write_week()
+        if self.generator.random() < 0.4:
+            with kill_at_sync(self.generator.randint(1, 4)):
+                self.import_files(path)
+            assert self.read_trips() in map(self.select_retained, (self.trips, trips))
+        self.import_files(path)
+        self.trips = trips
+        self.paths.append(path)
+
+    def erase_resident(self):
+        resident_id = f"r{self.generator.randrange(1, 12)}"
+        with fill_disk() if self.generator.random() < 0.5 else contextlib.nullcontext():
+            if self.generator.random() < 0.4:
+                with kill_at_sync(self.generator.randint(1, 4)):
+                    erase_diary(self.host.directory, resident_id)
+            erase_diary(self.host.directory, resident_id)
+        self.erased_ids.add(resident_id)
+        assert f"secret {resident_id}.".encode() not in read_all_files(self.host.directory)
+
+    def take_backup(self):
+        shutil.rmtree(self.backup_directory, ignore_errors=True)
+        shutil.copytree(self.host.directory, self.backup_directory)
+
+    def lose_disk(self):
+        directory, fault = self.host.directory, self.generator.randrange(4)
+        if fault < 2:
+            self.host.store.path.unlink()
+        else:
+            shutil.rmtree(directory)
+            directory.mkdir()
+        if fault == 1:
+            shutil.copy(self.backup_directory / "diaries" / "store", self.host.store.path)
+        elif fault == 3:
+            shutil.copytree(self.backup_directory, directory, dirs_exist_ok=True)
+        # The host may carry on before the node has seen the ledger.
+        if fault % 2 and not descends_from(
+            self.host.store.load_snapshot().lineage, self.ledger_counter
+        ):
+            with contextlib.suppress(InputError):
+                self.generator.choice(
+                    [self.erase_resident, lambda: self.import_files(self.paths[-1])]
+                )()
+        if not self.sync_ledger():
+            self.import_files(*self.paths, replace_trips=True)
+
+    def sync_ledger(self):
+        """Return whether the node joins queries, and check its diaries if it does."""
+        snapshot, records = self.host.store.load_snapshot(), StoreRecords(self.host.directory)
+        is_current = descends_from(snapshot.lineage, self.ledger_counter)
+        records.save_ledger_counter(0 if is_current else self.ledger_counter)
+        records.save_erasures(self.erased_ids)
+        if is_current:
+            self.ledger_counter = snapshot.import_counter
+            assert self.read_trips() == self.select_retained(self.trips)
+        return is_current
+
+    def select_retained(self, trips):
+        return sorted(
+            (name, f"secret {name}.{trip}", mode)
+            for (name, trip), mode in trips.items()
+            if name not in self.erased_ids
+        )
+
+    def read_trips(self):
+        return sorted(
+            (name, trip["note"], trip["choice"])
+            for name, trips in self.host.read_trips().items()
+            for trip in trips
+        )
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_store_in_queries_always_equals_the_model(tmp_path, monkeypatch, seed):
+    generator, read_time_ns = random.Random(seed), time.time_ns
+    node = ModelledNode(tmp_path, generator)
+    node.add_week()
+    node.take_backup()
+    assert node.sync_ledger()
+    for _ in range(40):
+        offset_ns = generator.choice([0, 0, 0, -1, 1]) * 30 * 86_400 * 10**9
+        monkeypatch.setattr(time, "time_ns", lambda offset_ns=offset_ns: read_time_ns() + offset_ns)
+        operations = [node.add_week, node.erase_resident, node.take_backup, node.lose_disk]
+        generator.choices(operations, [4, 1, 1, 3])[0]()
+        assert node.sync_ledger()
+
+
+@pytest.mark.parametrize("is_store_restored", [False, True])
+def test_recovery_repeats_the_order_of_the_imports(host, tmp_path, is_store_restored):
+    april, march = write_months(tmp_path)
+    host.import_files(march, mapping=MAPPING)
+    backup = host.store.path.read_bytes()
+    host.import_files(april, mapping=MAPPING)
+    host.store.path.unlink()
+    if is_store_restored:
+        host.store.path.write_bytes(backup)
+    with pytest.raises(InputError, match=r"not known to be all of its files.*--replace"):
+        host.import_files(april, mapping=MAPPING)
+    host.import_files(april, march, mapping=MAPPING)
+    assert host.read_column("choice") == ["bus", "car"]
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_older_file_cannot_override_a_newer_by_its_name(host, tmp_path, is_copied):
+    april, march = write_months(tmp_path)
+    residents = [msgspec.structs.replace(RESIDENTS[0], public_key=bytes(32))]
+    if is_copied:
+        march.touch()
+    with pytest.raises(InputError, match=r"march\.csv may be the older file"):
+        host.import_files(april, march, mapping=MAPPING, residents=residents)
+    host.import_files(march, april, mapping=MAPPING, residents=residents)
+    assert host.read_column("choice") == ["bus", "car"]
+
+
+def test_erasure_outlasts_the_store(host, tmp_path):
+    path = Host(tmp_path).write_file(MARCH + "r002,1,bus,a\n")
+    host.import_files(path)
+    erase_diary(host.directory, "r001")
+    host.store.path.unlink()
+    assert host.import_files(path).erased_trip_count == 2
+
+
+@pytest.mark.parametrize("is_disk_full", [False, True])
+def test_erasure_leaves_no_text_and_no_link(host, tmp_path, is_disk_full):
+    path = Host(tmp_path).write_file(MARCH + "r002,1,bus,dialysis\n")
+    host.import_files(path, **RANDOM_KEYS)
+    rows = host.store.links_path.read_bytes().splitlines()
+    shutil.copy(host.store.links_path, host.directory / ".links.csv.0123abcd.tmp")
+    with fill_disk() if is_disk_full else contextlib.nullcontext():
+        erase_diary(host.directory, "r002")
+    content = read_all_files(host.directory)
+    assert b"dialysis" not in content
+    assert [content.count(row) for row in rows[1:]] == [1, 0, 1]
+    host.import_files(path, **RANDOM_KEYS)
+
+
+def test_import_deletes_the_links_of_a_killed_one(host):
+    (temporary_path := host.directory / ".links.csv.0123abcd.tmp").touch()
+    host.import_files(MARCH, **RANDOM_KEYS)
+    assert not temporary_path.exists()
+
+
+def test_erasure_that_stops_inside_a_character_harms_no_other_diary(host, monkeypatch):
+    host.import_files(MARCH + "r002,1,bus,Zürich\n")
+    expected, write_durably = host.read_trips() | {"r002": []}, erasure._write_durably
+    stop_offset = host.store.path.read_bytes().index("ü".encode()) + 1
+
+    def write_until_kill(output, offset, data):
+        write_durably(output, offset, data[: stop_offset - offset])
+        if offset:
+            raise KilledError
+
+    with monkeypatch.context() as patch, fill_disk(), pytest.raises(KilledError):
+        patch.setattr(erasure, "_write_durably", write_until_kill)
+        erase_diary(host.directory, "r002")
+    assert host.read_trips() == expected
+    with fill_disk():
+        erase_diary(host.directory, "r002")
+    assert host.read_trips() == expected
+    assert b"rich" not in host.store.path.read_bytes()
+
+
+def test_unchanged_capacity_is_not_written_again(host):
+    save_fixed_capacity(host.directory, 70_000)
+    with kill_at_sync(1):
+        save_fixed_capacity(host.directory, 70_000)
+        return
+    pytest.fail("the capacity was written")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write in another user's directory")
+def test_commands_of_root_leave_the_files_to_the_owner(host, tmp_path):
+    os.chown(host.directory, 12345, 12345)
+    host.import_files(Host(tmp_path).write_file(MARCH), **RANDOM_KEYS)
+    erase_diary(host.directory, "r001")
+    assert {path.stat().st_uid for path in host.directory.rglob("*")} == {12345}
