@@ -74,6 +74,7 @@ class View(WireMessage, frozen=True):
     view_id changes with the leader and with the operators' keys. A node answers in a view only
     after a sync in it has shown that the ledger extends the node's checkpoint. A relay without a
     leader announces an empty view_id. query_version is the leader's, or 1 through a relay of 1.
+    is_isolated says that a relay without a leader also hears from no majority of the operators.
     """
 
     term: int
@@ -81,6 +82,7 @@ class View(WireMessage, frozen=True):
     active_job_ids: tuple[str, ...]
     query_version: int = 1
     presence: PresenceTally = PresenceTally()
+    is_isolated: bool = False
 
 
 class OperatorList(WireMessage, frozen=True):

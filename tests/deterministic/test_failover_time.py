@@ -63,3 +63,12 @@ def test_nodes_stay_with_a_relay_whose_stalls_grow_gradually(monkeypatch):
         system.run_for(500)
         assert system.nodes[0].relay is relay
     assert {step.node_count for step in job.steps} == {6}
+
+
+def test_nodes_leave_a_relay_that_is_cut_off_with_a_minority():
+    system = start_system()
+    leader, relay = system.find_leader(), system.nodes[0].relay
+    follower, minority = system.get_followers(leader)
+    system.network.partition([leader.name, follower.name], [minority.name, relay.name])
+    system.run_for(5000)
+    assert leader.core.get_status().ready_node_count == len(system.nodes)

@@ -104,6 +104,8 @@ class ConsentTable:
         columns: have spare rows at the end.
         tombstones: the keys that were revoked before any enrolment.
         sample_seed: decides which residents are in the hold-out sample.
+        moved_rows: for each row that came from a revoked node, in the order of the moves, the
+            table's length at the move. That restores the order of the rosters.
     """
 
     resident_ids: list[str] = field(default_factory=list)
@@ -114,12 +116,17 @@ class ConsentTable:
     scopes: list[_Scope] = field(default_factory=list)
     tombstones: set[bytes] = field(default_factory=set)
     sample_seed: bytes = b""
+    moved_rows: dict[int, int] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         self._scope_table = _ScopeTable(self.scopes, self["scope_index"])
         self._rows_by_node: dict[int, dict[str, int]] = {}
-        for row, node_index in enumerate(self["node_index"].tolist()):
-            self._rows_by_node.setdefault(node_index, {})[self.resident_ids[row]] = row
+        node_indices, rows = self["node_index"].tolist(), list(range(len(self)))
+        if moved_rows := self.moved_rows:
+            rows = [*moved_rows, *(row for row in rows if row not in moved_rows)]
+            rows.sort(key=lambda row: moved_rows.get(row, row))
+        for row in rows:
+            self._rows_by_node.setdefault(node_indices[row], {})[self.resident_ids[row]] = row
         self._permissions: dict[DataUse, NDArray[np.bool_]] = {}
         self._has_fixed_folding = True
 
@@ -200,6 +207,20 @@ class ConsentTable:
         self["is_revoked"][tombstone_rows] = True
         for row, rule_index in enumerate(rule_indices.values(), first_row):
             self._write_rule(row, batch.rules[rule_index], batch.allowances[rule_index])
+
+    def list_enrolled_rows(self, batch: ResidentsEnrolled) -> list[int]:
+        """Return the rows, on any node, that have the key and the identifier of one of batch."""
+        pairs = zip(batch.resident_ids, map(self.find_resident, batch.public_keys), strict=True)
+        return [row for name, row in pairs if row is not None and self.resident_ids[row] == name]
+
+    def move_resident(self, row: int, node_index: int) -> None:
+        """Append row to a node's roster, unless that has its identifier. All else is kept."""
+        roster, resident_id = self._rows_by_node.setdefault(node_index, {}), self.resident_ids[row]
+        if resident_id not in roster:
+            roster[resident_id] = self._rows_by_node[int(self["node_index"][row])].pop(resident_id)
+            self["node_index"][row] = node_index
+            self.moved_rows.pop(row, None)
+            self.moved_rows[row] = len(self)
 
     def revoke_consent(self, public_key: bytes) -> None:
         """Revoke unconditionally. An unknown key is remembered, in case it is enrolled later."""

@@ -34,6 +34,7 @@ class FormatRules:
         records_change_indices: the state has the log indexes of the latest limits and pauses.
         has_fixed_folding: names are compared as in Unicode 14, instead of by the interpreter.
         records_erasures: nodes report the diaries that they have erased.
+        moves_residents: enrolling a revoked node's resident again moves the resident's record.
     """
 
     has_job_limits: bool = True
@@ -51,6 +52,7 @@ class FormatRules:
     records_change_indices: bool = True
     has_fixed_folding: bool = True
     records_erasures: bool = True
+    moves_residents: bool = True
 
 
 _FORMAT_4 = FormatRules()
@@ -60,6 +62,7 @@ _FORMAT_3 = replace(
     records_change_indices=False,
     has_fixed_folding=False,
     records_erasures=False,
+    moves_residents=False,
 )
 _FORMAT_2 = replace(
     _FORMAT_3,

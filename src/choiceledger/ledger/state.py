@@ -14,7 +14,7 @@ from choiceledger.dictionary.records import Dictionary
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
 from choiceledger.ledger.case_folding import fold_name
-from choiceledger.ledger.consent import ConsentTable
+from choiceledger.ledger.consent import ConsentTable, validate_enrolment
 from choiceledger.ledger.formats import get_format_rules
 from choiceledger.ledger.job_table import JobTable
 from choiceledger.ledger.jobs import Job, JobState, Query
@@ -106,6 +106,14 @@ class LedgerState:
             "the grant is addressed to another ledger",
         )
         self.consent.require_replaced_version(public_key, grant)
+
+    def list_movable_rows(self, batch: entries.ResidentsEnrolled) -> list[int]:
+        """Return the residents of revoked nodes whom batch enrols again, with their own keys."""
+        nodes, node_indices = self.registry.nodes, self.consent["node_index"]
+        if not (get_format_rules(self.format_version).moves_residents and self.revoked_names):
+            return []
+        rows = self.consent.list_enrolled_rows(batch)
+        return [row for row in rows if nodes[node_indices[row]].is_revoked]
 
     def get_node(self, node_name: str) -> Node:
         """Return a registered node whose credential is not revoked."""
@@ -293,6 +301,9 @@ class LedgerState:
             case entries.NodeSessionStarted():
                 self.registry.start_session(node, statement, self.applied_index)
             case entries.ResidentsEnrolled():
+                validate_enrolment(statement)
+                for row in self.list_movable_rows(statement):
+                    self.consent.move_resident(row, node.index)
                 self.consent.enrol_residents(node.index, statement)
                 for rule in statement.rules:
                     _record_names(self.known_purposes, rule.purposes)

@@ -48,6 +48,8 @@ TICK_INTERVAL_MS = HEARTBEAT_INTERVAL_MS
 # These count ticks, so that a node that was itself paused does not blame its relay.
 _MIN_RELAY_TIMEOUT_MS, _MAX_RELAY_TIMEOUT_MS = 3 * TICK_INTERVAL_MS, 10 * TICK_INTERVAL_MS
 _LEADERLESS_TIMEOUT_TICKS = 40
+# A node leaves this many isolated relays at once. Then the majority itself is probably down.
+_MAX_ISOLATED_RELAY_COUNT = 3
 
 # Given the number of residents in the store, returns which of them are online.
 Presence = Callable[[int], NDArray[np.bool_]]
@@ -97,6 +99,12 @@ class NodeCore:
         self._leader_version = QUERY_VERSION
         self._silence = SilenceTimeout(_MIN_RELAY_TIMEOUT_MS, _MAX_RELAY_TIMEOUT_MS)
         self._silent_tick_count = self._leaderless_tick_count = 0
+        # The isolated relays that the node has left since it last heard of a leader.
+        self._isolated_relay_count = 0
+
+    @property
+    def _is_relay_isolated(self) -> bool:
+        return self._last_view is not None and self._last_view[0].is_isolated
 
     @property
     def should_change_relay(self) -> bool:
@@ -105,10 +113,12 @@ class NodeCore:
         return (
             self._silent_tick_count * TICK_INTERVAL_MS >= timeout_ms
             or self._leaderless_tick_count >= _LEADERLESS_TIMEOUT_TICKS
+            or (self._is_relay_isolated and self._isolated_relay_count < _MAX_ISOLATED_RELAY_COUNT)
         )
 
     def connect_relay(self, now_ms: float) -> None:
         """Start afresh on a new link. Queries that another relay delivered are never answered."""
+        self._isolated_relay_count += self._is_relay_isolated
         self._silence.timeout_ms = _MAX_RELAY_TIMEOUT_MS
         self._silent_tick_count = self._leaderless_tick_count = 0
         self._queries, self._last_view = {}, None
@@ -145,7 +155,7 @@ class NodeCore:
                 self.sync.set_view(message.view_id, now_ms)
                 self._last_view = message, self.sync.readiness is None
                 if message.view_id:
-                    self._leaderless_tick_count = 0
+                    self._leaderless_tick_count = self._isolated_relay_count = 0
                     self._record_leader_version(message.query_version)
                     readiness = self.sync.readiness
                     is_online = self._find_online_residents(readiness.store) if readiness else None

@@ -44,6 +44,9 @@ _KEEPALIVE_INTERVAL_MS = 1500
 _ACTIVE_KEEPALIVE_INTERVAL_MS = 350
 _MAX_DISCONNECTED_NODE_COUNT = 256
 _NO_VIEW = View(0, b"", ())
+_ISOLATED_VIEW = View(0, b"", (), is_isolated=True)
+# Every operator sends an OperatorList every 2 s.
+_OPERATOR_TIMEOUT_MS = 3000
 
 
 @dataclass(slots=True)
@@ -86,6 +89,7 @@ class RelayCore:
         self._has_regained_nodes = False
         self._leader_name: str | None = None
         self._leader_heard_ms = 0.0
+        self._operator_heard_ms: dict[str, float] = {}
         self._status_due_ms = 0.0
         self._sync_window = SyncWindow()
         # The open queries by hash. A finished one stays, to answer a repeated batch.
@@ -140,6 +144,7 @@ class RelayCore:
                 self._forward_sync_requests()
 
     def receive_from_operator(self, name: str, message: OperatorToRelay) -> None:
+        self._operator_heard_ms[name] = self._clock.elapsed_ms
         match message:
             case QueryBatch() if message.query.view_id == self._view.view_id:
                 self._handle_batch(message)
@@ -161,8 +166,8 @@ class RelayCore:
     def tick(self, now_ms: float) -> None:
         self.advance_clock(now_ms)
         elapsed_ms = self._clock.elapsed_ms
-        if self._leader_name and elapsed_ms > self._leader_heard_ms + _LEADER_TIMEOUT_MS:
-            self._follow_leader(None, _NO_VIEW)
+        if not self._leader_name or elapsed_ms > self._leader_heard_ms + _LEADER_TIMEOUT_MS:
+            self._follow_leader(None, _NO_VIEW if self._hears_majority() else _ISOLATED_VIEW)
         # Without a leader, nodes keep the jobs of the last view.
         is_active = self._view.active_job_ids or not self._leader_name
         keepalive_ms = _ACTIVE_KEEPALIVE_INTERVAL_MS if is_active else _KEEPALIVE_INTERVAL_MS
@@ -193,6 +198,12 @@ class RelayCore:
         }
         if not self._returning_names:
             self._has_regained_nodes, self._status_due_ms = True, 0
+
+    def _hears_majority(self) -> bool:
+        names = {member.name for member in self.members}
+        oldest_ms = self._clock.elapsed_ms - _OPERATOR_TIMEOUT_MS
+        heard_count = sum(self._operator_heard_ms.get(name, 0) > oldest_ms for name in names)
+        return 2 * heard_count > len(names)
 
     def _follow_leader(self, leader_name: str | None, view: View) -> None:
         self._leader_name, self._leader_heard_ms = leader_name, self._clock.elapsed_ms
