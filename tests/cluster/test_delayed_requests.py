@@ -10,8 +10,9 @@ from choiceledger.api.tasks import FitRequest, TabulationRequest
 from choiceledger.client.administration import Administrator
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection, _Failure
-from choiceledger.client.errors import ApiError, UnavailableError
+from choiceledger.client.errors import ApiError, DivergedError, UnavailableError
 from choiceledger.consortium import Consortium
+from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.transport.identity import Role
 from tests.cluster.population import DICTIONARY_TEXT, MODEL_TEXT, PURPOSE, write_small_population
 
@@ -167,3 +168,13 @@ def test_late_copies_do_not_answer_a_later_outage(cluster, delay_next_write):
     assert client.get_job(job_id).reason.startswith("outage: 50.0%")
     client.cancel(job_id)
     cluster.start_processes("node-0", "node-1")
+
+
+def test_revocation_on_a_rolled_back_ledger_gives_no_receipt(cluster):
+    resident = cluster.connect_resident("r0")
+    view = resident.connection.view
+    checkpoint, view.checkpoint = view.checkpoint, Checkpoint(10**6, bytes(32), 0)
+    with pytest.raises(DivergedError, match="rolled back"):
+        resident.revoke_consent()
+    view.checkpoint = checkpoint
+    assert resident.get_record().is_revoked

@@ -5,12 +5,13 @@ that key's own rate, counts against the limits that other residents depend on. S
 in the log, where auditors read them, so one that can no longer take effect does not use that rate.
 """
 
+import contextlib
 import functools
 from typing import TypeVar
 
 import msgspec
 
-from choiceledger.api.protocol import HttpErrorCode
+from choiceledger.api.protocol import CHECKPOINT_HEADER, HttpErrorCode, parse_checkpoint
 from choiceledger.api.receipts import Receipt, create_receipt
 from choiceledger.api.residents import (
     Choices,
@@ -76,7 +77,25 @@ async def revoke_consent(call: Call) -> Receipt:
             "this key is not enrolled, and this address has revoked too many such keys; the limit "
             f"is one in {_UNENROLLED_INTERVAL_SECONDS} s",
         )
-    return await _commit_request(service, signed, revocation, 0)
+    receipt = await _commit_request(service, signed, revocation, 0)
+    await _require_same_history(call)
+    return receipt
+
+
+async def _require_same_history(call: Call) -> None:
+    """A revocation commits on any ledger, but one that was rolled back gives no receipt."""
+    if (text := call.request.headers.get(CHECKPOINT_HEADER)) is None:
+        return None
+    service, checkpoint = call.service, parse_checkpoint(text)
+    with contextlib.suppress(RejectedError):
+        return service.require_checkpoint(checkpoint)
+    try:
+        await service.confirm_read()  # This operator may only be behind.
+        service.require_checkpoint(checkpoint)
+    except RejectedError as error:
+        if error.code is ErrorCode.DIVERGED:
+            advice = "The revocation is on this ledger only; repeat it once the ledger is repaired"
+            raise RejectedError(error.code, f"{error}. {advice}") from None
 
 
 async def grant_consent(call: Call) -> Receipt:
