@@ -38,10 +38,11 @@ def test_snapshot_keeps_the_order_of_a_roster_with_moved_residents():
     assert [list(ledger.state.consent.get_roster(index).items()) for index in range(3)] == expected
 
 
-def test_only_a_revoked_nodes_resident_with_the_same_identifier_moves():
+def test_only_a_revoked_nodes_resident_with_the_same_identifier_and_a_diary_moves():
     ledger = Ledger()
+    ledger.apply_statement(0, entries.DiariesErased(("r1",)))
     replace_first_node(ledger)
-    ledger.enrol_residents(2, [NODE_SIZE])
+    ledger.enrol_residents(2, [1, NODE_SIZE])
     ledger.enrol_residents(2, [0], id_prefix="other")
     assert not ledger.state.consent.get_roster(2)
 

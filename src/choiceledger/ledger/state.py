@@ -108,12 +108,15 @@ class LedgerState:
         self.consent.require_replaced_version(public_key, grant)
 
     def list_movable_rows(self, batch: entries.ResidentsEnrolled) -> list[int]:
-        """Return the residents of revoked nodes whom batch enrols again, with their own keys."""
+        """Return the residents of revoked nodes whom batch enrols again, unless they are erased."""
         nodes, node_indices = self.registry.nodes, self.consent["node_index"]
         if not (get_format_rules(self.format_version).moves_residents and self.revoked_names):
             return []
         rows = self.consent.list_enrolled_rows(batch)
-        return [row for row in rows if nodes[node_indices[row]].is_revoked]
+        erased_rows = {row for node in nodes if node.is_revoked for row in node.erased_indices}
+        return [
+            row for row in rows if nodes[node_indices[row]].is_revoked and row not in erased_rows
+        ]
 
     def get_node(self, node_name: str) -> Node:
         """Return a registered node whose credential is not revoked."""
