@@ -155,6 +155,18 @@ def test_vouching_restarts_a_ledger_whose_third_operator_is_lost(start_cluster):
     assert cluster.run_json("audit", "verify", cluster.export_ledger())["vouch_count"] == 1
 
 
+def test_revoked_administrator_cannot_vouch_before_the_revocation_is_applied(start_cluster):
+    cluster = start_cluster()
+    config_path = issue_credentials(cluster, "administrator", "former") / "client.toml"
+    cluster.run_json("consortium", "revoke", "former")
+    cluster.run_json("status", "--wait")
+    cluster.kill_processes("operator-0", "operator-1", "operator-2")
+    cluster.start_processes("operator-0", "operator-1")
+    arguments = "operator", "vouch", "operator-0", "operator-1", "--yes"
+    assert "'former' is revoked" in get_error(cluster, *arguments, "--config", config_path)
+    assert "refused" in get_error(cluster, "consent", "show", "r0")
+
+
 def test_renewed_node_and_operator_keep_their_identities(start_cluster):
     cluster = start_cluster()
     names = {"node-0": "node", "operator-0": "operator"}

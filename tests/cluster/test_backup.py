@@ -9,7 +9,7 @@ import pytest
 from choiceledger.consensus.entries import Member
 from choiceledger.consortium import create_consortium
 from choiceledger.operator.storage.backup import BackupError, back_up_ledger, restore_ledger
-from tests.cluster.harness import get_error_line
+from tests.cluster.harness import get_error_line, wait_until
 from tests.cluster.population import RESIDENT_COUNT
 
 OPERATOR_NAMES = ("operator-0", "operator-1", "operator-2")
@@ -41,10 +41,28 @@ def test_backup_taken_during_a_fit_restores_a_consortium_that_lost_every_disk(
     cluster.start_processes(*OPERATOR_NAMES[:2])
     cluster.run_json("operator", "vouch", *OPERATOR_NAMES[:2], "--yes")
     assert cluster.wait_for_step(job_id, 0)["step"] >= step
+    wait_until(lambda: "restored from a backup" in cluster.get_job(job_id)["reason"])
+    assert cluster.get_job(job_id)["state"] == "paused"
+    cluster.run_json("job", "continue", job_id)
     cluster.wait_for_cohort(job_id, RESIDENT_COUNT - 1)
     cluster.run_json("job", "cancel", job_id)
     assert cluster.get_consent("r1")["is_revoked"]
     cluster.export_ledger()
+
+
+def test_clients_and_nodes_follow_a_second_vouch_for_the_same_backup(start_cluster, tmp_path):
+    cluster, backup_path = start_cluster(), tmp_path / "backup.sqlite"
+    directory = cluster.layout.get_data_directory(cluster.wait_for_leader())
+    cluster.run_json("operator", "backup", directory, backup_path)
+    for _ in range(2):
+        cluster.kill_processes(*OPERATOR_NAMES)
+        for name in OPERATOR_NAMES:
+            cluster.replace_directory(name, None)
+            cluster.layout.restore_credentials(name)
+            restore_ledger(cluster.layout.get_data_directory(name), backup_path)
+        cluster.start_processes(*OPERATOR_NAMES)
+        assert cluster.run_json("operator", "vouch", *OPERATOR_NAMES, "--yes")["vouch_count"] == 1
+        assert cluster.fit_model(iteration_count=12)["cohort_size"] == RESIDENT_COUNT
 
 
 def create_operator_directory(directory):

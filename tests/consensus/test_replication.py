@@ -31,14 +31,17 @@ def test_every_operator_learns_a_commit_after_three_network_delays():
     assert {o.replica.commit_index for o in cluster.members} == {leader.replica.last_index}
 
 
-def test_only_entries_cause_writes():
+def test_only_entries_and_their_commit_cause_writes():
     cluster, leader, followers = start_cluster(3)
     write_counts = [len(operator.disk.history) for operator in cluster.members]
     leader.replica.propose(b"first")
     leader.replica.propose(b"second")
     followers[0].request_read()
-    cluster.run_for(3000)
+    cluster.run_for(400)
     assert [len(o.disk.history) - 1 for o in cluster.members] == write_counts
+    cluster.run_for(3000)
+    assert [len(o.disk.history) - 2 for o in cluster.members] == write_counts
+    assert {o.disk.image.state.commit_index for o in cluster.members} == {leader.replica.last_index}
 
 
 def test_uncommitted_entries_of_a_deposed_leader_are_replaced():

@@ -71,6 +71,19 @@ def recover_from_unrecovered_operators(patch: MonkeyPatch) -> None:
     patch.setattr(Recovery, "_has_every_report", has_any_majority)
 
 
+def trust_restored_backups(patch: MonkeyPatch) -> None:
+    patch.setattr(Recovery, "_list_stale_operators", lambda *_: [])
+
+
+def number_vouch_by_restored_log(patch: MonkeyPatch) -> None:
+    vouch = Recovery.vouch
+    patch.setattr(Recovery, "vouch", lambda recovery, names, _number: vouch(recovery, names, 0))
+
+
+def forget_recovery_at_new_incarnation(patch: MonkeyPatch) -> None:
+    patch.setattr(Recovery, "was_recovered", property(lambda _: False, lambda *_: None), False)
+
+
 def commit_addition_without_earlier_majority(patch: MonkeyPatch) -> None:
     """Count only the latest membership, as plain Raft does."""
     get_majority_value = Leadership._get_majority_value

@@ -2,6 +2,7 @@ import pytest
 
 from tests.deterministic import planted_bugs as bugs
 from tests.deterministic.consensus_run import run_consensus_seed
+from tests.deterministic.restore_run import run_restore_seed
 from tests.deterministic.scheduler import InvariantError
 from tests.deterministic.system_run import run_system_seed
 
@@ -41,3 +42,18 @@ def test_planted_bug_is_caught(monkeypatch, plant_bug, run_seed, expected_messag
     with pytest.raises(InvariantError, match=expected_message):
         for seed in range(MAX_SEED_COUNT):
             run_seed(3, seed)
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "expected_message"),
+    [
+        (bugs.trust_restored_backups, "P1"),
+        (bugs.number_vouch_by_restored_log, "P1|progress"),
+        (bugs.forget_recovery_at_new_incarnation, "progress"),
+    ],
+)
+def test_planted_restore_bug_is_caught(monkeypatch, plant_bug, expected_message):
+    plant_bug(monkeypatch)
+    with pytest.raises(InvariantError, match=expected_message):
+        for seed in range(MAX_SEED_COUNT):
+            run_restore_seed(5, seed)

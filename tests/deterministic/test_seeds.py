@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from tests.deterministic.consensus_run import run_consensus_seed
+from tests.deterministic.restore_run import run_restore_seed
 from tests.deterministic.system_run import run_system_seed
 
 
@@ -15,6 +16,12 @@ def test_consensus_seeds_keep_the_invariants(operator_count, seed_count):
     for seed in range(seed_count):
         print(f"{seed=}")
         assert run_consensus_seed(operator_count, seed).counts["confirmed_reads"]
+
+
+@pytest.mark.parametrize(("operator_count", "seed_count"), [(3, 80), (5, 60), (7, 30)])
+def test_restore_seeds_keep_the_invariants(operator_count, seed_count):
+    reports = [run_restore_seed(operator_count, seed) for seed in range(seed_count)]
+    assert sum(report.counts["vouches"] for report in reports) > seed_count
 
 
 @pytest.mark.parametrize(

@@ -72,6 +72,21 @@ def test_problems_beside_the_operators(changes, expected_codes):
     assert health.state == ("degraded" if expected_codes else "healthy")
 
 
+@pytest.mark.parametrize(
+    ("states", "links", "expected_stoppable"),
+    [
+        ("ready ready ready", {"a": "bc", "b": "a", "c": "a"}, ""),
+        ("ready ready ready", {"b": "a"}, ""),
+        ("ready ready ready ready ready", {"d": "abc", "e": "abc"}, "abcde"),
+        ("ready ready ready ready ready", {"c": "ab", "d": "ab", "e": "ab"}, ""),
+    ],
+)
+def test_operator_may_stop_only_beside_a_connected_majority(states, links, expected_stoppable):
+    health = assess_states(states, links=links)
+    assert health.stoppable_operators == tuple(expected_stoppable)
+    assert [problem.code for problem in health.problems] == ["operators_disconnected"]
+
+
 def test_log_has_one_line_for_each_lasting_change(caplog):
     caplog.set_level(logging.INFO)
     samples = {

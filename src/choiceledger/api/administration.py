@@ -73,5 +73,14 @@ class CancellationResult(msgspec.Struct, frozen=True):
     reason: str
 
 
+class VouchQuery(msgspec.Struct, frozen=True):
+    """number orders the vouch, and is the same at every operator. With 0, each uses its clock.
+
+    It is in the query string, which operators of earlier releases ignore.
+    """
+
+    number: Annotated[int, msgspec.Meta(ge=0)] = 0
+
+
 class Vouch(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     names: tuple[str, ...]

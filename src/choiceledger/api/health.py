@@ -4,12 +4,14 @@ Operators evaluate it on their peers' heartbeats, and `choiceledger status` on t
 The result names no job, node or resident.
 """
 
+import itertools
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import StrEnum
 
 import msgspec
 
+from choiceledger.consensus.membership import Links, has_connected_quorum, is_connected
 from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE
 
 # Some community nodes are always offline; the design assumes 3%.
@@ -51,7 +53,8 @@ class Health(msgspec.Struct, frozen=True):
 
     Attributes:
         stoppable_operators: any one of these running operators may stop now. The others are a
-            ready majority, which both commits and lets it recover.
+            ready majority whose members reach it and one another,
+            so it commits and lets it recover.
     """
 
     state: HealthState
@@ -63,7 +66,8 @@ class Health(msgspec.Struct, frozen=True):
 class Observation:
     """operator_states has every member, and certificate_expiry_times_ms those that are known.
 
-    outdated_names are the operators and relays that must be upgraded.
+    outdated_names are the operators and relays that must be upgraded. links has the operators that
+    each one hears.
     """
 
     time_ms: int
@@ -77,6 +81,7 @@ class Observation:
     outdated_names: tuple[str, ...]
     ready_resident_count: int
     job_counts: Mapping[str, int]
+    links: Links = field(default_factory=dict)
 
     @property
     def majority_size(self) -> int:
@@ -96,15 +101,21 @@ def assess_health(observation: Observation) -> Health:
         *_find_job_problems(observation),
         *_find_expiring_certificates(observation),
     )
-    ready_names = set(observation.list_operators(OperatorState.READY))
     stoppable_names = tuple(
         name
         for name, state in observation.operator_states.items()
-        if state is not OperatorState.UNREACHABLE
-        and len(ready_names - {name}) >= observation.majority_size
+        if state is not OperatorState.UNREACHABLE and _can_stop(observation, name)
     )
     state = HealthState.DEGRADED if problems else HealthState.HEALTHY
     return Health(state, problems, stoppable_names)
+
+
+def _can_stop(observation: Observation, name: str) -> bool:
+    links = observation.links
+    other_names = [each for each in observation.list_operators(OperatorState.READY) if each != name]
+    if observation.operator_states[name] is OperatorState.READY:
+        other_names = [each for each in other_names if is_connected(name, each, links)]
+    return has_connected_quorum(other_names, observation.majority_size, links)
 
 
 def _find_outage(observation: Observation) -> Problem | None:
@@ -177,6 +188,16 @@ def _find_operator_problems(observation: Observation) -> Iterator[Problem]:
             f"{names} cannot serve clients yet. {margin}",
             "Wait with `choiceledger status --wait`. If the applied index does not advance, check "
             "that operator's log and its network.",
+        )
+    if pairs := "; ".join(
+        f"{first} and {second}"
+        for first, second in itertools.combinations(serving_names, 2)
+        if not is_connected(first, second, observation.links)
+    ):
+        yield Problem(
+            "operators_disconnected",
+            f"These operators cannot reach each other: {pairs}.",
+            "Check the network between their peer addresses.",
         )
 
 

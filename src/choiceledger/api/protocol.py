@@ -28,7 +28,7 @@ READ_ONLY_PATHS = re.compile(r"/v1/plan|/v1/resident/(record|choices|receipt).*"
 
 LogIndex = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 
-_CHECKPOINT_PATTERN = re.compile(r"([0-9]{1,18}):([0-9a-f]{64}):([0-9]{1,9})")
+_CHECKPOINT_PATTERN = re.compile(r"([0-9]{1,18}):([0-9a-f]{64}):([0-9]{1,10})")
 
 
 class HttpErrorCode(StrEnum):

@@ -56,6 +56,7 @@ class OperatorReport(msgspec.Struct, frozen=True):
     time_ms: int = 0
     operator_states: dict[str, OperatorState] = {}
     health: Health | None = None
+    operator_links: dict[str, tuple[str, ...]] = {}
 
     def count_jobs(self) -> dict[str, int]:
         return self.job_counts | {
@@ -84,6 +85,7 @@ class OperatorReport(msgspec.Struct, frozen=True):
             outdated_names=self.outdated_names,
             ready_resident_count=self.ready_resident_count,
             job_counts=self.count_jobs(),
+            links=self.operator_links,
         )
 
 

@@ -1,16 +1,20 @@
 """The administrator's requests to a running consortium."""
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import TypeVar
 
 import msgspec
 
 from choiceledger.api import administration as api
+from choiceledger.api.times import read_wall_clock_ms
 from choiceledger.client.config import ClientConfig
 from choiceledger.client.connection import Connection
+from choiceledger.client.errors import ApiError
 from choiceledger.consensus.entries import Member
+from choiceledger.consensus.vouching import compute_vouch_number
 from choiceledger.consortium import ConsortiumError, validate_addresses
+from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.transport.identity import Role
 
 # A membership change waits for queries in flight, and may be followed by an election.
@@ -61,8 +65,9 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         """Remove an operator and revoke its credential, which could otherwise copy the log."""
         membership = self.get_membership()
         self._change_membership(membership, _exclude_operator(membership, name))
-        self.revoke_credential(name)
-        return self.get_membership()
+        with _report_partial_removal(name, f"`consortium revoke {name}`"):
+            self.revoke_credential(name)
+            return self.get_membership()
 
     def replace_operator(self, name: str, member: Member) -> api.MembershipDocument:
         """Replace the operator called name, or change its addresses if member has that name.
@@ -72,20 +77,27 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         membership = self.get_membership()
         remaining = _exclude_operator(membership, name)
         _validate_addition(membership, remaining, member)
-        if member not in membership.operators:
-            membership = self._change_membership(membership, remaining)
-            self._change_membership(membership, [*remaining, member])
+        if member in membership.operators:
+            return membership
+        membership = self._change_membership(membership, remaining)
+        commands = f"`operator add {member.name} {member.peer_address} {member.http_address}`"
         if member.name != name:
-            self.revoke_credential(name)
-        return self.get_membership()
+            commands += f" and `consortium revoke {name}`"
+        with _report_partial_removal(name, commands):
+            self._change_membership(membership, [*remaining, member])
+            if member.name != name:
+                self.revoke_credential(name)
+            return self.get_membership()
 
     def vouch_for_operators(self, names: Sequence[str]) -> api.MembershipDocument:
         """Let the named operators recover from one another alone, and wait until they have."""
         vouch = api.Vouch(tuple(names))
+        known_number = self._connection.view.checkpoint.vouch_count
+        query = {"number": compute_vouch_number(read_wall_clock_ms(), known_number)}
         for name in names:
             with Connection.from_config(self._config, Role.ADMINISTRATOR, name) as connection:
                 connection.request_bytes(
-                    "POST", api.VOUCH_PATH, vouch, retry_seconds=_RETRY_SECONDS
+                    "POST", api.VOUCH_PATH, vouch, query=query, retry_seconds=_RETRY_SECONDS
                 )
         return self.get_membership()
 
@@ -101,6 +113,19 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         return self._connection.request_document(
             method, path, document_type, body, retry_seconds=_RETRY_SECONDS
         )
+
+
+@contextlib.contextmanager
+def _report_partial_removal(name: str, commands: str) -> Iterator[None]:
+    """The error of a later request must not say that the whole command had no effect."""
+    try:
+        yield
+    except ApiError as error:
+        raise ApiError(
+            ErrorCode.UNCONFIRMED,
+            f"operator {name!r} is removed, but a later request failed ({error.code}); "
+            f"finish with {commands}",
+        ) from error
 
 
 def _exclude_operator(membership: api.MembershipDocument, name: str) -> list[Member]:

@@ -91,6 +91,8 @@ def fetch_status(
         report = msgspec.structs.replace(report, outdated_names=outdated_names)
     # An operator that was not asked has the state that the source reports for it.
     states = dict.fromkeys(report.reachable_operators, OperatorState.OLD_RELEASE)
+    links = {probe.name: probe.report.reachable_operators for probe in probes if probe.report}
+    report = msgspec.structs.replace(report, operator_links=report.operator_links | links)
     observation = report.create_observation(
         read_wall_clock_ms(),
         states | report.operator_states | {probe.name: probe.state for probe in probes},

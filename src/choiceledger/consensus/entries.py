@@ -21,7 +21,10 @@ class Member(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Membership(msgspec.Struct, frozen=True, array_like=True):
-    """The set of operators. Every change increases epoch; vouching also increases vouch_count."""
+    """The set of operators. Every change or vouch increases epoch.
+
+    vouch_count is the number of the latest vouch (see `vouching`), or 0. It can skip values.
+    """
 
     members: tuple[Member, ...]
     epoch: int

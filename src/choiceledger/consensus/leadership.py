@@ -7,7 +7,6 @@ from typing import TypeVar
 
 from choiceledger.consensus.entries import LogEntry, Member, Membership
 from choiceledger.consensus.membership import (
-    TERMS_PER_VOUCH,
     MembershipError,
     create_next_membership,
     get_majority_size,
@@ -27,6 +26,7 @@ from choiceledger.consensus.timing import (
     MAX_ELECTION_TIMEOUT_MS,
     MIN_ELECTION_TIMEOUT_MS,
 )
+from choiceledger.consensus.vouching import get_vouch_number
 
 # Dropping the oldest read is harmless: a reply also answers the requester's earlier batches.
 _MAX_PENDING_READ_COUNT = 4096
@@ -61,7 +61,7 @@ class Leadership:
         self._pending_reads: deque[tuple[int, str, int]] = deque(maxlen=_MAX_PENDING_READ_COUNT)
         self._update_followers()
         self._first_index = state.log.last_index + 1
-        current, vouch_count = self._membership, state.term // TERMS_PER_VOUCH
+        current, vouch_count = self._membership, get_vouch_number(state.term)
         vouched = None
         if vouch_count > current.vouch_count:
             vouched = Membership(current.members, current.epoch + 1, vouch_count)

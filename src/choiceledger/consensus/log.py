@@ -17,12 +17,19 @@ from choiceledger.consensus.storage import (
     get_entry_size,
     take_batch,
 )
+from choiceledger.consensus.vouching import get_vouch_number, is_restored_term
 
 MAX_CACHE_BYTES = 16 * 1024 * 1024
 
 
 class ForkError(StorageError):
     """This disk holds a committed entry that the other operators' ledger lacks."""
+
+    def __str__(self) -> str:
+        return (
+            f"{self.args[0]} on this disk is not in the other operators' ledger; "
+            "keep this ledger file for the audit and restart the operator without it"
+        )
 
 
 class Log:
@@ -104,6 +111,7 @@ class Log:
             return False
         for offset, entry in enumerate(entries):
             if not self._contains(entry.index, entry.hash):
+                self._require_replaceable(entry)
                 self._truncate(entry.index - 1)
                 self._extend(entries[offset:])
                 break
@@ -129,11 +137,17 @@ class Log:
     def _contains(self, index: int, entry_hash: bytes) -> bool:
         is_equal = self.get_hash(index) == entry_hash
         if not is_equal and index <= self.commit_index:
-            raise ForkError(
-                f"committed entry {index} on this disk is not in the other operators' ledger; "
-                "keep this ledger file for the audit and restart the operator without it"
-            )
+            raise ForkError(f"committed entry {index}")
         return is_equal
+
+    def _require_replaceable(self, entry: LogEntry) -> None:
+        """After a vouch for backups, any entry may be the only copy of a confirmed one."""
+        if (
+            entry.index <= self.last_index
+            and is_restored_term(entry.term)
+            and get_vouch_number(entry.term) > get_vouch_number(self.position.term)
+        ):
+            raise ForkError(f"possibly committed entry {entry.index}")
 
     def _truncate(self, last_index: int) -> None:
         while self._cache and self._cache[-1].index > last_index:

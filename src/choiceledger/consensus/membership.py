@@ -1,13 +1,13 @@
 """Quorum arithmetic and the rules for changing or vouching for a membership."""
 
-from collections.abc import Collection, Sequence
+import itertools
+from collections.abc import Collection, Mapping, Sequence
 
 from choiceledger.consensus.entries import Member, Membership
 from choiceledger.errors import ChoiceLedgerError
 
-# Vouching moves to the next multiple of this term. Every vouched entry and leader thereby outranks
-# whatever an absent operator holds, even if the vouched disks have forgotten some terms.
-TERMS_PER_VOUCH = 10**9
+# The operators that each one hears. One without an item has not said, and is assumed to hear all.
+Links = Mapping[str, Collection[str]]
 
 
 class MembershipError(ChoiceLedgerError):
@@ -21,6 +21,32 @@ def get_majority_size(membership: Membership) -> int:
 def is_majority(names: Collection[str], membership: Membership) -> bool:
     member_count = sum(member.name in names for member in membership.members)
     return member_count >= get_majority_size(membership)
+
+
+def is_connected(first_name: str, second_name: str, links: Links) -> bool:
+    pairs = (first_name, second_name), (second_name, first_name)
+    return all(name not in links or other_name in links[name] for name, other_name in pairs)
+
+
+def has_connected_quorum(names: Collection[str], size: int, links: Links) -> bool:
+    """Return whether size of names all reach one another, so that any of them could lead."""
+    return any(
+        all(is_connected(*pair, links) for pair in itertools.combinations(quorum, 2))
+        for quorum in itertools.combinations(names, size)
+    )
+
+
+def require_connected_majority(
+    members: Sequence[Member], reachable_names: Collection[str], links: Links
+) -> None:
+    """Raise MembershipError unless members could elect a leader without the present one."""
+    names = [member.name for member in members if member.name in reachable_names]
+    size = len(members) // 2 + 1
+    if len(names) >= size and not has_connected_quorum(names, size, links):
+        raise MembershipError(
+            f"this change would stop the ledger: no {size} of {', '.join(names)} all reach one "
+            "another; repair the network between their peer addresses first"
+        )
 
 
 def create_next_membership(

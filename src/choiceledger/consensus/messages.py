@@ -85,6 +85,8 @@ class RecoveryReport(_Body, frozen=True):
     last_hash: bytes
     membership: Membership | None
     survey_round: int = 0
+    is_stale: bool = False
+    commit_index: int = 0
 
 
 class FetchRequest(_Body, frozen=True):

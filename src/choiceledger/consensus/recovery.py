@@ -7,7 +7,8 @@
    majority's worth of other, recovered operators, or from all the others, or from every operator
    that an administrator vouched for. Reports from all the others count only in a second round,
    begun after the first was complete, with no new incarnation since: otherwise an entry could
-   move to an operator that has reported, and be lost by one that has yet to report.
+   move to an operator that has reported, and be lost by one that has yet to report. They do not
+   count if a disk is known to be stale, because its membership may now be a minority.
 3. Fetch. The replica copies the most advanced log. On a timeout it surveys again.
 
 The quorum intersects every majority that counted a vote or acknowledgement of an earlier
@@ -21,7 +22,6 @@ from dataclasses import dataclass
 
 from choiceledger.consensus.entries import Member, Membership
 from choiceledger.consensus.membership import (
-    TERMS_PER_VOUCH,
     MembershipError,
     check_vouched_names,
     get_majority_size,
@@ -38,6 +38,12 @@ from choiceledger.consensus.messages import (
 from choiceledger.consensus.state import ReplicaState
 from choiceledger.consensus.storage import get_entry_size
 from choiceledger.consensus.timing import HEARTBEAT_INTERVAL_MS, RECOVERY_TIMEOUT_MS
+from choiceledger.consensus.vouching import (
+    MAX_VOUCH_NUMBER,
+    compute_first_term,
+    get_vouch_number,
+    is_restored_term,
+)
 
 
 @dataclass
@@ -49,10 +55,17 @@ class _Fetch:
 
 
 class Recovery:
-    """One incarnation's recovery. When is_complete, the replica may adopt minimum_term and vote."""
+    """One incarnation's recovery. When is_complete, the replica may adopt minimum_term and vote.
 
-    def __init__(self, state: ReplicaState, bootstrap_members: Sequence[Member]) -> None:
+    was_recovered means that this process has recovered before, and only needs a new incarnation.
+    It has forgotten nothing since, so it still counts as recovered in every quorum.
+    """
+
+    def __init__(
+        self, state: ReplicaState, bootstrap_members: Sequence[Member], was_recovered: bool = False
+    ) -> None:
         self._state = state
+        self.was_recovered = was_recovered
         self._bootstrap_membership = Membership(tuple(bootstrap_members), epoch=0, vouch_count=0)
         self.is_complete = False
         self.minimum_term = 0
@@ -61,6 +74,7 @@ class Recovery:
         self._reports: dict[str, RecoveryReport] = {}
         self._report_times_ms: dict[str, float] = {}
         self._vouched_names: frozenset[str] = frozenset()
+        self._vouch_number = 0
         self._fetch: _Fetch | None = None
         self._next_survey_ms = 0.0
         self._survey_round = 0
@@ -98,13 +112,17 @@ class Recovery:
         self._reports.pop(name, None)
         self._is_confirming = False
 
-    def vouch(self, names: Collection[str]) -> None:
+    def vouch(self, names: Collection[str], minimum_number: int) -> None:
+        if minimum_number > MAX_VOUCH_NUMBER:
+            raise MembershipError(
+                f"the vouch number {minimum_number} exceeds {MAX_VOUCH_NUMBER}; check the clock"
+            )
         check_vouched_names(names, self._get_newest_membership())
         reports = self._get_all_reports()
         for name in sorted(names):
             if name in reports and reports[name].membership is None:
                 raise MembershipError(f"cannot vouch for {name}: its ledger is empty")
-        self._vouched_names = frozenset(names)
+        self._vouched_names, self._vouch_number = frozenset(names), minimum_number
 
     def handle_report(self, sender_name: str, report: RecoveryReport) -> None:
         if self._fetch is None and report.survey_round == self._survey_round:
@@ -148,6 +166,12 @@ class Recovery:
                 f"{get_majority_size(membership)} other recovered operators or from all the "
                 "others, unless an administrator vouches for a majority of disks"
             )
+        if stale_names := tuple(self._list_stale_operators(reports, membership)):
+            return stale_names, (
+                f"the ledgers of {', '.join(stale_names)} are backups or out of date: recovery "
+                f"needs {get_majority_size(membership)} other recovered operators, unless an "
+                "administrator vouches for a majority of disks"
+            )
         if empty_names := tuple(n for n in membership.names if reports[n].membership is None):
             return empty_names, (
                 f"the ledgers of {', '.join(empty_names)} are empty: a majority of disks is lost"
@@ -161,7 +185,7 @@ class Recovery:
 
     def _get_all_reports(self) -> dict[str, RecoveryReport]:
         # The local report is first, so that it wins a tie for the most advanced log.
-        return {self._state.name: create_report(self._state, is_recovered=False)} | self._reports
+        return {self._state.name: create_report(self._state, self.was_recovered)} | self._reports
 
     def _get_newest_membership(self) -> Membership:
         newest = max(self._get_all_reports().values(), key=lambda report: report.position)
@@ -180,7 +204,7 @@ class Recovery:
                 if not self._has_every_confirmation(target.membership):
                     return
             elif self._has_vouched_quorum(reports, target.membership):
-                self.minimum_term = (target.membership.vouch_count + 1) * TERMS_PER_VOUCH
+                self.minimum_term = self._compute_vouched_term(reports, target.membership)
             else:
                 return
         self._is_confirming = False
@@ -209,7 +233,35 @@ class Recovery:
         # only holders of a committed entry.
         empty_names = [name for name in reports if reports[name].membership is None]
         has_every_report = all(name in reports for name in membership.names)
-        return has_every_report and not is_majority(empty_names, membership)
+        return (
+            has_every_report
+            and not is_majority(empty_names, membership)
+            and not self._list_stale_operators(reports, membership)
+        )
+
+    def _list_stale_operators(
+        self, reports: dict[str, RecoveryReport], membership: Membership
+    ) -> list[str]:
+        """Return the members whose logs are known to be old. Every member must have reported."""
+        target = max(reports.values(), key=lambda report: report.position)
+        # A retired operator has a commit that every member lacks, so a majority has lost it.
+        if all(reports[n].position.last_index < target.commit_index for n in membership.names):
+            return list(membership.names)
+        return [name for name in membership.names if reports[name].is_stale]
+
+    def _compute_vouched_term(
+        self, reports: dict[str, RecoveryReport], membership: Membership
+    ) -> int:
+        number, term = self._vouch_number, self._state.term
+        if number == membership.vouch_count > 0:
+            return 0  # The other survivors have recorded this vouch already.
+        intact_names = [name for name, r in reports.items() if r.membership and not r.is_stale]
+        is_pending = get_vouch_number(term) > membership.vouch_count
+        is_restored = not is_majority(intact_names, membership) or (
+            is_pending and is_restored_term(term)
+        )
+        number = max(number, membership.vouch_count + 1, get_vouch_number(term))
+        return compute_first_term(number, is_restored)
 
     def _has_every_confirmation(self, membership: Membership) -> bool:
         return all(
@@ -234,7 +286,15 @@ class Recovery:
 
 def create_report(state: ReplicaState, is_recovered: bool, survey_round: int = 0) -> RecoveryReport:
     log = state.log
-    return RecoveryReport(is_recovered, log.position, log.last_hash, log.membership, survey_round)
+    return RecoveryReport(
+        is_recovered,
+        log.position,
+        log.last_hash,
+        log.membership,
+        survey_round,
+        state.is_stale,
+        log.commit_index,
+    )
 
 
 def answer_fetch_request(state: ReplicaState, sender_name: str, request: FetchRequest) -> None:

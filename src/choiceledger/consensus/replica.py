@@ -168,13 +168,18 @@ class Replica:
         """Append the addition or removal of one operator, or raise MembershipError."""
         return self._get_leadership().propose_membership(members)
 
-    def vouch(self, names: Collection[str]) -> None:
+    def vouch(self, names: Collection[str], minimum_number: int = 0) -> None:
         """Let recovery trust the disks of names, a majority, or raise MembershipError.
 
-        Each recovering operator needs its own call. A recovered one has nothing to do.
+        Each recovering operator needs its own call, with the same minimum_number, which must exceed
+        that of every earlier vouch that the disks lack. A recovered one has nothing to do.
         """
         if self._recovery:
-            self._recovery.vouch(names)
+            self._recovery.vouch(names, minimum_number)
+
+    def mark_stale(self) -> None:
+        """Record that the ledger has continued without this operator, until it follows again."""
+        self._state.is_stale = True
 
     def request_read(self, request_id: int, now_ms: float) -> None:
         """Start a linearizable read. A later flush() returns its result."""
@@ -227,9 +232,8 @@ class Replica:
 
         if isinstance(body, RecoveryRequest):
             # A superseded sender is answered too, which tells it the incarnation to exceed.
-            state.queue_message(
-                sender_name, create_report(state, self.is_recovered, body.survey_round)
-            )
+            is_recovered = self._recovery is None or self._recovery.was_recovered
+            state.queue_message(sender_name, create_report(state, is_recovered, body.survey_round))
         elif message.incarnations.get(sender_name) != state.incarnations.get(sender_name):
             return
         elif isinstance(body, FetchRequest):
@@ -309,6 +313,7 @@ class Replica:
         self._leader_contact_ms = self._state.clock.elapsed_ms
         log, previous_index = self._state.log, request.previous_index
         if log.merge(previous_index, request.previous_hash, request.entries, request.commit_index):
+            self._state.is_stale = False
             return AppendAccepted(previous_index + len(request.entries), request.read_round)
         retry_index = log.get_retry_index(previous_index)
         return AppendRejected(previous_index, retry_index, request.read_round)
@@ -320,7 +325,7 @@ class Replica:
                 self._recovery.restart()
             else:
                 self._become_follower()
-                self._recovery = Recovery(self._state, self._bootstrap_members)
+                self._recovery = Recovery(self._state, self._bootstrap_members, was_recovered=True)
         elif self._recovery:
             self._recovery.discard_report(name)
         elif self._campaign:
@@ -334,6 +339,7 @@ class Replica:
             state.term = max(state.term, self._recovery.minimum_term)
             # An earlier incarnation may have voted in this term.
             state.voted_for = self.name
+            state.is_stale = False
             self._recovery = None
             # No leader has been heard, and pre-votes protect one that exists, so campaign early.
             self._reset_election_deadline()

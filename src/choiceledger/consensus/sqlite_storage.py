@@ -7,6 +7,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import asdict
 
 from choiceledger.consensus.entries import (
     GENESIS_INDEX,
@@ -40,6 +41,16 @@ _SELECT_ENTRIES = "SELECT entry_index, term, hash, previous_hash, membership, pa
 _Row = tuple[int, int, bytes, bytes, bytes | None, bytes]
 
 
+class _LogSummary(msgspec.Struct, frozen=True):
+    """Part of the state record. It covers what no entry's hash does: that no row is missing.
+
+    Earlier releases ignore these fields, and omit them when they write.
+    """
+
+    last_index: int | None = None
+    membership_indices: tuple[int, ...] = ()
+
+
 def connect_database(path: Path | str, is_read_only: bool) -> sqlite3.Connection:
     if is_read_only:
         return sqlite3.connect(f"{Path(path).absolute().as_uri()}?mode=ro", uri=True)
@@ -51,6 +62,7 @@ class SqliteLogStorage:
 
     def __init__(self, path: Path | str, is_read_only: bool = False) -> None:
         self._path = Path(path)
+        self._summary: _LogSummary | None = None
         with self._translate_errors("open"):
             if not is_read_only:
                 self._path.parent.mkdir(parents=True, exist_ok=True)
@@ -67,15 +79,7 @@ class SqliteLogStorage:
 
     def read_state(self) -> DurableState:
         with self._translate_errors("read"):
-            row = self._connection.execute("SELECT record, checksum FROM state").fetchone()
-            if row is None:
-                if self.read_last_index():
-                    raise ValueError("the state record is missing")
-                return DurableState()
-            record, checksum = row
-            if hashlib.sha256(record).digest() != checksum:
-                raise ValueError("the state record does not match its checksum")
-            return msgspec.msgpack.decode(record, type=DurableState)
+            return msgspec.msgpack.decode(self._read_record(), type=DurableState)
 
     def read_last_index(self) -> int:
         with self._translate_errors("read"):
@@ -85,7 +89,15 @@ class SqliteLogStorage:
     def read_membership_entries(self) -> list[LogEntry]:
         with self._translate_errors("read"):
             query = f"{_SELECT_ENTRIES} WHERE membership IS NOT NULL ORDER BY entry_index"
-            return [_decode_entry(row) for row in self._connection.execute(query).fetchall()]
+            entries = [_decode_entry(row) for row in self._connection.execute(query).fetchall()]
+            found = _LogSummary(self.read_last_index(), tuple(entry.index for entry in entries))
+            if found != (expected := self._get_summary()):
+                raise ValueError(
+                    f"it ends at {found.last_index} with memberships at "
+                    f"{found.membership_indices}, expected {expected.last_index} and "
+                    f"{expected.membership_indices}"
+                )
+            return entries
 
     def read_entries(self, start_index: int, stop_index: int, max_bytes: int) -> list[LogEntry]:
         query = f"{_SELECT_ENTRIES} WHERE entry_index >= ? ORDER BY entry_index"
@@ -96,14 +108,39 @@ class SqliteLogStorage:
             return take_batch(_decode_chain(rows, start_index, stop_index), max_bytes)
 
     def write(self, state: DurableState, entries: Sequence[LogEntry]) -> None:
-        record = msgspec.msgpack.encode(state)
         with self._translate_errors("write"), self._connection:
+            summary = _extend_summary(self._get_summary(), entries)
+            record = msgspec.msgpack.encode(asdict(state) | asdict(summary))
             self._connection.execute(
                 "REPLACE INTO state VALUES (1, ?, ?)", (record, hashlib.sha256(record).digest())
             )
             if entries:
                 self._replace_entries(entries)
-        self._commit_index = state.commit_index
+        self._commit_index, self._summary = state.commit_index, summary
+
+    def _read_record(self) -> bytes:
+        row = self._connection.execute("SELECT record, checksum FROM state").fetchone()
+        if row is None:
+            if self.read_last_index():
+                raise ValueError("the state record is missing")
+            return msgspec.msgpack.encode({})
+        record, checksum = row
+        if hashlib.sha256(record).digest() != checksum:
+            raise ValueError("the state record does not match its checksum")
+        return bytes(record)
+
+    def _get_summary(self) -> _LogSummary:
+        if self._summary is None:
+            summary = msgspec.msgpack.decode(self._read_record(), type=_LogSummary)
+            if summary.last_index is None:
+                # The table is a second witness, independent of the index `memberships`.
+                rows = self._connection.execute(
+                    "SELECT entry_index FROM entries NOT INDEXED WHERE membership IS NOT NULL "
+                    "ORDER BY entry_index"
+                )
+                summary = _LogSummary(self.read_last_index(), tuple(index for (index,) in rows))
+            self._summary = summary
+        return self._summary
 
     def _replace_entries(self, entries: Sequence[LogEntry]) -> None:
         start_index = entries[0].index
@@ -150,6 +187,14 @@ def create_ledger(path: Path | str, genesis_entry: LogEntry) -> None:
         if storage.read_last_index():
             raise StorageError(f"cannot create the ledger {path}: it already has entries")
         storage.write(DurableState(commit_index=GENESIS_INDEX), [genesis_entry])
+
+
+def _extend_summary(summary: _LogSummary, entries: Sequence[LogEntry]) -> _LogSummary:
+    if not entries:
+        return summary
+    kept_indices = [index for index in summary.membership_indices if index < entries[0].index]
+    new_indices = [entry.index for entry in entries if entry.membership]
+    return _LogSummary(entries[-1].index, (*kept_indices, *new_indices))
 
 
 def _decode_entry(row: _Row) -> LogEntry:

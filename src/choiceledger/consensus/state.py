@@ -7,7 +7,7 @@ from choiceledger.consensus.entries import GENESIS_INDEX
 from choiceledger.consensus.log import Log
 from choiceledger.consensus.messages import Body, Message
 from choiceledger.consensus.storage import DurableState, LogStorage, StorageError
-from choiceledger.consensus.timing import RunningClock
+from choiceledger.consensus.timing import COMMIT_WRITE_DELAY_MS, RunningClock
 
 Send = Callable[[str, Message], None]
 
@@ -29,7 +29,9 @@ class ReplicaState:
         self.voted_for = self._stored.voted_for
         # Replaced on change, never mutated: queued messages refer to it.
         self.incarnations = self._stored.incarnations
+        self.is_stale = self._stored.is_stale
         self.log = Log(storage, self._stored.commit_index)
+        self._written_ms = 0.0
         self._outbox: list[tuple[str, Message]] = []
         if self.log.get_hash(GENESIS_INDEX) not in (None, genesis_hash):
             raise StorageError(f"the stored ledger's genesis hash is not {genesis_hash.hex()}")
@@ -76,22 +78,25 @@ class ReplicaState:
         """Make every change durable, then send the queued messages."""
         if self._needs_write():
             state = DurableState(
-                self.term, self.voted_for, self.incarnations, self.log.commit_index
+                self.term, self.voted_for, self.incarnations, self.log.commit_index, self.is_stale
             )
             self.log.write(state)
-            self._stored = state
+            self._stored, self._written_ms = state, self.clock.elapsed_ms
         if self._outbox:
             outbox, self._outbox = self._outbox, []
             for recipient_name, message in outbox:
                 send(recipient_name, message)
 
     def _needs_write(self) -> bool:
-        # The commit index is otherwise stored with the next write. That of a membership entry is
-        # stored at once, because it decides whose acknowledgements a later leader needs.
+        # The commit index is stored with the next write, or after a delay. That of a membership
+        # entry is stored at once, because it decides whose acknowledgements a later leader needs.
         log = self.log
+        is_idle = self.clock.elapsed_ms >= self._written_ms + COMMIT_WRITE_DELAY_MS
         return (
             log.durable_index < log.last_index
             or not self.is_term_durable
+            or self.is_stale != self._stored.is_stale
             or self.incarnations is not self._stored.incarnations
             or self._stored.commit_index < log.membership_index <= log.commit_index
+            or (is_idle and self._stored.commit_index < log.commit_index)
         )

@@ -17,12 +17,16 @@ class StorageError(ChoiceLedgerError):
 
 
 class DurableState(msgspec.Struct, frozen=True):
-    """A replica's state apart from its entries. commit_index is a lower bound."""
+    """A replica's state apart from its entries. commit_index is a lower bound.
+
+    is_stale means that the log is known to be behind: it is a backup, or its operator is revoked.
+    """
 
     term: int = 0
     voted_for: str | None = None
     incarnations: dict[str, int] = {}
     commit_index: int = 0
+    is_stale: bool = False
 
 
 class LogStorage(Protocol):

@@ -15,6 +15,8 @@ LAGGING_ELECTION_DELAY_MS = 2 * MAX_ELECTION_TIMEOUT_MS
 READ_TIMEOUT_MS = 1000
 RECOVERY_TIMEOUT_MS = 1500
 MAX_CLOCK_STEP_MS = 100
+# How long a new commit index waits for another write to carry it to the disk.
+COMMIT_WRITE_DELAY_MS = 500
 
 
 class RunningClock:

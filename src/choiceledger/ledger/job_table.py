@@ -286,6 +286,10 @@ class JobTable:
         job.excluded_nodes |= excluded_nodes
         if job.missing_nodes:
             job.missing_nodes, job.reason = BitMap(), "applying the changed outage rules"
+        if job.is_held:
+            job.is_held = False
+            if not job.is_queued and job.state is JobState.PAUSED:
+                job.reason = "continuing after the restore"
 
     def fail_job(self, entry: entries.JobFailed) -> None:
         job = self.get_active_job(entry.job_id)

@@ -189,6 +189,7 @@ class Job:
         missing_nodes: the nodes for which the job is paused.
         outage_started_ms: the time of the first such pause since a seal was within the tolerance.
         outage_limits_index, pause_index: of the latest OutageLimitsSet and JobPaused, or 0.
+        is_held: it was restored from a backup, and the leader waits for its researcher.
     """
 
     submission: JobSubmitted
@@ -230,6 +231,7 @@ class Job:
     coverage: Coverage = field(default_factory=Coverage)
     outage_limits_index: int = 0
     pause_index: int = 0
+    is_held: bool = False
 
     @property
     def job_id(self) -> str:

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from typing import assert_never
 
 from choiceledger.consensus.entries import LogEntry, Membership
+from choiceledger.consensus.vouching import is_restored_term
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
@@ -46,6 +47,7 @@ class LedgerState:
         unenrolled_request_count: the entries signed by a key that no resident had at the time.
         request_indices: by resident key, then by action and request_id, where each took effect.
         known_purposes, known_institutions: those of enrolments and jobs, by case-folded name.
+        skipped_vouch_number_count: the numbers below the latest vouch's that no vouch here has.
     """
 
     applied_index: int = 0
@@ -67,11 +69,17 @@ class LedgerState:
     known_purposes: dict[str, str] = field(default_factory=dict)
     known_institutions: dict[str, str] = field(default_factory=dict)
     requests: RequestTable = field(default_factory=RequestTable)
+    skipped_vouch_number_count: int = 0
 
     def __post_init__(self) -> None:
         self._set_format_version(self.format_version)
         self.jobs.attach_tables(self.consent, self.registry)
         self._queries = QueryTable(self.jobs, self.consent, self.registry)
+
+    @property
+    def vouch_count(self) -> int:
+        """How many vouches the log records."""
+        return self.membership.vouch_count - self.skipped_vouch_number_count
 
     def apply_entry(self, log_entry: LogEntry) -> Outcome:
         """Apply the next committed entry."""
@@ -85,6 +93,8 @@ class LedgerState:
             ) from error
         self.applied_index, self.applied_hash = index, log_entry.hash
         if log_entry.membership is not None:
+            if log_entry.membership.vouch_count > self.membership.vouch_count:
+                self._record_vouch(log_entry.membership.vouch_count, log_entry.term)
             self._change_membership(log_entry.membership)
         request = identify_request(entry)
         outcome = self.requests.find_outcome(*request) or self._decide_entry(entry)
@@ -258,6 +268,12 @@ class LedgerState:
         _record_names(self.known_purposes, [entry.purpose])
         _record_names(self.known_institutions, [entry.institution])
         return index
+
+    def _record_vouch(self, number: int, term: int) -> None:
+        self.skipped_vouch_number_count += number - self.membership.vouch_count - 1
+        if is_restored_term(term):
+            for job in self.jobs.active.values():
+                job.is_held = True
 
     def _change_membership(self, membership: Membership) -> None:
         """End all operator keys, sessions and queries. A sealed query keeps its charge."""

@@ -8,7 +8,7 @@ import functools
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from choiceledger.consensus.membership import MembershipError
+from choiceledger.consensus.membership import MembershipError, require_connected_majority
 from choiceledger.ledger.entries import FORMAT_VERSION
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError
 from choiceledger.ledger.verification import verify_entry
@@ -189,7 +189,12 @@ class CommandRouter:
         if is_drained or ledger.now_ms >= pending.drain_deadline_ms:
             self._pending_change = None
             try:
-                log_entry = ledger.replica.propose_membership(pending.change.members)
+                members, peers = pending.change.members, self._peers
+                if all(member.name != ledger.replica.name for member in members):
+                    require_connected_majority(
+                        members, peers.list_reachable_peers(), peers.get_links()
+                    )
+                log_entry = ledger.replica.propose_membership(members)
                 ledger.watch_entry(log_entry, pending.callback)
             except MembershipError as error:
                 pending.callback(Outcome(0, ErrorCode.MEMBERSHIP, str(error)))

@@ -77,10 +77,10 @@ class ConsensusInterface:
         self._core.submit(command, report_outcome, read_monotonic_ms())
         self._service.schedule_flush()
 
-    def vouch(self, reply: _Reply, names: Collection[str]) -> None:
+    def vouch(self, reply: _Reply, names: Collection[str], minimum_number: int) -> None:
         """The result is why the vouching is rejected, or an empty string."""
         try:
-            self._core.replica.vouch(names)
+            self._core.replica.vouch(names, minimum_number)
         except MembershipError as error:
             reply(str(error))
         else:
@@ -89,7 +89,9 @@ class ConsensusInterface:
     def get_view(self, reply: _Reply) -> None:
         core, heartbeat = self._core, self._core.get_leader_heartbeat()
         ready_nodes = heartbeat.ready_nodes if heartbeat else None
-        reply(OperatorView(core.get_status(), core.peers.get_peer_states(), ready_nodes))
+        status, states = core.get_status(), core.peers.get_peer_states()
+        revoked_names = frozenset(core.ledger.revoked_names)
+        reply(OperatorView(status, states, ready_nodes, revoked_names, core.peers.get_links()))
 
     def list_node_presences(self, reply: _Reply) -> None:
         reply(self._core.list_node_presences())

@@ -31,6 +31,7 @@ from choiceledger.operator.messages import (
     ForwardedCommand,
     PeerHeartbeat,
     PeerMessage,
+    RevocationNotice,
     ShareReply,
     ShareRequest,
     SnapshotReply,
@@ -134,7 +135,7 @@ class OperatorCore:
         # The term that this operator has won, and the index that it must apply before it acts.
         self._election = (0, 0)
         self._recovered_index: int | None = None
-        self._has_local_messages = False
+        self._has_local_messages = self._has_logged_revocation = False
         self._heartbeat_due_ms = self._operator_list_due_ms = now_ms
 
     def submit(self, command: Command, callback: OutcomeCallback, now_ms: float) -> None:
@@ -189,13 +190,17 @@ class OperatorCore:
 
     def receive_from_operator(self, sender_name: str, message: PeerMessage, now_ms: float) -> None:
         self.ledger.now_ms = now_ms
-        if sender_name in self.ledger.state.revoked_names:
+        if sender_name in self.ledger.revoked_names:
+            if not isinstance(message, RevocationNotice):
+                self.reject_operator(sender_name)
             return
         match message:
             case Message():
                 self.replica.receive(sender_name, message, now_ms)
             case PeerHeartbeat():
                 self.peers.record_heartbeat(sender_name, message)
+            case RevocationNotice():
+                self._handle_revocation_notice(sender_name, message)
             case ForwardedCommand():
                 self._commands.handle_forwarded_command(sender_name, message)
             case CommandReply():
@@ -209,9 +214,16 @@ class OperatorCore:
             case ShareReply() if self._tasks:
                 self._tasks.coordinator.add_shares(sender_name, message)
 
+    def reject_operator(self, name: str) -> None:
+        """Tell a revoked operator so, because it may have been down at its removal."""
+        self.peers.discard_reading(name)
+        if membership := self.replica.membership:
+            notice = RevocationNotice(membership.vouch_count, membership.epoch)
+            self._environment.send_to_operator(name, notice)
+
     def receive_from_relay(self, relay_name: str, message: RelayToOperator, now_ms: float) -> None:
         self.ledger.now_ms = now_ms
-        if self._tasks is None or relay_name in self.ledger.state.revoked_names:
+        if self._tasks is None or relay_name in self.ledger.revoked_names:
             return
         match message:
             case QueryProgress() | PartialSum():
@@ -258,6 +270,25 @@ class OperatorCore:
             tasks.coordinator.advance(not self._commands.is_changing_membership)
         return self.ledger.needs_flush or self._has_local_messages
 
+    def _handle_revocation_notice(self, sender_name: str, notice: RevocationNotice) -> None:
+        # A sender that is not ahead may hold a ledger that a vouch has abandoned.
+        membership = self.replica.membership
+        if (
+            membership is None
+            or sender_name not in membership.names
+            or (notice.vouch_number, notice.epoch) <= (membership.vouch_count, membership.epoch)
+        ):
+            return
+        self._keys.erase_key()
+        self.replica.mark_stale()
+        if not self._has_logged_revocation:
+            self._has_logged_revocation = True
+            logger.error(
+                "%s reports that operator %s is removed and revoked; stop this process",
+                sender_name,
+                self.name,
+            )
+
     def _send_to_operator(self, name: str, message: PeerMessage) -> None:
         if name == self.name:
             self._has_local_messages = True
@@ -280,6 +311,7 @@ class OperatorCore:
             self.announced_state,
             self._environment.snapshot_store.snapshot_index,
             ready_nodes,
+            tuple(self.peers.list_reachable_peers()),
         )
 
     def _send_heartbeats(self, now_ms: float) -> None:
@@ -291,7 +323,7 @@ class OperatorCore:
                 environment.send_to_operator(member.name, heartbeat)
         if now_ms >= self._operator_list_due_ms and (membership := self.replica.membership):
             self._operator_list_due_ms = now_ms + _OPERATOR_LIST_INTERVAL_MS
-            for relay_name in sorted(self._relay_names):
+            for relay_name in sorted(self._relay_names - self.ledger.revoked_names):
                 environment.send_to_relay(relay_name, OperatorList(membership.members))
 
     def _update_tasks(self) -> _LeaderTasks | None:

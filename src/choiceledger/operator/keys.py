@@ -51,6 +51,10 @@ class KeyKeeper:
             self._is_updating = True
             self._ledger.confirm_read(self._publish_key)
 
+    def erase_key(self) -> None:
+        if self.key:
+            self._replace_key(None)
+
     def _is_published(self) -> bool:
         state = self._ledger.state
         published_key = state.registry.operator_keys.get(self._ledger.replica.name)

@@ -4,14 +4,16 @@ import itertools
 from collections.abc import Callable
 from typing import NamedTuple
 
-from choiceledger.consensus.entries import LogEntry
+from choiceledger.consensus.entries import LogEntry, is_successor
 from choiceledger.consensus.replica import Replica
 from choiceledger.consensus.state import Send
+from choiceledger.consensus.storage import StorageError
 from choiceledger.ledger.archive import JobArchive
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.entries import MAX_ENTRY_BYTES, Entry, encode_entry
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, require
 from choiceledger.ledger.state import LedgerState
+from choiceledger.operator.revocations import RevocationScanner
 
 READ_TIMEOUT_MS = 3000
 # One flush applies this much at most, so that an operator keeps responding while it catches up.
@@ -43,6 +45,14 @@ class LocalLedger:
         self._unconfirmed_reads: dict[int, _Read] = {}
         self._unapplied_reads: list[tuple[int, _Read]] = []
         self._proposals: dict[int, tuple[bytes, OutcomeCallback]] = {}
+        self._revocations = RevocationScanner(replica)
+        is_usable = snapshot and replica.get_hash(snapshot.applied_index) == snapshot.applied_hash
+        self._revocations.update(snapshot if snapshot and is_usable else self.state)
+
+    @property
+    def revoked_names(self) -> set[str]:
+        """The names that the log revokes, whether or not state has applied that."""
+        return self._revocations.names
 
     @property
     def needs_flush(self) -> bool:
@@ -104,6 +114,7 @@ class LocalLedger:
             else:
                 read.callback(False)
         self._apply_committed_entries()
+        self._revocations.update(self.state)
         lag_entry_count = self.replica.commit_index - self.state.applied_index
         self.replica.is_lagging = lag_entry_count > APPLY_BATCH_ENTRY_COUNT
         reads, self._unapplied_reads = self._unapplied_reads, []
@@ -138,7 +149,10 @@ class LocalLedger:
         if start_index > commit_index or self.is_replay_suspended:
             return
         stop_index = min(commit_index + 1, start_index + APPLY_BATCH_ENTRY_COUNT)
-        for log_entry in self.replica.read_entries(start_index, stop_index, APPLY_BATCH_BYTES):
+        batch = self.replica.read_entries(start_index, stop_index, APPLY_BATCH_BYTES)
+        if self.state.applied_index and not is_successor(self.state.applied_hash, batch[0]):
+            raise StorageError(f"entry {start_index} does not follow entry {start_index - 1}")
+        for log_entry in batch:
             outcome = self.state.apply_entry(log_entry)
             proposed_hash, callback = self._proposals.pop(log_entry.index, (None, None))
             if callback and proposed_hash == log_entry.hash:

@@ -29,6 +29,7 @@ class PeerHeartbeat(WireMessage, frozen=True):
         state: the sender's readiness, for monitoring.
         snapshot_index: the index of the snapshot that the sender can supply, or 0.
         ready_nodes: from a leader whose roster is stable, a Roaring bitmap of node indexes.
+        reachable_names: the operators that the sender hears, or None from an earlier release.
     """
 
     time_ms: int
@@ -37,6 +38,14 @@ class PeerHeartbeat(WireMessage, frozen=True):
     state: str = ""
     snapshot_index: int = 0
     ready_nodes: bytes | None = None
+    reachable_names: tuple[str, ...] | None = None
+
+
+class RevocationNotice(WireMessage, frozen=True):
+    """The only answer to a revoked operator, with the position of the sender's membership."""
+
+    vouch_number: int
+    epoch: int
 
 
 class MembershipChange(WireMessage, frozen=True):
@@ -122,6 +131,7 @@ class ArchiveReply(WireMessage, frozen=True):
 PeerMessage = (
     Message
     | PeerHeartbeat
+    | RevocationNotice
     | ForwardedCommand
     | CommandReply
     | ShareRequest

@@ -35,8 +35,21 @@ class PeerMonitor:
         return {name: each.heartbeat.state for name, each in self._get_fresh_readings().items()}
 
     def get_snapshot_indices(self) -> dict[str, int]:
-        readings = self._get_fresh_readings()
-        return {name: each.heartbeat.snapshot_index for name, each in readings.items()}
+        """Return the offers of members. Nobody else is trusted with the state."""
+        membership = self._ledger.replica.membership
+        return {
+            name: each.heartbeat.snapshot_index
+            for name, each in self._get_fresh_readings().items()
+            if membership and name in membership.names
+        }
+
+    def get_links(self) -> dict[str, tuple[str, ...]]:
+        """Return the operators that each one hears, as far as it has said."""
+        return {self._ledger.replica.name: tuple(self.list_reachable_peers())} | {
+            name: each.heartbeat.reachable_names
+            for name, each in self._get_fresh_readings().items()
+            if each.heartbeat.reachable_names is not None
+        }
 
     def get_leader_heartbeat(self) -> PeerHeartbeat | None:
         reading = self._get_fresh_readings().get(self._ledger.replica.leader_name or "")

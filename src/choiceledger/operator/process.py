@@ -16,6 +16,7 @@ from choiceledger.operator.core import TICK_INTERVAL_MS
 from choiceledger.operator.http.certificates import ContextTable
 from choiceledger.operator.http.messages import HttpSettings
 from choiceledger.operator.service import OperatorService
+from choiceledger.operator.storage.backup import remove_partial_copies
 from choiceledger.operator.storage.files import LEDGER_FILE_NAME
 from choiceledger.operator.storage.prepared_caches import adopt_prepared_caches
 from choiceledger.operator.tasks import run_until_first_exit
@@ -60,6 +61,7 @@ async def run_operator(
         stack.enter_context(lock_directory(directory))
         storage = SqliteLogStorage(directory / LEDGER_FILE_NAME)
         stack.callback(storage.close)
+        remove_partial_copies(directory)
         adopt_prepared_caches(directory)
         service = OperatorService(directory, credentials, storage)
         server = await serve_links(peer_address, credentials, {Role.OPERATOR, Role.RELAY}, service)

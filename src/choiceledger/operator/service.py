@@ -115,7 +115,9 @@ class OperatorService:
         if self._is_stopped:
             return
         name, now_ms = link.peer.name, read_monotonic_ms()
-        if name in self.state.revoked_names:
+        if name in self.core.ledger.revoked_names:
+            if link.peer.role is Role.OPERATOR:
+                self.core.reject_operator(name)
             link.close()
         elif link.peer.role is Role.OPERATOR:
             self.core.receive_from_operator(name, _decode_peer_message(frame), now_ms)

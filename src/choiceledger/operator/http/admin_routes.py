@@ -3,6 +3,8 @@
 import logging
 
 from choiceledger.api import administration as api
+from choiceledger.api.times import read_wall_clock_ms
+from choiceledger.consensus.vouching import compute_vouch_number
 from choiceledger.consortium import validate_addresses
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger.entries import CredentialRevoked, JobCancelledByAdministrator, JobLimitsSet
@@ -68,7 +70,8 @@ async def revoke_credential(call: Call) -> api.RevocationResult:
 
 async def vouch_for_disks(call: Call) -> api.Vouch:
     vouch = call.decode_body(api.Vouch)
-    await call.service.vouch(vouch.names)
+    number = call.decode_query(api.VouchQuery).number
+    await call.service.vouch(vouch.names, number or compute_vouch_number(read_wall_clock_ms(), 0))
     _logger.warning("%s vouched for the disks of %s", call.caller, ", ".join(vouch.names))
     return vouch
 
@@ -105,7 +108,7 @@ def _describe_membership(state: LedgerState) -> api.MembershipDocument:
     membership = state.membership
     return api.MembershipDocument(
         membership.epoch,
-        membership.vouch_count,
+        state.vouch_count,
         membership.members,
         tuple(sorted(state.revoked_names)),
     )

@@ -66,6 +66,11 @@ class Endpoint:
                     service.require_checkpoint(checkpoint)
             elif identity is not None:
                 await service.synchronize_state()  # The credential may have just been revoked.
+                require(
+                    identity.name not in service.view.revoked_names,
+                    ErrorCode.FORBIDDEN,
+                    f"the credential of {identity.name!r} is revoked",
+                )
             if identity is not None:
                 service.state.require_valid_credential(identity.name)
             try:

@@ -39,11 +39,19 @@ class LedgerPosition(NamedTuple):
 
 
 class OperatorView(NamedTuple):
-    """What the consensus process knows besides the ledger. ready_nodes is as in PeerHeartbeat."""
+    """What the consensus process knows besides the ledger.
+
+    Attributes:
+        ready_nodes: as in PeerHeartbeat.
+        revoked_names: also those that are logged, but not yet applied.
+        links: the operators that each one hears.
+    """
 
     status: OperatorStatus
     peer_states: dict[str, str]
     ready_nodes: bytes | None
+    revoked_names: frozenset[str]
+    links: dict[str, tuple[str, ...]]
 
 
 class RemoteCall(NamedTuple):

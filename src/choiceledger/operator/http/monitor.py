@@ -102,6 +102,7 @@ class Monitor:
             outdated_names=(*status.outdated_operators, *status.outdated_relays),
             time_ms=service.get_time_ms(),
             operator_states=states,
+            operator_links=service.view.links,
         )
         expiry_times_ms = {report.name: report.certificate_expires_at_ms}
         observation = report.create_observation(report.time_ms, states, expiry_times_ms)

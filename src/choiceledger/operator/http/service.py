@@ -109,9 +109,9 @@ class HttpService:
         """Replace the membership of state, which the caller has confirmed and just read."""
         return await self.submit(MembershipChange(self.state.membership.epoch, tuple(members)))
 
-    async def vouch(self, names: Collection[str]) -> None:
+    async def vouch(self, names: Collection[str], minimum_number: int) -> None:
         async with self._limit_time(code=ErrorCode.UNCONFIRMED):
-            if message := await self._call("vouch", names):
+            if message := await self._call("vouch", names, minimum_number):
                 raise MembershipError(message)
 
     async def refresh_view(self) -> None:

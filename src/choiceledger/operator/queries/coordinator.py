@@ -66,6 +66,9 @@ class Coordinator:
             run = self._runs[job.job_id]
             if run.pipeline.proposed_index > state.applied_index:
                 continue
+            if job.is_held:
+                self._pause_held_job(job, run, time_ms)
+                continue
             try:
                 if not (reason := self._find_failure(job, run)):
                     run.pipeline.advance(job, time_ms, may_open_queries)
@@ -76,6 +79,16 @@ class Coordinator:
             if reason:
                 reason = reason[:_MAX_REASON_LENGTH]
                 run.pipeline.propose_entry(entries.JobFailed(job.job_id, reason, time_ms))
+
+    def _pause_held_job(self, job: Job, run: _JobRun, time_ms: int) -> None:
+        """A held job does not expire, because its researcher may not know of the restore."""
+        run.unpaused_ms = self._ledger.now_ms
+        reason = (
+            "the ledger was restored from a backup, which may lack later revocations and charges; "
+            f"once the administrator has checked that, run `choiceledger job continue {job.job_id}`"
+        )
+        if not job.is_queued and job.reason != reason:
+            run.pipeline.propose_entry(entries.JobPaused(job.job_id, reason, time_ms))
 
     def _upgrade_format_if_ready(self) -> None:
         if self._upgrade_index or self._ledger.state.format_version == entries.FORMAT_VERSION:

@@ -1,5 +1,6 @@
 """The name of an operator's log file, and the file that holds its epoch key."""
 
+import hashlib
 import logging
 from pathlib import Path
 from typing import Literal
@@ -7,6 +8,8 @@ from typing import Literal
 import msgspec
 
 from choiceledger.operator.keys import EpochKey
+from choiceledger.privacy.masks import PRIVATE_KEY_SIZE, derive_public_key
+from choiceledger.transport.decoding import DECODE_ERRORS
 from choiceledger.transport.files import sync_directory, write_file_atomically
 
 logger = logging.getLogger(__name__)
@@ -16,8 +19,23 @@ _KEY_FILE_NAME = "epoch-key.json"
 
 
 class _KeyFile(msgspec.Struct):
+    """Earlier releases wrote no checksum."""
+
     format_version: Literal[1]
     key: EpochKey
+    checksum: str | None = None
+
+    def __post_init__(self) -> None:
+        if (
+            self.checksum not in (None, _compute_checksum(self.key))
+            or len(self.key.private_key) != PRIVATE_KEY_SIZE
+            or derive_public_key(self.key.private_key) != self.key.public_key
+        ):
+            raise ValueError("the key is damaged")
+
+
+def _compute_checksum(key: EpochKey) -> str:
+    return hashlib.sha256(msgspec.json.encode(key)).hexdigest()
 
 
 class KeyFile:
@@ -31,7 +49,7 @@ class KeyFile:
             return msgspec.json.decode(self._path.read_bytes(), type=_KeyFile).key
         except FileNotFoundError:
             return None
-        except msgspec.DecodeError:
+        except DECODE_ERRORS:
             logger.warning("%s is corrupt; a new key will be published", self._path)
             return None
 
@@ -40,4 +58,5 @@ class KeyFile:
             self._path.unlink(missing_ok=True)
             sync_directory(self._path.parent)
         else:
-            write_file_atomically(self._path, msgspec.json.encode(_KeyFile(1, key)))
+            content = msgspec.json.encode(_KeyFile(1, key, _compute_checksum(key)))
+            write_file_atomically(self._path, content)

@@ -1,7 +1,8 @@
 """Copies a peer's snapshot and archived jobs, when replaying the log would take much longer.
 
-The log itself is always copied by consensus. A snapshot is adopted only if the local committed log
-holds its last entry. Any failure ends the transfer, and the replay continues.
+The log itself is always copied by consensus. A snapshot is adopted only from a member, and only if
+the local committed log holds its last entry. Any failure ends the transfer, and the replay
+continues.
 """
 
 import logging
@@ -128,7 +129,9 @@ class SnapshotFetcher:
         ledger.is_replay_suspended = expects_offer or any(
             not replica.is_recovered or index <= replica.last_index for index in offers.values()
         )
-        if source_names := [name for name in offers if offers[name] <= replica.commit_index]:
+        source_names = [name for name in offers if offers[name] <= replica.commit_index]
+        # Before recovery, the log may lack the removal of the operator that makes the offer.
+        if source_names and replica.is_recovered:
             source_name = min(source_names, key=self._rank_source)
             logger.info("Copying the snapshot of %s at entry %d", source_name, offers[source_name])
             self._transfer, self._last_source_name = _Transfer(source_name), source_name

@@ -1,0 +1,197 @@
+"""Restored backups, old disk images and repeated vouches."""
+
+import pytest
+
+from choiceledger.consensus.log import ForkError
+from choiceledger.consensus.membership import MembershipError
+from choiceledger.consensus.vouching import MAX_VOUCH_NUMBER, is_restored_term
+from tests.consensus.helpers import (
+    change_members,
+    replace_operator,
+    restart_operator,
+    start_cluster,
+)
+from tests.deterministic.restore_run import create_backup
+from tests.deterministic.scheduler import InvariantError
+
+
+def grow_cluster(cluster, operator_count):
+    while len(cluster.members) < operator_count:
+        joiner = cluster.create_operator()
+        joiner.start()
+        change_members(cluster, [*cluster.members, joiner])
+        cluster.wait_for_convergence()
+
+
+def restore_disks(operators, image):
+    for operator in operators:
+        operator.restore_disk(image)
+        operator.start()
+
+
+def vouch_for(survivors, number):
+    for operator in survivors:
+        operator.replica.vouch([survivor.name for survivor in survivors], number)
+
+
+def check_restored_minority_waits(cluster, restored, image):
+    entry = cluster.commit_payload(b"revocation")
+    intact = [operator for operator in cluster.members if operator not in restored]
+    cluster.partition(intact, [each for each in cluster.processes if each not in intact])
+    restore_disks(restored, image)
+    cluster.run_for(10_000)
+    assert not any(operator.replica.is_recovered for operator in restored)
+    cluster.network.heal()
+    cluster.wait_for_convergence()
+    assert all(entry in operator.disk.image.entries for operator in restored)
+
+
+@pytest.mark.parametrize("is_backup", [True, False])
+def test_restored_minority_does_not_recover_from_a_retired_operator(is_backup):
+    cluster, _, _ = start_cluster(3)
+    a, b, retired = cluster.members
+    image = create_backup(a) if is_backup else a.disk.image
+    replace_operator(cluster, retired)
+    grow_cluster(cluster, 5)
+    check_restored_minority_waits(cluster, [a, b], image)
+
+
+@pytest.mark.parametrize(
+    "is_backup",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=InvariantError,
+                reason="disk images of a whole earlier membership look exactly like a power cut",
+            ),
+        ),
+    ],
+)
+def test_restored_founders_of_seven_do_not_recover_from_one_another(is_backup):
+    cluster, leader, _ = start_cluster(3)
+    founders, image = cluster.members, create_backup(leader) if is_backup else leader.disk.image
+    grow_cluster(cluster, 7)
+    check_restored_minority_waits(cluster, founders, image)
+
+
+@pytest.mark.parametrize("operator_count", [1, 3, 5])
+def test_backups_on_every_operator_need_a_vouch_even_after_restarts(operator_count):
+    cluster, leader, _ = start_cluster(operator_count)
+    restore_disks(cluster.members, create_backup(leader))
+    for _ in range(2):
+        cluster.run_for(5000)
+        for operator in cluster.members:
+            assert "are backups" in operator.replica.get_status().recovery_detail
+            restart_operator(operator)
+    vouch_for(cluster.members, 77)
+    assert is_restored_term(cluster.commit_payload(b"after the vouch").term)
+    assert [membership.vouch_count for membership in cluster.log.memberships] == [0, 77]
+
+    cluster.wait_for_convergence()
+    cluster.crash(cluster.members)
+    cluster.start()
+    cluster.commit_payload(b"a power cut needs no second vouch")
+
+
+def test_vouch_for_an_intact_majority_is_not_marked_as_restored():
+    cluster, leader, followers = start_cluster(3)
+    backup = create_backup(leader)
+    entry = cluster.commit_payload(b"revocation")
+    cluster.wait_for_convergence()
+    cluster.crash(cluster.members)
+    restore_disks([leader], backup)
+    cluster.start()
+    cluster.run_for(1000)
+    vouch_for(followers, 77)
+    assert not is_restored_term(cluster.commit_payload(b"after the vouch").term)
+    cluster.wait_for_convergence()
+    assert entry in leader.disk.image.entries
+
+
+def test_second_vouch_for_one_backup_outranks_the_first():
+    cluster, absent, survivors = start_cluster(3)
+    backup = create_backup(absent)
+    restore_disks(cluster.members, backup)
+    vouch_for(cluster.members, 100)
+    for _ in range(3):
+        restart_operator(cluster.wait_for_leader())
+    cluster.wait_for_leader()
+    cluster.wait_for_convergence()
+
+    absent.crash()
+    cluster.forget_commits()
+    restore_disks(survivors, backup)
+    vouch_for(survivors, 200)
+    entry = cluster.commit_payload(b"confirmed after the second vouch")
+    absent.check_replica = lambda: None
+    absent.start()
+    with pytest.raises(ForkError):
+        cluster.run_for(5000)
+    absent.crash()
+    cluster.commit_payload(b"the survivors continue")
+    assert all(entry in operator.disk.image.entries for operator in survivors)
+
+
+def test_returning_operator_with_later_incarnations_does_not_undo_a_vouch():
+    cluster, _, _ = start_cluster(5)
+    *survivors, returning, _ = cluster.members
+    backup = create_backup(returning)
+    for operator in survivors * 3:
+        restart_operator(operator)
+        cluster.wait_for_convergence()
+    cluster.commit_payload(b"lost")
+    cluster.run_for(200)
+    cluster.crash(cluster.members)
+    cluster.forget_commits()
+    restore_disks(survivors, backup)
+    vouch_for(survivors, 100)
+    cluster.commit_payload(b"after the vouch")
+
+    returning.check_replica = lambda: None
+    returning.start()
+    with pytest.raises(ForkError):
+        cluster.run_for(5000)
+    returning.crash()
+    cluster.commit_payload(b"without a second vouch")
+    assert all(operator.replica.is_recovered for operator in survivors)
+
+
+@pytest.mark.parametrize("is_backup", [True, False])
+def test_returning_operator_keeps_its_last_commit(is_backup):
+    """Against a backup, it does so even if it stopped before it stored the commit index."""
+    cluster, absent, survivors = start_cluster(3)
+    image = create_backup(absent) if is_backup else absent.disk.image
+    entry = cluster.commit_payload(b"revocation")
+    cluster.run_for(0 if is_backup else 1000)
+    cluster.crash(cluster.members)
+    cluster.forget_commits()
+    restore_disks(survivors, image)
+    vouch_for(survivors, 100)
+    cluster.commit_payload(b"after the vouch")
+    absent.check_replica = lambda: None
+    absent.start()
+    with pytest.raises(ForkError, match=f"committed entry {entry.index} on this disk"):
+        cluster.run_for(5000)
+    assert entry in absent.disk.image.entries
+
+
+def test_vouch_number_that_overflows_the_term_is_refused():
+    cluster, leader, _ = start_cluster(3)
+    restart_operator(leader)
+    with pytest.raises(MembershipError, match="check the clock"):
+        leader.replica.vouch(cluster.log.memberships[-1].names, MAX_VOUCH_NUMBER + 1)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=InvariantError,
+    reason="a restarted disk may be an old image, and the absent operator the only other holder",
+)
+def test_intact_majority_recovers_from_a_power_cut_without_a_vouch():
+    cluster, _, followers = start_cluster(3)
+    cluster.crash(cluster.members)
+    cluster.start(followers)
+    cluster.wait_for_leader()
