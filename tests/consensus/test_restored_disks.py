@@ -4,6 +4,7 @@ import pytest
 
 from choiceledger.consensus.log import ForkError
 from choiceledger.consensus.membership import MembershipError
+from choiceledger.consensus.timing import UNKNOWN_OPERATOR_TIMEOUT_MS
 from choiceledger.consensus.vouching import MAX_VOUCH_NUMBER, is_restored_term
 from tests.consensus.helpers import (
     change_members,
@@ -75,6 +76,24 @@ def test_restored_founders_of_seven_do_not_recover_from_one_another(is_backup):
     founders, image = cluster.members, create_backup(leader) if is_backup else leader.disk.image
     grow_cluster(cluster, 7)
     check_restored_minority_waits(cluster, founders, image)
+
+
+def test_disk_images_of_the_founders_wait_until_the_other_operators_have_redialled():
+    cluster, leader, _ = start_cluster(3)
+    founders, image = cluster.members, leader.disk.image
+    grow_cluster(cluster, 7)
+    cluster.partition(founders, cluster.members[3:])
+    for founder in founders:
+        founder.contact_timeout_ms = UNKNOWN_OPERATOR_TIMEOUT_MS
+    restore_disks(founders, image)
+    cluster.run_for(1500)
+    cluster.network.heal()
+    cluster.wait_for_convergence()
+    assert {len(founder.replica.membership.members) for founder in founders} == {7}
+
+    cluster.crash(cluster.members)
+    cluster.start()
+    cluster.commit_payload(b"after a power cut")
 
 
 @pytest.mark.parametrize("operator_count", [1, 3, 5])

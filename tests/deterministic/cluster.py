@@ -28,6 +28,7 @@ class ReplicaProcess(Process):
     """An operator that runs only consensus, and checks its own reads (P5)."""
 
     replica: Replica
+    contact_timeout_ms = 0
 
     def __init__(self, name: str, cluster: "Cluster", image: DiskImage) -> None:
         super().__init__(name, cluster.scheduler)
@@ -50,6 +51,7 @@ class ReplicaProcess(Process):
             self.storage,
             self.scheduler.create_random(),
             self.now_ms,
+            self.contact_timeout_ms,
         )
         self.attach_replica(replica)
 

@@ -20,7 +20,7 @@ cancels the earlier one.
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
-from choiceledger.consensus.entries import Member, Membership
+from choiceledger.consensus.entries import GENESIS_INDEX, Member, Membership
 from choiceledger.consensus.membership import (
     MembershipError,
     check_vouched_names,
@@ -59,13 +59,20 @@ class Recovery:
 
     was_recovered means that this process has recovered before, and only needs a new incarnation.
     It has forgotten nothing since, so it still counts as recovered in every quorum.
+
+    For contact_timeout_ms, reports from all the others do not suffice if none has recovered.
     """
 
     def __init__(
-        self, state: ReplicaState, bootstrap_members: Sequence[Member], was_recovered: bool = False
+        self,
+        state: ReplicaState,
+        bootstrap_members: Sequence[Member],
+        contact_timeout_ms: float = 0,
+        was_recovered: bool = False,
     ) -> None:
         self._state = state
         self.was_recovered = was_recovered
+        self._contact_deadline_ms = state.clock.elapsed_ms + contact_timeout_ms
         self._bootstrap_membership = Membership(tuple(bootstrap_members), epoch=0, vouch_count=0)
         self.is_complete = False
         self.minimum_term = 0
@@ -199,6 +206,8 @@ class Recovery:
         recovered_names = [name for name in reports if reports[name].is_recovered]
         if not is_majority(recovered_names, target.membership):
             if self._has_every_report(reports, target.membership):
+                if self._awaits_unknown_operators(recovered_names, target):
+                    return
                 if not self._is_confirming and len(reports) > 1:
                     self._start_confirmation()
                 if not self._has_every_confirmation(target.membership):
@@ -215,6 +224,13 @@ class Recovery:
         self._fetch = _Fetch(source_name, target, next_index)
         self._reports.clear()
         self._request_entries(self._fetch)
+
+    def _awaits_unknown_operators(self, recovered_names: list[str], target: RecoveryReport) -> bool:
+        return (
+            self._state.clock.elapsed_ms < self._contact_deadline_ms
+            and target.position.last_index > GENESIS_INDEX
+            and not (target.membership and set(recovered_names) & set(target.membership.names))
+        )
 
     def _start_confirmation(self) -> None:
         # The first round's reports stay until they expire. Without them, a vouched quorum that

@@ -88,6 +88,7 @@ class Replica:
         storage: LogStorage,
         random: Random,
         now_ms: float,
+        contact_timeout_ms: float = 0,
     ) -> None:
         self.name = name
         self.leader_name: str | None = None
@@ -98,7 +99,9 @@ class Replica:
         self._leader_contact_ms = 0.0
         self._election_deadline_ms = 0.0
         # At most one of these three is set. With none, the replica is a follower.
-        self._recovery: Recovery | None = Recovery(self._state, bootstrap_members)
+        self._recovery: Recovery | None = Recovery(
+            self._state, bootstrap_members, contact_timeout_ms
+        )
         self._campaign: Campaign | None = None
         self._leadership: Leadership | None = None
 

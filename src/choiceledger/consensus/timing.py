@@ -14,6 +14,9 @@ DISCONNECT_ELECTION_STAGGER_MS = 150
 LAGGING_ELECTION_DELAY_MS = 2 * MAX_ELECTION_TIMEOUT_MS
 READ_TIMEOUT_MS = 1000
 RECOVERY_TIMEOUT_MS = 1500
+# How long operators that have all restarted wait before they recover from one another. An operator
+# that their disks have forgotten redials within this time, and reveals a later membership.
+UNKNOWN_OPERATOR_TIMEOUT_MS = 3000
 MAX_CLOCK_STEP_MS = 100
 # How long a new commit index waits for another write to carry it to the disk.
 COMMIT_WRITE_DELAY_MS = 500

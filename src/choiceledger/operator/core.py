@@ -84,6 +84,7 @@ class OperatorEnvironment:
     send_to_operator: Callable[[str, PeerMessage], None]
     send_to_relay: Callable[[str, OperatorToRelay], None]
     transfer_lag_entry_count: int = TRANSFER_LAG_ENTRY_COUNT
+    contact_timeout_ms: float = 0
 
 
 @dataclass(frozen=True)
@@ -108,7 +109,13 @@ class OperatorCore:
         self.name = name
         self.announced_state = ""
         self.replica = Replica(
-            name, genesis_hash, bootstrap_members, environment.storage, random, now_ms
+            name,
+            genesis_hash,
+            bootstrap_members,
+            environment.storage,
+            random,
+            now_ms,
+            environment.contact_timeout_ms,
         )
         self.ledger = LocalLedger(self.replica, environment.archive, now_ms, snapshot)
         self._environment = environment

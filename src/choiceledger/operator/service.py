@@ -9,6 +9,7 @@ from typing import NoReturn
 import msgspec
 
 from choiceledger.consensus.storage import LogStorage
+from choiceledger.consensus.timing import UNKNOWN_OPERATOR_TIMEOUT_MS
 from choiceledger.ledger.archive import ArchiveError
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.core import OperatorCore, OperatorEnvironment
@@ -52,6 +53,7 @@ class OperatorService:
             self._workers,
             self._operator_links.send_message,
             self._relay_links.send_message,
+            contact_timeout_ms=UNKNOWN_OPERATOR_TIMEOUT_MS,
         )
         self.core = OperatorCore(
             self.name,

@@ -7,7 +7,7 @@ import logging
 from dataclasses import dataclass
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs import Job
+from choiceledger.ledger.jobs import Job, get_chosen_id
 from choiceledger.ledger.outcomes import RejectedError
 from choiceledger.operator.messages import ShareReply
 from choiceledger.operator.queries.outages import AbsenceRecorder
@@ -85,7 +85,8 @@ class Coordinator:
         run.unpaused_ms = self._ledger.now_ms
         reason = (
             "the ledger was restored from a backup, which may lack later revocations and charges; "
-            f"once the administrator has checked that, run `choiceledger job continue {job.job_id}`"
+            f"once the administrator has checked that, run "
+            f"`choiceledger job continue {get_chosen_id(job.job_id)}`"
         )
         if not job.is_queued and job.reason != reason:
             run.pipeline.propose_entry(entries.JobPaused(job.job_id, reason, time_ms))
