@@ -143,3 +143,18 @@ def test_draft_declares_codes_and_keeps_rare_and_local_labels(tmp_path, trips):
     assert find_column("rain").type == "indicator"
     assert (find_column("area").integer, find_column("time_drive").integer) == (True, False)
     assert 45 <= find_column("time_drive").maximum <= 90
+
+
+@pytest.mark.xfail(strict=True, reason="a factor of 1.6 is within the variation between nodes")
+def test_draft_notices_one_file_in_miles(tmp_path, trips):
+    trips["distance"] = np.random.default_rng(0).lognormal(1, 0.8, len(trips))
+    trips.loc[trips.resident_id % FILE_COUNT == 0, "distance"] /= 1.609
+    with pytest.raises(ChoiceLedgerError, match="distance"):
+        read_pooled_inputs(f'filter = "distance < 1e9"{MODEL_TEXT}', write_files(tmp_path, trips))
+
+
+@pytest.mark.xfail(strict=True, reason="a draft holds the diaries' labels without noise")
+def test_draft_does_not_show_one_residents_label(tmp_path, trips):
+    trips["clinic"] = np.where(trips.resident_id == 7, "dialysis", "none")
+    profiles = [profile_file(create_settings(None), path) for path in write_files(tmp_path, trips)]
+    assert "dialysis" not in draft_dictionary(profiles, (), True).find_column("clinic").labels

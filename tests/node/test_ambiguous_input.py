@@ -2,7 +2,9 @@
 
 import datetime
 import json
+import lzma
 import os
+import zipfile
 
 import h5py
 import numpy as np
@@ -12,6 +14,7 @@ import pytest
 from choiceledger.node.exports import export_residents
 from choiceledger.node.inputs import sorter, table_files, values
 from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.network import Network
 from choiceledger.node.inputs.resident_files import read_residents
 from choiceledger.node.inputs.skim_files import read_matrices
 from choiceledger.node.inputs.zones import Zones
@@ -233,3 +236,32 @@ def test_longer_export_needs_less_than_twice_the_size_of_the_store(host, monkeyp
     monkeypatch.setattr(sorter.ResidentSorter, "_create_block", record_size)
     assert host.import_files(text, residents=residents).trip_count == 20_000
     assert 0 < max(sizes) < 1.4 * host.store.path.stat().st_size
+
+
+@pytest.mark.parametrize(("mapping", "expected"), [("", "N/A"), ('missing_values = ["n/a"]', None)])
+def test_label_of_the_dictionary_is_not_a_missing_value(host, mapping, expected):
+    dictionary = define_columns('parking = {labels = ["free", "n/a"], optional = true}')
+    text = "resident_id,choice,parking\nr001,bus,N/A\nr001,bus,null\n"
+    host.import_files(text, mapping=mapping, dictionary=dictionary)
+    assert host.read_column("parking") == [expected, None]
+
+
+def test_table_may_be_compressed_with_xz_or_zip(host):
+    content = b"resident_id,choice\nr001,bus\n"
+    with zipfile.ZipFile("diary.zip", "w", zipfile.ZIP_DEFLATED) as archive:
+        archive.writestr("diary.csv", content)
+    for path in (host.directory / "diary.zip", host.write_file(lzma.compress(content), "diary.xz")):
+        assert host.import_files(path, replace_trips=True).trip_count == 1
+        with pytest.raises(InputError, match="cannot read"):
+            host.import_files(host.write_file(path.read_bytes()[:-30], path.name))
+
+
+def test_zero_in_the_main_matrix_of_a_sum_is_not_taken_for_a_time(host):
+    zones_path = write_zones(host, {"zone": 1}, {"zone": 2})
+    host.write_file("origin,destination,walk,ride\n1,1,5,0\n1,2,5,20\n2,1,5,25\n", "skims.csv")
+    text = 'periods.day = {start = 00:00:00, file = "skims.csv"}\nmodes.bus.time = %s'
+    with pytest.raises(InputError, match="matrix ride: 0 may mean no path"):
+        Network(zones_path, host.write_file(text % '["walk", "ride"]', "skims.toml"), None)
+    network = Network(zones_path, host.write_file(text % '["ride", "walk"]', "skims.toml"), None)
+    columns = network.look_up_trips(np.zeros(2, int), np.zeros(2, int), np.arange(2))
+    assert columns["available_bus"].tolist() == [0, 1]

@@ -20,6 +20,7 @@ SPELLINGS = [
     ("2 Mar 2026,8:15 PM", "2026-03-02 00:00:00,20:15:00"),
     ("1,2026-03-02T08:15:00-07:00", "1.0,2026-03-02 15:15:00+00:00"),
     (f"a-b,{UUID.upper()}", f"a-b,{UUID}"),
+    ("Mon,T1", "MON,t1"),
 ]
 
 
@@ -175,3 +176,20 @@ def test_long_trip_in_two_files_is_refused(host, chosen):
         InputError, match=r"diary1\.csv, row 4: .* other modes are in .*diary0\.csv"
     ):
         host.import_files(*files, mapping=LONG_MAPPING)
+
+
+def test_long_row_without_its_trip_id_skips_only_the_trips_that_it_may_belong_to(host):
+    rows = "r001,1,car,1,5\nr001,1,bus,0,6\nr001,2,car,1,7\nr001,,bus,0,8\nr002,1,car,1,9\n"
+    summary = host.import_files(
+        "resident_id,trip_id,mode,chosen,time\n" + rows, mapping=LONG_MAPPING
+    )
+    assert summary.skipped_trips == {"a row without trip_id": 1}
+    assert host.read_column("time_car") == [5, 9]
+
+
+@pytest.mark.xfail(strict=True, reason="the store does not record an identifier's parts")
+def test_residents_whose_joined_identifiers_collide_in_two_imports_are_refused(host):
+    options = {"mapping": 'resident_id = ["a", "b"]', "residents": [ResidentRow("1-1-2", (), 1)]}
+    host.import_files("a,b,choice\n1-1,2,bus\n", **options)
+    with pytest.raises(InputError):
+        host.import_files("a,b,choice\n1,1-2,car\n", **options)

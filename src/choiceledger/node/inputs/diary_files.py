@@ -32,7 +32,13 @@ from choiceledger.node.inputs.mapping import CHOICE_COLUMN, list_names
 from choiceledger.node.inputs.modes import invert_labels
 from choiceledger.node.inputs.settings import ImportSettings, holds_text
 from choiceledger.node.inputs.sorter import TripBlock
-from choiceledger.node.inputs.table_files import Batch, Cells, TableFile, format_location
+from choiceledger.node.inputs.table_files import (
+    MISSING_TEXTS,
+    Batch,
+    Cells,
+    TableFile,
+    format_location,
+)
 from choiceledger.node.inputs.units import compute_unit_factor
 from choiceledger.node.inputs.values import ColumnEncoder, Value, ValueParser
 from choiceledger.node.store import TRIP_ID_COLUMN
@@ -259,13 +265,19 @@ class DiaryFile:
                     is_missing = is_missing | (cells.parse_numbers(is_code) == 1)
                 if is_missing.any():
                     cause = f"missing {cells.column_name}"
-                    self.skipped_counts[cause] += int(is_missing.sum())
+                    skipped = batch.select_rows(is_missing)
+                    self.skipped_counts[cause] += self.skip_unidentified_rows(skipped, key)
                     example = f"{cells.locate_cell(is_missing.argmax())}: the value is missing"
                     self._incomplete_examples.setdefault(cause, example)
-                    if self.mapping.long:  # The row's trip would remain, with one mode fewer.
+                    # Anyone's trip may be the row's, and would remain with one mode fewer.
+                    if self.mapping.long and key in self._resident_keys:
                         self.problems.setdefault(cause, example)
                     batch = batch.select_rows(~is_missing)
-            yield batch, self._find_resident_rows(batch)
+            yield batch, self.find_resident_rows(batch)
+
+    def skip_unidentified_rows(self, batch: Batch, source_key: str) -> int:
+        """Return the number of trips in rows that lack the identifier at source_key."""
+        return len(batch.row_numbers)
 
     def encode_trip_ids(
         self, batch: Batch, resident_rows: NDArray[np.int64]
@@ -298,7 +310,10 @@ class DiaryFile:
                 cells = cells.replace_values(
                     cells.parse_values(functools.partial(self._recode_text, key))
                 )
-            values = encoder.encode_cells(cells, self.parser, is_text)
+            if is_text:
+                parse_text = functools.partial(self._parse_text, self._list_blank_labels(key))
+                return encoder.encode_values(cells, *cells.parse_distinct(parse_text))
+            values = encoder.encode_cells(cells, self.parser)
             if encoder.kind != "number":
                 return values
             if key in self._date_keys:
@@ -321,10 +336,11 @@ class DiaryFile:
 
     def _encode_skipped_cells(self, key: str, cells: Cells) -> NDArray[np.float64]:
         encoder, is_text = self.context.encoders[key], self._is_text(key)
+        labels = self._list_blank_labels(key)
 
         def parse_cell(text: str) -> Value:
             parser, text = self.create_parser(), self._recode_text(key, text)
-            return parser.parse_text(text) if is_text else parser.parse_value(text)
+            return self._parse_text(labels, text) if is_text else parser.parse_value(text)
 
         values, indices = cells.parse_distinct(parse_cell, fallback=math.inf)
         others = np.array(list(map(encoder.find_stored_value, values)), np.float64)[indices]
@@ -343,6 +359,15 @@ class DiaryFile:
     def parse_mode_label(self, text: str) -> str | None:
         codes = self._missing_codes.get(self.source_keys[CHOICE_COLUMN], ())
         return None if normalize_label(text) in codes else self.parser.parse_text(text)
+
+    def _list_blank_labels(self, key: str) -> set[str]:
+        """Return the labels such as n/a that the dictionary has and the mapping does not blank."""
+        definition, codes = self.find_definition(key), self.mapping.missing_values
+        labels = {label.casefold() for label in definition.labels} if definition else set()
+        return (labels & MISSING_TEXTS) - {"", *(str(code).casefold() for code in codes)}
+
+    def _parse_text(self, labels: Collection[str], text: str) -> str | None:
+        return text if text.casefold() in labels else self.parser.parse_text(text)
 
     def _is_text(self, key: str) -> bool:
         """It must not depend on the column's kind so far, which any one cell can decide."""
@@ -438,7 +463,7 @@ class DiaryFile:
         codes = self._missing_codes.get(source_key, ())
         return normalize_label(text) in codes or (not is_resident and self.parser.is_missing(text))
 
-    def _find_resident_rows(self, batch: Batch) -> NDArray[np.int64]:
+    def find_resident_rows(self, batch: Batch) -> NDArray[np.int64]:
         cells = batch.get_cells(self._resident_keys[0])
         if len(self._resident_keys) > 1:
             columns = (

@@ -12,7 +12,6 @@ SERIAL_NUMBER = re.compile("0|[1-9][0-9]{0,14}")
 
 _WHOLE_NUMBER = re.compile(r"(\d+)\.0+")
 _ROUNDED_NUMBER = re.compile(r"\d(?:[.,]\d+)?[eE]\+\d+")
-_UUID = re.compile(r"[0-9a-fA-F]{8}(?:-?[0-9a-fA-F]{4}){3}-?[0-9a-fA-F]{12}")
 
 
 def parse_identifier(text: str) -> str:
@@ -28,13 +27,11 @@ def parse_identifier(text: str) -> str:
 
 
 def normalize_trip_id_part(part: str) -> str:
-    """Return one spelling for a date, a time or a UUID. Stores depend on the result.
+    """Return one spelling for a date, a time or a name. Stores depend on the result.
 
-    Any other part keeps its letter case, in which generated codes differ. Its hyphens are escaped,
+    A code such as aXb7 keeps its letter case, in which generated codes differ. Hyphens are escaped,
     so that parts which are joined by hyphens cannot collide.
     """
-    if _UUID.fullmatch(part):
-        return part.lower()
     with contextlib.suppress(ValueError, OverflowError):
         time = parse_time(part).astimezone(datetime.UTC).replace(tzinfo=None)
         return time.isoformat().removesuffix("T00:00:00")
@@ -43,6 +40,8 @@ def normalize_trip_id_part(part: str) -> str:
             time_of_day = parse_time_of_day(part)
             has_seconds = time_of_day.second or time_of_day.microsecond
             return time_of_day.isoformat("auto" if has_seconds else "minutes")
+    if part.isupper() or part in (part.title(), part.capitalize()):
+        part = part.lower()
     return part.replace("\\", "\\\\").replace("-", "\\-")
 
 

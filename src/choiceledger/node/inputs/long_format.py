@@ -1,5 +1,6 @@
 """Reads a diary file with one row per trip and mode, in any order, as wide trips."""
 
+import collections
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -43,6 +44,8 @@ class LongDiaryFile(DiaryFile):
         self._layout = layout
         self._resolver = ModeResolver(context.settings, ())
         self._modes = list(self.mapping.modes)
+        # By mode index, the residents who have such a row without a trip identifier.
+        self._unidentified_rows: dict[int, set[int]] = collections.defaultdict(set)
         trip_source_keys = self.find_keys(layout.trip_columns)
         attribute_names = {
             key: self.column_names.pop(key)
@@ -88,6 +91,17 @@ class LongDiaryFile(DiaryFile):
                 sorter.add_block(self._encode_batch(batch, resident_rows))
             for group in sorter.read_groups():
                 yield self._pivot_group(group)
+
+    def skip_unidentified_rows(self, batch: Batch, source_key: str) -> int:
+        if source_key not in self.trip_id_keys:
+            return super().skip_unidentified_rows(batch, source_key)
+        mode_indices = batch.get_cells(compute_column_key(self._layout.mode)).parse_numbers(
+            self._find_mode_index
+        )
+        for resident_row, index in zip(self.find_resident_rows(batch), mode_indices, strict=True):
+            for mode_index in range(len(self._modes)) if np.isnan(index) else [int(index)]:
+                self._unidentified_rows[mode_index].add(int(resident_row))
+        return int(np.nansum(self._parse_flags(batch, self._layout.chosen)))
 
     def _encode_batch(self, batch: Batch, resident_rows: NDArray[np.int64]) -> TripBlock:
         is_chosen = np.nan_to_num(self._parse_flags(batch, self._layout.chosen))
@@ -227,6 +241,16 @@ class LongDiaryFile(DiaryFile):
                     fragments = self._list_fragments(group, trip_indices, trips)
                     self.skipped_blocks[-1] = fragments.select_rows(is_missing & is_complete)
             is_complete &= ~is_missing
+        for mode_index, resident_rows in self._unidentified_rows.items():
+            # Such a row may belong to any trip of its resident that lacks its mode.
+            is_partial = is_complete & ~find_trips(columns[_MODE_INDEX] == mode_index)
+            is_partial &= np.isin(trips.resident_rows, list(resident_rows)) & (mode_index >= 0)
+            for row_number in trips.row_numbers[is_partial][:1]:
+                example = (
+                    f"{self.table.path}, row {row_number}: a row of this trip may lack its trip_id"
+                )
+                self.skip_trips(trips, is_partial, "a row without trip_id", example)
+            is_complete &= ~is_partial
         is_usable = is_complete[trip_indices]
         mode_indices = np.nan_to_num(columns[_MODE_INDEX]).astype(np.intp)
         cells = trip_indices * (len(self._modes) + 1) + mode_indices + 1

@@ -19,6 +19,7 @@ from choiceledger.node.inputs.skim_codes import (
     create_cost_skim,
     create_time_skim,
     find_suspected_code,
+    hides_missing_paths,
 )
 from choiceledger.node.inputs.skim_files import read_matrices
 from choiceledger.node.inputs.units import compute_unit_factor
@@ -200,7 +201,15 @@ class Network:
                 )
             return skim
 
-        return {
+        skims = {
             column: [create_skim(column, *item) for item in enumerate(summands)]
             for column, summands in names.items()
         }
+        for column in time_columns if file.no_path is None else ():
+            for name, skim in zip(names[column][1:], skims[column][1:], strict=True):
+                if hides_missing_paths(skims[column][0], skim):
+                    raise InputError(
+                        f"{file.periods[period].file}, matrix {name}: 0 may mean no path; in the "
+                        f"skims file, list it first in {column} if so, or else set no_path = [0]"
+                    )
+        return skims

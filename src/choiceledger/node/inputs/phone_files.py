@@ -177,7 +177,7 @@ class PhoneDiaryFile(WideDiaryFile):
         columns = []
         for cells, noun, limit in zip(parts, ("longitude", "latitude"), (180, 90), strict=True):
             encoder = ColumnEncoder()
-            columns.append(values := encoder.encode_cells(cells, parser, is_text=False))
+            columns.append(values := encoder.encode_cells(cells, parser))
             is_invalid = np.abs(values) > (limit if encoder.kind == "number" else -1)
             if is_invalid.any():
                 raise InputError(

@@ -69,6 +69,15 @@ def find_suspected_code(skim: Skim, is_first_summand: bool) -> float | None:
     return float(str(highest)) if is_suspected else None
 
 
+def hides_missing_paths(first: Skim, later: Skim) -> bool:
+    """Return whether later is the main part of a sum, and is 0 where first shows a path."""
+    is_path = (first.matrix > 0) & (first.matrix < first.limit) & (later.matrix < later.limit)
+    is_used = is_path & (later.matrix > 0)
+    if not (is_used.any() and (later.matrix[is_path] == 0).any()):
+        return False
+    return bool(np.median(later.matrix[is_used]) > np.median(first.matrix[is_used]))
+
+
 def create_cost_skim(matrix: Matrix) -> Skim:
     """Small negative codes, such as -1, count only if the matrix has no other negative value."""
     negatives = matrix[(matrix < 0) & (matrix > -_MIN_INFINITE_VALUE)]

@@ -112,7 +112,7 @@ def _read_table(path: Path, names: Collection[str] | None, zones: Zones) -> dict
         is_repeated, has_row[pairs] = has_row[pairs], True
         for name, matrix in matrices.items():
             cells, encoder = batch.get_cells(compute_column_key(name)), ColumnEncoder()
-            values = encoder.encode_cells(cells, parser, is_text=False)
+            values = encoder.encode_cells(cells, parser)
             if encoder.kind not in (None, "number"):
                 raise InputError(f"{cells.locate_cell(np.isnan(values).argmin())}: not a number")
             matrix[pairs] = np.where(is_repeated, matrix[pairs], values)

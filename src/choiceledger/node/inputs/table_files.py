@@ -3,8 +3,11 @@
 import csv
 import io
 import itertools
+import lzma
 import re
 import unicodedata
+import zipfile
+import zlib
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -29,6 +32,17 @@ MISSING_TEXTS = frozenset(
 
 _DELIMITERS = ",;\t|"
 _COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+# RuntimeError is zipfile's for an encrypted member.
+_READ_ERRORS = (
+    pa.ArrowException,
+    UnicodeError,
+    OSError,
+    EOFError,
+    RuntimeError,
+    lzma.LZMAError,
+    zipfile.BadZipFile,
+    zlib.error,
+)
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _MAX_HEADER_ROW = 100
 _IDENTIFIER_REMEDY = '; for a diary, name another with resident_id = "COLUMN" in the mapping file'
@@ -199,7 +213,7 @@ class TableFile:
             self._is_parquet = file.read(4) == b"PAR1"
         try:
             self._header = self._read_parquet_header() if self._is_parquet else self._find_header()
-        except (pa.ArrowException, UnicodeError, OSError, csv.Error) as error:
+        except (*_READ_ERRORS, csv.Error) as error:
             raise self._describe_failure(error) from None
         if len(self._header) > MAX_COLUMN_COUNT:
             raise InputError(f"{path} has more than {MAX_COLUMN_COUNT} columns")
@@ -224,7 +238,7 @@ class TableFile:
             return
         try:
             yield from self._read_parquet() if self._is_parquet else self._read_delimited()
-        except (pa.ArrowException, UnicodeError, OSError) as error:
+        except _READ_ERRORS as error:
             raise self._describe_failure(error) from None
 
     def _describe_failure(self, error: Exception) -> InputError:
@@ -260,7 +274,22 @@ class TableFile:
 
     def _open_stream(self) -> pa.NativeFile:
         """Open the file, and decompress it if its suffix names a compression."""
-        return pa.input_stream(self.path, _COMPRESSIONS.get(self.path.suffix.casefold()))
+        suffix = self.path.suffix.casefold()
+        if suffix == ".xz":
+            return pa.PythonFile(lzma.open(self.path), "r")
+        if suffix == ".zip":
+            with zipfile.ZipFile(self.path) as archive:
+                names = [
+                    name
+                    for name in archive.namelist()
+                    if not name.endswith("/") and not name.startswith("__MACOSX/")
+                ]
+                if len(names) != 1:
+                    raise InputError(
+                        f"{self.path} holds {len(names)} files, and not one; unpack it"
+                    )
+                return pa.PythonFile(archive.open(names[0]), "r")
+        return pa.input_stream(self.path, _COMPRESSIONS.get(suffix))
 
     def _find_header(self) -> list[str]:
         """Return the first row that names the identifier column. Rows above it are a title."""

@@ -291,12 +291,11 @@ class ColumnEncoder:
     def describe_column(self, name: str) -> StoredColumn:
         return StoredColumn(name, self.kind, tuple(self._label_indices))
 
-    def encode_cells(self, cells: Cells, parser: ValueParser, is_text: bool) -> NDArray[np.float64]:
-        numbers = None if is_text else parser.convert_numbers(cells)
+    def encode_cells(self, cells: Cells, parser: ValueParser) -> NDArray[np.float64]:
+        """Encode the cells of a column that is not declared as text."""
+        numbers = parser.convert_numbers(cells)
         if numbers is None:
-            return self.encode_values(
-                cells, *cells.parse_distinct(parser.parse_text if is_text else parser.parse_value)
-            )
+            return self.encode_values(cells, *cells.parse_distinct(parser.parse_value))
         if self.kind != "number" and not np.isnan(numbers).all():
             index = np.isnan(numbers).argmin()
             self._declare_kind("number", f"{numbers[index]:g}", cells.locate_cell(index))
