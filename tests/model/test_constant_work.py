@@ -10,7 +10,7 @@ import pytest
 
 from benchmarks.cases.oracle import Problem, Taste
 from choiceledger.model import likelihood
-from choiceledger.model.kernel import batches
+from choiceledger.model.kernel import batches, simd
 
 PROBLEM = Problem([Taste(-0.6), Taste(0.5, 0.8), Taste(-0.7, 0.5, "lognormal")], [3, 20, 300])
 CANDIDATES = PROBLEM.truth + np.eye(6, 5, -1)
@@ -94,4 +94,15 @@ def test_subnormals_are_flushed_inside_the_kernel_only():
     expansion = evaluator.expand_log_likelihoods(np.array([[0], [1e-21]]), [0])
     assert expansion.scores[0, 0] != 0
     assert expansion.negative_hessians[0, 0, 0] == 0
+    assert np.float32(1e-21) ** 2 > 0
+
+
+def test_float_mode_is_restored_if_the_kernel_raises(monkeypatch):
+    def fail_in_kernel(*_):
+        numba.njit(lambda: simd.exchange_float_mode(simd.FLUSH_SUBNORMALS))()
+        raise MemoryError
+
+    monkeypatch.setattr(batches, "evaluate_packs", fail_in_kernel)
+    with pytest.raises(MemoryError):
+        evaluate_diaries(PROBLEM.model, PROBLEM.diaries)
     assert np.float32(1e-21) ** 2 > 0

@@ -20,12 +20,16 @@ from numba.core.runtime import rtsys
 logger = logging.getLogger(__name__)
 
 _DIGEST_SIZE = hashlib.sha256().digest_size
+# Compiled code of other directories takes functions, options or constants from these.
+_SHARED_SOURCE_PATHS = [
+    Path(__file__).parent / name for name in ("compilation.py", "kernel/simd.py", "sobol.py")
+]
 
 
 def compile_cached(function: Callable[..., Any], **options: Any) -> Any:
     """Return `numba.njit(**options)(function)`, cached if a cache directory is writable.
 
-    The cache is valid until a source file in the directory of function changes.
+    The cache is valid until a source file in the directory of function, or a shared one, changes.
     """
     dispatcher = numba.njit(**options)(function)
     with contextlib.suppress(RuntimeError):  # Numba found no writable directory.
@@ -39,6 +43,7 @@ class _VerifiedCache(caching.FunctionCache):  # type: ignore[misc]
     def __init__(self, function: Callable[..., Any]) -> None:
         super().__init__(function)
         paths = sorted(Path(function.__code__.co_filename).parent.glob("*.py"))
+        paths += _SHARED_SOURCE_PATHS
         sources = [numba.__version__.encode(), *(path.read_bytes() for path in paths)]
         self._source_digest = _compute_digest(b"".join(sources))
 

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.model.compilation import compile_cached
+from choiceledger.model.families.interpreter import flush_subnormals
 from choiceledger.model.kernel.anchors import evaluate_probes
 from choiceledger.model.kernel.arrays import (
     Arena,
@@ -41,12 +42,10 @@ from choiceledger.model.kernel.sampling import (
     sample_posterior,
 )
 from choiceledger.model.kernel.simd import (
-    FLUSH_SUBNORMALS,
     LANE_COUNT,
     TILE_SIZE,
     Vector,
     compile_function,
-    exchange_float_mode,
     select_greater,
     sum_lane_groups,
 )
@@ -91,7 +90,8 @@ def evaluate_batch(table: TripTable, batch: Batch) -> None:
     They are zeros without usable trips, or if any is not finite.
     """
     arena = create_arena(_bound_vector_count(table, batch))
-    evaluate_packs(table, batch, arena)
+    with flush_subnormals():
+        evaluate_packs(table, batch, arena)
 
 
 def _bound_vector_count(table: TripTable, batch: Batch) -> int:
@@ -253,11 +253,8 @@ def _integrate_pack(
 
 @functools.partial(compile_cached, nogil=True, error_model="numpy", no_cfunc_wrapper=True)
 def evaluate_packs(table: TripTable, batch: Batch, arena: Arena) -> None:
-    # Some processors take a hundred times as long for subnormal operands.
-    float_mode = exchange_float_mode(FLUSH_SUBNORMALS)
     cursor, start = arena.cursor[0], np.int64(0)
     while start < len(batch.order):
         stop = _find_pack_stop(batch.effort, batch.order, start)
         _evaluate_pack(table, batch, arena, batch.order[start:stop], batch.rows[start:stop])
         arena.cursor[0], start = cursor, stop
-    exchange_float_mode(float_mode)
