@@ -23,6 +23,7 @@ DICTIONARY = create_dictionary(
         "columns": {
             "available_transit": {"type": "indicator"},
             "cost_transit": {"minimum": 0, "maximum": 10, "unavailable_values": [-1]},
+            "departure": {"type": "date"},
             "cars": {"labels": list(CAR_LABELS)},
             "expansion": {"minimum": 0, "maximum": 500, "missing_values": [9999]},
         },
@@ -74,6 +75,21 @@ def test_boolean_label_has_its_number_in_a_column_stored_as_text():
 def test_arithmetic_on_a_column_with_a_text_label_is_refused(text):
     with pytest.raises(ModelError, match=r"holds labels.*cars == '3\+'"):
         resolve_task(records.TabulationTask((), filter=text), DICTIONARY)
+
+
+def test_day_matches_each_of_its_times():
+    midnight = 1_772_409_600
+    trips = create_trips(departure=np.add(midnight, [-1, 0, 86_399, 86_400, np.nan]))
+    actual = evaluate_text("departure != '2026-03-02'", trips)
+    np.testing.assert_array_equal(actual, [1, 0, 0, 1, np.nan])
+
+
+@pytest.mark.parametrize(
+    "text", ["!= '2026/03/02'", "== '2 Mar 2026'", "== '20260302'", ">= 2026-10-10", "== 20260302"]
+)
+def test_date_that_could_match_nothing_is_refused(text):
+    with pytest.raises(ModelError, match="holds dates"):
+        resolve_task(records.TabulationTask((), filter=f"departure {text}"), DICTIONARY)
 
 
 def test_surplus_is_checked_against_the_dictionary():

@@ -173,7 +173,7 @@ def _compute_log_probabilities(nests, utilities, coefficients):
 def _compute_coefficients(parameters, values):
     """Return the coefficients at Gauss-Hermite nodes, and the nodes' log-weights, as columns."""
     names = [name for name, table in parameters.items() if "distribution" in table]
-    axis, weights = np.polynomial.hermite_e.hermegauss([1, 61, 41, 31][len(names)])
+    axis, weights = np.polynomial.hermite_e.hermegauss([1, 61, 41, 25][len(names)])
     indexes = np.array(list(itertools.product(range(len(axis)), repeat=len(names))), int)
     log_priors = np.log(weights / weights.sum())[indexes].sum(axis=1, keepdims=True)
     normals = axis[indexes] @ np.linalg.cholesky(_compute_correlations(names, values)).T

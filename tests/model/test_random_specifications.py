@@ -4,7 +4,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from random_specifications import compute_log_likelihoods, draw_specification
 
 from choiceledger.model.design import build_design, build_terms
 from choiceledger.model.diaries import Diaries
@@ -13,6 +12,7 @@ from choiceledger.model.pooled import generic, standard
 from choiceledger.model.pooled.objective import Objective, Workers
 from choiceledger.model.prediction import ChoicePredictor
 from choiceledger.model.specification import ModelError, parse_model
+from tests.model.random_specifications import compute_log_likelihoods, draw_specification
 
 _RANGES = {"mu": (-1.5, -0.5), "sd": (0.1, 0.4), "sigma": (0.1, 0.4), "correlation": (-0.8, 0.8)}
 

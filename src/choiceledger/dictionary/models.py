@@ -16,8 +16,10 @@ from choiceledger.dictionary.naming import (
     format_mode_key,
 )
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
+from choiceledger.model.columns import evaluate_constant
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import (
+    COMPARISON_OPERATORS,
     Column,
     Expression,
     LabelMatch,
@@ -26,8 +28,12 @@ from choiceledger.model.expressions import (
     match_number_comparison,
     match_service_test,
 )
+from choiceledger.model.labels import get_label_table
 from choiceledger.model.specification import parse_model
 from choiceledger.model.structure import Alternative, Model
+
+# A smaller number, such as 20261231 or the difference 2026-12-31, is a date without its quotes.
+_MIN_DATE_SECONDS = 1e8
 
 
 def resolve_model(model_text: str, dictionary: Dictionary | None) -> str:
@@ -113,6 +119,15 @@ def check_expression(expression: Expression, dictionary: Dictionary) -> None:
                 )
         case LabelMatch(name, label):
             _check_label(label, get_column(name, dictionary))
+        case Operation(operator, (Column(name), other) | (other, Column(name))) if (
+            operator in COMPARISON_OPERATORS
+            and get_column(name, dictionary).type == "date"
+            and abs(number := evaluate_constant(other)) < _MIN_DATE_SECONDS
+        ):
+            raise ModelError(
+                f"column {name!r} holds dates, but is compared with the number {number:.12g}; "
+                f"write {name} == '2027-12-31', or give seconds since 1970"
+            )
         case Operation() if comparison := match_number_comparison(expression):
             name, literal = comparison[0], format_label(comparison[1])
             column = get_column(name, dictionary)
@@ -136,6 +151,11 @@ def _check_label(label: str, column: ColumnDefinition) -> None:
     if labels and key not in map(compute_label_key, labels):
         raise ModelError(
             f"column {column.name!r} has no label {label!r}{suggest_name(label, labels)}"
+        )
+    if column.type == "date" and not abs(get_label_table(()).get_code(key)) >= _MIN_DATE_SECONDS:
+        raise ModelError(
+            f"column {column.name!r} holds dates; write {label!r} as 2027-12-31 or "
+            "2027-12-31T08:15:00"
         )
     if column.type == "number" and isinstance(key, str):
         raise ModelError(f"column {column.name!r} holds numbers, so it never equals {label!r}")

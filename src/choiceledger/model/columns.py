@@ -5,8 +5,10 @@ Every utility, filter, segment, weight, scenario and appraisal reads a cell in t
 - A missing or out-of-range value is NaN, and so is every result that depends on it.
 - A no-service code, stored as infinity, is missing too, except in `match_service_test`.
 - A label that spells no number differs from every number, and is missing in any other operation.
+- A date without a time matches every time of that day, in UTC.
 """
 
+import re
 from collections.abc import Mapping
 from functools import partial, reduce
 
@@ -28,6 +30,9 @@ from choiceledger.model.expressions import (
 )
 from choiceledger.model.labels import LabelTable, get_label_table
 from choiceledger.model.structure import normalize_label
+
+_DAY = re.compile(r"\d{4}-\d\d-\d\d")
+_DAY_SECONDS = 86_400
 
 
 def evaluate_constant(expression: Expression) -> float:
@@ -63,7 +68,7 @@ class ColumnReader:
         result = np.full(self._diaries.trip_count, -1, np.int8)
         # Numbers go last, so that an alternative's code overrides another's name, such as "yes".
         for key in sorted(indexes, key=lambda key: isinstance(key, float)):
-            result += (codes == table.get_code(key)) * (indexes[key] - result)
+            result += _match_label(table, codes, key) * (indexes[key] - result)
         return result
 
     def _get_label_table(self, name: str) -> LabelTable:
@@ -93,7 +98,7 @@ class ColumnReader:
             case LabelMatch(name, label):
                 table = self._get_label_table(name)
                 codes = self._read_column(name, table.codes)
-                return mark_missing(codes == table.get_code(normalize_label(label)), codes)
+                return mark_missing(_match_label(table, codes, normalize_label(label)), codes)
             case Operation(operator) if self._condition_reader and operator in CONDITION_OPERATORS:
                 return self._condition_reader.evaluate_expression(expression)
             case Operation() if tested_name := match_service_test(expression):
@@ -114,3 +119,14 @@ class ColumnReader:
             partial(apply_operator, expression.operator),
             map(self._evaluate_node, expression.operands),
         )
+
+
+def _match_label(
+    table: LabelTable, codes: NDArray[np.float64], key: str | float
+) -> NDArray[np.bool]:
+    code = table.get_code(key)
+    if isinstance(key, str) and _DAY.fullmatch(key):
+        # The codes of a text column are consecutive integers.
+        return (codes >= code) & (codes < code + (1 if table else _DAY_SECONDS))
+    matches: NDArray[np.bool] = codes == code
+    return matches

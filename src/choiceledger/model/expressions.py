@@ -73,6 +73,7 @@ _OPERATORS: dict[type[ast.AST], str] = {
     ast.Or: "logical_or",
 }
 CONDITION_OPERATORS = frozenset({*_OPERATORS.values(), "logical_not"})
+COMPARISON_OPERATORS = CONDITION_OPERATORS - {"logical_and", "logical_or", "logical_not"}
 _UNARY_FUNCTIONS = {"abs": "absolute", "exp": "exp", "log": "log", "sqrt": "sqrt"}
 _VARIADIC_FUNCTIONS = {"max": "maximum", "min": "minimum"}
 # The functions that are smooth, so that they may contain a parameter.
