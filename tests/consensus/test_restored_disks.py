@@ -4,7 +4,7 @@ import pytest
 
 from choiceledger.consensus.log import ForkError
 from choiceledger.consensus.membership import MembershipError
-from choiceledger.consensus.timing import UNKNOWN_OPERATOR_TIMEOUT_MS
+from choiceledger.consensus.timing import UNKNOWN_OPERATOR_TIMEOUT_MS, VOUCH_TIMEOUT_MS
 from choiceledger.consensus.vouching import MAX_VOUCH_NUMBER, is_restored_term
 from tests.consensus.helpers import (
     change_members,
@@ -195,6 +195,17 @@ def test_returning_operator_keeps_its_last_commit(is_backup):
     with pytest.raises(ForkError, match=f"committed entry {entry.index} on this disk"):
         cluster.run_for(5000)
     assert entry in absent.disk.image.entries
+
+
+def test_vouch_for_an_operator_that_does_not_report_lapses():
+    cluster, leader, (late, _) = start_cluster(3)
+    cluster.crash(cluster.members)
+    leader.start()
+    leader.vouch([leader.name, late.name])
+    cluster.run_for(VOUCH_TIMEOUT_MS + 100)
+    late.start()
+    cluster.run_for(5000)
+    assert not leader.replica.is_recovered
 
 
 def test_vouch_number_that_overflows_the_term_is_refused():

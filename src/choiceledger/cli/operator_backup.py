@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from choiceledger.cli.interrupts import interrupt_on_termination
 from choiceledger.cli.options import FILE, directory_argument, json_option, print_result
 
 if TYPE_CHECKING:
@@ -21,7 +22,9 @@ def backup_command(directory: Path, file: Path, as_json: bool) -> None:
     """Copy the ledger in DIRECTORY to the new FILE, without any key. It may be in use."""
     from choiceledger.operator.storage.backup import back_up_ledger
 
-    _print_summary(back_up_ledger(directory, file), as_json)
+    with interrupt_on_termination():
+        summary = back_up_ledger(directory, file)
+    _print_summary(summary, as_json)
 
 
 @click.command("restore")
@@ -32,7 +35,9 @@ def restore_command(directory: Path, file: Path, as_json: bool) -> None:
     """Copy the backup FILE into DIRECTORY, which has an operator's credentials and no ledger."""
     from choiceledger.operator.storage.backup import restore_ledger
 
-    _print_summary(restore_ledger(directory, file), as_json)
+    with interrupt_on_termination():
+        summary = restore_ledger(directory, file)
+    _print_summary(summary, as_json)
 
 
 def _print_summary(summary: "BackupSummary", as_json: bool) -> None:

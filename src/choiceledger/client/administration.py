@@ -1,16 +1,18 @@
 """The administrator's requests to a running consortium."""
 
 import contextlib
+import time
 from collections.abc import Iterator, Sequence
 from typing import TypeVar
 
 import msgspec
 
 from choiceledger.api import administration as api
+from choiceledger.api.status import OperatorReport
 from choiceledger.api.times import read_wall_clock_ms
 from choiceledger.client.config import ClientConfig
 from choiceledger.client.connection import Connection
-from choiceledger.client.errors import ApiError
+from choiceledger.client.errors import ApiError, UnavailableError
 from choiceledger.consensus.entries import Member
 from choiceledger.consensus.vouching import compute_vouch_number
 from choiceledger.consortium import ConsortiumError, validate_addresses
@@ -19,6 +21,7 @@ from choiceledger.transport.identity import Role
 
 # A membership change waits for queries in flight, and may be followed by an election.
 _RETRY_SECONDS = 30
+_POLL_INTERVAL_SECONDS = 0.25
 
 _Document = TypeVar("_Document")
 
@@ -91,15 +94,49 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
 
     def vouch_for_operators(self, names: Sequence[str]) -> api.MembershipDocument:
         """Let the named operators recover from one another alone, and wait until they have."""
+        self._wait_until_connected(names)
         vouch = api.Vouch(tuple(names))
         known_number = self._connection.view.checkpoint.vouch_count
         query = {"number": compute_vouch_number(read_wall_clock_ms(), known_number)}
-        for name in names:
-            with Connection.from_config(self._config, Role.ADMINISTRATOR, name) as connection:
-                connection.request_bytes(
-                    "POST", api.VOUCH_PATH, vouch, query=query, retry_seconds=_RETRY_SECONDS
+        accepted_names = []
+        try:
+            for name in names:
+                with self._connect_operator(name) as connection:
+                    connection.request_bytes(
+                        "POST", api.VOUCH_PATH, vouch, query=query, retry_seconds=_RETRY_SECONDS
+                    )
+                accepted_names.append(name)
+            return self.get_membership()
+        except ApiError as error:
+            if not accepted_names:
+                raise
+            raise UnavailableError(
+                ErrorCode.UNCONFIRMED,
+                f"{', '.join(accepted_names)} accepted the vouch, so it may have taken effect, but "
+                f"a later request failed ({error.code}); see `choiceledger status`",
+            ) from error
+
+    def _connect_operator(self, name: str) -> Connection:
+        return Connection.from_config(self._config, Role.ADMINISTRATOR, name)
+
+    def _wait_until_connected(self, names: Sequence[str]) -> None:
+        """Raise UnavailableError unless the named operators all run and reach one another."""
+        deadline = time.monotonic() + _RETRY_SECONDS
+        while silent_names := {n for name in names for n in self._list_unreachable(name, names)}:
+            if time.monotonic() >= deadline:
+                raise UnavailableError(
+                    ErrorCode.REFUSED,
+                    "refused: not all of the named operators reach "
+                    f"{', '.join(sorted(silent_names))}, so nothing was vouched for",
                 )
-        return self.get_membership()
+            time.sleep(_POLL_INTERVAL_SECONDS)
+
+    def _list_unreachable(self, name: str, names: Sequence[str]) -> set[str]:
+        with self._connect_operator(name) as connection:
+            report = connection.request_document(
+                "GET", "/v1/status", OperatorReport, retry_seconds=_RETRY_SECONDS
+            )
+        return set(names) - set(report.reachable_operators)
 
     def _change_membership(
         self, membership: api.MembershipDocument, operators: Sequence[Member]

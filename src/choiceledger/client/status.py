@@ -138,6 +138,8 @@ def _probe_operators(client: httpx.Client, addresses: Mapping[str, str]) -> list
             report = _fetch_document(client, address, "/v1/status", OperatorReport)
         except ApiError as error:
             return OperatorProbe(name, address, error=str(error))
+        if report.name != name:
+            return OperatorProbe(name, address, error=f"operator {report.name} has this address")
         return OperatorProbe(name, address, report)
 
     with ThreadPoolExecutor(max(1, len(addresses))) as executor:

@@ -37,7 +37,11 @@ from choiceledger.consensus.messages import (
 )
 from choiceledger.consensus.state import ReplicaState
 from choiceledger.consensus.storage import get_entry_size
-from choiceledger.consensus.timing import HEARTBEAT_INTERVAL_MS, RECOVERY_TIMEOUT_MS
+from choiceledger.consensus.timing import (
+    HEARTBEAT_INTERVAL_MS,
+    RECOVERY_TIMEOUT_MS,
+    VOUCH_TIMEOUT_MS,
+)
 from choiceledger.consensus.vouching import (
     MAX_VOUCH_NUMBER,
     compute_first_term,
@@ -82,6 +86,7 @@ class Recovery:
         self._report_times_ms: dict[str, float] = {}
         self._vouched_names: frozenset[str] = frozenset()
         self._vouch_number = 0
+        self._vouch_deadline_ms = 0.0
         self._fetch: _Fetch | None = None
         self._next_survey_ms = 0.0
         self._survey_round = 0
@@ -130,6 +135,7 @@ class Recovery:
             if name in reports and reports[name].membership is None:
                 raise MembershipError(f"cannot vouch for {name}: its ledger is empty")
         self._vouched_names, self._vouch_number = frozenset(names), minimum_number
+        self._vouch_deadline_ms = self._state.clock.elapsed_ms + VOUCH_TIMEOUT_MS
 
     def handle_report(self, sender_name: str, report: RecoveryReport) -> None:
         if self._fetch is None and report.survey_round == self._survey_round:
@@ -153,6 +159,8 @@ class Recovery:
             self._request_entries(fetch)
             return
         fetch.next_index += len(reply.entries)
+        if self.minimum_term:  # A vouch outlasts the copy that it has started.
+            self._vouch_deadline_ms = self._state.clock.elapsed_ms + VOUCH_TIMEOUT_MS
         fetch.deadline_ms = self._state.clock.elapsed_ms + RECOVERY_TIMEOUT_MS
         if fetch.next_index > fetch.target.position.last_index:
             self.is_complete = True
@@ -289,6 +297,8 @@ class Recovery:
     def _has_vouched_quorum(
         self, reports: dict[str, RecoveryReport], membership: Membership
     ) -> bool:
+        if self._state.clock.elapsed_ms >= self._vouch_deadline_ms:
+            return False
         return is_majority(self._vouched_names, membership) and all(
             name in reports and reports[name].membership is not None for name in self._vouched_names
         )

@@ -1,0 +1,20 @@
+# Restored jobs resumed by themselves
+
+**Found.** It was a documented limit. After a vouch for backups, their jobs queried residents whose later revocations
+and charges were lost.
+
+**Cause.** The ledger could not tell a vouch for backups from one for intact disks.
+
+**Fix.** A vouch without a majority of unmarked disks starts in the upper half of its range of terms. The state
+machine then marks the active jobs as held, and the leader pauses them until `job continue`. They do not expire. The
+term carries the fact because it is durable, reaches whichever operator leads, and needs no entry type that an earlier
+release cannot decode.
+
+**Rejected.** Failing the jobs, which loses what they have spent.
+
+**What remains.** The entries after the backup are lost if every disk that held them is. No protocol can recover bytes
+that exist nowhere. An operator that still has them [keeps them](bug-fork-error-misses-last-commit.md). A vouch for
+unmarked disk images holds no job.
+
+**Test.** `test_restored_job_waits_for_its_researcher` in `tests/deterministic/test_restores_and_revocations.py`, and
+`tests/cluster/test_backup.py`.
