@@ -1,5 +1,7 @@
 """Checks a researcher's task against a dictionary."""
 
+import contextlib
+
 from msgspec.structs import replace
 
 from choiceledger.dictionary.constraints import compute_label_key
@@ -11,6 +13,7 @@ from choiceledger.dictionary.models import (
 )
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.dictionary.tables import resolve_segmentation, resolve_table
+from choiceledger.model.costs import MAX_MODEL_SIZE, list_expressions, measure_size
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import (
     Column,
@@ -22,6 +25,8 @@ from choiceledger.model.redundancy import check_redundant_parameters
 from choiceledger.model.specification import parse_model
 from choiceledger.queries import records
 from choiceledger.queries.records import Task, Weight
+
+MAX_TASK_SIZE = 4 * MAX_MODEL_SIZE
 
 
 def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
@@ -61,6 +66,34 @@ def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
     if isinstance(task, records.PredictionTask | records.ElasticityTask):
         task = replace(task, column_ranges=_list_column_ranges(task, dictionary))
     return replace(task, weight=task.weight and _resolve_weight(task.weight, dictionary))
+
+
+def check_task_size(task: Task) -> None:
+    """Raise ModelError if checking or computing task would hold operators or nodes too long."""
+    fits = [task] if isinstance(task, records.FitTask) else getattr(task, "fits", ())
+    models = [parse_model(fit.model_text, limits_size=True) for fit in fits]
+    evaluation_count = 1
+    if isinstance(task, records.PredictionTask):
+        evaluation_count += bool(task.changes) + len(task.scenarios)
+    elif isinstance(task, records.ElasticityTask):
+        evaluation_count += len(task.columns)
+    size = evaluation_count * sum(
+        measure_size(list_expressions(model.alternatives), MAX_TASK_SIZE) for model in models
+    )
+    for text in _list_expressions(task):
+        if size > MAX_TASK_SIZE:
+            break
+        with contextlib.suppress(ModelError):  # A later check names the expression.
+            size += measure_size([parse_data_expression(text, ())], MAX_TASK_SIZE)
+    if isinstance(task, records.PredictionTask) and task.surplus:
+        with contextlib.suppress(ModelError):
+            form = parse_utility(task.surplus, [item.name for item in models[0].coefficients])
+            size += measure_size(form.values(), MAX_TASK_SIZE)
+    if size > MAX_TASK_SIZE:
+        raise ModelError(
+            f"the job would evaluate more than {MAX_TASK_SIZE} names, numbers and operations for "
+            "each trip; use fewer scenarios, columns or terms"
+        )
 
 
 def list_weight_columns(task: Task) -> list[str]:

@@ -13,6 +13,7 @@ from itertools import compress
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.model.costs import measure_size
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import (
     Column,
@@ -28,6 +29,9 @@ from choiceledger.model.structure import Coefficient, Model, Parameter
 # Eigenvalues of a matrix with a unit diagonal that are below this are rounding error.
 RANK_TOLERANCE = 1e-12
 _MAX_EXPONENT = 700.0
+# Each monomial of a sum gets its own copy of a factor.
+_MAX_FACTOR_COUNT = 8
+_MAX_COPIED_SIZE = 4096
 
 _Monomial = frozenset[tuple[Expression, int]]  # (factor, exponent) pairs
 _Polynomial = dict[_Monomial, float]
@@ -155,8 +159,7 @@ def expand_expression(expression: Expression) -> _Polynomial:
             return total
         case Operation("multiply", operands):
             factors = [expand_expression(operand) for operand in operands]
-            # Expanding a product of sums could take exponential time.
-            if min(map(len, factors)) == 1:
+            if _is_expandable(factors):
                 return reduce(_multiply_polynomials, factors)
         case Operation("divide", (dividend, divisor)):
             (monomial, weight), *others = expand_expression(divisor).items()
@@ -164,8 +167,24 @@ def expand_expression(expression: Expression) -> _Polynomial:
                 if weight == 0:
                     raise ModelError("a utility divides by zero")
                 reciprocal = frozenset((factor, -exponent) for factor, exponent in monomial)
-                return _multiply_polynomials(expand_expression(dividend), {reciprocal: 1 / weight})
+                factors = [expand_expression(dividend), {reciprocal: 1 / weight}]
+                if _is_expandable(factors):
+                    return _multiply_polynomials(*factors)
     return {frozenset([(expression, 1)]): 1.0}
+
+
+def _is_expandable(factors: Sequence[_Polynomial]) -> bool:
+    """Return whether a product is cheap to expand. Any other counts as one unknown function."""
+    shortest, longest = min(factors, key=len), max(factors, key=len)
+    if len(shortest) > 1:  # A product of sums could take exponential time.
+        return False
+    if len(longest) == 1:
+        return True
+    copied = [factor for monomial in shortest for factor, _ in monomial]
+    return (
+        max(map(len, longest)) + len(copied) <= _MAX_FACTOR_COUNT
+        and measure_size(copied, _MAX_COPIED_SIZE) * len(longest) <= _MAX_COPIED_SIZE
+    )
 
 
 def _multiply_polynomials(left: _Polynomial, right: _Polynomial) -> _Polynomial:

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from choiceledger.fixed_costs import count_as_fixed_cost
+from choiceledger.model.costs import check_model_size
 from choiceledger.model.defaults import CORRELATION_DEFAULTS, Defaults, find_defaults
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import parse_data_expression, parse_utility
@@ -92,8 +93,11 @@ def read_model_text(path: Path | str) -> str:
 
 @functools.lru_cache(maxsize=4)
 @count_as_fixed_cost()
-def parse_model(text: str) -> Model:
-    """Parse a model file, or raise ModelError if it is invalid or structurally unidentified."""
+def parse_model(text: str, *, limits_size: bool = False) -> Model:
+    """Parse a model file, or raise ModelError if it is invalid or structurally unidentified.
+
+    limits_size applies the limits of a new job. A model on a ledger may predate them.
+    """
     if len(text) > MAX_MODEL_LENGTH:
         raise ModelError(f"the model is longer than {MAX_MODEL_LENGTH} characters")
     with _prefix_errors("model file"):
@@ -104,6 +108,8 @@ def parse_model(text: str) -> Model:
         except RecursionError:
             raise ModelError("invalid TOML: values are nested too deeply") from None
     alternatives = tuple(_parse_alternative(*item, table) for item in table.alternatives.items())
+    if limits_size:
+        check_model_size(alternatives)
     nests = {name: _parse_nest(name, value) for name, value in table.nests.items()}
     defaults = find_defaults(alternatives, [nest.parameter for nest in nests.values()])
     coefficients = tuple(

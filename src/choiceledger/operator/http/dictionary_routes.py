@@ -9,7 +9,7 @@ from choiceledger.api import dictionary as api
 from choiceledger.dictionary.errors import DictionaryError
 from choiceledger.dictionary.models import select_constraints
 from choiceledger.dictionary.records import ColumnDefinition
-from choiceledger.dictionary.tasks import list_weight_columns, resolve_task
+from choiceledger.dictionary.tasks import check_task_size, list_weight_columns, resolve_task
 from choiceledger.dictionary.validation import MAX_DICTIONARY_BYTES, validate_dictionary
 from choiceledger.ledger.entries import DictionaryPublished
 from choiceledger.ledger.state import LedgerState
@@ -35,13 +35,14 @@ async def check_task(call: Call, task: Task) -> CheckedTask:
         )
 
     def run_checks() -> CheckedTask:
+        check_task_size(task)
         resolved = resolve_task(task, dictionary)
         description = describe_task(resolved)
         names = description.column_names
         constraints = select_constraints(names, dictionary, list_weight_columns(resolved))
         return resolved, description, constraints
 
-    return await run_in_background(run_checks)
+    return await run_in_background(run_checks, call.caller.name)
 
 
 async def get_dictionary(call: Call) -> api.DictionaryDocument:
@@ -56,7 +57,7 @@ async def get_columns(call: Call) -> api.ColumnsDocument:
 
 async def publish_dictionary(call: Call) -> api.DictionaryDocument:
     request = call.decode_body(api.Publication)
-    await run_in_background(lambda: validate_dictionary(request.dictionary))
+    await run_in_background(lambda: validate_dictionary(request.dictionary), call.caller.name)
     await submit_request(
         call, DictionaryPublished(request.replaces_version, request.dictionary, call.caller.name)
     )

@@ -36,6 +36,7 @@ from choiceledger.operator.http.job_requests import (
 )
 from choiceledger.operator.http.request_routes import find_effect_index, submit_request
 from choiceledger.operator.http.routing import Call, Route
+from choiceledger.operator.http.submission_budgets import charge_submission
 from choiceledger.queries.records import FitTask, JobContext
 from choiceledger.transport.identity import Role
 
@@ -74,7 +75,7 @@ async def plan_job(call: Call) -> api.Plan:
         plan = msgspec.structs.replace(plan, warnings=warnings)
     context = JobContext(0, rho_units, plan.cohort_size, cohort.noise_inflation)
     return await run_in_background(
-        lambda: add_forecast(plan, task, context, request.usable_percent)
+        lambda: add_forecast(plan, task, context, request.usable_percent), call.caller.name
     )
 
 
@@ -86,6 +87,7 @@ async def submit_job(call: Call) -> bytes:
             # A rejected or repeated submission must not put its model in the log for ever.
             result = call.service.state.jobs.validate_submission(entry, FORMAT_VERSION)
             if not isinstance(result, Job):
+                charge_submission(call, entry)
                 await submit_request(call, entry)
     return _encode_status(call, get_own_job(call, request.job_id))
 

@@ -13,12 +13,12 @@ class KeyRates:
         # When each key's burst is fully restored, in order of the latest accepted request.
         self._restore_times: OrderedDict[bytes, float] = OrderedDict()
 
-    def record_request(self, key: bytes) -> bool:
-        """Return whether the request is within the rate. One that is not leaves no trace."""
+    def record_request(self, key: bytes, weight: float = 1) -> bool:
+        """Return whether weight requests are within the rate. If not, they leave no trace."""
         now, restore_times = time.monotonic(), self._restore_times
         while restore_times and next(iter(restore_times.values())) <= now:
             restore_times.popitem(last=False)
-        restore_time = max(now, restore_times.get(key, now)) + self._interval_seconds
+        restore_time = max(now, restore_times.get(key, now)) + weight * self._interval_seconds
         if restore_time > now + self._burst_seconds:
             return False
         restore_times[key] = restore_time
