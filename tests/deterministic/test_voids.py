@@ -2,7 +2,9 @@
 
 import pytest
 
+from choiceledger.consensus.messages import Message
 from choiceledger.ledger import entries
+from choiceledger.operator.messages import MembershipChange, ShareRequest
 from tests.deterministic.test_scenarios import (
     start_system,
     submit_job,
@@ -44,3 +46,82 @@ def test_query_is_voided_once_the_last_holder_of_a_key_stays_away(system):
     assert not system.list_entries(entries.QueryVoided)
     wait_until_finished(system, job)
     assert len(system.list_entries(entries.QueryVoided)) == 1
+
+
+def test_change_of_operators_waits_for_a_sealed_query(system):
+    job = submit_job(system)
+    query = wait_for_seal_without_shares(system, job)
+    leader, membership = system.find_leader(), system.promises.reference.membership
+    removed_name = system.get_followers(leader)[0].name
+    members = tuple(member for member in membership.members if member.name != removed_name)
+    system.submit_command(leader, MembershipChange(membership.epoch, members))
+    system.run_for(6000)
+    assert_finishes_without_a_void(system, job, query)
+    assert system.promises.reference.membership.members == members
+
+
+def vouch_for_operators(system, operators):
+    system.filter_message = lambda *_: True
+    for operator in operators:
+        operator.start()
+        operator.vouch([each.name for each in operators])
+
+
+def wait_for_uncommitted_seal(system, job):
+    """Return the leader, whose log alone holds the seal of the job's query."""
+    leader, query = system.find_leader(), system.wait_until(lambda: job.query, "query")
+    system.filter_message = lambda sender, _, message: (
+        not (sender == leader.name and isinstance(message, Message))
+    )
+    system.wait_until(lambda: leader.replica.last_index > query.index, "proposed seal")
+    system.run_for(20)
+    assert not query.seal
+    return leader
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_vouch_for_intact_disks_voids_nothing(system, is_committed):
+    job, leader = submit_job(system), system.find_leader()
+    if is_committed:
+        wait_for_seal_without_shares(system, job)
+    else:
+        wait_for_uncommitted_seal(system, job)
+    query, old_key, survivors = job.query, leader.key, [leader, system.get_followers(leader)[0]]
+    system.crash(system.members)
+    vouch_for_operators(system, survivors)
+    assert_finishes_without_a_void(system, job, query)
+    assert query.vouch_index and leader.key.private_key != old_key.private_key
+
+
+def test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_query(system):
+    job = submit_job(system)
+    leader, query = wait_for_uncommitted_seal(system, job), job.query
+    follower = system.get_followers(leader)[0]
+    images = {operator: operator.disk.image for operator in (leader, follower)}
+    leader.crash()
+    wait_until_finished(system, job)
+    assert job.steps[0].opened_index == query.index
+
+    system.crash(system.members)
+    system.forget_commits()
+    for operator, image in images.items():
+        key = operator.key
+        operator.restore_disk(image)
+        operator.key = key
+    # The new checker lacks the answers behind the old seal.
+    system.log.handle_commit = system.promises.reference.apply_entry
+    released, send_message = [], system.send_message
+
+    def record_shares(sender, recipient, message):
+        if isinstance(message, ShareRequest):
+            released.append(message.query_hash)
+        send_message(sender, recipient, message)
+
+    system.send_message = record_shares
+    vouch_for_operators(system, list(images))
+    [void] = system.wait_until(lambda: system.list_entries(entries.QueryVoided), "void")
+    assert (void.query_index, void.reason) == (
+        query.index,
+        "the vouched disks may lack another seal",
+    )
+    assert query.hash not in released

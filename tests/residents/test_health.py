@@ -113,3 +113,15 @@ def test_slow_nodes_that_go_missing_are_not_logged_as_recovered(caplog):
         f"2 data nodes are {state}: a (not heard by this leader), b (not heard by this leader)"
         for state in ("slow", "missing")
     ]
+
+
+@pytest.mark.parametrize(
+    ("outdated_names", "job_count", "expected_stoppable"),
+    [(("c",), 1, "ab"), (("c",), 0, "abc"), (("b", "c"), 1, "abc"), (("relay-1",), 1, "abc")],
+)
+def test_last_operator_of_a_release_must_finish_its_jobs(
+    outdated_names, job_count, expected_stoppable
+):
+    job_counts = NO_JOBS | {"running": job_count}
+    health = assess_states(outdated_names=outdated_names, job_counts=job_counts)
+    assert "".join(health.stoppable_operators) == expected_stoppable

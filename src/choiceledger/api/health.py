@@ -110,7 +110,18 @@ def assess_health(observation: Observation) -> Health:
     return Health(state, problems, stoppable_names)
 
 
+def _list_job_finishers(observation: Observation) -> list[str]:
+    """Return the operators that the active jobs need, if an earlier release has accepted those."""
+    states = "running", "stalled", "paused", "queued"
+    if not any(map(observation.job_counts.get, states)):
+        return []
+    running_names = observation.list_operators(OperatorState.READY, OperatorState.OLD_RELEASE)
+    return [name for name in running_names if name in observation.outdated_names]
+
+
 def _can_stop(observation: Observation, name: str) -> bool:
+    if _list_job_finishers(observation) == [name]:
+        return False
     links = observation.links
     other_names = [each for each in observation.list_operators(OperatorState.READY) if each != name]
     if observation.operator_states[name] is OperatorState.READY:
@@ -205,11 +216,17 @@ def _find_outdated_processes(observation: Observation) -> Iterator[Problem]:
     names = list(observation.outdated_names)
     if observation.outdated_node_count:
         names.append(_format_count(observation.outdated_node_count, "data node"))
+    if finishers := ", ".join(_list_job_finishers(observation)):
+        yield Problem(
+            "upgrade_waits_for_jobs",
+            f"Releases are mixed, and only {finishers} can finish the active jobs.",
+            "Let the jobs end, or cancel them, before you upgrade the last of those operators.",
+        )
     if names:
         yield Problem(
             "mixed_releases",
-            "Releases are mixed. No job runs until every operator is upgraded, and jobs omit "
-            "outdated relays and data nodes.",
+            "Releases are mixed. Upgraded operators accept no job until all are upgraded, and jobs "
+            "omit outdated relays and data nodes.",
             f"Upgrade {', '.join(names)}.",
         )
 

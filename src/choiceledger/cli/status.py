@@ -163,9 +163,10 @@ def _require_stoppable(status: "ConsortiumStatus", name: str) -> None:
     if name not in status.health.stoppable_operators and (
         status.health.state == "down" or not is_stopped
     ):
-        raise click.ClickException(
-            f"it is not safe to stop {name}: the other ready operators are not a majority"
-        )
+        cause = "the other ready operators are not a majority"
+        if any(problem.code == "upgrade_waits_for_jobs" for problem in status.health.problems):
+            cause = f"the active jobs need its release and must end first, or {cause}"
+        raise click.ClickException(f"it is not safe to stop {name}: {cause}")
 
 
 def _require_health(status: "ConsortiumStatus") -> None:

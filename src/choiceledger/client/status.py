@@ -86,9 +86,11 @@ def fetch_status(
             jobs = _fetch_document(client, address, "/v1/status/jobs", list[JobReport])
             nodes = _fetch_document(client, address, "/v1/status/nodes", list[NodeReport])
     probes = [msgspec.structs.replace(p, state=_get_state(p, report)) for p in probes]
-    if report.health is None:  # A leader of release 0.1 does not know that it is outdated.
-        outdated_names = max((p.report.outdated_names for p in probes if p.report), key=len)
-        report = msgspec.structs.replace(report, outdated_names=outdated_names)
+    # A leader of an earlier release does not know that it is outdated, but an upgraded peer does.
+    for peer in (probe.report for probe in probes if probe.state is OperatorState.READY):
+        if peer and report.name in set(peer.outdated_names).intersection(peer.reachable_operators):
+            outdated_names = tuple(dict.fromkeys(peer.outdated_names + report.outdated_names))
+            report = msgspec.structs.replace(report, outdated_names=outdated_names)
     # An operator that was not asked has the state that the source reports for it.
     states = dict.fromkeys(report.reachable_operators, OperatorState.OLD_RELEASE)
     links = {probe.name: probe.report.reachable_operators for probe in probes if probe.report}

@@ -171,6 +171,11 @@ class Replica:
         """Append the addition or removal of one operator, or raise MembershipError."""
         return self._get_leadership().propose_membership(members)
 
+    def step_down(self) -> None:
+        """Stop leading, so that another operator can be elected."""
+        if self._leadership:
+            self._become_follower()
+
     def vouch(self, names: Collection[str], minimum_number: int = 0) -> None:
         """Let recovery trust the disks of names, a majority, or raise MembershipError.
 

@@ -332,7 +332,7 @@ class JobCancelledByAdministrator(_Record, frozen=True, omit_defaults=True):
     request_id: str = ""
 
 
-class JobPaused(_Record, frozen=True):
+class JobPaused(_Record, frozen=True, omit_defaults=True):
     """States why a job is waiting. The job's next committed step ends the pause.
 
     missing_node_indices is a Roaring bitmap of the nodes that the job waits for, or empty.

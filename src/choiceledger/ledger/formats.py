@@ -35,6 +35,8 @@ class FormatRules:
         has_fixed_folding: names are compared as in Unicode 14, instead of by the interpreter.
         records_erasures: nodes report the diaries that they have erased.
         moves_residents: enrolling a revoked node's resident again moves the resident's record.
+        keeps_seals_at_vouch: a vouch for disks that were not restored ends no sealed query.
+        has_decision_digest: the state has a digest of its decisions, which operators compare.
     """
 
     has_job_limits: bool = True
@@ -53,6 +55,8 @@ class FormatRules:
     has_fixed_folding: bool = True
     records_erasures: bool = True
     moves_residents: bool = True
+    keeps_seals_at_vouch: bool = True
+    has_decision_digest: bool = True
 
 
 _FORMAT_4 = FormatRules()
@@ -63,6 +67,8 @@ _FORMAT_3 = replace(
     has_fixed_folding=False,
     records_erasures=False,
     moves_residents=False,
+    keeps_seals_at_vouch=False,
+    has_decision_digest=False,
 )
 _FORMAT_2 = replace(
     _FORMAT_3,

@@ -139,6 +139,7 @@ class Query:
         session_indices: each node's session index, or 0 for a node without a session.
         operator_keys: the keys to which those sessions are sealed.
         outage_limit_percent: the job's limit at index.
+        vouch_index: that of the first vouch that the sealed query has outlasted, or 0.
     """
 
     index: int
@@ -151,6 +152,7 @@ class Query:
     operator_keys: dict[str, bytes]
     outage_limit_percent: int
     seal: Seal | None = None
+    vouch_index: int = 0
 
     @property
     def max_unreachable_count(self) -> int:

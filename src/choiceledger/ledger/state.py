@@ -5,6 +5,7 @@ entry stays in the log, and changes nothing but the record of its request's outc
 checked by `verification`, before an entry is appended and again in an audit.
 """
 
+import hashlib
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import assert_never
@@ -47,6 +48,7 @@ class LedgerState:
         unenrolled_request_count: the entries signed by a key that no resident had at the time.
         request_indices: by resident key, then by action and request_id, where each took effect.
         known_purposes, known_institutions: those of enrolments and jobs, by case-folded name.
+        decision_digest: covers each rejection, and each query's count of eligible residents.
         skipped_vouch_number_count: the numbers below the latest vouch's that no vouch here has.
     """
 
@@ -69,6 +71,7 @@ class LedgerState:
     known_purposes: dict[str, str] = field(default_factory=dict)
     known_institutions: dict[str, str] = field(default_factory=dict)
     requests: RequestTable = field(default_factory=RequestTable)
+    decision_digest: bytes = b""
     skipped_vouch_number_count: int = 0
 
     def __post_init__(self) -> None:
@@ -93,12 +96,15 @@ class LedgerState:
             ) from error
         self.applied_index, self.applied_hash = index, log_entry.hash
         if log_entry.membership is not None:
-            if log_entry.membership.vouch_count > self.membership.vouch_count:
+            is_vouch = log_entry.membership.vouch_count > self.membership.vouch_count
+            if is_vouch:
                 self._record_vouch(log_entry.membership.vouch_count, log_entry.term)
-            self._change_membership(log_entry.membership)
+            self._change_membership(log_entry.membership, is_vouch)
         request = identify_request(entry)
         outcome = self.requests.find_outcome(*request) or self._decide_entry(entry)
         self.requests.record_outcome(*request, outcome)
+        if get_format_rules(self.format_version).has_decision_digest:
+            self._record_decision(entry, outcome)
         return outcome
 
     def validate_seal(self, job: Job, query: Query, entry: entries.CohortSealed) -> None:
@@ -142,6 +148,17 @@ class LedgerState:
             ErrorCode.FORBIDDEN,
             f"the credential of {name!r} is revoked",
         )
+
+    def _record_decision(self, entry: entries.Entry | None, outcome: Outcome) -> None:
+        if outcome.error:
+            decision = str(outcome.error)
+        elif isinstance(entry, entries.QueryOpened):
+            query = self.jobs.find_query(self.applied_index)
+            decision = str(query and query.eligible_count)
+        else:
+            return
+        content = self.decision_digest + f"{self.applied_index} {decision}".encode()
+        self.decision_digest = hashlib.sha256(content).digest()[:16]
 
     def _decide_entry(self, entry: entries.Entry | None) -> Outcome:
         index = self.applied_index
@@ -275,14 +292,22 @@ class LedgerState:
             for job in self.jobs.active.values():
                 job.is_held = True
 
-    def _change_membership(self, membership: Membership) -> None:
-        """End all operator keys, sessions and queries. A sealed query keeps its charge."""
+    def _change_membership(self, membership: Membership, is_vouch: bool) -> None:
+        """End all operator keys, sessions and queries. A sealed query keeps its charge.
+
+        After a vouch for disks that were not restored, the leader decides whether to unmask it.
+        """
         self.membership = membership
         self.registry.replace_operator_keys(
             {member.name: b"" for member in membership.members}, self.applied_index
         )
         for job in self.jobs.active.values():
+            query = job.query
             job.clear_queries()
+            keeps_seal = is_vouch and job.rules.keeps_seals_at_vouch and not job.is_held
+            if keeps_seal and query and query.seal:
+                query.vouch_index = query.vouch_index or self.applied_index
+                job.queries = [query]
 
     def _revoke_credential(self, entry: entries.CredentialRevoked) -> None:
         self.require_valid_credential(entry.administrator)

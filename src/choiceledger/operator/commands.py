@@ -9,8 +9,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from choiceledger.consensus.membership import MembershipError, require_connected_majority
-from choiceledger.ledger.entries import FORMAT_VERSION
-from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError
+from choiceledger.ledger.entries import FORMAT_VERSION, JobCancelledByAdministrator, JobSubmitted
+from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.verification import verify_entry
 from choiceledger.operator.local_ledger import LocalLedger, OutcomeCallback
 from choiceledger.operator.messages import (
@@ -21,13 +21,15 @@ from choiceledger.operator.messages import (
     MembershipChange,
     PeerMessage,
 )
-from choiceledger.operator.peers import PeerMonitor
+from choiceledger.operator.peers import MAX_CLOCK_DIFFERENCE_MS, PeerMonitor
 
 COMMAND_TIMEOUT_MS = 8000
 _RETRY_INTERVAL_MS = 1500
 _FORWARDED_READ_TIMEOUT_MS = 1000
-# How long a membership change lets the queries in flight finish before it ends them.
+# How long a membership change lets open queries be sealed. Ending those costs nothing.
 _DRAIN_TIMEOUT_MS = 3000
+# A sealed query is paid for, so a change waits for its step, or is given up after this long.
+_CHANGE_TIMEOUT_MS = 30_000
 
 _REFUSED = Outcome(0, ErrorCode.REFUSED, "no majority of operators is reachable; nothing changed")
 _UNCONFIRMED = Outcome(
@@ -49,10 +51,13 @@ class _Request:
 
 @dataclass
 class _PendingChange:
+    """No seal is appended after last_seal_index, which is set at drain_deadline_ms."""
+
     change: MembershipChange
     callback: OutcomeCallback
     term: int
     drain_deadline_ms: float
+    last_seal_index: int | None = None
 
 
 class CommandRouter:
@@ -74,6 +79,10 @@ class CommandRouter:
     @property
     def is_changing_membership(self) -> bool:
         return self._pending_change is not None
+
+    @property
+    def permits_seals(self) -> bool:
+        return self._pending_change is None or self._pending_change.last_seal_index is None
 
     def submit(self, command: Command, callback: OutcomeCallback) -> None:
         """Call callback exactly once, within COMMAND_TIMEOUT_MS."""
@@ -141,6 +150,7 @@ class CommandRouter:
                 if self._needs_upgrade(request.command):
                     message = self._peers.describe_pending_upgrade()
                     raise RejectedError(ErrorCode.UPGRADE_REQUIRED, message)
+                self._require_agreed_time(request.command)
                 if not isinstance(request.command, MembershipChange):
                     verify_entry(ledger.state, request.command)
             except RejectedError as error:
@@ -156,8 +166,20 @@ class CommandRouter:
             self._send(ledger.replica.leader_name, ForwardedCommand(request_id, request.command))
 
     def _needs_upgrade(self, command: Command) -> bool:
-        is_outdated = self._ledger.state.format_version < FORMAT_VERSION
-        return is_outdated and not isinstance(command, CompatibleCommand)
+        format_version = self._ledger.state.format_version
+        if isinstance(command, JobCancelledByAdministrator):
+            return format_version < 2
+        return format_version < FORMAT_VERSION and not isinstance(command, CompatibleCommand)
+
+    def _require_agreed_time(self, command: Command) -> None:
+        """A job that starts at a wrong time would count the wrong residents and nodes."""
+        if isinstance(command, JobSubmitted):
+            time_ms = self._peers.compute_time_ms()
+            require(
+                time_ms is not None and command.time_ms <= time_ms + MAX_CLOCK_DIFFERENCE_MS,
+                ErrorCode.REFUSED,
+                "no majority of the operators' clocks agrees on the time",
+            )
 
     def _finish_request(self, request_id: bytes, outcome: Outcome) -> None:
         self._requests.pop(request_id).callback(outcome)
@@ -186,7 +208,14 @@ class CommandRouter:
         is_drained = ledger.state.applied_index == ledger.replica.last_index and not any(
             job.query for job in ledger.state.jobs.active.values()
         )
-        if is_drained or ledger.now_ms >= pending.drain_deadline_ms:
+        if ledger.now_ms >= pending.drain_deadline_ms:
+            pending.last_seal_index = pending.last_seal_index or ledger.replica.last_index
+            is_drained = ledger.state.applied_index >= pending.last_seal_index and not any(
+                job.query and job.query.seal for job in ledger.state.jobs.active.values()
+            )
+        if not is_drained and ledger.now_ms >= pending.drain_deadline_ms + _CHANGE_TIMEOUT_MS:
+            self._pending_change = None
+        elif is_drained:
             self._pending_change = None
             try:
                 members, peers = pending.change.members, self._peers

@@ -1,7 +1,8 @@
 """All of an operator's logic, without sockets, threads or a clock of its own.
 
 The driver reports events, calls tick() every TICK_INTERVAL_MS, and calls flush() after each batch
-of events and for as long as flush() returns True. A StorageError must stop the process.
+of events and for as long as flush() returns True. A StorageError or a StateDivergedError must
+stop the process.
 """
 
 import logging
@@ -20,6 +21,8 @@ from choiceledger.ledger.cohorts import encode_indices
 from choiceledger.ledger.entries import FORMAT_VERSION
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.commands import CommandRouter
+from choiceledger.operator.divergence import DivergenceMonitor
+from choiceledger.operator.handover import Handover
 from choiceledger.operator.keys import KeyKeeper, KeyStore
 from choiceledger.operator.local_ledger import LocalLedger, OutcomeCallback
 from choiceledger.operator.messages import (
@@ -45,6 +48,7 @@ from choiceledger.operator.queries.node_sync import NodeSyncServer
 from choiceledger.operator.queries.pipeline import LeaderContext
 from choiceledger.operator.queries.planners import PlannerCache
 from choiceledger.operator.queries.shares import ShareHolder
+from choiceledger.operator.queries.witnesses import SealWitnesses
 from choiceledger.operator.status import OperatorStatus
 from choiceledger.operator.storage.snapshot_transfer import (
     TRANSFER_LAG_ENTRY_COUNT,
@@ -93,6 +97,7 @@ class _LeaderTasks:
     fleet: Fleet
     node_sync: NodeSyncServer
     coordinator: Coordinator
+    witnesses: SealWitnesses
 
 
 class OperatorCore:
@@ -108,6 +113,7 @@ class OperatorCore:
         random = environment.random
         self.name = name
         self.announced_state = ""
+        self.is_code_replaced = False
         self.replica = Replica(
             name,
             genesis_hash,
@@ -137,6 +143,8 @@ class OperatorCore:
             environment.send_to_operator,
             environment.transfer_lag_entry_count,
         )
+        self._divergence = DivergenceMonitor(self.ledger)
+        self._handover = Handover(self.ledger, self.peers)
         self._relay_names: set[str] = set()
         self._tasks: _LeaderTasks | None = None
         # The term that this operator has won, and the index that it must apply before it acts.
@@ -206,6 +214,8 @@ class OperatorCore:
                 self.replica.receive(sender_name, message, now_ms)
             case PeerHeartbeat():
                 self.peers.record_heartbeat(sender_name, message)
+                if message.decisions:
+                    self._divergence.compare_digest(sender_name, *message.decisions)
             case RevocationNotice():
                 self._handle_revocation_notice(sender_name, message)
             case ForwardedCommand():
@@ -238,6 +248,7 @@ class OperatorCore:
             case RelayStatus():
                 self._tasks.fleet.record_status(relay_name, message)
             case RelayedSyncRequest():
+                self._tasks.witnesses.record_request(message.node_name, message.request)
                 self._tasks.node_sync.enqueue_request(relay_name, message)
 
     def receive_from_worker(self, result: WorkerResult) -> None:
@@ -252,6 +263,7 @@ class OperatorCore:
 
     def tick(self, now_ms: float) -> None:
         self.ledger.now_ms = now_ms
+        self._divergence.require_agreement()
         self.replica.tick(now_ms)
         self._commands.tick()
         self._keys.tick()
@@ -259,6 +271,7 @@ class OperatorCore:
         self._snapshot_fetcher.tick()
         self._shares.tick()
         self._planners.tick()
+        self._handover.tick(self.is_code_replaced)
         if tasks := self._update_tasks():
             tasks.fleet.tick(self.peers.compute_time_ms)
             tasks.coordinator.tick()
@@ -274,7 +287,8 @@ class OperatorCore:
         if tasks := self._update_tasks():
             tasks.fleet.update_view()
             tasks.node_sync.advance()
-            tasks.coordinator.advance(not self._commands.is_changing_membership)
+            commands = self._commands
+            tasks.coordinator.advance(not commands.is_changing_membership, commands.permits_seals)
         return self.ledger.needs_flush or self._has_local_messages
 
     def _handle_revocation_notice(self, sender_name: str, notice: RevocationNotice) -> None:
@@ -319,6 +333,7 @@ class OperatorCore:
             self._environment.snapshot_store.snapshot_index,
             ready_nodes,
             tuple(self.peers.list_reachable_peers()),
+            (self.ledger.get_checkpoint(), self.ledger.state.decision_digest),
         )
 
     def _send_heartbeats(self, now_ms: float) -> None:
@@ -365,6 +380,9 @@ class OperatorCore:
             self._send_to_operator,
             send_to_relay,
             self._recovered_index,
+            SealWitnesses(ledger),
         )
         node_sync = NodeSyncServer(ledger, fleet, send_to_relay)
-        return _LeaderTasks(self.replica.term, fleet, node_sync, Coordinator(context))
+        return _LeaderTasks(
+            self.replica.term, fleet, node_sync, Coordinator(context), context.witnesses
+        )

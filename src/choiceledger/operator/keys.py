@@ -46,7 +46,7 @@ class KeyKeeper:
         if published_key is None:
             if key and key.epoch < state.membership.epoch:
                 self._replace_key(None)
-        elif not self._is_updating and replica.leader_name and not self._is_published():
+        elif not self._is_updating and replica.leader_name and self._needs_new_key():
             # Only the current state may cause an erasure, not a prefix that is being replayed.
             self._is_updating = True
             self._ledger.confirm_read(self._publish_key)
@@ -55,6 +55,18 @@ class KeyKeeper:
         if self.key:
             self._replace_key(None)
 
+    def _needs_new_key(self) -> bool:
+        """The old key stays for as long as a query that outlasted a vouch needs it."""
+        name, jobs = self._ledger.replica.name, self._ledger.state.jobs.active.values()
+        return not self._is_published() and not (
+            self.key
+            and any(
+                job.query.operator_keys.get(name) == self.key.public_key
+                for job in jobs
+                if job.query and job.query.vouch_index
+            )
+        )
+
     def _is_published(self) -> bool:
         state = self._ledger.state
         published_key = state.registry.operator_keys.get(self._ledger.replica.name)
@@ -62,7 +74,7 @@ class KeyKeeper:
 
     def _publish_key(self, is_confirmed: bool) -> None:
         name, membership = self._ledger.replica.name, self._ledger.state.membership
-        if not is_confirmed or name not in membership.names or self._is_published():
+        if not is_confirmed or name not in membership.names or not self._needs_new_key():
             self._is_updating = False
             return
         key = self.key

@@ -19,6 +19,7 @@ READ_TIMEOUT_MS = 3000
 # One flush applies this much at most, so that an operator keeps responding while it catches up.
 APPLY_BATCH_ENTRY_COUNT = 256
 APPLY_BATCH_BYTES = 128 * 1024
+_RECENT_DIGEST_COUNT = 4096
 
 OutcomeCallback = Callable[[Outcome], None]
 
@@ -39,7 +40,9 @@ class LocalLedger:
         self.state.jobs.archive = archive
         self.now_ms = now_ms
         self.is_replay_suspended = False
+        self.avoids_leadership = False
         self._snapshot = snapshot
+        self._decision_digests: dict[int, bytes] = {}
         self._has_unflushed_requests = False
         self._read_ids = itertools.count()
         self._unconfirmed_reads: dict[int, _Read] = {}
@@ -70,6 +73,11 @@ class LocalLedger:
 
     def require_checkpoint(self, checkpoint: Checkpoint) -> None:
         require_checkpoint(self.state, self.replica.get_hash, checkpoint)
+
+    def find_decision_digest(self, index: int) -> bytes | None:
+        """Return state.decision_digest as of a recently applied index."""
+        is_current = index == self.state.applied_index
+        return self.state.decision_digest if is_current else self._decision_digests.get(index)
 
     def read_entry(self, index: int) -> LogEntry:
         return self.replica.read_entries(index, index + 1, 1)[0]
@@ -116,7 +124,9 @@ class LocalLedger:
         self._apply_committed_entries()
         self._revocations.update(self.state)
         lag_entry_count = self.replica.commit_index - self.state.applied_index
-        self.replica.is_lagging = lag_entry_count > APPLY_BATCH_ENTRY_COUNT
+        self.replica.is_lagging = (
+            self.avoids_leadership or lag_entry_count > APPLY_BATCH_ENTRY_COUNT
+        )
         reads, self._unapplied_reads = self._unapplied_reads, []
         for index, read in reads:
             if index <= self.state.applied_index:
@@ -154,6 +164,8 @@ class LocalLedger:
             raise StorageError(f"entry {start_index} does not follow entry {start_index - 1}")
         for log_entry in batch:
             outcome = self.state.apply_entry(log_entry)
+            self._decision_digests[log_entry.index] = self.state.decision_digest
+            self._decision_digests.pop(log_entry.index - _RECENT_DIGEST_COUNT, None)
             proposed_hash, callback = self._proposals.pop(log_entry.index, (None, None))
             if callback and proposed_hash == log_entry.hash:
                 callback(outcome)

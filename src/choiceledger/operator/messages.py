@@ -6,6 +6,7 @@ from choiceledger.consensus.entries import Member
 from choiceledger.consensus.messages import Message
 from choiceledger.ledger import entries
 from choiceledger.ledger.archive import ArchivedJob
+from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.outcomes import Outcome
 from choiceledger.protocol import WireMessage
 
@@ -30,6 +31,7 @@ class PeerHeartbeat(WireMessage, frozen=True):
         snapshot_index: the index of the snapshot that the sender can supply, or 0.
         ready_nodes: from a leader whose roster is stable, a Roaring bitmap of node indexes.
         reachable_names: the operators that the sender hears, or None from an earlier release.
+        decisions: the position of the sender's state, and its decision_digest.
     """
 
     time_ms: int
@@ -39,6 +41,7 @@ class PeerHeartbeat(WireMessage, frozen=True):
     snapshot_index: int = 0
     ready_nodes: bytes | None = None
     reachable_names: tuple[str, ...] | None = None
+    decisions: tuple[Checkpoint, bytes] | None = None
 
 
 class RevocationNotice(WireMessage, frozen=True):

@@ -8,6 +8,7 @@ from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.messages import PeerHeartbeat
 
 PEER_HEARTBEAT_INTERVAL_MS = 200
+MAX_CLOCK_DIFFERENCE_MS = 60_000
 _PEER_TIMEOUT_MS = 1000
 
 
@@ -21,9 +22,11 @@ class PeerMonitor:
         self._ledger = ledger
         self._read_wall_clock_ms = read_wall_clock_ms
         self._readings: dict[str, _Reading] = {}
+        # These outlast a link.
+        self._last_readings: dict[str, _Reading] = {}
 
     def record_heartbeat(self, name: str, heartbeat: PeerHeartbeat) -> None:
-        self._readings[name] = _Reading(self._ledger.now_ms, heartbeat)
+        self._readings[name] = self._last_readings[name] = _Reading(self._ledger.now_ms, heartbeat)
 
     def discard_reading(self, name: str) -> None:
         self._readings.pop(name, None)
@@ -67,11 +70,20 @@ class PeerMonitor:
             and (name not in readings or readings[name].heartbeat.format_version < FORMAT_VERSION)
         ]
 
+    def list_running_outdated_operators(self) -> list[str]:
+        readings = self._get_fresh_readings()
+        return [name for name in self.list_outdated_operators() if name in readings]
+
     def describe_pending_upgrade(self) -> str:
         if names := self.list_outdated_operators():
             return (
                 f"jobs and new settings need every operator on ledger format {FORMAT_VERSION}; "
                 f"upgrade and start {', '.join(names)}"
+            )
+        if any(job.spent_rho_units for job in self._ledger.state.jobs.active.values()):
+            return (
+                f"the upgrade to ledger format {FORMAT_VERSION} waits for jobs of the earlier "
+                "release; an administrator must finish or cancel them (see `choiceledger status`)"
             )
         return f"the ledger is being upgraded to format {FORMAT_VERSION}; try again"
 
@@ -79,17 +91,36 @@ class PeerMonitor:
         """Return the median of the members' clocks, or None without a majority of readings.
 
         Of two middle readings it takes the later by default, which errs toward expiring consent.
+        If those two disagree, the last readings of the silent members decide, or else nothing does.
         """
         member_names = self._ledger.state.membership.names
-        readings = [self._read_wall_clock_ms()] + [
+        times_ms = self._list_times_ms(self._get_fresh_readings())
+        if 2 * len(times_ms) <= len(member_names):
+            return None
+        earlier_ms, later_ms = _get_middle_values(times_ms)
+        if later_ms - earlier_ms > MAX_CLOCK_DIFFERENCE_MS:
+            lower_ms, upper_ms = _get_middle_values(self._list_times_ms(self._last_readings))
+            if upper_ms - lower_ms > MAX_CLOCK_DIFFERENCE_MS:
+                return None
+            earlier_ms, later_ms = (
+                min(max(each, earlier_ms), later_ms) for each in (lower_ms, upper_ms)
+            )
+        return earlier_ms if prefers_earlier else later_ms
+
+    def _list_times_ms(self, readings: dict[str, _Reading]) -> list[int]:
+        """Return the time on this operator's clock, and on those of the members in readings."""
+        member_names = self._ledger.state.membership.names
+        return [self._read_wall_clock_ms()] + [
             reading.heartbeat.time_ms + int(self._ledger.now_ms - reading.received_ms)
-            for name, reading in self._get_fresh_readings().items()
+            for name, reading in readings.items()
             if name in member_names
         ]
-        if 2 * len(readings) <= len(member_names):
-            return None
-        return sorted(readings)[(len(readings) - prefers_earlier) // 2]
 
     def _get_fresh_readings(self) -> dict[str, _Reading]:
         oldest_ms = self._ledger.now_ms - _PEER_TIMEOUT_MS
         return {name: each for name, each in self._readings.items() if each.received_ms > oldest_ms}
+
+
+def _get_middle_values(values: list[int]) -> tuple[int, int]:
+    ordered = sorted(values)
+    return ordered[(len(ordered) - 1) // 2], ordered[len(ordered) // 2]

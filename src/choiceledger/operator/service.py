@@ -86,6 +86,7 @@ class OperatorService:
         await self._workers[kind].run(handle_result, lambda: self.core.reset_worker(kind))
 
     def tick(self) -> None:
+        self.core.is_code_replaced = any(each.is_code_replaced for each in self._workers.values())
         self.core.tick(read_monotonic_ms())
         self.schedule_flush()
         self._dialer.set_members(self.core.replica.peers)

@@ -20,6 +20,10 @@ logger = logging.getLogger(__name__)
 # A leader tries a paused job for this long, on its monotonic clock, before the job can expire.
 _EXPIRY_GRACE_MS = 600_000
 _MAX_REASON_LENGTH = 10_000
+_EARLIER_RELEASE_REASON = (
+    "upgrade: only the earlier release can finish this job. Start one operator, the relays and "
+    "the nodes on that release, or cancel the job"
+)
 
 
 @dataclass
@@ -56,7 +60,7 @@ class Coordinator:
             else:
                 del self._runs[job_id]
 
-    def advance(self, may_open_queries: bool) -> None:
+    def advance(self, may_open_queries: bool, may_seal: bool) -> None:
         state = self._ledger.state
         if not state.jobs.active or (time_ms := self._peers.compute_time_ms()) is None:
             return
@@ -66,12 +70,15 @@ class Coordinator:
             run = self._runs[job.job_id]
             if run.pipeline.proposed_index > state.applied_index:
                 continue
+            if job.format_version < entries.FORMAT_VERSION:
+                self._pause_earlier_job(job, run, time_ms)
+                continue
             if job.is_held:
                 self._pause_held_job(job, run, time_ms)
                 continue
             try:
                 if not (reason := self._find_failure(job, run)):
-                    run.pipeline.advance(job, time_ms, may_open_queries)
+                    run.pipeline.advance(job, time_ms, may_open_queries, may_seal)
             except PlannerError as error:
                 reason = str(error) or "the search failed"
             except RejectedError as error:
@@ -95,16 +102,27 @@ class Coordinator:
         if self._upgrade_index or self._ledger.state.format_version == entries.FORMAT_VERSION:
             return
         time_ms = self._peers.compute_time_ms()
-        if time_ms is not None and not self._peers.list_outdated_operators():
+        # The upgrade fails the active jobs, which is free only for those that have spent nothing.
+        is_free = not any(job.spent_rho_units for job in self._ledger.state.jobs.active.values())
+        if time_ms is not None and is_free and not self._peers.list_outdated_operators():
             logger.info("Upgrading the ledger to format %d", entries.FORMAT_VERSION)
             entry = entries.FormatUpgraded(entries.FORMAT_VERSION, time_ms)
             self._upgrade_index = self._ledger.propose(entry)
 
+    def _pause_earlier_job(self, job: Job, run: _JobRun, time_ms: int) -> None:
+        """Planners and nodes differ between releases, so only the job's own can continue it."""
+        if self._upgrade_index or self._peers.list_running_outdated_operators():
+            return
+        if job.rules.has_job_limits and (reason := self._find_failure(job, run)):
+            run.pipeline.propose_entry(entries.JobFailed(job.job_id, reason, time_ms))
+        elif job.spent_rho_units and job.reason != _EARLIER_RELEASE_REASON:
+            time_ms *= job.rules.has_job_limits  # Format 1 cannot decode a time.
+            entry = entries.JobPaused(job.job_id, _EARLIER_RELEASE_REASON, time_ms)
+            run.pipeline.propose_entry(entry)
+
     def _find_failure(self, job: Job, run: _JobRun) -> str:
         """Return why the job cannot continue, or an empty string."""
         state = self._ledger.state
-        if state.format_version < entries.FORMAT_VERSION:
-            return self._peers.describe_pending_upgrade()
         if run.pipeline.invalid_message:
             return f"the ledger rejected the search's entry: {run.pipeline.invalid_message}"
         timeout_ms = state.jobs.limits.pause_timeout_ms
@@ -118,7 +136,10 @@ class Coordinator:
         if job.paused_at_ms is None:
             run.unpaused_ms = now_ms
             return False
-        if job.query or now_ms < run.unpaused_ms + min(timeout_ms, _EXPIRY_GRACE_MS):
+        is_in_flight = job.query and job.format_version == entries.FORMAT_VERSION
+        if is_in_flight or now_ms < run.unpaused_ms + min(timeout_ms, _EXPIRY_GRACE_MS):
             return False
         time_ms = self._peers.compute_time_ms(prefers_earlier=True)
+        if time_ms is not None and time_ms < job.paused_at_ms:
+            return now_ms > run.unpaused_ms + timeout_ms  # The clocks were ahead at the pause.
         return time_ms is not None and time_ms > job.paused_at_ms + timeout_ms

@@ -25,6 +25,7 @@ from choiceledger.operator.queries.fleet import Fleet
 from choiceledger.operator.queries.outages import OutageGate
 from choiceledger.operator.queries.planners import PlannerCache
 from choiceledger.operator.queries.rounds import ShareCollection, SumCollection
+from choiceledger.operator.queries.witnesses import SealStatus, SealWitnesses
 from choiceledger.protocol import OperatorToRelay, PartialSum, QueryProgress
 from choiceledger.queries.records import NodeImbalance, QueryPlan
 
@@ -52,6 +53,7 @@ class LeaderContext:
     send_to_peer: Callable[[str, PeerMessage], None]
     send_to_relay: Callable[[str, OperatorToRelay], None]
     recovered_index: int
+    witnesses: SealWitnesses
 
 
 @dataclass
@@ -111,11 +113,17 @@ class QueryPipeline:
             if run.shares:
                 run.shares.tick(self._context.peers.list_reachable_peers)
 
-    def advance(self, job: Job, time_ms: int, may_open_queries: bool) -> None:
+    def advance(self, job: Job, time_ms: int, may_open_queries: bool, may_seal: bool) -> None:
         """Propose the entries that are due. A step shares its batch with those that follow it.
 
         Raise RejectedError instead of proposing an entry that is invalid or too large.
         """
+        if job.query and job.query.vouch_index:
+            status = self._context.witnesses.assess_seal(job.query)
+            if status is SealStatus.UNPROVEN:
+                self._void_query(job, job.query, "the vouched disks may lack another seal")
+            if status is not SealStatus.UNIQUE:
+                return
         self._collect_sums(job, time_ms)
         queries, incumbent = job.queries, job.incumbent
         if job.query and job.query.seal:
@@ -126,7 +134,7 @@ class QueryPipeline:
             incumbent = job.query.entry.plan.get_candidates()[step.accepted_index].tobytes()
         elif job.is_queued or not (queries or self._prepare_first_query(job, time_ms)):
             return
-        if queries and not self._advance_oldest_query(job, queries[0], time_ms):
+        if queries and not (may_seal and self._advance_oldest_query(job, queries[0], time_ms)):
             return
         if may_open_queries and all(query.index in self._runs for query in queries):
             self._open_query(job, len(queries), incumbent, time_ms)

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from choiceledger.ledger.cohorts import CHECK_WORD_COUNT
-from choiceledger.ledger.entries import QueryOpened, StepCommitted, decode_entry
+from choiceledger.ledger.entries import FORMAT_VERSION, QueryOpened, StepCommitted, decode_entry
 from choiceledger.ledger.jobs import Job, Seal, Step
 from choiceledger.ledger.query_table import decide_job_step
 from choiceledger.operator.local_ledger import LocalLedger
@@ -63,7 +63,7 @@ class PlannerCache:
             self._worker.send_message(JobEnded(job_id))
         if self._ledger.state.applied_index >= self._ledger.replica.commit_index:
             for job in active_jobs.values():
-                if not job.is_queued:
+                if not job.is_queued and job.format_version == FORMAT_VERSION:
                     self._replay_steps(job)
 
     def handle_result(self, result: PlanResult) -> None:

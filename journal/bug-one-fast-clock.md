@@ -1,0 +1,16 @@
+# One fast clock set the ledger's time
+
+Found by independent model testers.
+
+**Symptoms.** With one of three operators down and another's clock 30 days ahead, a job silently lost the residents whose rules expired
+in 10 days, and residents could not read their records. A pause that was recorded under fast clocks did not expire.
+
+**Cause.** Of two readings, the later was taken, however far apart they were.
+
+**Fix.** If the two middle readings differ by over a minute, the last readings of the silent operators decide, advanced on the monotonic
+clock. Without those there is no agreed time: no query opens and submissions are `refused`, while revocations continue. A pause whose
+time lies in the future expires on the leader's monotonic clock.
+
+**Cost.** Jobs wait if an operator restarts while a second is down and a third clock is wrong.
+
+**Tests.** `tests/deterministic/test_disagreement.py`.

@@ -1,0 +1,27 @@
+# An upgrade wasted jobs
+
+Found by independent model testers, in two forms.
+
+**Symptoms.** During a rolling upgrade, `status` said healthy and an old leader accepted a fit. It failed at step 220 when an upgraded
+operator took over, and its charge stood. After an upgrade in place, a restarted planner of the new release failed every job of its old
+parent, again after the charge, and a restarted HTTP process ended the operator.
+
+**Causes.** An old leader cannot be made to reject jobs, and a new one failed every job of an earlier format. `status` ignored what
+upgraded followers knew. Children were started from the installed package without a check of its release.
+
+**Fix.** Planners and nodes differ between releases, so a job is only ever run by its own. While jobs are active, upgraded operators
+campaign late and step down in favour of an old one, and `status --can-stop` holds back the last old operator. If that is stopped
+anyway, jobs that have spent pause, and the format stays until they end, so the old release can still return. Nodes and relays answer
+only a leader of their own query version. A child compares a digest of the package's source with its parent's and exits if it differs;
+a leader that so loses a worker steps down.
+
+**Rejected.** Continuing a job with the new planner would mix two algorithms in one result. Deposing an old leader would make jobs
+rejected sooner, but a job that it accepted just before would still need all of the above.
+
+**What remains.** A running operator of an earlier release cannot be changed. If its package is replaced and its planner then exits, it
+keeps leading, and jobs wait at no charge until it is restarted. The guide now installs each release in its own environment.
+
+**Cost.** A handover takes up to 4 s, at most once in 30 s per operator. Researchers can delay the last step of an upgrade with new jobs.
+
+**Tests.** `tests/deterministic/test_upgrade.py`, `test_last_operator_of_a_release_must_finish_its_jobs`,
+`test_child_refuses_to_serve_a_parent_of_another_release`.

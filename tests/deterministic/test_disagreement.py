@@ -1,0 +1,71 @@
+"""Operators whose clocks or state machines disagree."""
+
+import pytest
+
+from choiceledger.ledger import entries
+from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.outcomes import ErrorCode
+from choiceledger.operator.divergence import StateDivergedError
+from tests.deterministic import fixtures
+from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
+
+OFFSET_MS = 30 * 24 * 3_600_000
+
+
+@pytest.mark.parametrize("offset_ms", [-OFFSET_MS, OFFSET_MS])
+@pytest.mark.parametrize("is_leader_wrong", [False, True])
+def test_one_wrong_clock_of_two_does_not_set_the_time(offset_ms, is_leader_wrong):
+    system = start_system()
+    leader = system.find_leader()
+    stopped, follower = system.get_followers(leader)
+    (leader if is_leader_wrong else follower).clock_offset_ms = offset_ms
+    stopped.crash()
+    system.run_for(2000)
+    start_ms = fixtures.START_TIME_MS + system.scheduler.now_ms
+    for operator in (leader, follower):
+        assert abs(operator.core.get_time_ms() - start_ms) < 100
+    wait_until_finished(system, submit_job(system))
+    for query in system.list_entries(entries.QueryOpened):
+        assert -100 < query.time_ms - start_ms < 5000
+
+
+def test_jobs_wait_and_revocations_commit_while_no_majority_agrees_on_the_time():
+    system = start_system()
+    job, leader = submit_job(system, step_count=50), system.find_leader()
+    for sign, follower in zip((1, 2), system.get_followers(leader), strict=True):
+        follower.clock_offset_ms = sign * OFFSET_MS
+    system.get_followers(leader)[1].crash()
+    leader.core.peers._last_readings.clear()
+    system.run_for(3000)
+    query_count = len(system.list_entries(entries.QueryOpened))
+    outcomes = system.submit_command(leader, system.create_job(2))
+    system.commit_command(system.create_revocation(fixtures.SIGNER_IDS[0]))
+    system.run_for(3000)
+    assert outcomes[0].error is ErrorCode.REFUSED
+    assert len(system.list_entries(entries.QueryOpened)) == query_count
+    assert job.state is JobState.RUNNING
+
+
+def test_pause_that_fast_clocks_recorded_expires():
+    system, limits = start_system(), entries.JobLimits(pause_timeout_ms=10_000)
+    system.commit_command(entries.JobLimitsSet(entries.JobLimits(), limits, "administrator", 0))
+    system.crash([*system.nodes, *system.relays.values()])
+    for operator in system.members:
+        operator.clock_offset_ms = OFFSET_MS
+    system.run_for(1000)
+    job = submit_job(system)
+    system.wait_until(lambda: job.state is JobState.PAUSED, "pause")
+    for operator in system.members:
+        operator.clock_offset_ms = 0
+    assert job.paused_at_ms > fixtures.START_TIME_MS + OFFSET_MS
+    system.wait_until(lambda: job.state is JobState.FAILED, "expiry", 15_000)
+
+
+def test_operator_that_derives_another_state_stops():
+    system = start_system()
+    faulty = system.get_followers(system.find_leader())[0]
+    faulty.core.ledger.state.consent["is_revoked"][10] = True
+    with pytest.raises(StateDivergedError) as caught:
+        submit_job(system)
+        system.run_for(2000)
+    assert faulty.name not in str(caught.value)

@@ -1,0 +1,66 @@
+"""A job of the earlier release is neither continued nor wasted by this one."""
+
+import pytest
+from msgspec.structs import replace
+
+from choiceledger.ledger import entries
+from choiceledger.ledger.jobs import JobState
+from choiceledger.operator import commands, core, peers
+from choiceledger.operator.messages import PeerHeartbeat
+from choiceledger.operator.queries import planners
+from tests.deterministic import fixtures
+from tests.deterministic.system import System
+from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
+
+EARLIER_VERSION = entries.FORMAT_VERSION - 1
+
+
+@pytest.fixture
+def system():
+    """Its one job has spent budget in the earlier format, and the leader has just been upgraded."""
+    with pytest.MonkeyPatch.context() as patch:
+        for module in (entries, commands, core, peers, planners):
+            patch.setattr(module, "FORMAT_VERSION", EARLIER_VERSION)
+        system = System(3, format_version=EARLIER_VERSION)
+        system.start()
+        system.wait_for_nodes(len(system.nodes))
+        system.job = submit_job(system, step_count=50)
+        system.wait_until(lambda: system.job.steps and not system.job.query.seal, "step")
+    return system
+
+
+def test_upgrade_waits_until_a_job_that_has_spent_is_cancelled(system):
+    job, reference = system.job, system.promises.reference
+    system.run_for(500)
+    expected = len(job.steps), job.spent_rho_units
+    system.run_for(60_000)
+    assert (job.state, job.reason[:8]) == (JobState.PAUSED, "upgrade:")
+    assert (len(job.steps), job.spent_rho_units) == expected
+    assert reference.format_version == EARLIER_VERSION
+    system.commit_command(system.create_revocation(fixtures.SIGNER_IDS[0]))
+    system.commit_command(entries.JobCancelledByAdministrator(job.job_id, "administrator", "", 0))
+    system.wait_until(lambda: reference.format_version == entries.FORMAT_VERSION, "upgrade")
+    wait_until_finished(system, submit_job(system))
+
+
+def test_upgraded_leader_hands_over_to_the_operator_of_the_jobs_release(system):
+    old_operator, send_message = system.get_followers(system.find_leader())[-1], system.send_message
+
+    def send_old_heartbeat(sender, recipient, message):
+        if isinstance(message, PeerHeartbeat) and sender is old_operator:
+            message = replace(message, format_version=EARLIER_VERSION)
+        send_message(sender, recipient, message)
+
+    system.send_message = send_old_heartbeat
+    system.wait_until(lambda: system.find_leader() is old_operator, "handover", 6000)
+    assert system.job.job_id in system.promises.reference.jobs.active
+
+
+def test_leader_whose_package_was_replaced_hands_over():
+    system = start_system()
+    leader = system.find_leader()
+    leader.core.is_code_replaced = True
+    for worker in leader.workers.values():
+        worker.is_frozen = True
+    job = submit_job(system)
+    system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 8000)
