@@ -1,0 +1,14 @@
+# One blank departure changed other residents' periods
+
+Found by an independent model tester.
+
+**Symptom.** One blank cell decided whether 500 placeholder departures were skipped, and in which period 02:30 fell on
+the day that the clocks change.
+
+**Cause.** A batch went through Arrow's cast if every cell allowed it, and otherwise through another parser.
+
+**Fix.** There is one parser. A local time keeps its hour.
+
+**Cost.** Phone files import more slowly.
+
+**Test.** `test_no_cell_changes_the_trips_of_other_residents` in `tests/node/test_resident_independence.py`.

@@ -1,0 +1,14 @@
+# Composite identifiers collided on a hyphen
+
+Found by an independent model tester.
+
+**Symptom.** (`1-1`, `2`) and (`1`, `1-2`) became one resident, or one trip.
+
+**Cause.** The parts were joined without escaping.
+
+**Fix.** A trip's parts are escaped. A resident's joined identifier is public and must stay, so two tuples with one
+result stop the import.
+
+**Cost.** Residents who collide only across separate imports are not noticed.
+
+**Test.** `test_different_identifiers_are_different_trips` in `tests/node/test_trip_identity.py`, and the test after it.
