@@ -136,13 +136,12 @@ class ModelledNode:
         elif fault == 3:
             shutil.copytree(self.backup_directory, directory, dirs_exist_ok=True)
         # The host may carry on before the node has seen the ledger.
-        if fault % 2 and not descends_from(
-            self.host.store.load_snapshot().lineage, self.ledger_counter
-        ):
+        if not descends_from(self.host.store.load_snapshot().lineage, self.ledger_counter):
             with contextlib.suppress(InputError):
-                self.generator.choice(
-                    [self.erase_resident, lambda: self.import_files(self.paths[-1])]
-                )()
+                if fault % 2 and self.generator.random() < 0.5:
+                    self.erase_resident()
+                else:
+                    self.import_files(self.paths[-1])
         if not self.sync_ledger():
             self.import_files(*self.paths, replace_trips=True)
 

@@ -187,9 +187,8 @@ def test_long_row_without_its_trip_id_skips_only_the_trips_that_it_may_belong_to
     assert host.read_column("time_car") == [5, 9]
 
 
-@pytest.mark.xfail(strict=True, reason="the store does not record an identifier's parts")
 def test_residents_whose_joined_identifiers_collide_in_two_imports_are_refused(host):
     options = {"mapping": 'resident_id = ["a", "b"]', "residents": [ResidentRow("1-1-2", (), 1)]}
     host.import_files("a,b,choice\n1-1,2,bus\n", **options)
-    with pytest.raises(InputError):
+    with pytest.raises(InputError, match="are both resident"):
         host.import_files("a,b,choice\n1,1-2,car\n", **options)

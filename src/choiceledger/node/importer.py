@@ -90,8 +90,10 @@ def import_diaries(
         links = LinkFile(directory, operator_address)
         guard = ImportHistoryGuard(directory, previous)
         paths = guard.order_files(list(diary_paths))
-        replace_trips = replace_trips or guard.requires_replacement(paths)
-        if replace_trips or not previous.import_counter:
+        # Only the saved output of `node residents` has keys.
+        is_recovery = not previous.import_counter and any(each.public_key for each in residents)
+        replace_trips = replace_trips or guard.requires_replacement(paths, is_recovery)
+        if replace_trips or is_recovery:
             writer.start_lineage(guard.latest_counter)
         resident_ids = [each.resident_id for each in previous.residents]
         resident_ids += [each.resident_id for each in residents]
@@ -121,9 +123,7 @@ def import_diaries(
         if replace_trips and previous.diaries.trip_count and not merger.input_trip_count:
             raise InputError("the files hold no trips, so --replace would discard every diary")
         trip_count = _write_store(writer, merger, merged, load_fixed_capacity(directory))
-        has_keys = any(resident.public_key for resident in residents)
-        is_recovery = guard.is_outdated or (has_keys and not previous.import_counter)
-        guard.check_overrides(merger.overriding_paths, is_recovery)
+        guard.check_overrides(merger.overriding_paths, is_recovery or guard.is_outdated)
         links.save_links({resident.resident_id for resident in merged if resident.is_erased})
     guard.save_import(writer.import_counter, paths, keeps_trips=not replace_trips)
     stored_keys = {column.name.casefold() for column in merger.describe_columns()}
@@ -203,5 +203,7 @@ def _write_store(
         writer.write_row_group(len(group), group.columns.values())
         trip_counts += np.bincount(group.resident_rows, minlength=len(residents))
     check_fixed_capacity(np.cumulative_sum(trip_counts, include_initial=True), trip_capacity)
-    writer.write_manifest(residents, trip_counts.tolist(), merger.describe_columns())
+    writer.write_manifest(
+        residents, trip_counts.tolist(), merger.describe_columns(), merger.list_ambiguous_id_parts()
+    )
     return int(trip_counts.sum())

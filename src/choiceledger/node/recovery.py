@@ -32,9 +32,9 @@ class ImportHistoryGuard:
         self.latest_counter = max(counters)
         self._positions = {file: position for position, file in enumerate(history.files)}
 
-    def requires_replacement(self, paths: Sequence[Path]) -> bool:
+    def requires_replacement(self, paths: Sequence[Path], is_recovery: bool) -> bool:
         """Return whether paths rebuild an outdated store, or raise InputError if they may not."""
-        if not self.is_outdated or not (self._store.import_counter or self._history.import_counter):
+        if not self.is_outdated or (is_recovery and not self._history.import_counter):
             return False
         is_history_current = self._ledger_counter in (0, self._history.import_counter)
         if is_history_current and self._positions.keys() <= set(map(_identify_file, paths)):

@@ -119,6 +119,7 @@ class StoreSnapshot:
         self.import_counter = file.header.import_counter if file else 0
         self.residents = manifest.residents
         self.columns = manifest.columns
+        self.resident_id_parts = manifest.resident_id_parts or ()
         self.diaries = Diaries(np.zeros(1, np.int64), {})
         self.lineage: Lineage = ()
         if file:
@@ -147,7 +148,7 @@ class StoreWriter:
     def __init__(self, file: BinaryIO, previous: StoreSnapshot) -> None:
         self.previous = previous
         self.import_counter = advance_import_counter(previous.import_counter)
-        self._earlier_lineage = previous.lineage
+        self._earlier_lineage = previous.lineage or ((0, 0),)
         self._file = file
         self._row_groups: list[RowGroup] = []
         file.seek(HEADER_SIZE)
@@ -172,12 +173,13 @@ class StoreWriter:
         residents: Sequence[StoredResident],
         trip_counts: Sequence[int],
         columns: Sequence[StoredColumn],
+        resident_id_parts: Sequence[tuple[str, ...]] = (),
     ) -> None:
         assert len(residents) == len(trip_counts)
         assert sum(trip_counts) == sum(group.trip_count for group in self._row_groups)
         lineage = (*self._earlier_lineage, (self.import_counter, self.import_counter))
         data = msgspec.msgpack.encode(
-            Manifest(residents, trip_counts, columns, self._row_groups, lineage)
+            Manifest(residents, trip_counts, columns, self._row_groups, lineage, resident_id_parts)
         )
         header = Header(self.import_counter, self._file.tell(), zlib.crc32(data))
         self._file.write(data)

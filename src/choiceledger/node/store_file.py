@@ -41,6 +41,7 @@ _MAX_COUNTER_STEP = 2**20
 ColumnKind = Literal["number", "time", "text"]
 # The import counters of a store and its predecessors since the trips were last replaced, oldest
 # first. Each file has an inclusive range, since an erasure in place adds 1 to its counter.
+# A first import that replaces nothing follows counter 0, that of a node without a store.
 Lineage = tuple[tuple[int, int], ...]
 
 
@@ -101,7 +102,8 @@ class RowGroup(msgspec.Struct, frozen=True, array_like=True):
 class Manifest(msgspec.Struct, frozen=True):
     """trip_counts includes the blank trips that an erasure in place has left.
 
-    lineage is as of the file's creation. Older files lack it, and must keep their layout.
+    lineage is as of the file's creation. resident_id_parts has the composite identifiers that
+    other parts could spell too. Older files lack both, and must keep their layout.
     """
 
     residents: Sequence[StoredResident] = ()
@@ -109,6 +111,7 @@ class Manifest(msgspec.Struct, frozen=True):
     columns: Sequence[StoredColumn] = ()
     row_groups: Sequence[RowGroup] = ()
     lineage: Lineage | msgspec.UnsetType = msgspec.UNSET
+    resident_id_parts: Sequence[tuple[str, ...]] | msgspec.UnsetType = msgspec.UNSET
 
     def locate_row_groups(self) -> Iterator[tuple[RowGroup, NDArray[np.int64]]]:
         """Yield each row group with its resident rows, one per trip."""

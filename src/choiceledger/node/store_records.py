@@ -8,7 +8,7 @@ import contextlib
 import hashlib
 from collections.abc import Iterable
 from pathlib import Path
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 import msgspec
 
@@ -28,6 +28,12 @@ class ImportHistory(msgspec.Struct, frozen=True):
 
     import_counter: int = 0
     files: tuple[tuple[str, int], ...] = ()
+    format_version: Literal[1] = 1
+
+
+class _LedgerCounter(msgspec.Struct, frozen=True):
+    import_counter: int = 0
+    format_version: Literal[1] = 1
 
 
 class StoreRecords:
@@ -48,12 +54,14 @@ class StoreRecords:
 
     def read_ledger_counter(self) -> int:
         """Return the ledger's import counter if the node found its store outdated, or else 0."""
-        return _read_record(self._counter_path, 0)
+        return _read_record(self._counter_path, _LedgerCounter()).import_counter
 
     def save_ledger_counter(self, import_counter: int) -> None:
         with contextlib.suppress(OSError):
             if import_counter:
-                write_file_atomically(self._counter_path, msgspec.json.encode(import_counter))
+                write_file_atomically(
+                    self._counter_path, msgspec.json.encode(_LedgerCounter(import_counter))
+                )
             else:
                 self._counter_path.unlink()
 

@@ -472,9 +472,8 @@ class DiaryFile:
             resident_ids = []
             for index, parts in enumerate(zip(*columns, strict=True)):
                 resident_ids.append(resident_id := "-".join(parts))
-                if (
-                    other := self.context.resident_id_parts.setdefault(resident_id, parts)
-                ) != parts:
+                other = self.context.resident_id_parts.setdefault(resident_id, parts)
+                if other != parts and len(other) == len(parts):
                     raise InputError(
                         f"{cells.locate_cell(index)}: {parts} and {other} are both resident "
                         f"{resident_id!r}; give the residents identifiers in one column"

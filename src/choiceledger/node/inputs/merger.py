@@ -126,6 +126,7 @@ class TripMerger(ResidentSorter):
         for block in read_blocks():
             trip_counts += np.bincount(block.resident_rows, minlength=len(trip_counts))
         self._column_names, self._column_source = names, _STORE_SOURCE
+        self._resident_id_parts = {"-".join(parts): parts for parts in snapshot.resident_id_parts}
         self._sources.append(_STORE_SOURCE)
         self.input_trip_count = int(trip_counts.sum())
         if not self.input_trip_count:
@@ -190,6 +191,10 @@ class TripMerger(ResidentSorter):
         self.erased_trip_count += file.erased_trip_count
         self.skipped_counts += file.skipped_counts
         return inspector.create_profile()
+
+    def list_ambiguous_id_parts(self) -> list[tuple[str, ...]]:
+        """Return the composite resident identifiers that have a hyphen inside a part."""
+        return [parts for parts in self._resident_id_parts.values() if "-" in "".join(parts)]
 
     def describe_columns(self) -> list[StoredColumn]:
         return [

@@ -20,7 +20,12 @@ from choiceledger.consensus.storage import StorageError
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.operator.storage.files import LEDGER_FILE_NAME
 from choiceledger.transport.credentials import Credentials
-from choiceledger.transport.files import DirectoryLockedError, lock_directory, sync_directory
+from choiceledger.transport.files import (
+    DirectoryLockedError,
+    inherit_owner,
+    lock_directory,
+    sync_directory,
+)
 from choiceledger.transport.identity import Role
 
 _VERIFICATION_BATCH_BYTES = 16 * 2**20
@@ -92,6 +97,7 @@ def _copy_ledger(source_path: Path, path: Path, genesis_hash: bytes) -> BackupSu
             cause = error.__cause__ or error
             raise BackupError(f"cannot copy {source_path} to {path}: {cause}") from error
         copy_path.rename(path)
+    inherit_owner(path)
     sync_directory(path.parent)
     return BackupSummary(str(path), state.commit_index, path.stat().st_size)
 
