@@ -5,6 +5,7 @@ import pytest
 from scipy.optimize import minimize
 from scipy.special import log_softmax
 
+from benchmarks.cases.oracle import Problem, Taste
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
@@ -126,3 +127,12 @@ def test_duplicate_columns_do_not_narrow_the_other_errors():
     result = fit_pooled(create_model("b * T + c * C", [*values, "c"]), diaries, thread_count=1)
     assert result.unidentified_names == ("b", "c")
     np.testing.assert_allclose(result.standard_errors[:2], expected.standard_errors[:2], rtol=1e-4)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="integration error hides the maximum of so flat a likelihood"
+)
+def test_eight_wide_random_coefficients_on_short_diaries_converge():
+    tastes = [Taste(-0.5, 1.5, "normal" if index % 3 else "lognormal") for index in range(8)]
+    problem = Problem(tastes, [3] * 300)
+    assert fit_pooled(problem.model, problem.diaries, thread_count=2).converged
