@@ -113,6 +113,15 @@ def test_no_service_code_is_missing_except_in_the_service_test(text, expected):
 
 
 @pytest.mark.parametrize(
+    ("cells", "labels"),
+    [([4, -1, np.nan], None), ([0, 1, 2], {"cost_transit": ("4", "-1", "free")})],
+)
+def test_service_test_is_false_for_the_code_alone(cells, labels):
+    trips = create_trips(labels=labels, cost_transit=cells)
+    assert evaluate_text("cost_transit < 1e30", trips).tolist() == [1, 0, 1]
+
+
+@pytest.mark.parametrize(
     ("changes", "fares"),
     [
         ({"cost_transit": "0"}, [0, np.inf, np.inf]),

@@ -88,7 +88,8 @@ class _ConstrainedColumns(Mapping[str, NDArray[np.float64]]):
         if column is None:
             return values
         table = get_label_table(self._diaries.labels.get(name, ()))
-        is_unavailable = match_codes(values, column.unavailable_values) & (len(table) == 0)
+        numbers = table.decode_values(values, table.stored_numbers)
+        is_unavailable = match_codes(numbers, column.unavailable_values)
         states = _find_valid_cells(column, values, table) + 2 * is_unavailable
         constrained: NDArray[np.float64] = values + _OFFSETS.take(states)
         return constrained

@@ -3,7 +3,8 @@
 Every utility, filter, segment, weight, scenario and appraisal reads a cell in this way:
 
 - A missing or out-of-range value is NaN, and so is every result that depends on it.
-- A no-service code, stored as infinity, is missing too, except in `match_service_test`.
+- A no-service code, stored as infinity, is missing too, except in `match_service_test`. That
+  test is false for the code alone, so a column that is only tested may be missing.
 - A label that spells no number differs from every number, and is missing in any other operation.
 - A date without a time matches every time of that day, in UTC.
 """
@@ -19,7 +20,6 @@ from choiceledger.model.arithmetic import apply_operator, limit_magnitudes, mark
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import (
     CONDITION_OPERATORS,
-    SERVICE_TEST_LIMIT,
     Column,
     Expression,
     LabelMatch,
@@ -102,8 +102,7 @@ class ColumnReader:
             case Operation(operator) if self._condition_reader and operator in CONDITION_OPERATORS:
                 return self._condition_reader.evaluate_expression(expression)
             case Operation() if tested_name := match_service_test(expression):
-                cells = self._read_cells(tested_name)
-                return mark_missing(cells < SERVICE_TEST_LIMIT, cells)
+                return (~self.find_service_codes(tested_name)).astype(np.float64)
             case Operation(operator) if comparison := match_number_comparison(expression):
                 name, number = comparison
                 table = self._get_label_table(name)
