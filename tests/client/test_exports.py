@@ -1,7 +1,6 @@
 import csv
 import io
 import json
-from types import SimpleNamespace
 
 import numpy as np
 import pandas as pd
@@ -17,6 +16,7 @@ from tests.client.documents import (
     NORMAL,
     create_correlated_result,
     create_details,
+    create_model_text,
     create_result,
 )
 
@@ -46,17 +46,80 @@ def test_coefficient_file_summarizes_random_coefficients_and_marks_fixed_ones(tm
     assert table.value["b_time"] == pytest.approx(-np.exp(-1))
 
 
+class PersonStreams:
+    """ActivitySim's generator: each call seeds a person's stream again, and skips the offset."""
+
+    def __init__(self, person_count):
+        self._uniforms, self._offset = np.random.default_rng(0).random((person_count, 32)), 0
+
+    def random_for_df(self, df):
+        self._offset += 1
+        return self._uniforms[:, [self._offset - 1]]
+
+    def normal_for_df(self, df):
+        """NumPy's polar method reads pairs of uniform numbers until one is in the unit circle."""
+        pairs = 2 * self._uniforms[:, self._offset :][:, :24].reshape(-1, 12, 2) - 1
+        self._offset += 1
+        radii = np.square(pairs).sum(axis=2)
+        index = np.arange(len(radii)), np.argmax(radii < 1, axis=1)
+        return pairs[..., 1][index] * np.sqrt(-2 * np.log(radii[index]) / radii[index])
+
+
+def evaluate_annotations(path, person_count):
+    scope = {"np": np, "df": None, "rng": PersonStreams(person_count)}
+    for row in pd.read_csv(path, comment="#").itertuples():
+        scope[row.Target] = eval(row.Expression, scope)
+    return scope
+
+
+def test_independent_coefficients_are_drawn_independently(tmp_path):
+    text = create_model_text(NORMAL, NORMAL).replace("asc = {}", f"asc = {NORMAL}")
+    fit = FitResult(create_details(text, [0, 1] * 3, [0.1] * 6))
+    scope = evaluate_annotations(fit.export_coefficients(tmp_path / "modes.csv")[1], 100_000)
+    draws = [scope[name] for name in ("asc", "b_time", "b_cost")]
+    assert np.cov(draws) == pytest.approx(np.eye(3), abs=0.02)
+
+
+def test_refused_export_changes_no_file(tmp_path):
+    path = tmp_path / "modes.csv"
+    create_result([0, -2, -1], [0.1] * 3).export_coefficients(path)
+    (tmp_path / "modes_annotate_persons.csv").write_text("mine")
+    expected = {each: each.read_text() for each in tmp_path.iterdir()}
+    with pytest.raises(OutputError):
+        create_correlated_result().export_coefficients(path)
+    assert {each: each.read_text() for each in tmp_path.iterdir()} == expected
+
+
+@pytest.mark.parametrize(
+    "content",
+    ["parameter,published estimate,source\nb_time,-1,survey\n", "Parameter  Estimate\nasc  1\n"],
+)
+def test_table_does_not_replace_a_file_with_a_similar_header(tmp_path, content):
+    (path := tmp_path / "table.csv").write_text(content)
+    with pytest.raises(OutputError):
+        create_table().write_file(path)
+    assert path.read_text() == content
+
+
+def test_exported_nests_and_modes_have_distinct_names(tmp_path):
+    text = """
+        choice = "choice"
+        parameters = { b_time = {}, theta = {} }
+        alternatives.root.utility = "b_time * time_drive"
+        alternatives.bus.utility = "b_time * time_bus"
+        alternatives.rail.utility = "b_time * time_rail"
+        nests.bus = { parameter = "theta", alternatives = ["bus", "rail"] }
+    """
+    fit = FitResult(create_details(text, [-1, 0.6], [0.1, 0.1]))
+    _, nest_path = fit.export_coefficients(tmp_path / "modes.csv")
+    root = json.loads(nest_path.read_text().partition("NESTS:")[2])
+    assert (root["name"], root["alternatives"][1]["name"]) == ("root_nest", "bus_nest")
+
+
 def test_random_coefficients_are_drawn_for_each_person_and_have_no_single_value(tmp_path):
     path, annotation_path = create_correlated_result().export_coefficients(tmp_path / "modes.csv")
     assert not {"b_time", "b_cost"} & set(read_coefficients(path).index)
-    generator = np.random.default_rng(0)
-    scope = {
-        "np": np,
-        "df": 200_000,
-        "rng": SimpleNamespace(normal_for_df=generator.standard_normal),
-    }
-    for row in pd.read_csv(annotation_path, comment="#").itertuples():
-        scope[row.Target] = eval(row.Expression, scope)
+    scope = evaluate_annotations(annotation_path, 200_000)
     normals = np.log([-scope["b_time"], -scope["b_cost"]])
     assert normals.mean(axis=1) == pytest.approx(CORRELATED_MOMENTS[0], abs=0.01)
     assert np.cov(normals) == pytest.approx(np.array(CORRELATED_MOMENTS[1]), abs=0.01)

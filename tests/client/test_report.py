@@ -142,12 +142,13 @@ def test_study_report_gives_values_of_time_in_the_dictionarys_units():
     text = create_model_text().replace("cost_drive", "cost_drive / 100")
     fit = create_details(text.replace("time_bus", "log(time_bus)"), [0.5, -0.2, -1], [1e-4] * 3)
     failed = create_details(text, [0] * 3, [1] * 3, state="failed", job_id="second")
-    tables = create_ratio_tables([failed, fit], dictionary, {"Bus bonus": ("-asc", "b_cost")})
-    assert [row[:3] for row in tables[1][0].rows[1:]] == [
+    fit = msgspec.structs.replace(fit, columns=dictionary.columns)
+    tables = create_ratio_tables([fit, failed], {"Bus bonus": ("-asc", "b_cost")})
+    assert [row[:3] for row in tables[0][0].rows[1:]] == [
         ("Value of time_drive, in pence per hour", "(6000 * b_time) / b_cost", "1,200.00"),
         ("Bus bonus", "(-asc) / b_cost", "0.500000"),
     ]
-    page = ParsedPage(render_report([Section(failed), Section(fit, (), tables[1])]))
+    page = ParsedPage(render_report([Section(failed), Section(fit, (), tables[0])]))
     assert {"Fit: second", "Fit: job", "Bus bonus"} <= set(page.texts)
 
 
@@ -173,7 +174,8 @@ def test_values_of_time_include_sums_willingness_to_pay_and_modes_without_a_cost
     ratios = [texts for _, texts in find_values_of_time(parse_model(text), dictionary)]
     assert ratios == [("1 * b_walk", "b_cost"), *expected]
     fit = create_details(text, [-6, 2, -0.5], [1e-3] * 3)
-    [[table]], [[empty]] = (create_ratio_tables([fit], item, {}) for item in (dictionary, None))
+    with_units = msgspec.structs.replace(fit, columns=dictionary.columns)
+    [table], [empty] = create_ratio_tables([with_units, fit], {})
     assert float(table.rows[-1][2]) == [12, 2, -480][len(expected)]
     assert "whose units in the data dictionary" in render_report([Section(fit, (), [empty])])
 

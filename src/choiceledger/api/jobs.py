@@ -8,6 +8,7 @@ from msgspec import Meta
 
 from choiceledger.api.protocol import LogIndex
 from choiceledger.api.tasks import FitRequest, TaskRequest
+from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.privacy.accounting import DEFAULT_DELTA, PrivacyParameterError, validate_delta
 from choiceledger.queries.results import ResultTable
 
@@ -222,6 +223,7 @@ class JobDetails(msgspec.Struct, frozen=True):
         model: the model file of a fit or a calibration, and otherwise empty.
         covariance: in the order of job.parameters; empty until a fit has finished.
         task: the task as the ledger records it.
+        columns: the definitions of the job's columns, with their units, as of its submission.
     """
 
     job: JobStatus
@@ -230,6 +232,7 @@ class JobDetails(msgspec.Struct, frozen=True):
     researcher: str = ""
     institution: str = ""
     task: dict[str, Any] = {}
+    columns: tuple[ColumnDefinition, ...] = ()
 
 
 class StepSummary(msgspec.Struct, frozen=True):

@@ -147,15 +147,13 @@ class Client(AnalysisClient):
 
         ratios maps a title to a numerator and a denominator for the first fit's `compute_ratio`.
         """
-        from choiceledger.client.dictionary import fetch_dictionary
         from choiceledger.client.reporting.report import Section, write_report
         from choiceledger.client.reporting.values_of_time import create_ratio_tables
 
         jobs = list(map(self.get_details, [job_id] if isinstance(job_id, str) else job_id))
         if not jobs:
             raise JobError("a report needs at least one job")
-        dictionary = fetch_dictionary(self._connection).dictionary
-        ratio_tables = create_ratio_tables(jobs, dictionary, ratios or {})
+        ratio_tables = create_ratio_tables(jobs, ratios or {})
         is_single_fit = [details.job.kind for details in jobs] == ["fit"]
         steps = self.get_steps(jobs[0].job.job_id) if is_single_fit else []
         sections = [Section(job, steps, item) for job, item in zip(jobs, ratio_tables, strict=True)]

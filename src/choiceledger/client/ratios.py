@@ -13,6 +13,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from choiceledger.client.ratio_simulation import Term, simulate_ratios
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.model.columns import evaluate_constant
 from choiceledger.model.errors import ModelError
@@ -24,13 +25,17 @@ from choiceledger.model.structure import Coefficient, Model
 
 _DRAW_COUNT = 200_000
 # For a statistic without a closed form.
-_SIMULATED_DRAW_COUNT, _SIMULATED_RESIDENT_COUNT = 2000, 2048
+_SIMULATED_DRAW_COUNT = 4000
 
 RatioStatistic = Literal["mean", "median"]
 
 
 class RatioError(ChoiceLedgerError):
     """A ratio is undefined for the model, or the fit does not determine it."""
+
+
+class UndeterminedError(RatioError):
+    """The fit does not determine a parameter of the ratio."""
 
 
 class Ratio(msgspec.Struct, frozen=True):
@@ -67,6 +72,10 @@ class _Sum:
     @property
     def is_lognormal(self) -> bool:
         return not self.offset and [abs(item.exponential_sign) for item in self.factors] == [1]
+
+    def list_terms(self) -> list[Term]:
+        terms = [Term(item.name, factor) for item, factor in self.factors.items()]
+        return [*terms, Term(None, self.offset)] if self.offset or not terms else terms
 
     def evaluate(self, values: Mapping[str, FloatArray]) -> FloatArray:
         terms = (factor * values[item.name] for item, factor in self.factors.items())
@@ -191,7 +200,15 @@ def _draw_parameters(
     indices = [index for index, name in enumerate(model.parameter_names) if name in names]
     for index in indices:
         if np.isnan(covariance[index, index]):
-            raise RatioError(f"{model.parameter_names[index]} is undetermined")
+            raise UndeterminedError(f"{model.parameter_names[index]} is undetermined")
+    if any(item.name in model.correlated_names for item in coefficients):
+        # The correlation of two coefficients also depends on those of the others.
+        indices = [
+            index
+            for index, parameter in enumerate(model.parameters)
+            if index in indices
+            or (parameter.kind == "correlation" and covariance[index, index] > 0)
+        ]
     if indices:
         # A fixed seed gives one fit the same interval every time.
         draws = np.random.default_rng(0).multivariate_normal(
@@ -222,17 +239,12 @@ def _simulate_ratios(
     denominator: _Sum,
     statistic: RatioStatistic,
 ) -> FloatArray:
-    from scipy.stats import qmc
-
     medians = summarize_coefficients(model, parameters, "median")
     terms = [k * np.ravel(medians[item.name])[0] for item, k in denominator.factors.items()]
     if statistic == "mean" and min(*terms, denominator.offset) < 0 < max(
         *terms, denominator.offset
     ):
         raise RatioError(f"{denominator.text} is 0 for some residents, so the ratio has no mean")
-    names = [item.name for item in model.random_coefficients]
-    sampler = qmc.MultivariateNormalQMC(np.zeros(len(names)), seed=0)
-    normals = dict(zip(names, sampler.random(_SIMULATED_RESIDENT_COUNT).T, strict=True))
-    values = summarize_coefficients(model, parameters, "median", normals)
-    ratios = numerator.evaluate(values) / denominator.evaluate(values)
-    return np.asarray(ratios.mean(axis=1) if statistic == "mean" else np.median(ratios, axis=1))
+    return simulate_ratios(
+        model, parameters, numerator.list_terms(), denominator.list_terms(), statistic == "mean"
+    )

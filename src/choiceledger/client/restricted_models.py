@@ -37,6 +37,7 @@ def format_restricted_model(model_text: str, equations: Iterable[str], source: s
         else:
             del tables[name]
             replacements[name] = _format_sum(solution)
+    _remove_unused_correlations(tables)
     for nest in document.get("nests", {}).values():
         nest["parameter"] = replacements.get(nest["parameter"], nest["parameter"])
     for alternative in document["alternatives"].values():
@@ -83,6 +84,17 @@ def _format_sum(terms: _LinearSum) -> str:
         for name, factor in terms.items()
     )
     return text if text.isidentifier() else f"({text})"
+
+
+def _remove_unused_correlations(tables: dict[str, Any]) -> None:
+    """A coefficient that has lost its distribution is correlated with no other."""
+    random_names = {name for name, table in tables.items() if "distribution" in table}
+    for name, table in tables.items():
+        listed = table.pop("correlation", [])
+        if name in random_names and (kept := [x for x in listed if x in random_names]):
+            table["correlation"] = (
+                {x: listed[x] for x in kept} if isinstance(listed, dict) else kept
+            )
 
 
 def _fix_parameter(tables: dict[str, Any], name: str, value: float) -> None:

@@ -1,5 +1,6 @@
 """Parses restrictions on a fit, and judges whether the derived estimates are accurate."""
 
+import dataclasses
 import math
 import re
 from collections.abc import Sequence
@@ -35,7 +36,38 @@ def restrict_estimate(
         [[row.get(name, 0.0) for name in names] for rows, _ in parsed for row in rows]
     )
     targets = np.array([target for rows, target in parsed for _ in rows])
-    return impose_restrictions(model, values, covariance, matrix, targets, ", ".join(equations))
+    estimate = impose_restrictions(model, values, covariance, matrix, targets, ", ".join(equations))
+    bounded_values = _apply_bounds(model, values, covariance, matrix, targets, estimate.values)
+    return dataclasses.replace(estimate, values=bounded_values)
+
+
+def _apply_bounds(
+    model: Model,
+    values: FloatArray,
+    covariance: FloatArray,
+    matrix: FloatArray,
+    targets: FloatArray,
+    restricted_values: FloatArray,
+) -> FloatArray:
+    """Hold each parameter that crosses a bound at that bound, as a refit would.
+
+    Return restricted_values if the restrictions or a test contradict that.
+    """
+    result = restricted_values
+    for _ in range(len(values) + 1):
+        bounded = np.clip(result, model.lower_bounds, model.upper_bounds)
+        if not (is_outside := np.abs(bounded - result) > 0).any():
+            return result
+        matrix = np.vstack([matrix, np.eye(len(values))[is_outside]])
+        targets = np.concatenate([targets, bounded[is_outside]])
+        try:
+            estimate = impose_restrictions(model, values, covariance, matrix, targets)
+        except RestrictionError:
+            break
+        if estimate.test.p_value < MIN_ACCURATE_P_VALUE:
+            break
+        result = estimate.values
+    return restricted_values
 
 
 def list_inaccuracies(

@@ -16,7 +16,7 @@ from choiceledger.client.errors import JobError
 from choiceledger.client.ratios import Ratio, RatioStatistic, compute_ratio
 from choiceledger.client.reporting import activitysim, tables
 from choiceledger.client.reporting.formatting import format_p_value, format_table
-from choiceledger.client.reporting.output_files import remove_output_file, write_output_file
+from choiceledger.client.reporting.output_files import write_output_file, write_output_files
 from choiceledger.client.restrictions import list_inaccuracies, restrict_estimate
 from choiceledger.model.restrictions import RestrictionError
 from choiceledger.model.specification import parse_model
@@ -160,12 +160,9 @@ class ModelEstimates:
         paths = {"": main} | {
             suffix: main.parent / f"{main.stem}{suffix}" for suffix in activitysim.EXTRA_SUFFIXES
         }
-        for suffix, output_path in paths.items():
-            if text := texts.get(suffix):
-                write_output_file(output_path, text, "a coefficient file", activitysim.SIGNATURE)
-            else:
-                # An earlier export's file would apply another model's nests or draws.
-                remove_output_file(output_path, activitysim.SIGNATURE)
+        # A file of an earlier export that stayed would apply another model's nests or draws.
+        texts_by_path = {output_path: texts.get(suffix) for suffix, output_path in paths.items()}
+        write_output_files(texts_by_path, "a coefficient file", activitysim.SIGNATURE)
         return [paths[suffix] for suffix in texts]
 
     def _require_usable(self) -> None:

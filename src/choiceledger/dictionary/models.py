@@ -76,7 +76,7 @@ def get_column(name: str, dictionary: Dictionary) -> ColumnDefinition:
 def select_constraints(
     column_names: Iterable[str], dictionary: Dictionary | None, weight_names: Iterable[str] = ()
 ) -> tuple[ColumnDefinition, ...]:
-    """Return what nodes need of the definitions of a job's columns, or raise ModelError.
+    """Return what nodes and readers need of a job's columns' definitions, or raise ModelError.
 
     A weight above its maximum is not missing: the task, which records that maximum, caps it.
     """
@@ -88,8 +88,6 @@ def select_constraints(
         msgspec.structs.replace(
             column,
             description="",
-            unit="",
-            mode=None,
             maximum=None if column.name.casefold() in weight_keys else column.maximum,
             median_range=None,
             per_resident=False,

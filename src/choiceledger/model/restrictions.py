@@ -63,18 +63,25 @@ def impose_restrictions(
     basis, solution = _solve_constraints(matrix[:, is_free] * errors, targets)
     is_fixed = np.square(basis).sum(axis=0) > 1 - _RANK_TOLERANCE
 
-    # The likelihood is quadratic near 0 in a variance, not in a standard deviation s. Setting the
-    # variance to 0 is, to first order, a step of s / 2.
+    # The likelihood is quadratic near 0 in a variance, not in a standard deviation s. Lowering the
+    # variance to t ** 2 is, to first order, a step of (s ** 2 - t ** 2) / (2 * s).
     is_deviation = np.array([parameter.is_standard_deviation for parameter in model.parameters])[
         is_free
     ]
     is_boundary = is_deviation & is_fixed & (np.abs(solution) < _RANK_TOLERANCE)
-    residuals = basis @ (np.where(is_boundary, point / 2, point) - solution)
+    steps = point - solution
+    is_lowered = is_deviation & is_fixed & (solution >= 0) & (steps > 0)
+    steps[is_lowered] *= (point + solution)[is_lowered] / (2 * point[is_lowered])
+    residuals = basis @ steps
     precision = np.linalg.inv(basis @ correlation @ basis.T)
     gain = correlation @ basis.T @ precision
 
     restricted_values, restricted_covariance = values.copy(), covariance.copy()
     restricted_values[is_free] = errors * np.where(is_fixed, solution, point - gain @ residuals)
+    # Rounding must not move a parameter that is fixed at a bound beyond it.
+    bounded = np.clip(restricted_values, model.lower_bounds, model.upper_bounds)
+    is_rounded = np.isclose(restricted_values, bounded, rtol=_RANK_TOLERANCE, atol=0)
+    restricted_values[is_rounded] = bounded[is_rounded]
     scales = errors * ~is_fixed
     restricted_covariance[np.ix_(is_free, is_free)] = np.outer(scales, scales) * (
         correlation - gain @ basis @ correlation

@@ -24,6 +24,12 @@ SIGNATURE = "# Coefficients exported by choiceledger"
 
 _ANNOTATION_SUFFIX, _NEST_SUFFIX = "_annotate_persons.csv", "_nests.yaml"
 EXTRA_SUFFIXES = _ANNOTATION_SUFFIX, _NEST_SUFFIX
+# The Box-Muller transform. `rng.normal_for_df` consumes more of a person's uniform numbers than it
+# counts, so successive calls are correlated.
+_STANDARD_NORMAL = (
+    "np.sqrt(-2 * np.log1p(-rng.random_for_df(df).ravel()))"
+    " * np.cos(2 * np.pi * rng.random_for_df(df).ravel())"
+)
 
 
 def format_files(
@@ -66,7 +72,8 @@ def format_files(
     if drawn_names:
         files[_ANNOTATION_SUFFIX] = _list_annotations(model, parameters, drawn_names)
     if model.nests:
-        root = _describe_nest(model, Nest("root", "", model.root_members))
+        used_names = {alternative.name for alternative in model.alternatives}
+        root = _describe_nest(model, Nest("root", "", model.root_members), used_names)
         files[_NEST_SUFFIX] = [
             "NESTS:",
             *(f"  {x}" for x in json.dumps(root, indent=2).split("\n")),
@@ -81,7 +88,7 @@ def _list_annotations(
     """A target that starts with an underscore is temporary, and a scalar if it is in upper case."""
     factor = compute_covariance_factor(apply_to_parameters, model, parameters)
     lines = ["Description,Target,Expression"]
-    lines += [f"standard normal,_normal_{name},rng.normal_for_df(df)" for name in factor]
+    lines += [f"standard normal,_normal_{name},{_STANDARD_NORMAL}" for name in factor]
     for item in model.random_coefficients:
         terms = (f" + {float(x):.8g} * _normal_{name}" for name, x in factor[item.name].items())
         text = f"{parameters[item.location.name]:.8g}{''.join(terms)}"
@@ -92,9 +99,16 @@ def _list_annotations(
     return lines
 
 
-def _describe_nest(model: Model, nest: Nest) -> dict[str, object]:
+def _describe_nest(model: Model, nest: Nest, used_names: set[str]) -> dict[str, object]:
+    """ActivitySim's nests and alternatives share one set of names. This adds to used_names."""
+    name = nest.name
+    while name in used_names:
+        name += "_nest"
+    used_names.add(name)
     members = [
-        _describe_nest(model, item) if isinstance(item, Nest) else model.alternatives[item].name
+        _describe_nest(model, item, used_names)
+        if isinstance(item, Nest)
+        else model.alternatives[item].name
         for item in nest.members
     ]
-    return {"name": nest.name, "coefficient": nest.parameter or 1.0, "alternatives": members}
+    return {"name": name, "coefficient": nest.parameter or 1.0, "alternatives": members}

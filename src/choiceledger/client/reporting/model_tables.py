@@ -3,6 +3,7 @@
 import csv
 import io
 import os
+import re
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
@@ -24,8 +25,15 @@ TableFormat = Literal["text", "csv", "latex"]
 
 _FORMATS_BY_SUFFIX: dict[str, TableFormat] = {".csv": "csv", ".tex": "latex"}
 _LATEX_COMMENT = "% Table written by choiceledger"
-_SIGNATURE = f'Parameter  |(\ufeff)?parameter,"?.* estimate"?,|{_LATEX_COMMENT}'
 _NOTE = "Standard errors, in parentheses, are clustered by resident and include privacy noise."
+# Text and CSV have no comments, and a header alone could be anyone's.
+_SIGNATURE = "|".join(
+    (
+        rf"Parameter  [\s\S]*\nVerdict  [\s\S]*\n{re.escape(_NOTE)}",
+        '(\ufeff)?parameter,.* standard_error"?\r?\n' r"[\s\S]*\nVerdict,[\s\S]*\nJob,.*\n?\Z",
+        _LATEX_COMMENT,
+    )
+)
 _INACCURACY_NOTE = "An INACCURATE model is too far from its fit: use its test, not its estimates."
 _LATEX_ESCAPES = str.maketrans(
     {character: f"\\{character}" for character in "&%$#_{}"}

@@ -1,13 +1,15 @@
 """Writes reports, tables and exports without replacing a file of another kind."""
 
+import contextlib
 import os
 import re
+from collections.abc import Mapping
 from pathlib import Path
 
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.transport.files import write_file_atomically
+from choiceledger.transport.files import open_file_atomically
 
-_SIGNATURE_BYTE_COUNT = 4096
+_SIGNATURE_BYTE_COUNT = 2**20
 
 
 class OutputError(ChoiceLedgerError):
@@ -19,21 +21,32 @@ def write_output_file(path: str | os.PathLike[str], text: str, kind: str, signat
 
     Args:
         kind: what text is, for the error message, such as "a report".
-        signature: a regular expression for the start of every file of that kind.
+        signature: a regular expression that every file of that kind matches from its start.
     """
-    output_path = Path(path).expanduser().resolve()
-    if output_path.exists() and not _is_replaceable(output_path, signature):
-        raise OutputError(
-            f"{os.fspath(path)} exists and is not {kind} that choiceledger wrote; "
-            "choose another path or delete it"
-        )
-    write_file_atomically(output_path, text.encode(), 0o666)
+    write_output_files({Path(path): text}, kind, signature)
 
 
-def remove_output_file(path: Path, signature: str) -> None:
-    """Remove path if its content matches signature, as in `write_output_file`."""
-    if _is_replaceable(path.expanduser(), signature):
-        path.expanduser().unlink()
+def write_output_files(texts: Mapping[Path, str | None], kind: str, signature: str) -> None:
+    """Like `write_output_file`, but a refusal or a full disk changes none of the files.
+
+    A text of None removes its path, if the content matches signature.
+    """
+    with contextlib.ExitStack() as stack:
+        for path, text in texts.items():
+            if text is None:
+                continue
+            output_path = path.expanduser().resolve()
+            if output_path.exists() and not _is_replaceable(output_path, signature):
+                raise OutputError(
+                    f"{path} exists and is not {kind} that choiceledger wrote; "
+                    "choose another path or delete it"
+                )
+            file = stack.enter_context(open_file_atomically(output_path, 0o666))
+            file.write(text.encode())
+            file.flush()
+    for path, text in texts.items():
+        if text is None and _is_replaceable(path.expanduser(), signature):
+            path.expanduser().unlink()
 
 
 def _is_replaceable(path: Path, signature: str) -> bool:

@@ -18,7 +18,8 @@ from choiceledger.queries.results import ResultRow, ResultTable
 
 # The second alternative matches the reports of release 0.1.0, which name no generator.
 _SIGNATURE = (
-    r'(?s)<!doctype html>.*(<meta name="generator" content="choiceledger">|<strong>Verdict: )'
+    r"(?s)<!doctype html>.{0,4096}"
+    r'(<meta name="generator" content="choiceledger">|<strong>Verdict: )'
 )
 # A higher temperature only marks a move that is always accepted, such as the jump to the start.
 _MAX_PLOTTED_TEMPERATURE = 1e20

@@ -1,4 +1,4 @@
-"""Finds a model's values of time, in the units of the data dictionary, for its report."""
+"""Finds a model's values of time, in the units that its job recorded, for its report."""
 
 import itertools
 import re
@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from choiceledger.api.jobs import JobDetails
 from choiceledger.client.errors import JobError
-from choiceledger.client.ratios import RatioError
+from choiceledger.client.ratios import RatioError, UndeterminedError
 from choiceledger.client.reporting.formatting import Row, Table, format_number
 from choiceledger.client.results import FitResult
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
@@ -26,11 +26,13 @@ _CURRENCY = re.compile(
     r"|usd|gbp|eur|chf|cad|aud|nzd|jpy|cny|inr|sek|nok|dkk)\b",
     re.IGNORECASE,
 )
+_PRICE_NAME = re.compile("cost|fare|price|toll|fee|charge|park|fuel|ticket")
 _HEADER = ("Ratio", "Formula", "Value", "95% lower", "95% upper")
 _NOTE = "If a ratio varies between residents, the value and the interval are those of its median."
 _EMPTY_NOTE = (
     "A value of time needs a time and a cost that enter a utility linearly, and whose units in "
-    "the data dictionary are, for example, minutes and dollars. Add other ratios with --ratio."
+    "the data dictionary were, for example, minutes and dollars when the job was submitted. A cost "
+    "is a column with a mode, or with a name such as fare or toll. Add other ratios with --ratio."
 )
 
 
@@ -41,31 +43,35 @@ class _Term(NamedTuple):
     factor: float
     column: ColumnDefinition
 
-    @property
-    def is_cost(self) -> bool:
-        is_money = bool(_CURRENCY.search(self.column.unit))
-        return is_money and "income" not in self.column.name.casefold()
+
+def _is_cost(column: ColumnDefinition) -> bool:
+    """Money that belongs to no mode, such as an income, is a cost only if its name says so."""
+    name = column.name.casefold()
+    is_price = bool(column.mode or _PRICE_NAME.search(name)) and "income" not in name
+    return is_price and bool(_CURRENCY.search(column.unit))
 
 
-def create_ratio_tables(
-    jobs: Sequence[JobDetails], dictionary: Dictionary | None, ratios: Ratios
-) -> list[list[Table]]:
-    """Return the tables of each job. The first converged fit also gets ratios."""
+def create_ratio_tables(jobs: Sequence[JobDetails], ratios: Ratios) -> list[list[Table]]:
+    """Return the tables of each job. The first fit also gets ratios."""
     tables: list[list[Table]] = []
     for details in jobs:
         tables.append([])
-        if details.model and details.job.state == "finished" and details.job.converged:
+        job = details.job
+        if details.model and job.state == "finished" and (job.converged or job.partly_converged):
             fit, model = FitResult(details), parse_model(details.model)
             rows: list[Row] = []
-            for title, texts in find_values_of_time(model, dictionary) if dictionary else ():
+            for title, texts in find_values_of_time(model, Dictionary((), details.columns)):
                 try:
                     rows.append(_create_row(fit, title, texts))
-                except RatioError:
-                    rows.append((title, " / ".join(texts), "unbounded", "-", "-"))
+                except RatioError as error:
+                    text = "undetermined" if isinstance(error, UndeterminedError) else "unbounded"
+                    rows.append((title, " / ".join(texts), text, "-", "-"))
             rows += [_create_row(fit, title, texts) for title, texts in ratios.items()]
             ratios = {}
             title, note = "Values of time and other ratios", _NOTE if rows else _EMPTY_NOTE
             tables[-1].append(Table(title, rows and [_HEADER, *rows], 2, [note]))
+        elif details.model and ratios:
+            raise JobError(f"the ratios are those of job {job.job_id}, which is no converged fit")
     if ratios:
         raise JobError("the report has no converged fit for the ratios")
     return tables
@@ -77,10 +83,12 @@ def find_values_of_time(model: Model, dictionary: Dictionary) -> list[tuple[str,
     The time of an alternative without a cost, such as walking, is divided by the others' costs.
     """
     groups = [_list_proportional_terms(item, dictionary) for item in model.alternatives]
-    all_costs = [term for terms in groups for term in terms if term.is_cost]
+    all_costs = [term for terms in groups for term in terms if _is_cost(term.column)]
     columns: dict[tuple[str, str, str], dict[str, None]] = {}
-    for terms in groups:
-        costs = [term for term in terms if term.is_cost] or all_costs
+    for alternative, terms in zip(model.alternatives, groups, strict=True):
+        names = (x for term in alternative.utility.values() for x in iterate_column_names(term))
+        has_cost = any(map(_is_cost, filter(None, map(dictionary.find_column, names))))
+        costs = [term for term in terms if _is_cost(term.column)] if has_cost else all_costs
         for time, cost, (pattern, count) in itertools.product(
             terms, costs, _UNITS_PER_HOUR.items()
         ):

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from choiceledger.api import jobs as api
+from choiceledger.dictionary.records import Dictionary
 from choiceledger.fit.matrices import unpack_triangle
 from choiceledger.ledger.jobs import Job, JobState, JobSummary, get_chosen_id
 from choiceledger.operator.http.job_coverage import create_coverage, list_coverage_warnings
@@ -94,7 +95,16 @@ def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
     )
 
 
-def create_details(job: Job, step_hash: bytes) -> api.JobDetails:
+def create_details(
+    job: Job, step_hash: bytes, only_dictionary: Dictionary | None = None
+) -> api.JobDetails:
+    """only_dictionary is the ledger's dictionary if it has never changed.
+
+    Jobs of earlier formats did not record their units, so only that dictionary can give them.
+    """
+    columns = job.submission.constraints
+    if only_dictionary:
+        columns = tuple(only_dictionary.find_column(item.name) or item for item in columns)
     task = job.submission.task
     triangle = np.frombuffer((job.estimate or _NO_ESTIMATE).covariance, "<f8")
     return api.JobDetails(
@@ -104,6 +114,7 @@ def create_details(job: Job, step_hash: bytes) -> api.JobDetails:
         job.submission.researcher,
         job.submission.institution,
         msgspec.to_builtins(task),
+        columns,
     )
 
 

@@ -154,8 +154,9 @@ async def show_job(call: Call) -> bytes:
 
 
 async def show_details(call: Call) -> api.JobDetails:
-    job = _get_addressed_job(call)
-    return job_documents.create_details(job, _get_step_hash(call, job))
+    job, state = _get_addressed_job(call), call.service.state
+    only_dictionary = state.dictionary if state.dictionary_version == 1 else None
+    return job_documents.create_details(job, _get_step_hash(call, job), only_dictionary)
 
 
 async def list_steps(call: Call) -> api.StepPage:
