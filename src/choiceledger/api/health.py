@@ -157,8 +157,8 @@ def _find_outage(observation: Observation) -> Problem | None:
         return Problem(
             "recovering",
             f"Recovery is in progress on {recovering}.",
-            "Wait. If their details say that a majority of disks is lost, restore backups and run "
-            "`choiceledger operator vouch`.",
+            "Wait. If their details say that a majority of disks is lost, restore backups. If they "
+            "say that ledgers are backups, run `choiceledger operator vouch`.",
         )
     if observation.list_operators(OperatorState.READY):
         return None

@@ -277,7 +277,9 @@ class Recovery:
         self, reports: dict[str, RecoveryReport], membership: Membership
     ) -> int:
         number, term = self._vouch_number, self._state.term
-        if number == membership.vouch_count > 0:
+        if number == membership.vouch_count > 0 and any(
+            report.is_recovered and report.membership == membership for report in reports.values()
+        ):
             return 0  # The other survivors have recorded this vouch already.
         intact_names = [name for name, r in reports.items() if r.membership and not r.is_stale]
         is_pending = get_vouch_number(term) > membership.vouch_count
