@@ -256,3 +256,16 @@ async def test_overdue_connections_yield_their_slots_to_their_own_source(network
     _, writer = await asyncio.open_connection("127.0.0.1", server.port, ssl=context)
     writer.close()
     assert count_closed(connections[8:]) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every address gets an equal turn")
+@with_network
+async def test_wait_of_a_new_address_does_not_grow_with_the_flooding_addresses(network):
+    set_limits(network, MAX_HANDSHAKE_BATCH_SIZE=0)
+    [server] = await start_dedicated_listeners(network, 1)
+    hosts = [f"127.0.1.{index}" for index in range(1, 201)]
+    open_silent_connections(network, server, [*hosts, *hosts, "127.0.0.1"])
+    await wait_until(lambda: server._queued_count == 401)
+    for _ in range(100):
+        server._start_next_handshake()
+    assert "127.0.0.1" not in server._queues
