@@ -5,6 +5,8 @@ Found by an independent model tester.
 **Symptom.** Two weekly files numbered from 1 left 5 of 10 trips. Without identifiers or dates, a week's commute was
 taken for a repeat.
 
+A second tester found that `pooled` likewise used only the last of two such files. It now refuses them, and counts corrections.
+
 **Cause.** Any row with a known identifier was a correction, and any equal row a repeat.
 
 **Fix.** The import stops if an identifier returns with another day, if most repeated serial numbers change in several

@@ -158,3 +158,14 @@ def test_draft_does_not_show_one_residents_label(tmp_path, trips):
     trips["clinic"] = np.where(trips.resident_id == 7, "dialysis", "none")
     profiles = [profile_file(create_settings(None), path) for path in write_files(tmp_path, trips)]
     assert "dialysis" not in draft_dictionary(profiles, (), True).find_column("clinic").labels
+
+
+def test_files_that_reuse_identifiers_are_refused_and_corrections_are_counted(tmp_path, trips):
+    trips["trip_id"] = range(len(trips))
+    paths = [tmp_path / "first.csv", tmp_path / "second.csv"]
+    trips.to_csv(paths[0], index=False)
+    trips.assign(time_drive=trips.time_drive + 1).to_csv(paths[1], index=False)
+    with pytest.raises(ChoiceLedgerError, match="same trip_id but other values"):
+        read_pooled_inputs(MODEL_TEXT, paths)
+    trips[:2].assign(time_drive=trips.time_drive + 1).to_csv(paths[1], index=False)
+    assert read_pooled_inputs(MODEL_TEXT, paths).dropped_counts == {"corrected by a later file": 2}

@@ -242,7 +242,7 @@ def test_import_deletes_the_links_of_a_killed_one(host):
 
 
 def test_erasure_that_stops_inside_a_character_harms_no_other_diary(host, monkeypatch):
-    host.import_files(MARCH + "r002,1,bus,Zürich\n")
+    host.import_files(MARCH + "r002,1,Zürich,a\n")
     expected, write_durably = host.read_trips() | {"r002": []}, erasure._write_durably
     stop_offset = host.store.path.read_bytes().index("ü".encode()) + 1
 

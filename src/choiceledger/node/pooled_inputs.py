@@ -70,6 +70,8 @@ def read_pooled_inputs(
         for table in tables:
             dropped_counts.update(table.skipped_counts)
         tables = _merge_shared_residents(settings, tables)
+        if overridden_count := sum(table.overridden_trip_count for table in tables):
+            dropped_counts["corrected by a later file"] = overridden_count
         return PooledInputs(model, _join_tables(tables, model, dictionary, pool), dropped_counts)
 
 

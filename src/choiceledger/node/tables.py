@@ -15,12 +15,16 @@ from choiceledger.node.store import create_diaries
 
 @dataclass(frozen=True)
 class DiaryTable:
-    """The merged content of some files. resident_ids are in order of appearance."""
+    """The merged content of some files. resident_ids are in order of appearance.
+
+    overridden_trip_count is the number of trips that a later row corrected.
+    """
 
     resident_ids: list[str]
     diaries: Diaries
     profiles: list[FileProfile]
     skipped_counts: dict[str, int]
+    overridden_trip_count: int
 
 
 class _ResidentRows(dict[str, int]):
@@ -45,7 +49,9 @@ def read_table(settings: ImportSettings, paths: Iterable[Path]) -> DiaryTable:
             trip_counts += np.bincount(group.resident_rows, minlength=len(trip_counts))
             trip_count += len(group)
     diaries = create_diaries(trip_counts.tolist(), columns, lambda at: arrays[at][:trip_count])
-    return DiaryTable(list(resident_rows), diaries, profiles, merger.skipped_counts)
+    return DiaryTable(
+        list(resident_rows), diaries, profiles, merger.skipped_counts, merger.corrected_trip_count
+    )
 
 
 def profile_file(settings: ImportSettings, path: Path) -> FileProfile:

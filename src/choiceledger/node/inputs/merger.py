@@ -36,7 +36,7 @@ from choiceledger.node.inputs.relabelling import (
     match_relabelled_trips,
 )
 from choiceledger.node.inputs.resident_attributes import AttributeTable
-from choiceledger.node.inputs.reused_ids import compare_dates, find_rewritten_trips, is_renumbered
+from choiceledger.node.inputs.reused_ids import compare_dates, count_changed_columns, is_renumbered
 from choiceledger.node.inputs.settings import ImportSettings, holds_text
 from choiceledger.node.inputs.sorter import ResidentSorter, TripBlock
 from choiceledger.node.inputs.values import ColumnEncoder
@@ -94,9 +94,9 @@ class TripMerger(ResidentSorter):
         self._attribute_updates: TripBlock | None = None
         self._resident_id_parts: dict[str, tuple[str, ...]] = {}
         self._former_trip_ids = [np.zeros((3, 0))]
-        # Both by source index.
+        # Both by source index. The second holds, by row number, the columns that a row changes.
         self._repeated_counts = collections.Counter[int]()
-        self._rewritten_row_numbers = collections.defaultdict[int, list[int]](list)
+        self._changed_counts = collections.defaultdict[int, dict[int, int]](dict)
 
     def add_snapshot(
         self,
@@ -212,11 +212,11 @@ class TripMerger(ResidentSorter):
             for key in sorted(self._per_resident_columns.keys() & self._column_names.keys()):
                 self._check_resident_values(group, key)
             yield replace(group, columns={key: group.columns[key] for key in self._column_names})
-        for index, row_numbers in self._rewritten_row_numbers.items():
-            if is_renumbered(len(row_numbers), self._repeated_counts[index]):
+        for index, counts in self._changed_counts.items():
+            if is_renumbered(counts.values(), self._repeated_counts[index]):
                 self._refuse_ambiguity(
-                    f"{self._sources[index]}, row {min(row_numbers)}: an earlier trip has the same "
-                    f"trip_id but other values, as in {len(row_numbers):,} of "
+                    f"{self._sources[index]}, row {min(counts)}: an earlier trip has the same "
+                    f"trip_id but other values, as in {len(counts):,} of "
                     f"{self._repeated_counts[index]:,} repeated identifiers; {_REUSE_REMEDY}"
                 )
 
@@ -415,10 +415,11 @@ class TripMerger(ResidentSorter):
                 f"{self._sources[sources[earlier[pair]]]} has a trip of another day with the same "
                 f"resident and trip_id; {_REUSE_REMEDY}"
             )
-        is_rewritten = find_rewritten_trips(group, earlier, later, self._list_trip_keys())
+        changed_counts = count_changed_columns(group, earlier, later, self._list_trip_keys())
         is_serial = group.columns[TRIP_ID_COLUMN][later] >= 0
-        for row in later[is_rewritten & is_serial & ~is_same_day].tolist():
-            self._rewritten_row_numbers[sources[row]].append(group.row_numbers[row])
+        for pair in np.flatnonzero((changed_counts > 0) & is_serial & ~is_same_day).tolist():
+            row = later[pair]
+            self._changed_counts[sources[row]][group.row_numbers[row]] = changed_counts[pair]
         self.corrected_trip_count += len(later)
         self._record_overrides(sources[earlier], sources[later])
 

@@ -26,7 +26,7 @@ _RESTRICTION_COLUMNS = ("institutions", "columns", "expires_at", "public_key", "
 # These describe a person. Any other column may be a restriction, and enrolment is for ever.
 _DESCRIPTIVE_COLUMN = re.compile(
     "(?:(?:first|last|full|given|family|sur)_?)?name|e[-_]?mail(?:_address)?|(?:tele)?phone(?:_number)?"
-    "|address|city|post_?code|zip(?:_?code)?|age|gender|sex|household(?:_id)?|notes?|comments?"
+    "|address|city|post_?code|zip(?:_?code)?|age|gender|sex|household(?:_id)?|notes?|comments?|remarks?"
 )
 
 _Value = TypeVar("_Value")

@@ -3,7 +3,7 @@
 A finding only ever stops an import, so it may depend on all residents of a file.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,8 +13,8 @@ from choiceledger.node.inputs.sorter import TripBlock
 
 # A corrected time or time zone moves a trip by less.
 _MIN_OTHER_DAY_SECONDS = 15 * 3600
-_MIN_CHANGED_COLUMN_COUNT = 2
-_MIN_REWRITTEN_TRIP_COUNT = 3
+# Changed columns of a trip -> the number of such trips that is too many for corrections by hand.
+_MIN_REWRITTEN_TRIP_COUNTS = {1: 11, 2: 3}
 
 
 def compare_dates(
@@ -29,18 +29,22 @@ def compare_dates(
     return is_same_day, is_other_day & ~is_same_day
 
 
-def find_rewritten_trips(
+def count_changed_columns(
     group: TripBlock, earlier: NDArray[np.intp], later: NDArray[np.intp], keys: Iterable[str]
-) -> NDArray[np.bool_]:
-    """Return which pairs of rows differ in several of the columns at keys."""
+) -> NDArray[np.int64]:
+    """Return, for each pair of rows, the number of columns at keys in which they differ."""
     changed_counts = np.zeros(len(later), np.int64)
     for key in keys:
         changed_counts += ~np.isclose(
             group.columns[key][earlier], group.columns[key][later], atol=0, equal_nan=True
         )
-    return changed_counts >= _MIN_CHANGED_COLUMN_COUNT
+    return changed_counts
 
 
-def is_renumbered(rewritten_count: int, repeated_count: int) -> bool:
-    """Return whether a file rewrites too many of the identifiers that it repeats."""
-    return rewritten_count >= _MIN_REWRITTEN_TRIP_COUNT and 2 * rewritten_count > repeated_count
+def is_renumbered(changed_counts: Collection[int], repeated_count: int) -> bool:
+    """Return whether a file rewrites too many of the repeated_count identifiers that it repeats."""
+    return any(
+        sum(count >= column_count for count in changed_counts)
+        >= max(trip_count, repeated_count // 2 + 1)
+        for column_count, trip_count in _MIN_REWRITTEN_TRIP_COUNTS.items()
+    )
