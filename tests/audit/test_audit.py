@@ -151,6 +151,13 @@ def test_queries_report_steps_and_membership(builder):
     ]
 
 
+def test_queries_add_up_to_the_charge_with_its_minimum(tmp_path):
+    builder = LedgerBuilder(tmp_path, entries.FORMAT_VERSION)
+    builder.commit_step(gain=5)
+    [record] = list_queries(Replay(export_ledger(builder)), JOB_ID)
+    assert record.rho_units < record.minimum_charge_rho_units == builder.state.consent["spent"][0]
+
+
 def test_queries_report_offline_residents_and_the_plan(builder):
     builder.seal_query(offline_count=4)
     record = list_queries(Replay(export_ledger(builder)), JOB_ID)[-1]

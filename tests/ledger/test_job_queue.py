@@ -226,3 +226,13 @@ def test_queued_job_sees_the_reservation_of_a_job_that_the_same_entry_started(le
     assert list_started(ledger) == ["job"]
     ledger.commit_entry(entries.JobFailed("job", "no reason", 0))
     assert list_started(ledger) == ["second", "fourth"]
+
+
+def test_displaced_job_waits_although_it_was_submitted_not_to_queue():
+    ledger = Ledger()
+    ledger.submit_job("first", waits_for_reservations=False)
+    ledger.commit_entry(entries.JobPaused("first", "outage"))
+    ledger.submit_job("second")
+    assert ledger.get_job("first").is_queued
+    ledger.commit_entry(entries.JobCancelled("second", "lab", 0))
+    ledger.run_step("first", progress=1.0)

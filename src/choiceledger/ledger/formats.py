@@ -37,6 +37,7 @@ class FormatRules:
         moves_residents: enrolling a revoked node's resident again moves the resident's record.
         keeps_seals_at_vouch: a vouch for disks that were not restored ends no sealed query.
         has_decision_digest: the state has a digest of its decisions, which operators compare.
+        requeues_displaced_jobs: a displaced job waits, even if it was submitted not to queue.
     """
 
     has_job_limits: bool = True
@@ -57,6 +58,7 @@ class FormatRules:
     moves_residents: bool = True
     keeps_seals_at_vouch: bool = True
     has_decision_digest: bool = True
+    requeues_displaced_jobs: bool = True
 
 
 _FORMAT_4 = FormatRules()
@@ -69,6 +71,7 @@ _FORMAT_3 = replace(
     moves_residents=False,
     keeps_seals_at_vouch=False,
     has_decision_digest=False,
+    requeues_displaced_jobs=False,
 )
 _FORMAT_2 = replace(
     _FORMAT_3,

@@ -425,7 +425,9 @@ class JobTable:
         balances = cache.setdefault(tuple(kept_jobs), Balances(self._consent, kept_jobs))
         forecast = self.funding.forecast_cohort(job.use, submission.rho_units, time_ms, balances)
         can_displace = not job.has_started and any(each.is_idle for each in kept_jobs)
-        if forecast.must_queue and (submission.waits_for_reservations or can_displace):
+        is_displaced = job.has_started and job.rules.requeues_displaced_jobs
+        waits = submission.waits_for_reservations or can_displace or is_displaced
+        if forecast.must_queue and waits:
             return "other jobs have reserved allowance that this job needs from its residents"
         cache.clear()
         if forecast.available_count < MINIMUM_COHORT_SIZE:

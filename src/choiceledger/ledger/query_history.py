@@ -16,7 +16,8 @@ class QueryRecord(msgspec.Struct):
         offline_count: the eligible residents who are absent from a node that answered.
         late_count: the eligible residents on nodes that the seal did not wait for.
         unreachable_count: those on the remaining nodes.
-        rho_units: the charge to each member of the cohort.
+        rho_units: the cost to each member of the cohort.
+        minimum_charge_rho_units: the least that a member of any of the job's cohorts pays in all.
         move_count: the candidates that the step rule may accept. The others are probes.
         accepted: whether a candidate replaced the incumbent.
         parameters: the incumbent after the step.
@@ -32,6 +33,7 @@ class QueryRecord(msgspec.Struct):
     late_count: int
     unreachable_count: int
     rho_units: int
+    minimum_charge_rho_units: int
     candidate_count: int
     move_count: int
     temperature: float
@@ -56,8 +58,9 @@ class _ResidentFinder:
     def find_rows(self) -> dict[str, int]:
         """Return the row of each match enrolled so far, by node name."""
         consent = self._state.consent
-        for row in range(self._searched_row_count, len(consent)):
-            if consent.resident_ids[row] == self._resident_id:
+        for row in (*consent.moved_rows, *range(self._searched_row_count, len(consent))):
+            is_known = row in self._rows_by_node.values()
+            if consent.resident_ids[row] == self._resident_id and not is_known:
                 node_name = self._state.registry.nodes[consent["node_index"][row]].name
                 if self._node_name in (None, node_name):
                     self._rows_by_node[node_name] = row
@@ -123,6 +126,7 @@ def _describe_seal(job: Job, sealed_index: int) -> QueryRecord:
         late_count=query.seal.late_count,
         unreachable_count=query.seal.unreachable_count,
         rho_units=plan.rho_units,
+        minimum_charge_rho_units=job.minimum_charge_rho_units,
         candidate_count=len(plan.get_candidates()),
         move_count=len(plan.moves),
         temperature=plan.temperature,
