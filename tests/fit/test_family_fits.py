@@ -39,7 +39,9 @@ def test_weak_cost_coefficient_leaves_willingness_to_pay_its_full_uncertainty(ta
 
 @pytest.mark.parametrize(("table", "bound"), [("{ upper = 0.125 }", 0.125), ("{ upper = 0 }", 0)])
 def test_willingness_to_pay_stops_at_a_bound_that_excludes_the_optimum(table, bound):
-    family = replace(FAMILIES["willingness_to_pay"], tables={"b_time": table})
+    # With a positive b_cost, a negative b_time would fit better than one of 0.
+    tables = {"b_cost": "{ upper = 0 }", "b_time": table}
+    family = replace(FAMILIES["willingness_to_pay"], tables=tables)
     diaries = family.generate_diaries([5] * 8000)
     result = run_job(FitTask(family.model_text), diaries, 4.0, 0)
     expected = fit_pooled(family.model, diaries, thread_count=1)

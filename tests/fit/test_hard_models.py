@@ -38,10 +38,12 @@ def draw_choices(utilities):
     return (utilities + np.random.default_rng(6).logistic(size=len(utilities)) > 0).astype(float)
 
 
-def assert_near(result, expected_values, max_errors):
+def assert_near(result, expected_values, max_errors, widening=1.0):
+    """widening allows a wider interval on a flattening likelihood, but no larger error."""
     assert result.estimate.converged, result.estimate.warnings
-    assert np.abs((result.parameters - expected_values) / result.standard_errors).max() < 3.5
-    assert (result.standard_errors < max_errors).all()
+    errors = np.minimum(result.standard_errors, max_errors)
+    assert np.abs((result.parameters - expected_values) / errors).max() < 3.5
+    assert (result.standard_errors < np.multiply(widening, max_errors)).all()
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -81,7 +83,7 @@ def test_mode_with_a_share_of_4_in_1000_is_estimated(seed):
     choices = draw_choices(-5.9 - 0.8 * columns["time"] - 0.5 * columns["cost"])
     assert choices.mean() == pytest.approx(0.004, abs=0.0007)
     result = run_job(LOGIT_TASK, replace_columns(choice=choices), 4.0, seed)
-    assert_near(result, [-5.9, -0.8, -0.5], 0.5)
+    assert_near(result, [-5.9, -0.8, -0.5], 0.5, widening=1.5)
 
 
 @pytest.mark.parametrize("seed", [29, 65])
@@ -101,7 +103,7 @@ def test_wide_constant_of_a_rare_mode_is_estimated(seed):
 def test_narrow_normal_coefficients_are_estimated_from_two_trips_each(seed):
     case = generate_case(seed)
     result = run_job(FitTask(case.model_text), case.diaries, case.epsilon, seed)
-    assert_near(result, [case.truth[name] for name in result.parameter_names], 0.5)
+    assert_near(result, [case.truth[name] for name in result.parameter_names], 0.5, widening=1.5)
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -37,6 +37,10 @@ def check_convergence(
     is_flat |= inference.standard_errors**2 > unit_variances
     is_undetermined = is_flat | _find_unresolved(inference.derivatives) | is_separated
     is_undetermined |= _find_diverging(scales, inference)
+    # An undetermined parameter may be any number of standard errors off, and takes others with it.
+    roots = basis.axes @ hessian.vectors / np.sqrt(hessian.floor_values() * unit_variances[:, None])
+    is_correlated = np.abs(roots @ roots.T) > TUNING.max_undetermined_correlation
+    is_undetermined |= is_correlated @ is_undetermined
     # The step counts only as far as another measurement could follow it.
     step = np.maximum(inference.newton_point, scales.lowest_centre) - inference.derivatives.centre
     is_moving = np.abs(step) > INTERVAL_Z * inference.standard_errors

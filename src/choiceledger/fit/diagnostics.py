@@ -12,6 +12,8 @@ from choiceledger.fit.inference import Inference
 from choiceledger.fit.scaling import LOGNORMAL_UTILITY_RANGE, Mask, Scales
 from choiceledger.fit.tails import estimate_mean
 from choiceledger.fit.tuning import TUNING
+from choiceledger.fit.widening import compute_flattening_factors, widen_covariance
+from choiceledger.model.families.reparameterization import list_terms
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.model.structure import Model
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_rho_units_to_epsilon
@@ -28,6 +30,14 @@ UNCONVERGED = "not converged: {} (allow more iterations or raise epsilon)"
 _UNIDENTIFIED = (
     "not identified by these data at this epsilon: {} (raise epsilon; if that does not help, they "
     "are collinear, too rare, or predict choices perfectly)"
+)
+SKEWED = (
+    "skewed interval: {} (the standard error is widened to hold the longer side; raise epsilon, or "
+    "divide the term's attribute by a typical value)"
+)
+_ON_RIDGE = (
+    "not converged: {} (the search stopped on a curved ridge, along which the likelihood does not "
+    "fall; check that the data can identify these parameters, and give them other start values)"
 )
 _WRONG_SIGN = "{} tends to zero, so its sign is probably wrong: it should be {}"
 _UNSCALED = (
@@ -47,20 +57,33 @@ _UNUSABLE = (
 
 
 def convert_inference(
-    model: Model, scales: Scales, inference: Inference, is_separated: Mask
+    model: Model,
+    scales: Scales,
+    inference: Inference,
+    is_separated: Mask,
+    information_ratios: FloatArray | float = 1.0,
 ) -> Estimate:
-    """Return a final estimate, in which a parameter that fails the test has no standard error."""
+    """Return a final estimate, in which a parameter that fails the test has no standard error.
+
+    information_ratios is the result of `measure_information_ratios`.
+    """
     point, errors = inference.point, inference.standard_errors
     status = check_convergence(scales, inference, is_separated)
     is_undetermined, is_unconverged = status.is_undetermined, status.is_moving
+    is_on_ridge = np.broadcast_to(information_ratios, len(point)) < TUNING.min_information_ratio
+    # A transform that is not determined may be on a plateau, far from the maximum.
+    is_unusable = bool(
+        is_on_ridge.any() or (is_undetermined & _find_transform_parameters(model)).any()
+    )
     is_wrong_sign, warnings = _diagnose_signs(
         model, scales, point, is_undetermined | is_unconverged | (inference.drift < -1 / 2)
     )
-    is_failed = is_undetermined | is_unconverged | is_wrong_sign
+    is_failed = is_undetermined | is_unconverged | is_wrong_sign | is_on_ridge
     is_sensitive = np.abs(inference.outlier_shift) > INTERVAL_Z * errors
     for is_affected, template in [
         (is_undetermined & ~is_wrong_sign, _UNIDENTIFIED),
         (is_unconverged & ~is_wrong_sign, UNCONVERGED),
+        (is_on_ridge, _ON_RIDGE),
         (is_failed & ~scales.is_scale_known, _UNSCALED),
         (inference.is_at_bound & ~is_failed, _AT_BOUND),
         (is_sensitive & ~is_failed, _SENSITIVE),
@@ -70,10 +93,15 @@ def convert_inference(
                 template.format(", ".join(compress(model.parameter_names, is_affected)))
             )
 
-    factors = _compute_interval_factors(scales, point, errors)
-    covariance = compute_sandwich_covariance(np.diag(factors), inference.covariance)
     # A parameter that is still moving would take the others with it.
-    is_unknown = is_failed | (is_unconverged & ~is_wrong_sign).any()
+    is_unknown = is_failed | (is_unconverged & ~is_wrong_sign).any() | is_unusable
+    factors = compute_flattening_factors(inference) / np.clip(
+        information_ratios, TUNING.min_information_ratio, 1
+    )
+    factors[is_unknown] = 1
+    covariance = widen_covariance(inference.covariance, factors)
+    factors = _compute_interval_factors(scales, point, np.sqrt(np.diag(covariance)))
+    covariance = compute_sandwich_covariance(np.diag(factors), covariance)
     covariance[is_unknown] = covariance[:, is_unknown] = np.nan
     return Estimate(
         progress=1.0,
@@ -164,6 +192,15 @@ def compute_fit_statistics(
         ratio = value / null_value
         statistics["rho_squared"] = (1 - ratio, math.hypot(1, ratio) * pair_noise / -float(pair[1]))
     return statistics
+
+
+def _find_transform_parameters(model: Model) -> Mask:
+    """Return the parameters of the terms that have a coefficient inside a function."""
+    terms = list_terms(model) if model.nonlinear_names else []
+    names = {name for x in terms if x.inner_names for name in x.names | x.inner_names}
+    return np.isin(
+        model.parameter_names, [x.location.name for x in model.coefficients if x.name in names]
+    )
 
 
 def _diagnose_signs(

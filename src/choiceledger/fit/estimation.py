@@ -10,6 +10,7 @@ from choiceledger.fit.allocation import Allocation, allocate_first_round, alloca
 from choiceledger.fit.basis import WhiteningBasis, create_score_block
 from choiceledger.fit.diagnostics import UNCONVERGED, convert_inference, create_failed_estimate
 from choiceledger.fit.inference import Inference, infer_optimum
+from choiceledger.fit.information import find_curved_parameters, measure_information_ratios
 from choiceledger.fit.matrices import transform_release
 from choiceledger.fit.measurements import Measurement, measure_move, propose_last_move
 from choiceledger.fit.newton import (
@@ -55,7 +56,14 @@ def estimate_optimum(
         session.standard_errors = estimate.standard_errors
         if schedule.is_last_round:
             if len(measurements) == 1:
-                estimate = create_failed_estimate(session.model, UNCONVERGED)
+                return inference, create_failed_estimate(session.model, UNCONVERGED)
+            is_curved = find_curved_parameters(session.model) & ~inference.is_at_bound
+            is_curved &= [error is not None for error in estimate.standard_errors]
+            if is_curved.any():
+                ratios = yield from measure_information_ratios(
+                    session, scales, inference, is_curved
+                )
+                estimate = convert_inference(session.model, scales, inference, is_separated, ratios)
             return inference, estimate
         point = _choose_next_point(scales, inference, len(measurements) == 1)
         allocation = allocate_round(

@@ -25,6 +25,7 @@ class Inference:
     Attributes:
         newton_point: where the damped Newton step ends. point stops at the trust region's edge.
         drift: from the first measurement's centre to newton_point.
+        sampling_errors: the part of standard_errors that a non-private fit would have too.
         conditional_errors: each parameter's standard error if the others were known.
         outlier_shift: how far a separate group of extreme residents has moved the estimate.
         optimality_gap: the mean and standard deviation of the amount by which noise leaves the
@@ -39,6 +40,7 @@ class Inference:
     drift: FloatArray
     covariance: FloatArray
     standard_errors: FloatArray
+    sampling_errors: FloatArray
     conditional_errors: FloatArray
     outlier_shift: FloatArray
     optimality_gap: tuple[float, float]
@@ -69,9 +71,11 @@ def infer_optimum(
     score_variance = np.mean(np.diag(derivatives.score_covariance) / basis.score_scales**2)
     point = centre + step * compute_trusted_fraction(scales, basis, score, score_axes, step)
     covariance = compute_sandwich_covariance(basis.axes @ inverse, covariance)
+    unit_covariance = compute_sandwich_covariance(
+        basis.axes @ inverse, derivatives.score_covariance
+    )
     covariance += derivatives.node_absence.compute_covariance(
-        compute_sandwich_covariance(basis.axes @ inverse, derivatives.score_covariance),
-        basis.axes @ inverse * basis.score_scales,
+        unit_covariance, basis.axes @ inverse * basis.score_scales
     )
     errors = np.sqrt(np.diag(covariance))
     return Inference(
@@ -82,6 +86,7 @@ def infer_optimum(
         drift=centre + step - measurements[0].centre,
         covariance=covariance,
         standard_errors=errors,
+        sampling_errors=np.sqrt(np.diag(unit_covariance) / resident_count),
         conditional_errors=basis.compute_diagonal(precision) ** -0.5,
         outlier_shift=basis.axes @ inverse @ score_axes @ score.compute_outlier_part(),
         optimality_gap=(float(np.trace(losses)) / 2, math.sqrt(np.trace(losses @ losses) / 2)),

@@ -41,6 +41,7 @@ _MIN_PEAK_MASS = 1 / 8
 _EXPONENT_START = 0.5
 # By role, the fraction of a parameter's magnitude above which it is searched in its logarithm.
 _LINEAR_FRACTIONS = {"rate": 0.3, "offset": 0.3, "divisor": 0.01}
+_SINGULAR_RATE_FRACTION = 0.03
 
 
 @dataclass(frozen=True)
@@ -190,8 +191,11 @@ class _Scaler:
 
         scales = {}
         for name, magnitude in self._magnitudes.items():
-            role = self._arguments[name].role if name in self._arguments else ""
-            fraction = _LINEAR_FRACTIONS.get(role)
+            argument = self._arguments.get(name)
+            fraction = _LINEAR_FRACTIONS.get(argument.role) if argument else None
+            if argument and argument.role == "rate" and self._is_singular_at_zero(argument):
+                # Just beyond zero, log(1 + k * x) is undefined for the largest x.
+                fraction = _SINGULAR_RATE_FRACTION
             scales[name] = ArgumentScale(magnitude * (fraction or 1), fraction is not None)
         given_values = {x: y for x, y in self._given_values.items() if x not in self._arguments}
         model = self._model.replace_parameters(replace_start)

@@ -17,6 +17,7 @@ from choiceledger.fit.basis import (
     create_outer_product_block,
     create_score_block,
 )
+from choiceledger.fit.information import count_information_iterations
 from choiceledger.fit.matrices import transform_release
 from choiceledger.fit.measurements import Measurement, count_iterations, measure_move
 from choiceledger.fit.newton import measure_log_change
@@ -268,6 +269,7 @@ class _SearchBudget:
         """Two estimation rounds and three single iterations must follow the next measurement."""
         session = self._session
         count = count_iterations(session, has_hessian) + 2 * count_iterations(session, True) + 3
+        count += count_information_iterations(session)
         return session.remaining_step_count < count or session.spent_share > _MAX_SEARCH_SHARE
 
     def check_funding(self, surrogate: Surrogate, is_done: bool) -> float:

@@ -7,13 +7,16 @@ the search parameters, while the outer session follows the ledger.
 import math
 from collections.abc import Callable
 from dataclasses import replace
+from itertools import compress
 
 import msgspec
 import numpy as np
 
+from choiceledger.fit.diagnostics import SKEWED
 from choiceledger.fit.matrices import unpack_triangle
 from choiceledger.fit.nonlinear_starts import NonlinearStarts, measure_nonlinear_starts
 from choiceledger.fit.session import FitSession, Procedure
+from choiceledger.fit.widening import compute_skew_factors
 from choiceledger.model.families.reparameterization import (
     Reparameterization,
     find_products,
@@ -27,6 +30,7 @@ Fit = Callable[[FitSession, FitTask], Procedure[Estimate]]
 _MAX_MAGNITUDE = 1e29
 # In standard errors, for the derivatives of the delta method.
 _DIFFERENCE_STEP = 1e-3
+_NOTABLE_SKEW_FACTOR = 2
 
 
 def run_reparameterized_fit(
@@ -111,7 +115,11 @@ def _run_procedure(
 def _convert_estimate(
     mapping: Reparameterization, estimate: Estimate, point: FloatArray
 ) -> Estimate:
-    """Apply the delta method. A parameter has no error if one that it depends on has none."""
+    """Apply the delta method. A parameter has no error if one that it depends on has none.
+
+    Only the standard errors allow for skew. The covariance serves functions of several parameters,
+    such as predictions, which are far less skewed.
+    """
     if not estimate.covariance:
         return estimate
     covariance = unpack_triangle(np.frombuffer(estimate.covariance, "<f8"))
@@ -122,10 +130,16 @@ def _convert_estimate(
     )
     jacobian = changes.T / (2 * np.diag(steps))
     is_unknown = (jacobian != 0) @ np.isnan(errors)
-    covariance = compute_sandwich_covariance(jacobian, np.nan_to_num(covariance))
+    covariance = np.nan_to_num(covariance)
+    factors = compute_skew_factors(mapping.convert_to_reported, point, covariance, jacobian)
+    covariance = compute_sandwich_covariance(jacobian, covariance)
     covariance[is_unknown] = covariance[:, is_unknown] = np.nan
+    errors, warnings = factors * np.sqrt(np.diag(covariance)), estimate.warnings
+    if (is_skewed := (factors > _NOTABLE_SKEW_FACTOR) & ~is_unknown).any():
+        warnings += (SKEWED.format(", ".join(compress(mapping.model.parameter_names, is_skewed))),)
     return msgspec.structs.replace(
         estimate,
-        standard_errors=tuple(None if math.isnan(x) else math.sqrt(x) for x in np.diag(covariance)),
+        standard_errors=tuple(None if math.isnan(x) else x for x in errors.tolist()),
         covariance=covariance[np.tril_indices(len(point))].astype("<f8").tobytes(),
+        warnings=warnings,
     )

@@ -7,6 +7,7 @@ import numpy as np
 from choiceledger.fit.allocation import Allocation
 from choiceledger.fit.basis import create_score_block
 from choiceledger.fit.inference import Inference
+from choiceledger.fit.information import compute_test_share, count_information_iterations
 from choiceledger.fit.measurements import count_iterations
 from choiceledger.fit.separation import SEPARATION_QUERY_SHARES
 from choiceledger.fit.session import FitSession
@@ -20,7 +21,8 @@ LAST_MOVE_ATTEMPT_COUNT = 8
 def count_estimation_iterations(session: FitSession) -> int:
     """Return the most iterations that the estimation and the last move can need."""
     round_count = TUNING.estimation_round_count * count_iterations(session, True)
-    return round_count + len(SEPARATION_QUERY_SHARES) + LAST_MOVE_ATTEMPT_COUNT
+    test_count = len(SEPARATION_QUERY_SHARES) + count_information_iterations(session)
+    return round_count + test_count + LAST_MOVE_ATTEMPT_COUNT
 
 
 class EstimationSchedule:
@@ -28,7 +30,8 @@ class EstimationSchedule:
         self._session, self._first_share = session, session.remaining_share
         self._useful_share = math.inf
         # The separation test and the last move each need an iteration.
-        affordable_count = (session.remaining_step_count - 2) / count_iterations(session, True)
+        step_count = session.remaining_step_count - 2 - count_information_iterations(session)
+        affordable_count = step_count / count_iterations(session, True)
         self._round_count = max(int(min(TUNING.estimation_round_count, affordable_count)), 1)
         # The first round is the farthest from the optimum, so it gets less. With is_regular it
         # gets over half, so that the second can be the last, unless it should leave some unspent.
@@ -55,14 +58,14 @@ class EstimationSchedule:
 
     @property
     def reserved_step_count(self) -> int:
-        """The iterations that the remaining rounds and the last move need."""
-        return len(self._weights) * count_iterations(self._session, True) + 1
+        """The iterations that the remaining rounds, the information test and the last move need."""
+        round_count = len(self._weights) * count_iterations(self._session, True)
+        return round_count + count_information_iterations(self._session) + 1
 
     def compute_round_share(self) -> float:
         session = self._session
-        budget = session.remaining_share - min(
-            session.precision.final_share, session.remaining_share / 2
-        )
+        reserved_share = session.precision.final_share + compute_test_share(session)
+        budget = session.remaining_share - min(reserved_share, session.remaining_share / 2)
         share = min(budget, self._useful_share) * self._weights[0] / sum(self._weights)
         return max(share, 1 / session.context.rho_units)
 

@@ -88,8 +88,18 @@ class Tuning:
     # the others, in its units.
     max_hessian_error: float = 0.4
     max_conditional_error: float = 0.6
+    # A parameter with a higher correlation with an undetermined one is undetermined too.
+    max_undetermined_correlation: float = 0.4
     # A parameter that moves by more units during the estimation is tested for separation.
     max_drift: float = 0.25
+    # In standard errors, the most by which a drifting estimate is taken to have stopped short.
+    max_remaining_drift: float = 2.0
+
+    # The information test: the noise that it aims for, the most that it costs, and the least ratio
+    # of the scores' outer product to the Hessian at which an estimate is usable.
+    information_error: float = 0.005
+    max_information_share: float = 0.04
+    min_information_ratio: float = 0.5
 
 
 TUNING = Tuning()

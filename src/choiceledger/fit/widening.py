@@ -1,0 +1,76 @@
+"""Widens intervals over which the score, or the map to the reported parameters, is not linear."""
+
+from collections.abc import Callable
+
+import numpy as np
+import scipy
+
+from choiceledger.fit.convergence import INTERVAL_Z
+from choiceledger.fit.inference import Inference
+from choiceledger.fit.tuning import TUNING
+from choiceledger.queries.radial_code import FloatArray
+
+# The probabilities that must lie within these numbers of reported standard errors.
+_LEVELS, _MAX_ERRORS = np.array([0.95, 0.995]), np.array([INTERVAL_Z, 5])
+_DRAW_COUNT = 2048
+_MAX_SKEW_FACTOR = 1e12
+# Keeps a correlation matrix positive definite despite rounding.
+_JITTER = 1e-9
+
+
+def compute_flattening_factors(inference: Inference) -> FloatArray:
+    """Return the factors by which a falling curvature may lengthen the standard errors.
+
+    The curvature changes by TUNING.curvature_slope per unit, so an error of a sizeable part of a
+    unit is longer on the flatter side. There, each step also falls short, by more the longer the
+    estimation has drifted. Sampling error is left as a non-private fit would report it.
+    """
+    derivatives, errors = inference.derivatives, inference.standard_errors
+    traces = derivatives.basis.convert_step(inference.covariance / errors[:, None])
+    noise_fractions = np.sqrt(np.maximum(1 - (inference.sampling_errors / errors) ** 2, 0))
+    changes = np.abs(np.vecdot(traces, derivatives.nonlinearity.gauges)) * noise_fractions
+    changes *= TUNING.curvature_slope
+    drifts = np.minimum(np.abs(inference.drift) / errors, TUNING.max_remaining_drift * 2)
+    factors: FloatArray = np.hypot(
+        1 + np.minimum(changes, 1 / 2), drifts * np.minimum(2 * changes, 1 / 2)
+    )
+    return factors
+
+
+def compute_skew_factors(
+    convert: Callable[[FloatArray], FloatArray],
+    point: FloatArray,
+    covariance: FloatArray,
+    jacobian: FloatArray,
+) -> FloatArray:
+    """Return the factors that the delta method's errors need, for convert of a normal vector.
+
+    A symmetric interval must hold 95% of a skewed distribution, and 5 errors nearly all of it.
+    """
+    errors = np.sqrt(np.diag(covariance))
+    divisors = np.where(errors > 0, errors, 1)
+    correlations = covariance / np.outer(divisors, divisors) + _JITTER * np.eye(len(point))
+    normals = np.random.default_rng(0).standard_normal((_DRAW_COUNT, len(point)))
+    steps = np.vstack([normals, -normals]) @ np.linalg.cholesky(correlations).T * errors
+    with np.errstate(all="ignore"):
+        exact, linear = (
+            np.quantile(np.abs(item), _LEVELS, axis=0)
+            for item in (convert(point + steps) - convert(point), steps @ jacobian.T)
+        )
+        ratios = exact / linear * (scipy.special.ndtri((1 + _LEVELS) / 2) / _MAX_ERRORS)[:, None]
+    factors: FloatArray = np.where(linear[0] > 0, ratios.max(axis=0), 1)
+    return np.nan_to_num(factors, nan=_MAX_SKEW_FACTOR).clip(1, _MAX_SKEW_FACTOR)
+
+
+def widen_covariance(covariance: FloatArray, factors: FloatArray) -> FloatArray:
+    """Multiply each standard error by at least its factor, along the parameter's own ridge.
+
+    Correlated parameters widen with it, and the combinations across the ridge keep their precision.
+    """
+    result = covariance.copy()
+    for index in np.argsort(-factors):
+        variance = covariance[index, index]
+        if (deficit := factors[index] ** 2 * variance - result[index, index]) > 0:
+            slopes = covariance[index] / variance
+            result += deficit * np.outer(slopes, slopes)
+    return result

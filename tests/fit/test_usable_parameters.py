@@ -1,0 +1,80 @@
+"""A parameter with a standard error is near the maximum, wherever the search has ended."""
+
+import numpy as np
+import pytest
+
+from benchmarks.accuracy.harness import run_job
+from benchmarks.cases.nonlinear_models import NonlinearCase, Units, create_case
+from choiceledger.fit.widening import compute_skew_factors, widen_covariance
+from choiceledger.queries.records import FitTask
+
+COST_TERM = "b_cost * cost_{0} + "
+DIVISOR = NonlinearCase(
+    {"b_time": -0.08, "b_cost": -0.7, "k": 0.75},
+    "b_time * time_{0} + b_cost * cost_{0} / (1 + k * income / 45000)",
+)
+# No transform matches these terms, or the start is beyond their poles.
+RIDGES = {
+    "varying_exponent": (
+        NonlinearCase(
+            {"b_cost": -0.4, "b": -0.4, "p": 0.4, "q": 0.004},
+            COST_TERM + "b * time_{0} ** (p + q * age)",
+        ),
+        {},
+    ),
+    "product_in_exponent": (
+        NonlinearCase({"b_cost": -0.4, "b": -0.4, "p": 0.8}, COST_TERM + "b * time_{0} ** (p**3)"),
+        {"p": "{ start = -0.5 }"},
+    ),
+    "start_beyond_poles": (DIVISOR, {"k": "{ start = -20 }"}),
+}
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("name", RIDGES)
+def test_fit_that_stops_on_a_curved_ridge_reports_no_wrong_parameter(name, seed):
+    case, tables = RIDGES[name]
+    diaries = case.generate_diaries(10_000, 4, seed)
+    result = run_job(FitTask(case.format_model(**tables)), diaries, 3.0, seed)
+    errors = np.abs(result.parameters - case.maximize_likelihood(diaries)[0])
+    assert not (errors > 5 * result.standard_errors).any()
+    assert result.estimate.converged == np.isfinite(result.standard_errors).all()
+    assert result.estimate.converged or result.estimate.warnings
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_coefficient_of_a_nearly_logarithmic_power_has_a_skewed_interval(seed):
+    case = NonlinearCase({"b_cost": -0.4, "b": -60.0, "p": 0.02}, COST_TERM + "b * time_{0} ** p")
+    result = run_job(
+        FitTask(case.format_model()), case.generate_diaries(10_000, 4, seed), 3.0, seed
+    )
+    assert result.estimate.converged
+    assert result.estimate.warnings[0].startswith("skewed interval: b (")
+    assert (np.abs(result.parameters - [*case.values.values()]) < 3 * result.standard_errors).all()
+    assert result.standard_errors[-1] < 0.1
+
+
+@pytest.mark.parametrize("iteration_count", [12, 40, 90])
+def test_information_test_fits_into_a_requested_iteration_count(iteration_count):
+    case = create_case(["power"], Units(), 0)
+    task = FitTask(case.format_model(), iteration_count)
+    result = run_job(task, case.generate_diaries(6000, 4, 0), 4.0, 0)
+    assert len(result.steps) == iteration_count
+    assert result.estimate.converged or iteration_count < 40
+
+
+def test_skew_factor_gives_a_lognormal_its_coverage_and_leaves_a_normal_alone():
+    def convert(points):
+        return np.stack([np.exp(points[..., 0]), points.sum(axis=-1)], axis=-1)
+
+    factors = compute_skew_factors(convert, np.zeros(2), np.eye(2), np.array([[1.0, 0], [1, 1]]))
+    errors = np.abs(np.expm1(np.random.default_rng(1).normal(size=100_000))) / factors[0]
+    assert np.mean(errors < 1.96) > 0.945 and np.mean(errors < 5) > 0.993
+    assert factors[0] < 3 and factors[1] == pytest.approx(1)
+
+
+def test_widening_keeps_the_precision_across_a_ridge():
+    covariance, across = np.array([[1, 0.999], [0.999, 1]]), np.array([1, -1])
+    widened = widen_covariance(covariance, np.array([2, 1.5]))
+    assert np.diag(widened) == pytest.approx([4, 4], rel=0.01)
+    assert across @ widened @ across == pytest.approx(across @ covariance @ across, rel=0.01)
