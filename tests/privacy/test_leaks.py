@@ -66,7 +66,7 @@ def test_every_majority_and_no_minority_unmasks_a_sum(operator_count):
                 residual -= masks.sum_masks(known.values(), query_hash, word_count)
             if 2 * size > operator_count:
                 np.testing.assert_array_equal(residual, true_sum)
-            elif 2 * size < operator_count:
+            else:
                 error_bytes = (residual - true_sum).view(np.uint8)
                 assert stats.chisquare(np.bincount(error_bytes, minlength=256)).pvalue > 1e-6
 

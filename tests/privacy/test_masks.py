@@ -18,16 +18,28 @@ def create_session(operator_count):
     return private_keys, *create_session_keys(public_keys, generator.randbytes)
 
 
-@pytest.mark.parametrize("operator_count", [1, 2, 3, 4, 5, 7])
+@pytest.mark.parametrize("operator_count", [1, 2, 3, 4, 5, 6, 7])
 def test_majority_holds_whole_mask_and_minority_does_not(operator_count):
     private_keys, keystreams, sealed_keys = create_session(operator_count)
     mask = sum_masks(keystreams, QUERY_HASH, 65)
     held = [open_session_keys(sealed_keys, *each) for each in enumerate(private_keys)]
-    for size, expected in (((operator_count - 1) // 2, False), (operator_count // 2 + 1, True)):
+    for size, expected in ((operator_count // 2, False), (operator_count // 2 + 1, True)):
         for coalition in itertools.combinations(held, size):
             pooled = {index: each for keys in coalition for index, each in keys.items()}
             matches = sum_masks(pooled.values(), QUERY_HASH, 65) == mask
             assert matches.tolist() == [expected] * 65
+
+
+def test_session_of_release_840798c_with_four_operators_opens_under_its_own_layout():
+    private_keys, _, _ = create_session(4)
+    sealed = bytes.fromhex(
+        "781028661086b9d94dc52c848ea1601c95fc41ad0e6aeff0bf3ea97b5c5fc660"
+        "96246ca52a1fbaa473b3c13cbf56564a0b1911ed9a04b32e6da586e96328ca44"
+        "e87605276eccbc5e2dff85490a7a72093cfe7b0e2e2d39b22af20df4daf0f81c"
+    )
+    keystreams = open_session_keys((b"", sealed, b"", b""), 1, private_keys[1])
+    words = {index: sum_masks([each], QUERY_HASH, 1)[0] for index, each in keystreams.items()}
+    assert words == {0: 13227408266820311018, 1: 4731602252719271538, 3: 16701864315710362765}
 
 
 def test_mask_is_aes_in_counter_mode():

@@ -1,8 +1,9 @@
 """Masks from replicated secret sharing with pseudorandom shares.
 
-A node's session has one AES key for each maximal minority of the operators, held by every operator
-outside that minority. Its mask is the sum of all the keystreams modulo 2**64. A minority lacks one
-key, so a masked vector is pseudorandom to it; a majority holds every key between its members.
+A node's session has one AES key for each largest set of operators that is not a majority, held by
+every operator outside that set. Its mask is the sum of all the keystreams modulo 2**64. Half of the
+operators or fewer lack one key, so a masked vector is pseudorandom to them; a majority holds every
+key between its members.
 
 Caller's obligation: a session masks one vector per query hash, and keys never outlive the process.
 """
@@ -22,20 +23,23 @@ _KEY_SIZE = 16
 _QUERY_HASH_PREFIX_SIZE = 14
 # Each box uses a new ephemeral key, so the nonce can be constant.
 _BOX_NONCE = bytes(Box.NONCE_SIZE)
+# Follows the keys of an even number of operators. Up to ledger format 3, nodes omitted it and gave
+# each key one more holder, and an upgraded operator supplies shares for the jobs of that format.
+_EVEN_LAYOUT_SUFFIX = b"\x01"
 
 # Encrypts counter blocks under one mask key.
 Keystream = Callable[[bytes], bytes]
 
 
 @functools.cache
-def list_key_holders(operator_count: int) -> tuple[tuple[int, ...], ...]:
+def list_key_holders(operator_count: int, is_legacy: bool = False) -> tuple[tuple[int, ...], ...]:
     """Return, for each mask key of a session, the indices of the operators that hold it."""
-    holder_count = operator_count - (operator_count - 1) // 2
+    holder_count = operator_count - (operator_count - is_legacy) // 2
     return tuple(itertools.combinations(range(operator_count), holder_count))
 
 
-def list_held_keys(operator_index: int, operator_count: int) -> list[int]:
-    key_holders = list_key_holders(operator_count)
+def list_held_keys(operator_index: int, operator_count: int, is_legacy: bool = False) -> list[int]:
+    key_holders = list_key_holders(operator_count, is_legacy)
     return [index for index, holders in enumerate(key_holders) if operator_index in holders]
 
 
@@ -55,6 +59,8 @@ def create_session_keys(
     sealed_keys = []
     for operator_index, public_key in enumerate(operator_keys):
         held = b"".join(keys[index] for index in list_held_keys(operator_index, operator_count))
+        if operator_count % 2 == 0:
+            held += _EVEN_LAYOUT_SUFFIX
         sealed_keys.append(public_key and _seal_bytes(held, public_key, random_bytes))
     return [_create_keystream(key) for key in keys], tuple(sealed_keys)
 
@@ -69,7 +75,10 @@ def open_session_keys(
         held = box.decrypt(sealed[PublicKey.SIZE :], _BOX_NONCE)
     except CryptoError:
         return {}
-    key_indices = list_held_keys(operator_index, len(sealed_keys))
+    is_legacy = len(held) % _KEY_SIZE == 0
+    if not is_legacy:
+        held = held.removesuffix(_EVEN_LAYOUT_SUFFIX)
+    key_indices = list_held_keys(operator_index, len(sealed_keys), is_legacy)
     if len(held) != _KEY_SIZE * len(key_indices):
         return {}
     return {
