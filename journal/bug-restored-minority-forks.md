@@ -27,3 +27,4 @@ up, recovery needs a vouch, or that operator's disk must be emptied.
 
 **Test.** `tests/consensus/test_restored_disks.py`, with one expected failure for the open case, and the `restore`
 seeds of the simulation.
+On 840798c, 76, 70 and 85 of their first 100 fail with 3, 5 and 7 operators.
