@@ -233,3 +233,11 @@ def test_bad_configuration_names_its_cause(tmp_path, content, message):
         path.write_text(content, "utf-8-sig")
     with pytest.raises(ConfigError, match=message):
         load_config(path).get_directory(Role.RESEARCHER)
+
+
+@pytest.mark.xfail(strict=True, reason="a lost request and a lost response look the same")
+def test_revocation_is_either_committed_or_refused(operators):
+    server = operators.start_server("hang")
+    with operators.connect(server) as connection, pytest.raises(UnavailableError) as caught:
+        connection.request_bytes("POST", "/v1/resident/revoke", timeout_seconds=2)
+    assert caught.value.code == "refused"

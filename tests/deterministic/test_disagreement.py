@@ -61,10 +61,11 @@ def test_pause_that_fast_clocks_recorded_expires():
     system.wait_until(lambda: job.state is JobState.FAILED, "expiry", 15_000)
 
 
-def test_operator_that_derives_another_state_stops():
+@pytest.mark.parametrize("column_name", ["is_revoked", "spent"])
+def test_operator_that_derives_another_state_stops(column_name):
     system = start_system()
     faulty = system.get_followers(system.find_leader())[0]
-    faulty.core.ledger.state.consent["is_revoked"][10] = True
+    faulty.core.ledger.state.consent[column_name][10] = 1
     with pytest.raises(StateDivergedError) as caught:
         submit_job(system)
         system.run_for(2000)

@@ -125,3 +125,13 @@ def test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_que
         "the vouched disks may lack another seal",
     )
     assert query.hash not in released
+
+
+@pytest.mark.xfail(strict=True, reason="a restarted node cannot show that no other seal exists")
+def test_vouch_for_intact_disks_voids_nothing_although_the_nodes_have_restarted(system):
+    job = submit_job(system)
+    query = wait_for_seal_without_shares(system, job)
+    system.crash([*system.members, *system.nodes])
+    system.start(system.nodes)
+    vouch_for_operators(system, system.members[:2])
+    assert_finishes_without_a_void(system, job, query)

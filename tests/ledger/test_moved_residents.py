@@ -58,3 +58,11 @@ def test_move_waits_for_the_queries_that_may_include_the_resident():
         validate_node_statement(ledger.state, entry)
     ledger.commit_entry(entries.QueryAbandoned(index, ""))
     validate_node_statement(ledger.state, entry)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing on the ledger links two keys of one person")
+def test_resident_with_a_new_key_keeps_the_allowance():
+    ledger = Ledger()
+    replace_first_node(ledger)
+    ledger.enrol_residents(2, [0], key_offset=1000)
+    assert len(ledger.state.consent) == 2 * NODE_SIZE

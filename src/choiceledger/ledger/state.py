@@ -48,7 +48,7 @@ class LedgerState:
         unenrolled_request_count: the entries signed by a key that no resident had at the time.
         request_indices: by resident key, then by action and request_id, where each took effect.
         known_purposes, known_institutions: those of enrolments and jobs, by case-folded name.
-        decision_digest: covers each rejection, and each query's count of eligible residents.
+        decision_digest: covers each rejection, count of eligible residents and total of charges.
         skipped_vouch_number_count: the numbers below the latest vouch's that no vouch here has.
     """
 
@@ -155,6 +155,8 @@ class LedgerState:
         elif isinstance(entry, entries.QueryOpened):
             query = self.jobs.find_query(self.applied_index)
             decision = str(query and query.eligible_count)
+        elif isinstance(entry, entries.CohortSealed):
+            decision = str(self.consent["spent"].sum())
         else:
             return
         content = self.decision_digest + f"{self.applied_index} {decision}".encode()
