@@ -43,6 +43,9 @@ CASES = {form: create_case([form], LARGE_UNITS, 0) for form in FORMS if form != 
         "b_time * log(time_{0} + k * cost_{0})",
         units=Units(dollar=4000),
     ),
+    "shared_multiplier": NonlinearCase(
+        {"b": -0.4, "power": 0.6, "w": 0.5}, "b * (time_{0} ** power + w * cost_{0})"
+    ),
     "scale_by_age": NonlinearCase(
         {"b_cost": -0.3, "b_time": -0.06, "k": 0.01},
         "(1 + k * age) * (b_time * time_{0} + " + COST_TERM + ")",

@@ -6,6 +6,7 @@ import pytest
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.nonlinear_models import NonlinearCase, Units, create_case
 from choiceledger.fit.widening import compute_skew_factors, widen_covariance
+from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import FitTask
 
 COST_TERM = "b_cost * cost_{0} + "
@@ -78,3 +79,17 @@ def test_widening_keeps_the_precision_across_a_ridge():
     widened = widen_covariance(covariance, np.array([2, 1.5]))
     assert np.diag(widened) == pytest.approx([4, 4], rel=0.01)
     assert across @ widened @ across == pytest.approx(across @ covariance @ across, rel=0.01)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("table", ["{ upper = 1.6 }", "{ lower = 1.4 }"])
+def test_bound_near_a_willingness_to_pay_costs_neither_convergence_nor_coverage(table, seed):
+    case = NonlinearCase({"b_cost": -0.04, "w": 1.5}, "b_cost * (cost_{0} + w * time_{0})")
+    task = FitTask(case.format_model(w=table))
+    result = run_job(task, case.generate_diaries(10_000, 4, seed), 3.0, seed)
+    model = parse_model(task.model_text)
+    assert result.estimate.converged
+    assert (np.abs(result.parameters - [*case.values.values()]) < 3 * result.standard_errors).all()
+    assert model.lower_bounds[-1] <= result.parameters[-1] <= model.upper_bounds[-1]
+    is_at_bound = min(abs(result.parameters[-1] - bound) for bound in (1.4, 1.6)) < 1e-6
+    assert is_at_bound == any(item.startswith("at a bound: w") for item in result.estimate.warnings)

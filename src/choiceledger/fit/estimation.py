@@ -130,6 +130,8 @@ def _run_round(
     search_hessian: Release | None,
 ) -> Procedure[Inference]:
     """Append one measurement. Spare iterations test further moves, and their scores join it."""
+    if bounds := session.reported_bounds:
+        point = bounds.project_point(scales.coordinates, point, basis.axes @ basis.axes.T)[0]
     repeat_counts = schedule.divide_iterations(allocation)
     *blocks, score = allocation.create_blocks(scales, basis, schedule.compute_round_share())
     score = create_score_block(score.size, score.cost, scales.active_fraction)
@@ -152,7 +154,9 @@ def _run_round(
                 measurement, search_hessian=transform_release(search_hessian, transform)
             )
         measurements.append(measurement)
-        inference = infer_optimum(scales, measurements, session.context.resident_count)
+        inference = infer_optimum(
+            scales, measurements, session.context.resident_count, session.reported_bounds
+        )
         point, blocks, draw_count = inference.point, [], MIN_DRAW_COUNT
     return inference
 

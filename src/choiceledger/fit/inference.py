@@ -13,6 +13,7 @@ from choiceledger.fit.newton import (
     solve_newton_step,
 )
 from choiceledger.fit.pooling import PooledDerivatives, pool_measurements
+from choiceledger.fit.reported_bounds import ReportedBounds
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.queries.radial_code import FloatArray
@@ -48,7 +49,10 @@ class Inference:
 
 
 def infer_optimum(
-    scales: Scales, measurements: Sequence[Measurement], resident_count: int
+    scales: Scales,
+    measurements: Sequence[Measurement],
+    resident_count: int,
+    bounds: ReportedBounds | None = None,
 ) -> Inference:
     """Return the one-step estimator on the pooled measurements, with its sandwich covariance."""
     derivatives = pool_measurements(scales, measurements)
@@ -62,6 +66,11 @@ def infer_optimum(
     damped = hessian.floor_matrix() + damping
     damped += compute_step_penalty(scales, basis, hessian, gradient)
     step = solve_newton_step(basis, damped, gradient, scales.lower - centre, scales.upper - centre)
+    is_held = np.zeros(len(step), bool)
+    if bounds:
+        metric = compute_sandwich_covariance(basis.axes, np.linalg.inv(damped))
+        point, is_held = bounds.project_point(scales.coordinates, centre + step, metric)
+        step = point - centre
 
     noise_covariance = _compute_gradient_covariance(derivatives, basis.convert_step(step), damping)
     covariance = derivatives.score_covariance / resident_count + noise_covariance
@@ -70,6 +79,8 @@ def infer_optimum(
     losses = resident_count * inverse @ noise_covariance
     score_variance = np.mean(np.diag(derivatives.score_covariance) / basis.score_scales**2)
     point = centre + step * compute_trusted_fraction(scales, basis, score, score_axes, step)
+    if bounds:
+        point = bounds.project_point(scales.coordinates, point, metric)[0]
     covariance = compute_sandwich_covariance(basis.axes @ inverse, covariance)
     unit_covariance = compute_sandwich_covariance(
         basis.axes @ inverse, derivatives.score_covariance
@@ -81,7 +92,8 @@ def infer_optimum(
     return Inference(
         derivatives=derivatives,
         point=point,
-        is_at_bound=np.minimum(point - scales.lower, scales.upper - point) < errors / 1000,
+        is_at_bound=is_held
+        | (np.minimum(point - scales.lower, scales.upper - point) < errors / 1000),
         newton_point=centre + step,
         drift=centre + step - measurements[0].centre,
         covariance=covariance,

@@ -110,6 +110,8 @@ class _Scaler:
         for name, argument in self._arguments.items():
             if argument.role != "exponent":
                 self._set_value(name, argument.sign * _NEGLIGIBLE_VALUE)
+            elif self._locations[name].kind == "coefficient":
+                self._set_value(name, _EXPONENT_START)
         for name in (name for name, item in self._products.items() if item.is_divisor):
             self._set_value(name, 1 / _NEGLIGIBLE_VALUE)
         # The multipliers' starts, and the change in each other parameter that bends its term.
@@ -189,7 +191,11 @@ class _Scaler:
             has_start = item.name.partition(".")[0] in nonzero_names and item.kind != "mu"
             return replace(item, value=values[item.name], has_start=has_start)
 
-        scales = {}
+        scales = {
+            name: ArgumentScale(1.0)
+            for name, item in self._arguments.items()
+            if item.role == "exponent" and self._locations[name].kind == "coefficient"
+        }
         for name, magnitude in self._magnitudes.items():
             argument = self._arguments.get(name)
             fraction = _LINEAR_FRACTIONS.get(argument.role) if argument else None
@@ -223,6 +229,9 @@ class _Scaler:
         value = self._given_values.get(location.name)
         if value is None and argument.role == "exponent":
             value = location.value
+        if argument.role == "rate" and argument.sign < 0:
+            # Whoever writes log(1 - k * x) expects k > 0, where only a small k is defined.
+            magnitude *= -2 * _SINGULAR_RATE_FRACTION
         value = value or is_singular * argument.sign * magnitude
         if not location.lower < value < location.upper and location.name not in self._given_values:
             value = -value if location.lower < -value < location.upper else value

@@ -15,6 +15,7 @@ import numpy as np
 from choiceledger.fit.diagnostics import SKEWED
 from choiceledger.fit.matrices import unpack_triangle
 from choiceledger.fit.nonlinear_starts import NonlinearStarts, measure_nonlinear_starts
+from choiceledger.fit.reported_bounds import ReportedBounds
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.widening import compute_skew_factors
 from choiceledger.model.families.reparameterization import (
@@ -30,37 +31,31 @@ Fit = Callable[[FitSession, FitTask], Procedure[Estimate]]
 _MAX_MAGNITUDE = 1e29
 # In standard errors, for the derivatives of the delta method.
 _DIFFERENCE_STEP = 1e-3
+# A move that rounding leaves this near a bound, relative to its size, is at the bound.
+_BOUND_TOLERANCE = 1e-6
 _NOTABLE_SKEW_FACTOR = 2
 
 
 def run_reparameterized_fit(
     run_fit: Fit, session: FitSession, task: FitTask
 ) -> Procedure[Estimate]:
-    """If the estimate would leave a bound, fit again with that coefficient in its reported form."""
     model = session.model
     if not model.nonlinear_names:
         return (yield from run_fit(session, task))
-    starts, products = (yield from measure_nonlinear_starts(session, task)), find_products(model)
-    excluded_names: set[str] = set()
-    while True:
-        mapping = Reparameterization(
-            starts.model, products, starts.references, excluded_names, starts.argument_scales
-        )
-        inner = FitSession(
-            mapping.model,
-            replace(
-                session.context,
-                rho_units=round(session.remaining_share * session.context.rho_units),
-            ),
-            mapping.convert_to_search(session.incumbent).clip(-_MAX_MAGNITUDE, _MAX_MAGNITUDE),
-            session.remaining_step_count,
-            is_first_start=False,
-        )
-        procedure = run_fit(inner, _convert_task(mapping, starts, task))
-        outcome = yield from _run_procedure(mapping, procedure, inner, session)
-        if isinstance(outcome, Estimate):
-            return outcome
-        excluded_names |= outcome
+    starts = yield from measure_nonlinear_starts(session, task)
+    mapping = Reparameterization(
+        starts.model, find_products(model), starts.references, starts.argument_scales
+    )
+    rho_units = round(session.remaining_share * session.context.rho_units)
+    inner = FitSession(
+        mapping.model,
+        replace(session.context, rho_units=rho_units),
+        mapping.convert_to_search(session.incumbent).clip(-_MAX_MAGNITUDE, _MAX_MAGNITUDE),
+        session.remaining_step_count,
+        is_first_start=False,
+    )
+    procedure = run_fit(inner, _convert_task(mapping, starts, task))
+    return (yield from _run_procedure(mapping, procedure, inner, session))
 
 
 def _convert_task(mapping: Reparameterization, starts: NonlinearStarts, task: FitTask) -> FitTask:
@@ -76,28 +71,32 @@ def _run_procedure(
     procedure: Procedure[Estimate],
     inner: FitSession,
     outer: FitSession,
-) -> Procedure[Estimate | set[str]]:
-    """Return the estimate, or the coefficients that an estimation query moves out of bounds."""
+) -> Procedure[Estimate]:
+    model = outer.model
 
     def convert_plan(plan: QueryPlan) -> QueryPlan:
         candidates = mapping.convert_to_reported(plan.get_candidates().astype(np.float64))
+        for move in () if plan.is_search else plan.moves:
+            values = candidates[move.candidate_index]
+            for bounds in (model.lower_bounds, model.upper_bounds):
+                values = np.where(np.isclose(values, bounds, _BOUND_TOLERANCE, 0), bounds, values)
+            candidates[move.candidate_index] = outer.round_parameters(values)
         candidates[0] = outer.incumbent
         candidates = np.clip(candidates, -_MAX_MAGNITUDE, _MAX_MAGNITUDE)
         return msgspec.structs.replace(plan, candidates=candidates.astype("<f4").tobytes())
 
-    plan, model = next(procedure), outer.model
+    def convert_parameters(parameters: FloatArray) -> FloatArray:
+        return mapping.convert_to_reported(parameters)
+
+    inner.reported_bounds = ReportedBounds(
+        convert_parameters, model.lower_bounds, model.upper_bounds
+    )
+    plan = next(procedure)
     while True:
         if inner.search_axes is not None:
             mapping = mapping.correct_references(inner.incumbent, inner.search_axes)
             inner.search_axes = None
         reported = convert_plan(plan)
-        for move in () if plan.is_search else plan.moves:
-            values = reported.get_candidates()[move.candidate_index]
-            is_outside = (values < model.lower_bounds) | (values > model.upper_bounds)
-            if is_outside.any():
-                return {
-                    model.parameter_names[i].partition(".")[0] for i in np.flatnonzero(is_outside)
-                }
         _, result = yield from outer.run_plan(
             reported, [*map(convert_plan, inner.independent_plans)]
         )

@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 from choiceledger.fit.precision import Precision, choose_precision
+from choiceledger.fit.reported_bounds import ReportedBounds
 from choiceledger.fit.statistics import FitStatistic, decode_statistic
 from choiceledger.fit.stencils import StencilKind
 from choiceledger.model.structure import Model
@@ -37,6 +38,7 @@ class FitSession:
         mean_weight_error: the relative standard error of mean_weight.
         is_searching: whether queries only steer, and so need not wait for slow nodes.
         search_axes: whitening axes from the end of the search, or of the latest round.
+        reported_bounds: those that model lacks, if it has search parameters.
         standard_errors: the latest that are known, for reads of a running job.
         independent_plans: the queries that will follow the current one, whatever its result.
     """
@@ -52,6 +54,7 @@ class FitSession:
     mean_weight_error: float = 0.0
     is_searching: bool = True
     search_axes: FloatArray | None = None
+    reported_bounds: ReportedBounds | None = None
     standard_errors: tuple[float | None, ...] = ()
     independent_plans: Sequence[QueryPlan] = ()
     cohort_size: int = field(init=False)

@@ -14,7 +14,7 @@ there. The search then passes smoothly through power = 0 in b * x**power, where 
 import copy
 import math
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from dataclasses import replace
 from functools import lru_cache
 from typing import NamedTuple
@@ -114,6 +114,8 @@ def find_products(model: Model) -> list[Product]:
         own = members[name]
         common = frozenset.intersection(*(term.names for term in own))
         multipliers = frozenset(other for other in common if len(members[other]) > len(own))
+        # The other terms have a further coefficient, whose search parameter takes up the rest.
+        own = [term for term in own if term.names == common] or own
         is_uniform = len({term.transform for term in own}) == 1 and common == {name, *multipliers}
         transform = own[0].transform if is_uniform and name in free_names else None
         transform = transform if transform and transform.has_references else None
@@ -166,16 +168,12 @@ class Reparameterization:
         model: Model,
         products: list[Product],
         references: Mapping[str, ArrayLike],
-        excluded_names: Collection[str] = (),
         argument_scales: Mapping[str, ArgumentScale] | None = None,
     ) -> None:
-        """references has a transform's typical attributes, by the name of its coefficient.
-
-        The coefficients in excluded_names keep their reported form.
-        """
+        """references has a transform's typical attributes, by the name of its coefficient."""
         self._reported_model = model
         self._coefficients = {item.name: item for item in model.coefficients}
-        self._products = [item for item in products if item.name not in excluded_names]
+        self._products = products
         self._references = {name: np.atleast_1d(item) * 1.0 for name, item in references.items()}
         self._argument_scales = dict(argument_scales or {})
         size = len(model.parameters)

@@ -165,8 +165,13 @@ class _Matcher:
         )
         operator = parent if is_polynomial else expression.operator
         self.arguments += self._match_arguments(expression, parent) if operator else ()
-        operands = (self.replace_attributes(item, operator) for item in expression.operands)
-        return Operation(expression.operator, tuple(operands))
+        count = len(self.arguments)
+        operands = tuple(self.replace_attributes(item, operator) for item in expression.operands)
+        match expression:
+            case Operation("power" | "boxcox", (_, Reference(name))) if self.arguments[count:]:
+                index = self.arguments[count].attribute_index
+                self.arguments.append(Argument(name, "exponent", 1.0, index))
+        return Operation(expression.operator, operands)
 
     def _match_arguments(self, operation: Operation, parent: str) -> Iterable[Argument]:
         data = [x for x in operation.operands if not has_reference(x) and _is_attribute(x)]
