@@ -11,5 +11,4 @@ bound.
 **Fix.** Such a parameter takes part in the test. The same function also computed the other errors with every
 unidentified parameter held constant, which made them too small; now only the flat directions are left out.
 
-**Test.** `tests/model/test_pooled_nonlinear.py::test_nest_of_constants_is_unidentified...` and
-`test_duplicate_columns_do_not_narrow_the_other_errors`.
+**Test.** `tests/model/test_pooled_nonlinear.py::test_nest_of_constants_is_unidentified_and_leaves_the_other_error_whole`.

@@ -90,15 +90,16 @@ def test_default_starts_reach_the_independent_maximum(term, values):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_likelihood_falls_as_far_as_the_errors_claim_on_a_flattening_ridge(seed):
-    term, values = CASES["divisor"]
+    term, values = CASES["power"]
     values = CONSTANTS | values
     diaries = generate_diaries(term, values, seed, 4000)
-    result = fit_pooled(create_model(term, values), diaries, thread_count=1)
+    model = create_model(term, [*CONSTANTS, "b"], "parameters.power.start = 1\nparameters.c = {}")
+    result = fit_pooled(model, diaries, thread_count=1)
     estimates = dict(zip(values, result.estimates, strict=True))
-    assert np.isfinite(result.standard_errors[2])
-    if np.isfinite(error := result.hessian_standard_errors[-1]):
-        start = estimates | {"k": estimates["k"] + 2.5 * error}
-        assert maximize_independently(term, start, diaries, "k")[1] < result.log_likelihood - 1.9
+    assert np.isfinite(result.standard_errors[3:]).all()
+    if np.isfinite(error := result.hessian_standard_errors[2]):
+        start = estimates | {"b": estimates["b"] - 2.5 * error}
+        assert maximize_independently(term, start, diaries, "b")[1] < result.log_likelihood - 1.9
 
 
 def test_optimum_at_the_edge_of_the_domain_has_no_errors():
@@ -109,24 +110,19 @@ def test_optimum_at_the_edge_of_the_domain_has_no_errors():
     assert np.isnan(result.standard_errors).all()
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_nest_of_constants_is_unidentified_and_leaves_the_other_errors_whole(seed):
-    diaries = generate_diaries("0 * T", CONSTANTS, seed, 4000)
-    nest = 'nests.old = { parameter = "theta", alternatives = [0, 1] }'
-    result = fit_pooled(create_model("0", [*CONSTANTS, "theta"], nest), diaries, thread_count=1)
+@pytest.mark.parametrize("start", [0.6, 1])
+def test_nest_of_constants_is_unidentified_and_leaves_the_other_error_whole(start):
+    model = parse_model(f"""
+        choice = "choice"
+        parameters = {{ a = {{}}, b = {{}}, c = {{}}, theta.start = {start} }}
+        alternatives = {{ 0.utility = 0, 1.utility = "a", 2.utility = "b", 3.utility = "c" }}
+        nests.transit = {{ parameter = "theta", alternatives = [2, 3] }}
+    """)
+    choices = np.repeat(np.arange(4.0), [400, 900, 1500, 1200])
+    result = fit_pooled(model, Diaries(np.arange(4001), {"choice": choices}), thread_count=1)
     assert not result.converged
-    assert result.unidentified_names == (*CONSTANTS, "theta")
-    assert not result.bounded_names
-
-
-def test_duplicate_columns_do_not_narrow_the_other_errors():
-    values = CONSTANTS | {"b": -0.05}
-    diaries = generate_diaries("b * T", values, 0, 4000)
-    diaries.columns.update({f"cost_{j}": diaries.columns[f"time_{j}"] for j in range(3)})
-    expected = fit_pooled(create_model("b * T", values), diaries, thread_count=1)
-    result = fit_pooled(create_model("b * T + c * C", [*values, "c"]), diaries, thread_count=1)
-    assert result.unidentified_names == ("b", "c")
-    np.testing.assert_allclose(result.standard_errors[:2], expected.standard_errors[:2], rtol=1e-4)
+    assert (result.unidentified_names, result.bounded_names) == (("b", "c", "theta"), ())
+    assert result.standard_errors[0] == pytest.approx((1 / 400 + 1 / 900) ** 0.5, rel=0.01)
 
 
 @pytest.mark.xfail(

@@ -145,7 +145,9 @@ def fit_pooled(
                 optimum = solve(partial(evaluate, 1), space, optimum.values, LOGIT_TOLERANCE)
             is_unstable = np.zeros(len(optimum.values), np.bool)
             inference = widen_errors(compute_inference(space, optimum), formulation.error_factors)
-            if not optimum.converged:
+            # On a flat ridge, rounding error can keep a search from its tolerance.
+            is_at_rest = inference.is_unidentified.any() and optimum.start_distance < _TOLERANCE
+            if not (optimum.converged or is_at_rest):
                 unknown = np.full(inference.covariance.shape, np.nan)
                 inference = replace(inference, covariance=unknown, hessian_covariance=unknown)
             stage = _Stage(optimum, inference, 1, is_unstable)

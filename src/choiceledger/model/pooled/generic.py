@@ -168,7 +168,7 @@ def _check_profiles(
         if better_values is None:
             return optimum, space, factors
         optimum, space = _refine_start(model, objective, space.units, better_values)
-    return replace(optimum, converged=False), space, np.ones(len(factors))
+    return replace(optimum, converged=False, start_distance=np.inf), space, np.ones(len(factors))
 
 
 def _measure_space(model: Model, objective: Objective, units: Array, values: Array) -> SearchSpace:
