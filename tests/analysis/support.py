@@ -46,9 +46,9 @@ def run_analysis(task, diaries, epsilon=NOISELESS_EPSILON, seed=0):
     return run_job(task, diaries, epsilon, seed, offline_fraction=0).estimate
 
 
-def run_seeds(task, diaries, seed_count=30):
+def run_seeds(task, diaries, seed_count=30, epsilon=1.0):
     nodes = InProcessNodes(task, [diaries], 0)
-    return [run_analysis(task, nodes, 1.0, seed) for seed in range(seed_count)]
+    return [run_analysis(task, nodes, epsilon, seed) for seed in range(seed_count)]
 
 
 def compute_coverage(estimates, name, expected):

@@ -165,3 +165,15 @@ def test_calibrated_model_works_wherever_a_fit_does(cluster, tmp_path):
     report = (tmp_path / "study.html").read_text()
     assert "(b_time + b_cost) / b_cost" in report
     assert "Change in consumer surplus per trip under the scenario by zone" in report
+
+
+def test_calibrated_model_is_not_taken_for_a_maximum(cluster, fit):
+    client, terms = cluster.client, {"b": {"drive": "cost_drive"}}
+    census = client.calibrate(fit, {"drive": 0.9, "transit": 0.1}, **BUDGET)
+    expected, actual = (client.screen(x, terms, **BUDGET).statistics["b"] for x in (fit, census))
+    assert actual.value == pytest.approx(expected.value, abs=expected.standard_error)
+    larger = client.fit(MODEL_TEXT, **BUDGET)
+    assert "wald_statistic" in client.compare(fit, larger, **BUDGET).statistics
+    statistics = client.compare(census, larger, **BUDGET).statistics
+    assert "wald_statistic" not in statistics
+    assert statistics["vuong_z"].value > 10

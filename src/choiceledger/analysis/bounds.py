@@ -137,6 +137,13 @@ def estimate_rough_mean(release: Release, margin: int = 1) -> tuple[FloatArray, 
     return release.sum_layers(max(count_detected_layers(release) + margin, 1))
 
 
+def detect_share(release: Release, cohort_size: int) -> float:
+    """Return the share of the residents whose word is 0.5, not -0.5, or 0 if it may be noise."""
+    [offset], noise = release.sum_layers()
+    share = min(float(offset) + 0.5, 1.0)
+    return share * (share > max(MIN_SIGNAL_RATIO * noise, 0.5 / cohort_size + QUANTIZATION_ERROR))
+
+
 def _count_layers(release: Release, bound: float) -> float:
     return float(np.interp(bound, np.r_[0, release.knots], np.arange(len(release.knots) + 1)))
 

@@ -14,7 +14,7 @@ import math
 import numpy as np
 
 from choiceledger.analysis import bounds, long_diaries, rows
-from choiceledger.analysis.family_nesting import find_family_restrictions
+from choiceledger.analysis.exponent_nesting import find_model_restrictions
 from choiceledger.analysis.handlers import (
     TOO_NOISY_ESTIMATE,
     Analysis,
@@ -32,7 +32,7 @@ from choiceledger.analysis.models import (
     select_columns,
     unpack_covariance,
 )
-from choiceledger.analysis.nesting import sort_alternatives
+from choiceledger.analysis.nesting import Domains, sort_alternatives
 from choiceledger.model.design import build_design
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import Column
@@ -66,7 +66,7 @@ Statistics = dict[str, tuple[float, float]]
 
 class Comparison(Analysis):
     def __init__(self, task: ComparisonTask) -> None:
-        self._fits = task.fits
+        self._fits, self._domains = task.fits, Domains(task.column_ranges, task.column_labels)
         self._models = first, second = [parse_model(fit.model_text) for fit in task.fits]
         if _describe_sample(first) != _describe_sample(second):
             raise ModelError(
@@ -108,8 +108,9 @@ class Comparison(Analysis):
             )
         if "degrees_of_freedom" in statistics and "wald_statistic" not in statistics:
             warnings.append(
-                "the smaller model is not a restriction of the larger one's formulas, so p_value "
-                "is that of Vuong's test, and the sign of vuong_z says which model it favours"
+                "the smaller model was not found to be a restricted fit of the larger one, so "
+                "p_value is that of Vuong's test, and the sign of vuong_z says which model it "
+                "favours"
             )
         return Estimate(1.0, converged=True, warnings=tuple(warnings), statistics=statistics)
 
@@ -134,7 +135,9 @@ class Comparison(Analysis):
         gain_noise = math.hypot(noise, first.shortfall[1], second.shortfall[1])
         sampling_variance = max(sums["squares"][0] - difference**2 / cohort_size, 0)
         standard_error = math.sqrt(sampling_variance + gain_noise**2)
-        # Clipping scales the difference without changing its sign, so the test omits the excess.
+        # A few residents beyond the clip bound can reverse the sign, so the test allows for the
+        # gap. Clipping long diaries only scales the difference, so it omits the excess.
+        standard_error = math.hypot(standard_error, *sums["gap"])
         z_score = gain / standard_error
         excess = sizes.detected_excess / sizes.clipped
         max_error = sizes.compute_excess_interval()[1] - excess
@@ -151,7 +154,7 @@ class Comparison(Analysis):
             "clipped_difference": (difference, noise),
             "aic_difference": (2 * added_count - 2 * gain, criterion_noise),
             "bic_difference": (added_count * math.log(cohort_size) - 2 * gain, criterion_noise),
-            "vuong_z": (z_score, gain_noise / standard_error),
+            "vuong_z": (z_score, math.hypot(gain_noise, *sums["gap"]) / standard_error),
         }
         if added_count:
             statistics["likelihood_ratio"] = (
@@ -163,14 +166,18 @@ class Comparison(Analysis):
 
     def _test_restrictions(self) -> Statistics:
         """Return the Wald test of the smaller model within the larger, if it is nested."""
-        (_, smaller), (fit, larger) = sorted(
+        (restricted, smaller), (fit, larger) = sorted(
             zip(self._fits, self._models, strict=True), key=lambda pair: len(pair[0].values)
         )
         values, covariance = np.array(fit.values), unpack_covariance(fit)
         is_determined = np.count_nonzero(np.diag(covariance) > 0) == len(values)
         if len(smaller.parameters) == len(larger.parameters) or not is_determined:
             return {}
-        if (restrictions := find_family_restrictions(smaller, larger, values)) is None:
+        # A calibrated model is no maximum, and has no covariance here.
+        if not restricted.covariance:
+            return {}
+        restrictions = find_model_restrictions(smaller, larger, values, self._domains)
+        if restrictions is None:
             return {}
         test = impose_restrictions(larger, values, covariance, *restrictions).test
         return {"wald_statistic": (test.statistic, 0.0), "p_value": (test.p_value, 0.0)}

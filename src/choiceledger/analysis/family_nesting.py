@@ -9,7 +9,13 @@ from dataclasses import replace
 
 import numpy as np
 
-from choiceledger.analysis.nesting import Restrictions, find_restrictions, sort_alternatives
+from choiceledger.analysis.nesting import (
+    NO_DOMAINS,
+    Domains,
+    Restrictions,
+    find_restrictions,
+    sort_alternatives,
+)
 from choiceledger.model.structure import Model, Parameter
 from choiceledger.queries.radial_code import FloatArray
 
@@ -18,7 +24,7 @@ _NEUTRAL_VALUES = {"nest": 1.0, "correlation": 0.0}
 
 
 def find_family_restrictions(
-    smaller: Model, larger: Model, values: FloatArray
+    smaller: Model, larger: Model, values: FloatArray, domains: Domains = NO_DOMAINS
 ) -> Restrictions | None:
     """Return None unless larger nests smaller. values are larger's estimates."""
     shared_names = {*smaller.nonlinear_names, *larger.nonlinear_names, *smaller.correlated_names}
@@ -35,7 +41,8 @@ def find_family_restrictions(
         return None
     axes = dict(zip(larger.parameter_names, np.eye(len(values)), strict=True))
     selection = np.array([axes[name] for name in large_rest.parameter_names])
-    if (restrictions := find_restrictions(small_rest, large_rest, selection @ values)) is None:
+    restrictions = find_restrictions(small_rest, large_rest, selection @ values, domains)
+    if restrictions is None:
         return None
     matrix, targets = restrictions[0] @ selection, restrictions[1]
     for key, parameter in large_extras.items():

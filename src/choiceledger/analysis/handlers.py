@@ -35,6 +35,8 @@ Flags = NDArray[np.bool]
 # A query's last block may have this name, one value and a bound of 1. That value is not clipped at
 # the bound: the resident's other blocks shrink instead, so the vector's norm stays within 1.
 PRIORITY_BLOCK_NAME = "priority"
+# A progress of 1 ends the job, and a long sequence must not reach it by rounding.
+_MAX_PROGRESS = 0.99
 
 TOO_NOISY_ESTIMATE = Estimate(
     1.0, warnings=("too noisy to interpret: the cohort is too small for this epsilon",)
@@ -203,7 +205,7 @@ class _SequencePlanner:
         except StopIteration as stop:
             estimate: Estimate = stop.value
             return estimate
-        self._progress += (1 - self._progress) / 3
+        self._progress = min(self._progress + (1 - self._progress) / 3, _MAX_PROGRESS)
         return Estimate(self._progress) if remaining_rho_units else TOO_NOISY_ESTIMATE
 
 

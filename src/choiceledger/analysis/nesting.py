@@ -1,42 +1,59 @@
 """Finds the restrictions, if any, under which one model becomes another.
 
-Both models are evaluated on made-up trips, so that any algebraic identity counts: another base
-alternative, rescaled units, or a term that is split at a threshold. No diary is read.
+Both models are evaluated on synthetic trips, so that any identity counts that holds for all the
+values that the data dictionary permits: another base alternative, rescaled units, or a term that
+is split at a threshold or by a category's labels. No diary is read.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 import scipy
 
-from choiceledger.analysis.models import iterate_leaves
+from choiceledger.analysis.synthetic_trips import Range, generate_permitted_trips
 from choiceledger.model.columns import ColumnReader
 from choiceledger.model.design import MAX_FEATURE_MAGNITUDE
 from choiceledger.model.diaries import Diaries
-from choiceledger.model.expressions import Column, Expression, LabelMatch, Number
+from choiceledger.model.expressions import Number
 from choiceledger.model.formulas import transform_normals
 from choiceledger.model.structure import Alternative, Coefficient, Model
 from choiceledger.queries.radial_code import FloatArray
 
-_TRIP_COUNT = 4096
+_TRIP_COUNT = 8192
 _TOLERANCE = 1e-7
-# Of the base 2 logarithm of a synthetic value about a number: at it, beside it, or far from it.
-_SCALES = 0, 0, 1e-3, 1, 1
+# Per column. On fewer rows, unrelated columns could span each other.
+_MIN_ROW_COUNT = 8
+_SCALE_QUANTILE = 0.75
 
 # matrix @ parameters == targets, in the larger model's parameters.
 Restrictions = tuple[FloatArray, FloatArray]
 
 
-def find_restrictions(smaller: Model, larger: Model, values: FloatArray) -> Restrictions | None:
+class Domains(NamedTuple):
+    """The values that the data dictionary permits, by the column's name in lower case."""
+
+    ranges: Mapping[str, Range]
+    labels: Mapping[str, Sequence[str]]
+
+
+NO_DOMAINS = Domains({}, {})
+
+
+def find_restrictions(
+    smaller: Model, larger: Model, values: FloatArray, domains: Domains = NO_DOMAINS
+) -> Restrictions | None:
     """Return None unless larger nests smaller. A lognormal median is linearized at values."""
     availabilities = [[item.available for item in sort_alternatives(m)] for m in (smaller, larger)]
     if availabilities[0] != availabilities[1]:
         return None
-    terms = (x for m in (smaller, larger) for item in m.alternatives for x in item.utility.values())
-    trips = generate_trips(terms, _TRIP_COUNT, np.random.default_rng(0))
+    terms = [x for m in (smaller, larger) for item in m.alternatives for x in item.utility.values()]
+    trips = generate_permitted_trips(terms, _TRIP_COUNT, *domains)
     features = np.hstack([_evaluate_differences(model, trips) for model in (smaller, larger)])
     features = features[(np.abs(features) < MAX_FEATURE_MAGNITUDE).all(axis=1)]
+    if len(features) < _MIN_ROW_COUNT * features.shape[1]:
+        return None
+    features = _normalize_rows(features)
     small_features, large_features = np.hsplit(features, [len(smaller.coefficients) + 1])
     locations = _restrict_locations(smaller, larger, small_features, large_features, values)
     deviations = _restrict_deviations(smaller, larger, small_features, large_features)
@@ -130,6 +147,13 @@ def _split_features(model: Model, features: FloatArray) -> tuple[FloatArray, Flo
     return features[:, ~is_fixed], features[:, is_fixed] @ medians[is_fixed]
 
 
+def _normalize_rows(features: FloatArray) -> FloatArray:
+    """Keep trips with huge values from hiding the others. No linear identity changes."""
+    magnitudes = np.abs(features)
+    scales = [np.quantile(x[x > 0], _SCALE_QUANTILE) if x.any() else 1.0 for x in magnitudes.T]
+    return np.asarray(features / np.maximum((magnitudes / scales).max(axis=1, keepdims=True), 1))
+
+
 def _compute_column_norms(features: FloatArray) -> FloatArray:
     """Return 1 for a column of zeros."""
     norms = np.linalg.norm(features, axis=0)
@@ -147,26 +171,3 @@ def _evaluate_differences(model: Model, trips: Diaries) -> FloatArray:
         ]
     )
     return np.concatenate((attributes[1:] - attributes[0]).mT, dtype=np.float64)
-
-
-def generate_trips(
-    terms: Iterable[Expression], trip_count: int, generator: np.random.Generator
-) -> Diaries:
-    """Draw each column at and around the numbers, or among the labels, that occur beside it."""
-    numbers: defaultdict[str, set[float]] = defaultdict(lambda: {1.0})
-    labels: defaultdict[str, set[str]] = defaultdict(lambda: {"\0other"})
-    for term in terms:
-        leaves = list(iterate_leaves(term))
-        for leaf in leaves:
-            if isinstance(leaf, LabelMatch):
-                labels[leaf.name.casefold()].add(leaf.label)
-            elif isinstance(leaf, Column):
-                numbers[leaf.name.casefold()] |= {x.value for x in leaves if isinstance(x, Number)}
-    columns = {}
-    for name, values in numbers.items():
-        exponents = generator.normal(size=trip_count) * generator.choice(_SCALES, trip_count)
-        columns[name] = generator.choice(sorted(values), trip_count) * 2**exponents
-    for name, texts in labels.items():
-        columns[name] = generator.integers(len(texts), size=trip_count).astype(np.float64)
-    label_tuples = {name: tuple(sorted(texts)) for name, texts in labels.items()}
-    return Diaries(np.array([0, trip_count]), columns, label_tuples)

@@ -10,9 +10,9 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from choiceledger.analysis.models import ModelAnalysis, iterate_leaves
-from choiceledger.analysis.nesting import generate_trips
 from choiceledger.analysis.predicted_sums import TripValues
 from choiceledger.analysis.ratio_sums import Limits, Ratio
+from choiceledger.analysis.synthetic_trips import generate_trips
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import (
     CONDITION_OPERATORS,

@@ -1,55 +1,74 @@
-"""Plans the queries of `screening`, and turns their answers into tests.
+"""Plans the queries of `screening` for terms with the same trips, and turns answers into tests.
 
 A private estimate is not the exact maximum, so the plain score of a new coefficient would reflect
 the errors of the old ones. Each candidate is therefore scored along its *efficient direction*, in
 which the old parameters adjust to it (Neyman's C(alpha) test). One query measures the candidates'
 scales, two or three refine the directions from the Hessian, and the last sums the scores.
+
+Each candidate has blocks of its own, so its clip bounds cannot affect another's result.
 """
 
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 import numpy as np
 import scipy
 
 from choiceledger.analysis import bounds, rows
-from choiceledger.analysis.handlers import Answer, Flags, Query, QuerySequence
-from choiceledger.queries.blocks import Block
+from choiceledger.analysis.handlers import Answer, Query, QuerySequence
+from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
+from choiceledger.queries.records import MAX_WORD_COUNT
 from choiceledger.queries.results import ResultRow
 
-SCALE_STAGE = "scales"
+SCALE_STAGE, HESSIAN_STAGE, SCORE_STAGE = "scales", "hessian", "scores"
 
 # Shares of the remaining budget (journal/analysis-jobs.md).
 _SCALE_SHARE, _HESSIAN_SHARES = 0.12, (0.08, 0.12, 0.22)
-_SCORE_COSTS = {"scores": 0.62, "score_norms": 0.08, "squares": 0.15, "information": 0.15}
-# The knots of an attribute's variance reach from 1e-18 to 1e20.
-_VARIANCE_BLOCK = Block("variance", 1, 8.0**-20, layer_count=43, knot_ratio=8.0)
-# Relative to the norm of the identity matrix, which is the mean Hessian in the probes' basis.
+_SCORE_COSTS = {
+    "scores": 0.55,
+    "score_norms": 0.06,
+    "squares": 0.12,
+    "information": 0.19,
+    "cubes": 0.08,
+}
+# The knots of an attribute's variance reach from 1e-18 to 1e41, beyond any usable attribute's.
+_VARIANCE_BLOCK = Block("variance", 1, 8.0**-20, layer_count=67, knot_ratio=8.0)
+# The range of a Hessian block's knots, relative to the first. A member of a group with the share p
+# of the residents has entries of 1 / p.
+_HESSIAN_KNOT_RANGE = 2.0**15
+_MAX_LAYER_COUNT = 18
+# Relative to the norm of the identity matrix: the first knot of a Hessian with few layers.
 _HESSIAN_BOUND = 3.0
-# Of a Hessian in that basis, which the kernel computes in float32.
+# Of a Hessian in the probes' basis, which the kernel computes in float32.
 _ROUNDING_ERROR = 1e-4
+# Limits the growth of a probe in one query. Along a direction that the trips do not determine, it
+# would amplify rounding errors.
+_MIN_EIGENVALUE = 1e-2
 # Of a candidate's information, relative to its value before the fit's parameters adjust.
 _CANCELLATION_ERROR = 1e-6
-_SCORE_LAYER_COUNT = 12
+# The Hessian queries scale it to 1. Far less means that noise hides the residents who have it.
+_MIN_INFORMATION = 0.25
+# The lowest clip bound of a score, relative to the mean magnitude that the model expects of a trip.
+_TRIP_SCORE_FACTOR = 2.0
 
 
 class ScoreTests:
     """covariance_root is that of the fit, and names are the candidates'.
 
     The columns of the probes are directions in the parameters of the extended model: first those
-    of the fit, and then one for each candidate.
+    of the fit, and then one for each candidate. A candidate's block is named "PART NAME".
     """
 
     def __init__(self, covariance_root: FloatArray, names: Sequence[str]) -> None:
         self._covariance_root, self._size = covariance_root, len(covariance_root)
         self._names = list(names)
         self._probes = scipy.linalg.block_diag(covariance_root, np.zeros((len(names), 0)))
-        # Nodes divide the scores by these, so that no candidate takes most of the clip bound.
+        # The standard deviation of a resident's score along each candidate's probe.
         self._score_scales = np.ones(len(names))
-        # The part of the fit's errors that the noise in the Hessian leaves in each score.
+        # The part of the fit's errors that the errors of the Hessian leave in each score.
         self._direction_errors = np.zeros(len(names))
         self._first_steps = np.ones(len(names))
 
@@ -58,107 +77,137 @@ class ScoreTests:
         self._probes *= math.sqrt(resident_count)
         blocks = [bounds.create_norm_block("trace")]
         blocks += [
-            msgspec.structs.replace(_VARIANCE_BLOCK, name=f"variance of {name}")
+            msgspec.structs.replace(_VARIANCE_BLOCK, name=f"variance {name}")
             for name in self._names
         ]
         self._record_scales((yield self._create_query(SCALE_STAGE, _SCALE_SHARE, blocks)))
         if not self._names:
             return {}
-        entry_count = int(select_entries(self._size, len(self._names)).sum())
-        bound = _HESSIAN_BOUND * math.sqrt(self._probes.shape[1])
-        blocks = [Block("hessian", entry_count, bound), self._create_score_block("squares")]
         first_share, middle_share, last_share = _HESSIAN_SHARES
-        if not self._record_hessian((yield self._create_query("hessian", first_share, blocks))):
-            self._record_hessian((yield self._create_query("hessian", middle_share, blocks)))
-        self._record_hessian((yield self._create_query("hessian", last_share, blocks)))
-        blocks = [self._create_score_block(name) for name in _SCORE_COSTS]
-        return self._create_rows((yield self._create_query("scores", 1.0, blocks)))
+        if not (yield from self._measure_hessian(first_share)):
+            yield from self._measure_hessian(middle_share)
+        yield from self._measure_hessian(last_share, measures_scores=True)
+        blocks = [
+            _create_score_block(part, name, scale)
+            for name, scale in zip(self._names, self._score_scales.tolist(), strict=True)
+            for part in _SCORE_COSTS
+        ]
+        answer = yield self._create_query(SCORE_STAGE, 1.0, blocks)
+        return {name: self._create_row(index, answer) for index, name in enumerate(self._names)}
 
     def _create_query(self, stage: str, share: float, blocks: Sequence[Block]) -> Query:
-        arguments = {"probes": self._probes, "score_scales": self._score_scales}
-        flattened = {name: array.ravel().tolist() for name, array in arguments.items()}
-        return Query(stage, share, tuple(blocks), flattened)
-
-    def _create_score_block(self, name: str) -> Block:
-        size, first_knot = 1 if name == "score_norms" else len(self._names), len(self._names) ** 0.5
-        block = Block(name, size, first_knot / 4, _SCORE_COSTS[name], _SCORE_LAYER_COUNT)
-        return bounds.add_weights(block, (name == "scores") * 8 * first_knot)
+        return Query(stage, share, tuple(blocks), {"probes": self._probes.ravel().tolist()})
 
     def _record_scales(self, answer: Answer) -> None:
         trace, *variances = map(bounds.estimate_mean_norm, answer.releases.values())
         is_detected = np.multiply(variances, trace) > 0
         self._names = list(itertools.compress(self._names, is_detected))
-        self._score_scales = self._score_scales[is_detected]
         candidates = np.eye(len(variances))[:, is_detected] / np.sqrt(variances)[is_detected]
         base = self._probes[: self._size] / math.sqrt(trace or 1)
         self._probes = scipy.linalg.block_diag(base, candidates)
         self._first_steps = candidates.sum(axis=0)
 
-    def _record_hessian(self, answer: Answer) -> bool:
-        """Change the probes so that the measured entries become those of the identity matrix.
+    def _measure_hessian(self, share: float, measures_scores: bool = False) -> QuerySequence[bool]:
+        """Return whether every direction stood clear of the noise."""
+        size, count = self._size, len(self._names)
+        entry_count = size * (size + 1) // 2
+        squares = [bounds.create_norm_block(f"squares {name}", cost=0.15) for name in self._names]
+        base = _create_hessian_block("hessian", entry_count, size, MAX_WORD_COUNT // 2, count**0.5)
+        spare_count = MAX_WORD_COUNT - base.word_count - count * squares[0].word_count
+        blocks = [
+            _create_hessian_block(f"hessian {name}", size + 1, 1, spare_count // count, 1.0)
+            for name in self._names
+        ]
+        blocks = [base, *blocks, *squares * measures_scores]
+        answer = yield self._create_query(HESSIAN_STAGE, share, blocks)
+        return self._record_hessian(answer.releases)
 
-        Returns:
-            Whether every direction stood clear of the noise.
-        """
-        size, is_measured = self._size, select_entries(self._size, len(self._names))
-        hessian = np.zeros(is_measured.shape)
-        hessian[is_measured], noise = answer.releases["hessian"].sum_layers()
-        noise += _ROUNDING_ERROR
+    def _record_hessian(self, releases: Mapping[str, Release]) -> bool:
+        """Change the probes so that the measured entries become those of the identity matrix."""
+        size, hessian = self._size, np.zeros((self._size, self._size))
+        hessian[np.tril_indices(size)], base_noise = bounds.estimate_rough_mean(releases["hessian"])
+        means = [bounds.estimate_rough_mean(releases[f"hessian {name}"]) for name in self._names]
+        entries, noises = (np.array(item) for item in zip(*means, strict=True))
+        base_noise, noises = base_noise + _ROUNDING_ERROR, noises + _ROUNDING_ERROR
         # Noise moves an eigenvalue by up to this much.
-        floor = 2 * noise * math.sqrt(size)
-        eigenvalues, eigenvectors = np.linalg.eigh(hessian[:size, :size], "L")
-        whitening = eigenvectors / np.sqrt(np.maximum(eigenvalues, floor)) @ eigenvectors.T
-        loadings, diagonal = hessian[size:, :size] @ whitening, np.diag(hessian)[size:]
-        information = np.maximum(diagonal - np.square(loadings).sum(axis=1), floor)
+        floor = max(2 * base_noise * math.sqrt(size), _MIN_EIGENVALUE)
+        eigenvalues, eigenvectors = np.linalg.eigh(hessian, "L")
+        floored = np.maximum(eigenvalues, floor)
+        whitening = eigenvectors / np.sqrt(floored) @ eigenvectors.T
+        loadings, diagonal = entries[:, :size] @ whitening, entries[:, size]
+        floors = 2 * noises * math.sqrt(size)
+        information = np.maximum(diagonal - np.square(loadings).sum(axis=1), floors)
+        adjustments = -whitening @ loadings.T
+        fit_root = np.linalg.solve(self._probes[:size, :size], self._covariance_root)
+        noises = np.hypot(noises, base_noise * np.linalg.norm(adjustments, axis=0))
+        # A floored eigenvalue leaves a part of the loading in place.
+        residuals = entries[:, :size] @ eigenvectors * (1 - eigenvalues / floored) @ eigenvectors.T
+        self._direction_errors = np.hypot(
+            noises * np.linalg.norm(fit_root), np.linalg.norm(residuals @ fit_root, axis=1)
+        ) / np.sqrt(information)
         transform = scipy.linalg.block_diag(whitening, np.eye(len(self._names)))
-        transform[:size, size:] = -whitening @ loadings.T
+        transform[:size, size:] = adjustments
         transform[:, size:] /= np.sqrt(information)
-        fit_error = np.linalg.norm(
-            np.linalg.solve(self._probes[:size, :size], self._covariance_root)
-        )
-        self._direction_errors = noise * fit_error * np.linalg.norm(transform[:, size:], axis=0)
         self._probes = self._probes @ transform
-        squares, square_noise = bounds.estimate_rough_mean(answer.releases["squares"])
-        self._score_scales *= np.sqrt(
-            (np.maximum(squares, 0) + square_noise) / np.maximum(diagonal, floor)
+        squares = [
+            bounds.estimate_mean_norm(releases[key]) if key in releases else 0.0
+            for key in (f"squares {name}" for name in self._names)
+        ]
+        self._score_scales = np.sqrt(squares / np.maximum(diagonal, floors))
+        self._score_scales[self._score_scales == 0] = 1
+        return bool(eigenvalues[0] > floor and (information > floors).all())
+
+    def _create_row(self, index: int, answer: Answer) -> ResultRow:
+        name = self._names[index]
+        releases = {part: answer.releases[f"{part} {name}"] for part in _SCORE_COSTS}
+        [information], information_noise = bounds.estimate_rough_mean(releases["information"])
+        # A rare choice gives a few residents large scores, which no release of norms shows. The
+        # model expects them on the trips of many residents, so the bound follows from the model.
+        cubes = bounds.estimate_mean_norm(releases["cubes"], margin=1)
+        bound = _TRIP_SCORE_FACTOR * cubes / max(information, _MIN_INFORMATION)
+        [score], noise = bounds.estimate_mean(releases["scores"], releases["score_norms"], bound)
+        [squares] = np.maximum(
+            bounds.estimate_rough_mean(releases["squares"])[0],
+            bounds.sum_to_bound(releases["squares"], bound**2)[0],
         )
-        return bool(min(eigenvalues[0], information.min()) > floor)
-
-    def _create_rows(self, answer: Answer) -> dict[str, ResultRow]:
-        releases, cohort_size = answer.releases, answer.cohort_size
-        scores, noise = bounds.estimate_mean(releases["scores"], releases["score_norms"])
-        squares, _ = bounds.estimate_rough_mean(releases["squares"])
-        information, information_noise = bounds.estimate_rough_mean(releases["information"])
-        variances = np.maximum(squares - np.square(scores), 0)
-        absence_variances = releases["scores"].absence.compute_variances(variances)
-        sampling_errors = np.sqrt(variances / cohort_size + absence_variances)
-        noises = np.hypot(self._score_scales * noise, self._direction_errors)
-        errors = np.hypot(self._score_scales * sampling_errors, noises)
-        scores = self._score_scales * scores
-        # The change of each candidate's coefficient along its probe.
-        steps = self._probes[self._size :, self._size :].sum(axis=0)
-        rounding_errors = _ROUNDING_ERROR + _CANCELLATION_ERROR * np.square(
-            steps / self._first_steps
+        variance = max(squares - score**2, 0)
+        [absence_variance] = releases["scores"].absence.compute_variances(np.array([variance]))
+        noise = math.hypot(noise, self._direction_errors[index])
+        error = math.sqrt(variance / answer.cohort_size + absence_variance + noise**2)
+        # The change of the candidate's coefficient along its probe.
+        step = self._probes[self._size :, self._size + index].sum()
+        rounding = _ROUNDING_ERROR + _CANCELLATION_ERROR * (step / self._first_steps[index]) ** 2
+        row = ResultRow(name, (name,), None, note=rows.TOO_NOISY_NOTE)
+        is_saturated = any(
+            bounds.count_detected_layers(release) == len(release.knots)
+            for release in releases.values()
         )
-        resolutions = bounds.MIN_SIGNAL_RATIO * (information_noise + rounding_errors)
-        table_rows = {}
-        for index, name in enumerate(self._names):
-            row = ResultRow(name, (name,), None, note=rows.TOO_NOISY_NOTE)
-            if information[index] > resolutions[index]:
-                factor, relative_noise = (
-                    np.array([steps[index], information_noise]) / information[index]
-                )
-                deviations = np.hypot(
-                    [noises[index], errors[index]], scores[index] * relative_noise
-                )
-                row = rows.create_row(name, [name], factor * scores[index], *factor * deviations)
-            p_value = rows.compute_p_value(scores[index] / errors[index])
-            table_rows[name] = msgspec.structs.replace(row, p_value=p_value)
-        return table_rows
+        if is_saturated:
+            return row
+        if information > max(
+            bounds.MIN_SIGNAL_RATIO * (information_noise + rounding), _MIN_INFORMATION
+        ):
+            factor = step / information
+            deviations = np.hypot([noise, error], score * information_noise / information)
+            row = rows.create_row(name, [name], factor * score, *factor * deviations)
+        return msgspec.structs.replace(row, p_value=rows.compute_p_value(score / error))
 
 
-def select_entries(size: int, candidate_count: int) -> Flags:
-    """Flag a Hessian's lower triangle, without the entries between two candidates."""
-    is_selected = np.tri(size + candidate_count, dtype=np.bool)
-    is_selected[size:, size:] = np.eye(candidate_count)
-    return is_selected
+def _create_hessian_block(
+    name: str, entry_count: int, dimension: int, max_word_count: int, cost: float
+) -> Block:
+    """Return a block whose mean has about the norm of an identity matrix of size dimension."""
+    layer_count = min(max(max_word_count // entry_count, 1), _MAX_LAYER_COUNT)
+    first_knot = math.sqrt(dimension) * (0.5 if layer_count > 4 else _HESSIAN_BOUND)
+    knot_ratio = min(max(_HESSIAN_KNOT_RANGE ** (1 / layer_count), 2.0), 8.0)
+    return Block(name, entry_count, first_knot, cost, layer_count, knot_ratio)
+
+
+def _create_score_block(part: str, name: str, scale: float) -> Block:
+    """scale is the standard deviation of a resident's score."""
+    cost, block_name = _SCORE_COSTS[part], f"{part} {name}"
+    if part == "cubes":
+        return bounds.create_norm_block(block_name, 8 * scale, cost)
+    unit = {"information": 1.0, "squares": scale**2}.get(part, scale)
+    block = Block(block_name, 1, unit / 4, cost, _MAX_LAYER_COUNT + 6 * (part == "squares"))
+    return bounds.add_weights(block, (part == "scores") * 8 * scale)

@@ -3,13 +3,12 @@
 import dataclasses
 import itertools
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.analysis import rows
-from choiceledger.analysis.bounds import compute_norms
+from choiceledger.analysis import bounds, rows
 from choiceledger.analysis.handlers import (
     BlockSource,
     Query,
@@ -20,9 +19,11 @@ from choiceledger.analysis.models import (
     ModelAnalysis,
     merge_column_names,
     parse_mode_expressions,
+    select_columns,
     select_terms,
 )
-from choiceledger.analysis.score_tests import SCALE_STAGE, ScoreTests, select_entries
+from choiceledger.analysis.score_tests import HESSIAN_STAGE, SCALE_STAGE, ScoreTests
+from choiceledger.analysis.trip_scores import TripScores
 from choiceledger.model.design import build_design, build_terms
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import Expression
@@ -31,12 +32,14 @@ from choiceledger.model.families.differences import compute_central_differences
 from choiceledger.model.identification import check_identification
 from choiceledger.model.specification import ModelError
 from choiceledger.model.structure import Coefficient, Model, Parameter
+from choiceledger.queries.blocks import Block
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CANDIDATE_COUNT, Estimate, JobContext, ScreeningTask
 from choiceledger.queries.results import ResultRow, ResultTable
 
 MAX_TERM_COUNT = 20
 
+_OMISSION_STAGE, _OMISSION_SHARE = "omissions", 0.04
 # A resident's Hessian with more entries is recomputed in each query. The limit must not depend on
 # the node's size, or its calibration sample would do less work than its diaries.
 _MAX_CACHED_ENTRY_COUNT = 2**12
@@ -45,7 +48,11 @@ _DIFFERENCE_STEP = 1e-3
 
 
 class Screening(ModelAnalysis):
-    """model is the fit's model with every candidate appended, at a value of 0."""
+    """Each term is tested on the trips that the model can use with that term alone.
+
+    The terms that leave out no measurable number of trips are tested together, and each other one
+    in queries of its own.
+    """
 
     def __init__(self, task: ScreeningTask) -> None:
         super().__init__(task.fits[0])
@@ -55,69 +62,153 @@ class Screening(ModelAnalysis):
             raise ModelError(
                 "the fit lacks a standard error, so no term can be screened against it"
             )
-        base = self.model
-        for name, texts in task.terms.items():
-            attributes = _parse_term(base, name, texts)
-            # Candidates may duplicate each other, since each is tested alone.
-            check_identification(_add_term(base, name, attributes))
-            self.model = _add_term(self.model, name, attributes)
+        self._terms = {
+            name: _parse_term(self.model, name, item) for name, item in task.terms.items()
+        }
         self.term_names = tuple(task.terms)
-        self.column_names = merge_column_names(self.model.column_names)
+        for name in self.term_names:
+            # Candidates may duplicate each other, since each is tested alone.
+            check_identification(self.extend_model([name]))
+        self.column_names = merge_column_names(self.extend_model(self.term_names).column_names)
+
+    def extend_model(self, term_names: Sequence[str]) -> Model:
+        """Return the fit's model with the named candidates appended, at a value of 0."""
+        model = self.model
+        for name in term_names:
+            model = _add_term(model, name, self._terms[name])
+        return model
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
-        tests = ScoreTests(self.covariance_root, self.term_names)
-        tested = yield from tests.run_queries(context.resident_count)
+        blocks = tuple(Block(f"omitted {name}", 1, 0.5) for name in self.term_names)
+        answer = yield Query(_OMISSION_STAGE, _OMISSION_SHARE, blocks)
+        shares = {
+            name: bounds.detect_share(release, answer.cohort_size)
+            for name, release in zip(self.term_names, answer.releases.values(), strict=True)
+        }
+        groups = [[name] for name, share in shares.items() if share]
+        groups += filter(None, [[name for name, share in shares.items() if not share]])
+        tested, remaining_count = dict[str, ResultRow](), len(self.term_names)
+        for names in groups:
+            sequence = ScoreTests(self.covariance_root, names).run_queries(context.resident_count)
+            indexes = [float(self.term_names.index(name)) for name in names]
+            tested |= yield from _run_group(sequence, indexes, len(names) / remaining_count)
+            remaining_count -= len(names)
         table_rows = tuple(
             tested.get(name, ResultRow(name, (name,), None, note=rows.TOO_NOISY_NOTE))
             for name in self.term_names
         )
-        return rows.create_estimate([ResultTable("Candidate terms", ("term",), table_rows)])
+        warnings = [
+            f"about {share:.1%} of the residents have trips on which {name} has no value; its "
+            "test leaves these trips out, as a refit would"
+            for name, share in shares.items()
+            if share
+        ]
+        table = ResultTable("Candidate terms", ("term",), table_rows)
+        return rows.create_estimate([table], warnings)
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
-        return _ScreeningSource(self, diaries, generator)
+        diaries = select_columns(diaries, self.column_names)
+        shared_source = _ScreeningSource(self, self.term_names, diaries, generator)
+        is_usable, omissions = build_design(self.model, diaries, np.float32).is_usable, {}
+        for name in self.term_names:
+            design = build_design(select_terms(self.extend_model([name]), [name]), diaries)
+            counts = diaries.sum_by_resident(is_usable & ~design.is_usable)
+            omissions[f"omitted {name}"] = np.sign(counts) - 0.5
+
+        def compute_blocks(query: Query, rows: Rows) -> Mapping[str, FloatArray]:
+            if query.stage == _OMISSION_STAGE:
+                return {name: values[rows] for name, values in omissions.items()}
+            names = tuple(self.term_names[int(index)] for index in query.arguments["terms"])
+            if names == self.term_names:
+                return shared_source(query, rows)
+            source = _ScreeningSource(self, names, diaries.select_residents(rows), generator)
+            return source(query, np.arange(len(rows)))
+
+        return compute_blocks
+
+
+def _run_group(
+    sequence: QuerySequence[dict[str, ResultRow]], indexes: list[float], budget_share: float
+) -> QuerySequence[dict[str, ResultRow]]:
+    """Run sequence for the terms at indexes, on budget_share of the remaining budget."""
+    query = next(sequence)
+    while True:
+        share, arguments = budget_share * query.budget_share, query.arguments | {"terms": indexes}
+        answer = yield Query(query.stage, share, query.blocks, arguments)
+        try:
+            query = sequence.send(answer)
+        except StopIteration as stop:
+            tested: dict[str, ResultRow] = stop.value
+            return tested
+        budget_share = (budget_share - share) / (1 - share)
 
 
 class _ScreeningSource:
     """Expands each log-likelihood in one basis. A query's probes combine its columns."""
 
     def __init__(
-        self, analysis: Screening, diaries: Diaries, generator: np.random.Generator
+        self,
+        analysis: Screening,
+        term_names: Sequence[str],
+        diaries: Diaries,
+        generator: np.random.Generator,
     ) -> None:
-        self._evaluator = create_likelihood(analysis.model, diaries, generator)
+        self._model = model = analysis.extend_model(term_names)
+        self._diaries, self._generator = diaries, generator
+        self._evaluator = create_likelihood(model, diaries, generator)
         self._size = len(analysis.parameter_values)
-        self._values = np.pad(analysis.parameter_values, (0, len(analysis.term_names)))
-        candidates = select_terms(analysis.model, analysis.term_names)
-        design = build_design(candidates, diaries, np.float32)
-        self._variances = design.compute_attribute_variances(build_terms(candidates))
+        self._values = np.pad(analysis.parameter_values, (0, len(term_names)))
+        design, terms = build_design(model, diaries, np.float32), build_terms(model)
+        variances = design.compute_attribute_variances(terms)
+        self._variances = variances[:, list(map(terms.coefficient_names.index, term_names))]
         root = analysis.covariance_root * math.sqrt(max(analysis.cohort_size, 1))
-        term_count = len(analysis.term_names)
-        self._basis = np.pad(root, (0, term_count))
-        self._basis[root.shape[0] :, root.shape[1] :] = np.eye(term_count)
-        self._has_derivatives = uses_tuned_kernel(analysis.model)
-        is_cached = self._has_derivatives and self._basis.size <= _MAX_CACHED_ENTRY_COUNT
+        self._basis = np.pad(root, (0, len(term_names)))
+        self._basis[root.shape[0] :, root.shape[1] :] = np.eye(len(term_names))
+        is_cached = uses_tuned_kernel(model) and self._basis.size <= _MAX_CACHED_ENTRY_COUNT
         all_rows = np.arange(diaries.resident_count)
         self._cache = self._expand_log_likelihoods(all_rows) if is_cached else None
 
     def __call__(self, query: Query, rows: Rows) -> dict[str, FloatArray]:
-        probes = np.reshape(query.arguments["probes"], (len(self._values), -1)).T
-        differentiate = (
-            self._transform_expansion if self._has_derivatives else self._compute_differences
-        )
-        scores, hessians = differentiate(probes, rows)
-        size, weights = self._size, self._evaluator.weights[rows, np.newaxis]
-        diagonals = weights * np.diagonal(hessians, axis1=1, axis2=2)
+        probes, size = np.reshape(query.arguments["probes"], (len(self._values), -1)).T, self._size
+        scores, hessians = self._differentiate(probes, rows)
+        diagonals = np.diagonal(hessians, axis1=1, axis2=2)
         if query.stage == SCALE_STAGE:
-            variances = weights * self._variances[rows]
+            variances = self._evaluator.weights[rows, np.newaxis] * self._variances[rows]
             columns = np.abs(diagonals.mean(axis=1)), *variances.T
             return {block.name: item for block, item in zip(query.blocks, columns, strict=True)}
-        scores = weights * scores[:, size:] / np.array(query.arguments["score_scales"])
-        return {
-            "hessian": weights * hessians[:, select_entries(size, len(probes) - size)],
-            "scores": scores,
-            "score_norms": compute_norms(scores),
-            "squares": np.square(scores),
-            "information": diagonals[:, size:],
-        }
+        scores, information = scores[:, size:], diagonals[:, size:]
+        parts = {"squares": np.square(scores)}
+        blocks = {}
+        if query.stage == HESSIAN_STAGE:
+            blocks["hessian"] = hessians[:, *np.tril_indices(size)]
+            parts["hessian"] = np.dstack([hessians[:, size:, :size], information])
+        else:
+            cubes = self._select_trips(rows).sum_cubes(_DIFFERENCE_STEP * probes[size:])
+            parts |= {"scores": scores, "score_norms": np.abs(scores), "information": information}
+            parts["cubes"] = cubes / _DIFFERENCE_STEP**3
+        names = dict.fromkeys(block.name.partition(" ")[2] for block in query.blocks)
+        for index, name in enumerate(filter(None, names)):
+            blocks |= {f"{part} {name}": values[:, index] for part, values in parts.items()}
+        return blocks
+
+    def _select_trips(self, rows: Rows) -> TripScores:
+        diaries = self._diaries.select_residents(rows)
+        return TripScores(self._model, self._values, diaries, self._generator)
+
+    def _differentiate(self, probes: FloatArray, rows: Rows) -> tuple[FloatArray, FloatArray]:
+        """Return the weighted scores and negative Hessians along probes."""
+        if uses_tuned_kernel(self._model):
+            scores, hessians = self._transform_expansion(probes, rows)
+        elif self._model.random_coefficients:
+            scores, hessians = self._compute_differences(probes, rows)
+        else:
+            # Fisher's information has the Hessian's mean, without the terms in a nonlinear
+            # utility's second derivatives, which are large and cancel.
+            steps = _DIFFERENCE_STEP * probes
+            scores, information = self._select_trips(rows).sum_information(steps)
+            return scores / _DIFFERENCE_STEP, information / _DIFFERENCE_STEP**2
+        weights = self._evaluator.weights[rows, np.newaxis]
+        return weights * scores, weights[..., np.newaxis] * hessians
 
     def _compute_differences(self, probes: FloatArray, rows: Rows) -> tuple[FloatArray, FloatArray]:
         def evaluate(candidates: FloatArray) -> FloatArray:

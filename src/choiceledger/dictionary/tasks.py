@@ -1,6 +1,7 @@
 """Checks a researcher's task against a dictionary."""
 
 import contextlib
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -11,8 +12,9 @@ from choiceledger.dictionary.models import (
     list_column_labels,
     resolve_model,
 )
-from choiceledger.dictionary.records import Dictionary
+from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.dictionary.tables import resolve_segmentation, resolve_table
+from choiceledger.dictionary.units import is_same_unit
 from choiceledger.model.costs import MAX_MODEL_SIZE, list_expressions, measure_size
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import (
@@ -54,8 +56,10 @@ def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
             if name:
                 check_expression(term, dictionary)
     match task:
-        case records.ComparisonTask() | records.ScreeningTask():
+        case records.ScreeningTask():
             return task
+        case records.ComparisonTask():
+            return _add_column_domains(task, dictionary)
         case records.TabulationTask():
             task = replace(
                 task, tables=tuple(resolve_table(item, dictionary) for item in task.tables)
@@ -66,6 +70,19 @@ def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
     if isinstance(task, records.PredictionTask | records.ElasticityTask):
         task = replace(task, column_ranges=_list_column_ranges(task, dictionary))
     return replace(task, weight=task.weight and _resolve_weight(task.weight, dictionary))
+
+
+def check_units(
+    job_id: str, columns: Iterable[ColumnDefinition], dictionary: Dictionary | None
+) -> None:
+    """Raise ModelError if one of columns, which the job was fitted to, has another unit now."""
+    for column in columns:
+        current = dictionary.find_column(column.name) if dictionary else None
+        if current and column.unit and current.unit and not is_same_unit(column.unit, current.unit):
+            raise ModelError(
+                f"job {job_id!r} was fitted to {column.name} in {column.unit}, and the data "
+                f"dictionary now has it in {current.unit}; fit the model again"
+            )
 
 
 def check_task_size(task: Task) -> None:
@@ -154,6 +171,18 @@ def _list_column_ranges(
         elif column.minimum is not None and column.maximum is not None:
             ranges[column.name] = column.minimum, column.maximum
     return ranges
+
+
+def _add_column_domains(
+    task: records.ComparisonTask, dictionary: Dictionary
+) -> records.ComparisonTask:
+    names = (name for fit in task.fits for name in parse_model(fit.model_text).column_names)
+    columns = {
+        item.name.casefold(): item for item in filter(None, map(dictionary.find_column, names))
+    }
+    labels = {key: x for key, x in list_column_labels(dictionary).items() if key in columns}
+    ranges = {key: (x.minimum, x.maximum) for key, x in columns.items() if x.type == "number"}
+    return replace(task, column_ranges=ranges, column_labels=labels)
 
 
 def _resolve_weight(weight: Weight, dictionary: Dictionary) -> Weight:

@@ -114,10 +114,15 @@ class ElasticityTask(msgspec.Struct, frozen=True, tag="elasticities"):
     column_ranges: dict[str, tuple[float, float]] = {}
 
 
-class ComparisonTask(msgspec.Struct, frozen=True, tag="compare"):
-    """Score two fitted models on one cohort."""
+class ComparisonTask(msgspec.Struct, frozen=True, tag="compare", omit_defaults=True):
+    """Score two fitted models on one cohort. A calibrated model has no covariance.
+
+    column_ranges and column_labels are the data dictionary's, by the column's name in lower case.
+    """
 
     fits: tuple[FittedModel, FittedModel]
+    column_ranges: dict[str, tuple[float | None, float | None]] = {}
+    column_labels: dict[str, tuple[str, ...]] = {}
 
 
 class ValidationTask(msgspec.Struct, frozen=True, tag="validate"):

@@ -20,6 +20,7 @@ from choiceledger.dictionary.naming import (
     normalize_column_name,
 )
 from choiceledger.dictionary.records import ColumnDefinition
+from choiceledger.dictionary.units import compute_unit_factor
 from choiceledger.model.structure import normalize_label
 from choiceledger.node.inputs.errors import InputError, InputProblems
 from choiceledger.node.inputs.identifiers import (
@@ -39,7 +40,6 @@ from choiceledger.node.inputs.table_files import (
     TableFile,
     format_location,
 )
-from choiceledger.node.inputs.units import compute_unit_factor
 from choiceledger.node.inputs.values import ColumnEncoder, Value, ValueParser
 from choiceledger.node.store import TRIP_ID_COLUMN
 

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from choiceledger.dictionary.naming import compute_column_key, format_label
 from choiceledger.dictionary.records import Dictionary
+from choiceledger.dictionary.units import compute_unit_factor
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.mapping import NameList, Unit, list_names, read_settings_file
 from choiceledger.node.inputs.skim_codes import (
@@ -22,7 +23,6 @@ from choiceledger.node.inputs.skim_codes import (
     hides_missing_paths,
 )
 from choiceledger.node.inputs.skim_files import read_matrices
-from choiceledger.node.inputs.units import compute_unit_factor
 from choiceledger.node.inputs.zones import Zones
 
 _TIME_ATTRIBUTE = "time"

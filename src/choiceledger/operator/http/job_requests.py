@@ -2,10 +2,13 @@
 
 import math
 
+from msgspec.structs import replace
+
 from choiceledger.analysis.table_syntax import parse_segmentation, parse_table
 from choiceledger.api import jobs as api
 from choiceledger.api import tasks
 from choiceledger.api.protocol import HttpErrorCode
+from choiceledger.dictionary.tasks import check_units
 from choiceledger.ledger.jobs import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.operator.http.errors import HttpError
@@ -74,14 +77,21 @@ def create_task(call: Call, request: tasks.TaskRequest) -> records.Task:
             segmentations = tuple(map(parse_segmentation, request.by))
             return records.ValidationTask((fit,), segmentations, weight)
         case tasks.ScreeningRequest():
-            return records.ScreeningTask((_get_fitted_model(call, request.fit),), request.terms)
+            fit = _get_fitted_model(call, request.fit)
+            # A refit would replace calibrated constants, so terms are tested against their fit.
+            while calibration := _find_calibration(call, fit):
+                [fit] = calibration.fits
+            return records.ScreeningTask((fit,), request.terms)
         case tasks.TabulationRequest():
             tables = tuple(map(parse_table, request.tables))
             return records.TabulationTask(tables, request.filter, _create_weight(request.weight))
         case tasks.ComparisonRequest():
             if request.fits[0] == request.fits[1]:
                 raise HttpError(HttpErrorCode.BAD_REQUEST, "a comparison needs two different jobs")
-            first, second = (_get_fitted_model(call, job_id) for job_id in request.fits)
+            first, second = (
+                replace(fit, covariance=b"") if _find_calibration(call, fit) else fit
+                for fit in (_get_fitted_model(call, job_id) for job_id in request.fits)
+            )
             return records.ComparisonTask((first, second))
 
 
@@ -111,11 +121,17 @@ def _get_fitted_model(call: Call, job_id: str) -> records.FittedModel:
     job, model_text, estimate = _get_finished_fit(call, job_id)
     if not estimate.converged or None in estimate.standard_errors:
         raise HttpError(HttpErrorCode.BAD_REQUEST, f"job {job_id!r} has not converged")
+    check_units(job_id, job.submission.constraints, call.service.state.dictionary)
     shortfall = estimate.statistics.get("log_likelihood_shortfall", (0.0, 0.0))
     values = tuple(get_parameters(job))
     return records.FittedModel(
         model_text, values, shortfall, estimate.covariance, job_id, job.steps[-1].cohort_size
     )
+
+
+def _find_calibration(call: Call, fit: records.FittedModel) -> records.CalibrationTask | None:
+    task = get_own_job(call, fit.job_id).submission.task
+    return task if isinstance(task, records.CalibrationTask) else None
 
 
 def _get_finished_fit(call: Call, job_id: str) -> tuple[Job, str, records.Estimate]:

@@ -45,6 +45,13 @@ def compute_unit_factor(unit: str | float, target_unit: str) -> Fraction:
     )
 
 
+def is_same_unit(first: str, second: str) -> bool:
+    try:
+        return compute_unit_factor(first.strip(), second.strip()) == 1
+    except ValueError:
+        return False
+
+
 def _find_size(sizes: dict[str, Fraction], unit: str) -> Fraction | None:
     name = unit.strip().casefold()
     singular = name.removesuffix("s") if len(name) > 2 else name

@@ -1,0 +1,120 @@
+"""Extends `family_nesting` to a model that is another at fixed exponents, as x is boxcox(x, 1)."""
+
+import itertools
+from collections.abc import Mapping
+from dataclasses import replace
+
+import numpy as np
+
+from choiceledger.analysis.family_nesting import find_family_restrictions
+from choiceledger.analysis.models import iterate_leaves
+from choiceledger.analysis.nesting import NO_DOMAINS, Domains, Restrictions
+from choiceledger.model.expressions import (
+    ONE,
+    Expression,
+    LinearForm,
+    Number,
+    Operation,
+    Reference,
+    has_reference,
+)
+from choiceledger.model.structure import Model
+from choiceledger.queries.radial_code import FloatArray
+
+_MAX_TRIAL_COUNT = 32
+# Added to an exponent, it gives one that no model states.
+_EXPONENT_OFFSET = 0.1372
+
+
+def find_model_restrictions(
+    smaller: Model, larger: Model, values: FloatArray, domains: Domains = NO_DOMAINS
+) -> Restrictions | None:
+    """Return None unless larger nests smaller. values are larger's estimates."""
+    if (restrictions := find_family_restrictions(smaller, larger, values, domains)) is not None:
+        return restrictions
+    smaller, larger = (_fix_exponents(x, _list_exponents(x, True)) for x in (smaller, larger))
+    names = [name for name in _list_exponents(larger, False) if name not in smaller.nonlinear_names]
+    axes = dict(zip(larger.parameter_names, np.eye(len(values)), strict=True))
+
+    def restrict(exponents: Mapping[str, float]) -> Restrictions | None:
+        rest = _fix_exponents(larger, exponents)
+        selection = np.array([axes[name] for name in rest.parameter_names])
+        if (found := find_family_restrictions(smaller, rest, selection @ values, domains)) is None:
+            return None
+        matrix = np.vstack([found[0] @ selection, *map(axes.__getitem__, exponents)])
+        return matrix, np.r_[found[1], list(exponents.values())]
+
+    trials = itertools.product(_list_trial_values(smaller), repeat=len(names))
+    for trial in itertools.islice(trials, _MAX_TRIAL_COUNT):
+        exponents = dict(zip(names, trial, strict=True))
+        if (restrictions := restrict(exponents)) is not None:
+            # If any exponent would do, the restricted model has no such term, and no Wald test.
+            others = (exponents | {name: exponents[name] + _EXPONENT_OFFSET} for name in names)
+            return None if any(map(restrict, others)) else restrictions
+    return None
+
+
+def _list_exponents(model: Model, is_fixed: bool) -> dict[str, float]:
+    return {
+        item.name: item.location.value
+        for item in model.coefficients
+        if item.location.kind == "exponent" and item.location.is_fixed == is_fixed
+    }
+
+
+def _list_trial_values(model: Model) -> list[float]:
+    """Return the exponents of a linear term, a logarithm and a root, and the model's numbers."""
+    leaves = (
+        leaf
+        for x in model.alternatives
+        for term in x.utility.values()
+        for leaf in iterate_leaves(term)
+    )
+    numbers = {leaf.value for leaf in leaves if isinstance(leaf, Number) and leaf.value <= 4}
+    return list(dict.fromkeys([1.0, 0.0, 0.5, *sorted(numbers | {-x for x in numbers})[::-1]]))
+
+
+def _fix_exponents(model: Model, exponents: Mapping[str, float]) -> Model:
+    """Return model with numbers for exponents, and the terms that become linear in linear form."""
+    alternatives = []
+    for item in model.alternatives:
+        utility = dict(item.utility)
+        if item.nonlinear_term and exponents:
+            term = _substitute_values(item.nonlinear_term, exponents)
+            del utility[None]
+            utility = _add_forms([utility, _linearize(term)])
+        alternatives.append(replace(item, utility=utility))
+    coefficients = tuple(item for item in model.coefficients if item.name not in exponents)
+    return replace(model, coefficients=coefficients, alternatives=tuple(alternatives))
+
+
+def _substitute_values(expression: Expression, values: Mapping[str, float]) -> Expression:
+    if isinstance(expression, Reference) and expression.name in values:
+        return Number(values[expression.name])
+    if not isinstance(expression, Operation):
+        return expression
+    operands = tuple(_substitute_values(operand, values) for operand in expression.operands)
+    return Operation(expression.operator, operands)
+
+
+def _linearize(expression: Expression) -> LinearForm:
+    match expression:
+        case Reference(name):
+            return {name: ONE}
+        case Operation("add", operands):
+            return _add_forms(list(map(_linearize, operands)))
+        case Operation("multiply", (left, right)) if has_reference(right) > has_reference(left):
+            return _linearize(Operation("multiply", (right, left)))
+        case Operation("multiply" | "divide" as operator, (left, right)) if not has_reference(
+            right
+        ):
+            form = _linearize(left)
+            return {name: Operation(operator, (term, right)) for name, term in form.items()}
+    return {None: expression}
+
+
+def _add_forms(forms: list[LinearForm]) -> LinearForm:
+    total: LinearForm = {}
+    for name, term in itertools.chain.from_iterable(form.items() for form in forms):
+        total[name] = Operation("add", (total[name], term)) if name in total else term
+    return total

@@ -1,0 +1,67 @@
+"""Which test `compare` chooses, and its verdict if a few residents carry the evidence."""
+
+import numpy as np
+import pytest
+from scipy import special
+
+from choiceledger.analysis.exponent_nesting import find_model_restrictions
+from choiceledger.analysis.nesting import Domains
+from choiceledger.model.specification import parse_model
+from choiceledger.queries.records import ComparisonTask, FittedModel
+from tests.analysis.support import run_seeds
+from tests.analysis.travel import TRUE_VALUES, Travel, format_model
+
+DOMAINS = Domains(
+    {"km": (0, 500), "income": (1000, 1e6)}, {"purpose": ("work", "shop"), "rain": ("0", "1")}
+)
+
+
+@pytest.mark.parametrize(
+    ("smaller", "larger", "nested_values"),
+    [
+        (
+            "b * income / 1000",
+            "b * min(income / 1000, 50) + c * max(income / 1000 - 50, 0)",
+            [2, 2],
+        ),
+        ("b * x / 1e5", "b * min(x / 1e5, 700) + c * max(x / 1e5 - 700, 0)", [2, 2]),
+        ("b * x", "b * abs(x) + c * rain", None),
+        ("b * x", "b * x + c * max(x, 0)", [2, 0]),
+        ("b * km", "b * abs(km) + c * rain", [2, 0]),
+        ("b * (x / 1000 == 77)", "b * (x / 1000 == 78) + c * rain", None),
+        ("b * (x / 60 > 77 and x / 60 < 77.01)", "b * km + c * rain", None),
+        ("b * rain", "b * rain * (purpose == 'work') + c * rain * (purpose == 'shop')", [2, 2]),
+        ("b * rain", "b * rain * (day == 'Sat') + c * rain * (day == 'Sun')", None),
+        ("b * km", "b * km * (rain == 1) + c * km * (rain == 0)", [2, 2]),
+        ("b * km", "b * boxcox(km, c)", [2, 1]),
+        ("b * log(km)", "b * boxcox(km, c)", [2, 0]),
+        ("b * km ** 0.3", "b * km ** c", [2, 0.3]),
+        ("b * km", "b * km * (income / 40000) ** c", [2, 0]),
+        ("b * rain", "b * rain + c * boxcox(km, d)", None),
+        ("b * rain", "b * boxcox(km, c)", None),
+    ],
+)
+def test_restrictions_hold_for_all_permitted_values(smaller, larger, nested_values):
+    names = ["b", "c", *"d" * (", d)" in larger)]
+    models = format_model(["b"], walk=smaller), format_model(names, walk=larger)
+    values = np.ones(4 + len(names))
+    restrictions = find_model_restrictions(*map(parse_model, models), values, DOMAINS)
+    if nested_values is None:
+        assert restrictions is None
+        return
+    [row], [target] = restrictions
+    assert row @ [*TRUE_VALUES, *nested_values] == pytest.approx(target, abs=1e-6 * abs(row).max())
+    assert abs(row[5]) > 0.1 * abs(row).max()
+
+
+def test_rare_choices_do_not_reverse_vuongs_test():
+    travel = Travel(trip_count=8)
+    travel.draw_choices()
+    utilities = travel.compute_utilities()
+    penalties = np.outer(travel.columns["time_walk"] > 100, [0, 0, 0, 2])
+    first, second = (special.log_softmax(x, axis=1) for x in (utilities, utilities - penalties))
+    assert (second - first)[np.arange(travel.size), travel.get_choices()].sum() < -30
+    texts = format_model(), format_model(walk="-2 * (time_walk > 100)")
+    task = ComparisonTask(tuple(FittedModel(text, TRUE_VALUES) for text in texts))
+    estimates = run_seeds(task, travel.diaries, 12, epsilon=0.5)
+    assert max(item.statistics["vuong_z"][0] for item in estimates) < 3
