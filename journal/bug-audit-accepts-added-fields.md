@@ -6,6 +6,6 @@ Found by an independent model tester.
 
 **Cause.** The decoder skipped unknown fields, and the hashes cover only decoded ones.
 
-**Fix.** A record must equal its own encoding. A field that is later added to `LogEntry` or `Membership` therefore needs `omit_defaults`.
+**Fix.** A record must equal its own encoding. A field that is later added to `LogEntry` or `Membership` therefore needs a new export format.
 
 **Test.** `test_added_field_fails_under_a_recomputed_checksum`.

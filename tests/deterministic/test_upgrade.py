@@ -64,3 +64,23 @@ def test_leader_whose_package_was_replaced_hands_over():
         worker.is_frozen = True
     job = submit_job(system)
     system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 8000)
+
+
+@pytest.mark.parametrize(
+    ("entry_type", "released_field_count"),
+    [
+        (entries.ResidentSigned, 4),
+        (entries.JobCancelled, 3),
+        (entries.JobCancelledByAdministrator, 4),
+        (entries.CredentialRevoked, 2),
+        (entries.OperatorKeyPublished, 3),
+        (entries.NodeRegistered, 1),
+        (entries.NodeSigned, 3),
+        (entries.JobPaused, 4),
+        (entries.JobFailed, 3),
+    ],
+)
+def test_entries_of_an_upgrade_stay_decodable_by_the_earlier_release(
+    entry_type, released_field_count
+):
+    assert len(entry_type.__struct_fields__) == released_field_count

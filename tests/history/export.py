@@ -15,7 +15,7 @@ _LENGTH = struct.Struct("!I")
 _FIELD_NAMES = {
     "Genesis": "format_version authority_certificate delta nonce",
     "OperatorKeyPublished": "operator_name epoch public_key",
-    "CredentialRevoked": "name administrator request_id",
+    "CredentialRevoked": "name administrator",
     "RequestWithdrawn": "caller request_id",
     "ResidentSigned": "public_key message signature allowance",
     "NodeRegistered": "certificate",
@@ -33,7 +33,7 @@ _FIELD_NAMES = {
     "AbsentNodesListed": "node_indices time_ms",
     "DictionaryPublished": "replaces_version dictionary administrator request_id",
     "ConsentFormPublished": "replaces_version content administrator request_id",
-    "JobCancelled": "job_id researcher time_ms request_id",
+    "JobCancelled": "job_id researcher time_ms",
     "JobPaused": "job_id reason time_ms missing_node_indices",
     "JobFailed": "job_id reason time_ms",
     "QueryOpened": "job_id step plan minimum_node_count collusion_bound time_ms quorum_percent",

@@ -47,8 +47,8 @@ _NO_EFFECT_CODES = (ErrorCode.REFUSED, HttpErrorCode.RATE_LIMITED)
 _UNKNOWN_EFFECT_CODES = (ErrorCode.UNCONFIRMED, HttpErrorCode.INTERNAL)
 # Every copy of a request gets the same one of these, whenever it arrives.
 _PERMANENT_CODES = (ErrorCode.DIVERGED, HttpErrorCode.UNAUTHENTICATED, HttpErrorCode.TOO_LARGE)
-# On the routes without withdrawals, these are permanent too.
-_MALFORMED_OR_OUTDATED_CODES = (
+# For a resident's request, these are permanent too.
+_RESIDENT_PERMANENT_CODES = (
     HttpErrorCode.BAD_REQUEST,
     ErrorCode.FORBIDDEN,
     ErrorCode.VERSION_CONFLICT,
@@ -77,7 +77,7 @@ class _Request(NamedTuple):
         return (
             not self.is_write
             or error.code in _PERMANENT_CODES
-            or (not self.request_id and error.code in _MALFORMED_OR_OUTDATED_CODES)
+            or (self.path.startswith("/v1/resident/") and error.code in _RESIDENT_PERMANENT_CODES)
         )
 
 

@@ -5,8 +5,8 @@ new type, or a last field whose default is the old meaning. Operators of an earl
 neither, so such entries are appended only after FormatUpgraded. Times are milliseconds since the
 Unix epoch.
 
-`requests` explains request_id. An entry with omit_defaults stays decodable by earlier formats while
-it has none.
+Every field is encoded, even at its default. So the entries that are appended during an upgrade,
+such as revocations and cancellations, can never gain one. `requests` explains request_id.
 
 Unknown fields are forbidden. Skipping one recurses, so whether a deeply nested field decodes would
 depend on the caller's stack, and an entry could pass its check and then fail to replay.
@@ -74,12 +74,11 @@ class OperatorKeyPublished(_Record, frozen=True):
     public_key: bytes
 
 
-class CredentialRevoked(_Record, frozen=True, omit_defaults=True):
+class CredentialRevoked(_Record, frozen=True):
     """Bars every certificate issued to name, including later ones."""
 
     name: str
     administrator: str
-    request_id: str = ""
 
 
 class RequestWithdrawn(_Record, frozen=True):
@@ -317,22 +316,20 @@ class OutageLimitsSet(_Record, frozen=True):
     read_index: int | None = None
 
 
-class JobCancelled(_Record, frozen=True, omit_defaults=True):
+class JobCancelled(_Record, frozen=True):
     job_id: str
     researcher: str
     time_ms: int
-    request_id: str = ""
 
 
-class JobCancelledByAdministrator(_Record, frozen=True, omit_defaults=True):
+class JobCancelledByAdministrator(_Record, frozen=True):
     job_id: str
     administrator: str
     reason: str
     time_ms: int
-    request_id: str = ""
 
 
-class JobPaused(_Record, frozen=True, omit_defaults=True):
+class JobPaused(_Record, frozen=True):
     """States why a job is waiting. The job's next committed step ends the pause.
 
     missing_node_indices is a Roaring bitmap of the nodes that the job waits for, or empty.

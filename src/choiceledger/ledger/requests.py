@@ -13,13 +13,9 @@ from choiceledger.ledger.outcomes import ErrorCode, Outcome
 _MAX_OUTCOME_COUNT = 10_000
 _MAX_MESSAGE_LENGTH = 500
 
-_ResearcherEntry = entries.JobSubmitted | entries.JobCancelled | entries.OutageLimitsSet
+_ResearcherEntry = entries.JobSubmitted | entries.OutageLimitsSet
 _AdministratorEntry = (
-    entries.CredentialRevoked
-    | entries.DictionaryPublished
-    | entries.ConsentFormPublished
-    | entries.JobLimitsSet
-    | entries.JobCancelledByAdministrator
+    entries.DictionaryPublished | entries.ConsentFormPublished | entries.JobLimitsSet
 )
 RequestEntry = _ResearcherEntry | _AdministratorEntry
 

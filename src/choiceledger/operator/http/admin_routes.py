@@ -60,7 +60,7 @@ async def revoke_credential(call: Call) -> api.RevocationResult:
         ErrorCode.FORBIDDEN,
         f"{name!r} cannot revoke its own credential; use another administrator's",
     )
-    commit_index = await submit_request(call, CredentialRevoked(name, call.caller.name))
+    commit_index = await call.service.submit(CredentialRevoked(name, call.caller.name))
     state = call.service.state
     is_known_name = name in state.registry.nodes_by_name or any(
         job.researcher == name for job in state.jobs.list_summaries()
@@ -96,8 +96,7 @@ async def cancel_job(call: Call) -> api.CancellationResult:
     service, request = call.service, call.decode_body(api.JobCancellation)
     job_id, reason = request.job_id, validate_label("reason", request.reason)
     if job_id in service.state.jobs.active:
-        await submit_request(
-            call,
+        await service.submit(
             JobCancelledByAdministrator(job_id, call.caller.name, reason, service.get_time_ms()),
         )
     job = service.state.jobs.get_job(job_id)

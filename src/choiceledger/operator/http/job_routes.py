@@ -167,9 +167,7 @@ async def list_steps(call: Call) -> api.StepPage:
 async def cancel_job(call: Call) -> bytes:
     job, service = _get_addressed_job(call), call.service
     if job.job_id in service.state.jobs.active:
-        await submit_request(
-            call, JobCancelled(job.job_id, call.caller.name, service.get_time_ms())
-        )
+        await service.submit(JobCancelled(job.job_id, call.caller.name, service.get_time_ms()))
     return _encode_status(call, _get_addressed_job(call))
 
 

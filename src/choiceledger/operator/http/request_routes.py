@@ -1,4 +1,4 @@
-"""Gives each write of a researcher or an administrator an identifier, and withdraws one by it."""
+"""Gives each submission and change of settings an identifier, and withdraws one by it."""
 
 import re
 import secrets
@@ -6,7 +6,7 @@ import secrets
 import msgspec
 
 from choiceledger.api import protocol
-from choiceledger.ledger.entries import FORMAT_VERSION, RequestWithdrawn
+from choiceledger.ledger.entries import RequestWithdrawn
 from choiceledger.ledger.outcomes import RejectedError
 from choiceledger.ledger.requests import RequestEntry
 from choiceledger.operator.http.admission import RequestClass
@@ -27,10 +27,8 @@ async def submit_request(call: Call, entry: RequestEntry) -> int:
     """Commit entry unless another copy of the request is decided, and return its index."""
     if index := find_effect_index(call):
         return index
-    if call.service.state.format_version == FORMAT_VERSION:
-        request_id = _read_request_id(call) or secrets.token_hex(16)
-        entry = msgspec.structs.replace(entry, request_id=request_id)
-    return await call.service.submit(entry)
+    request_id = _read_request_id(call) or secrets.token_hex(16)
+    return await call.service.submit(msgspec.structs.replace(entry, request_id=request_id))
 
 
 async def withdraw_request(call: Call) -> protocol.WithdrawalResult:
