@@ -16,6 +16,9 @@ alternatives.drive = { code = 0, available = "has_car", utility = "0" }
 alternatives.bus = { code = 1, utility = "asc + b_fare * fare" }
 """
 FIT = FittedModel(MODEL_TEXT, (1.0, -0.5))
+# Without an availability, a job takes no count of the residents who have a choice.
+UNRESTRICTED_TEXT = MODEL_TEXT.replace('available = "has_car", ', "")
+UNRESTRICTED_FIT = FittedModel(UNRESTRICTED_TEXT, FIT.values)
 
 
 def create_diaries(trip_counts, seed=0):

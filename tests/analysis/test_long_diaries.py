@@ -10,6 +10,7 @@ from choiceledger.analysis.table_syntax import parse_table
 from choiceledger.queries.records import PredictionTask, TabulationTask, ValidationTask, Weight
 from tests.analysis.support import (
     FIT,
+    UNRESTRICTED_FIT,
     compute_coverage,
     compute_rows,
     create_diaries,
@@ -36,7 +37,10 @@ def test_interval_of_a_total_covers_any_number_of_long_diaries(long_diary_count,
 
 @pytest.mark.parametrize(
     ("task", "name"),
-    [(TABULATION, "share.choice.under 0.5"), (PredictionTask((FIT,), {}), "share.bus")],
+    [
+        (TABULATION, "share.choice.under 0.5"),
+        (PredictionTask((UNRESTRICTED_FIT,), {}), "share.bus"),
+    ],
 )
 def test_detected_long_diaries_give_a_warning_and_widen_a_shares_interval(task, name):
     diaries = create_cohort(80, 700)

@@ -19,6 +19,8 @@ from choiceledger.queries.records import (
 from tests.analysis.support import (
     FIT,
     MODEL_TEXT,
+    UNRESTRICTED_FIT,
+    UNRESTRICTED_TEXT,
     compute_rows,
     create_diaries,
     create_fit,
@@ -49,7 +51,9 @@ def test_swissmetro_shares_and_elasticities_match_the_reference():
 
 
 def test_lognormal_shares_match_quadrature():
-    text = MODEL_TEXT.replace("b_fare = {}", 'b_fare = { distribution = "negative_lognormal" }')
+    text = UNRESTRICTED_TEXT.replace(
+        "b_fare = {}", 'b_fare = { distribution = "negative_lognormal" }'
+    )
     diaries = create_diaries(np.tile([0, 1, 9], 200))
     task = PredictionTask((FittedModel(text, (1.0, -0.5, 0.8)),), {"fare": "fare / 2"})
     rows = compute_rows(task, diaries)
@@ -118,7 +122,8 @@ def test_reported_noise_covers_the_error_with_uneven_diaries():
 
 @pytest.mark.parametrize("epsilon", [1e-4, 0.05])
 def test_tiny_budget_gives_a_warning_and_no_numbers(epsilon):
-    estimate = run_analysis(PredictionTask((FIT,), {}), create_diaries(np.full(600, 5)), epsilon)
+    task = PredictionTask((UNRESTRICTED_FIT,), {})
+    estimate = run_analysis(task, create_diaries(np.full(600, 5)), epsilon)
     assert (estimate.converged, estimate.tables) == (False, ())
     assert "too noisy" in estimate.warnings[0]
 

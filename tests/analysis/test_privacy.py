@@ -16,7 +16,7 @@ from choiceledger.model.diaries import Diaries
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.queries import records
 from choiceledger.queries.records import FitTask, JobStoppedError
-from tests.analysis.support import FIT, MODEL_TEXT, create_diaries, create_fit
+from tests.analysis.support import FIT, MODEL_TEXT, UNRESTRICTED_TEXT, create_diaries, create_fit
 
 TABLES = "count by has_car(0.5)", "share choice(0.5) by fare(1.5)", "mean fare(0, 9) by choice(0.5)"
 KINDS = (
@@ -81,6 +81,7 @@ def test_job_filtered_to_499_residents_releases_only_its_counts(kind, epsilon):
     "model_text",
     [
         f'weight = "is_member"\nmax_weight = 1{MODEL_TEXT}',
+        MODEL_TEXT.replace("has_car", "row < 199"),
         MODEL_TEXT.replace("has_car", "row < 199").replace("1,", '1, available = "row < 999",'),
     ],
 )
@@ -89,7 +90,7 @@ def test_weights_and_availabilities_that_act_as_filters_are_counted(model_text):
     diaries.columns["is_member"] = 1.0 * (diaries.columns["row"] < 199)
     with pytest.raises(JobStoppedError):
         run_job(FitTask(model_text), diaries, 100.0, 0)
-    assert not describe_task(FitTask(MODEL_TEXT)).selects_residents
+    assert not describe_task(FitTask(UNRESTRICTED_TEXT)).selects_residents
 
 
 @pytest.mark.parametrize(("member_count", "count_step_count"), [(2000, 1), (620, 2)])

@@ -15,7 +15,7 @@ from choiceledger.queries.records import (
     TabulationTask,
     ValidationTask,
 )
-from tests.analysis.support import FIT, MODEL_TEXT
+from tests.analysis.support import FIT, MODEL_TEXT, UNRESTRICTED_FIT
 
 
 def test_long_label_is_refused():
@@ -34,7 +34,7 @@ def test_first_query_of_every_accepted_forecast_fits():
     word_counts = []
     for scenario_count, segmentation_count in itertools.product((4, 8, 16), range(12)):
         task = PredictionTask(
-            (FIT,),
+            (UNRESTRICTED_FIT,),
             {},
             scenarios={f"s{index}": {"fare": f"fare + {index}"} for index in range(scenario_count)},
             segmentations=tuple(

@@ -13,7 +13,7 @@ from collections.abc import Mapping, Sequence
 import msgspec
 import numpy as np
 
-from choiceledger.analysis import rows
+from choiceledger.analysis import bounds, rows
 from choiceledger.analysis.handlers import (
     TOO_NOISY_ESTIMATE,
     BlockSource,
@@ -28,6 +28,7 @@ from choiceledger.analysis.models import (
     resolve_modes,
     select_columns,
 )
+from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
 from choiceledger.analysis.predicted_sums import PredictionSummer
 from choiceledger.analysis.ratio_blocks import validate_size
 from choiceledger.analysis.ratio_sums import Ratio, RatioSource, ResidentSums
@@ -43,10 +44,12 @@ from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CalibrationTask, Estimate, JobContext
 from choiceledger.queries.results import ResultTable
 
-_MAX_ROUND_COUNT = 7
+_MAX_ROUND_COUNT, _MAX_EXTRA_ROUND_COUNT = 9, 2
 # In units of utility. A step below the minimum is left to the main query.
-_MIN_STEP, _MAX_STEP = 0.1, 2.0
+_MIN_STEP, _MAX_STEP, _MAX_EXTRA_STEP = 0.1, 2.0, 0.7
 _SUBSTITUTION_COST = 0.2
+# The share of the trips on which each mode is available, which no target can reach.
+_AVAILABILITY_NAME, _AVAILABILITY_COST = "availability", 0.4
 # Targets may miss their total by this fraction, as rounded percentages do.
 _TOTAL_TOLERANCE = 0.025
 _UNREACHED_ESTIMATE = Estimate(
@@ -54,6 +57,13 @@ _UNREACHED_ESTIMATE = Estimate(
     warnings=(
         "the constants did not reach the shares: a target may exceed the share of the trips on "
         "which its mode is available",
+    ),
+)
+_UNCONFIRMED_ESTIMATE = Estimate(
+    1.0,
+    warnings=(
+        "too noisy to confirm that the constants reach the shares: raise epsilon, and check that "
+        "no target is near or above the share of the trips on which its mode is available",
     ),
 )
 
@@ -70,11 +80,16 @@ class Calibration(ModelAnalysis):
                 "calibration needs a constant that is not fixed in every alternative but one; "
                 f"{', '.join(missing_modes)} have none"
             )
+        self._is_restricted = np.array([bool(item.available) for item in self.model.alternatives])
         share = self.create_ratio("share", SIZE_BLOCK_NAME, total=1.0)
         pair_shape = 1, math.comb(len(modes), 2)
         self._ratios = [Ratio("substitution", SIZE_BLOCK_NAME, pair_shape, cost=_SUBSTITUTION_COST)]
         if task.targets:
             self._ratios.append(share)
+            if self._is_restricted.any():
+                self._ratios.append(
+                    Ratio(_AVAILABILITY_NAME, SIZE_BLOCK_NAME, share.shape, cost=_AVAILABILITY_COST)
+                )
         else:
             self._ratios += [
                 dataclasses.replace(share, cost=PREDICTED_SHARE_COST),
@@ -85,15 +100,23 @@ class Calibration(ModelAnalysis):
         validate_size(self._ratios)
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
-        survey, shifts = RatioSurvey(self._ratios), np.zeros(len(self.alternative_names))
+        survey, shifts = (
+            RatioSurvey(self._ratios, self.max_weight),
+            np.zeros(len(self.alternative_names)),
+        )
         if not (sizes := (yield from survey.measure_norms())):
             return TOO_NOISY_ESTIMATE
+        extra_count = 0
         for _ in range(_MAX_ROUND_COUNT):
             equations = self._create_equations((yield from survey.measure_centres()))
-            length = np.ptp(equations.step)
+            length, max_step = np.ptp(equations.step), _MAX_STEP
             if not (equations.has_significant_gap and length > _MIN_STEP):
-                break
-            shifts += equations.step * min(_MAX_STEP / length, 1)
+                # Near a share's limit, the last step is right only if it is short.
+                if not equations.has_probable_gap or extra_count == _MAX_EXTRA_ROUND_COUNT:
+                    break
+                extra_count += 1
+                max_step = _MAX_EXTRA_STEP
+            shifts += equations.step * max_step / max(length, max_step)
             survey.arguments = {"shifts": shifts.tolist()}
         else:
             return _UNREACHED_ESTIMATE
@@ -101,6 +124,14 @@ class Calibration(ModelAnalysis):
         if np.isnan(survey.estimates["share"].values).any():
             return TOO_NOISY_ESTIMATE
         equations = self._create_equations(survey.estimates)
+        if equations.is_saturated:
+            return _UNREACHED_ESTIMATE
+        if availability := survey.estimates.get(_AVAILABILITY_NAME):
+            margins = bounds.NORMAL_QUANTILE_95 * np.sqrt(availability.noise_variances)
+            if (self._targets > availability.values + margins).any():
+                return _UNREACHED_ESTIMATE
+            if not ((self._targets < availability.values - margins) | ~self._is_restricted).all():
+                return _UNCONFIRMED_ESTIMATE
         if np.abs(equations.step).max() > _MAX_STEP:
             return _UNREACHED_ESTIMATE if equations.has_significant_gap else TOO_NOISY_ESTIMATE
         return self._create_estimate(shifts, equations, survey.sizes.list_warnings())
@@ -165,8 +196,11 @@ class Calibration(ModelAnalysis):
         summer = PredictionSummer(
             analysis,
             ChoicePredictor(self.model, [{}]),
-            lambda predictions: {"share": predictions.probabilities[0]},
-            {"share": mode_count},
+            lambda predictions: {
+                "share": predictions.probabilities[0],
+                _AVAILABILITY_NAME: np.sign(predictions.probabilities[0]),
+            },
+            {"share": mode_count, _AVAILABILITY_NAME: mode_count},
             diaries,
             generator,
             should_sample=self._targets is not None,
@@ -179,7 +213,9 @@ class Calibration(ModelAnalysis):
         entry_counts = 1.0 * self._has_constant[first] + self._has_constant[second]
         values = {
             SIZE_BLOCK_NAME: sums.trips,
+            LENGTH_BLOCK_NAME: sums.lengths,
             "share": sums.predictions["share"],
+            _AVAILABILITY_NAME: sums.predictions[_AVAILABILITY_NAME],
             "difference": sums.choices - sums.predictions["share"],
             "substitution": -(jacobians + jacobians.mT)[..., first, second] / entry_counts,
         }

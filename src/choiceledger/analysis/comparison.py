@@ -33,6 +33,7 @@ from choiceledger.analysis.models import (
     unpack_covariance,
 )
 from choiceledger.analysis.nesting import Domains, sort_alternatives
+from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
 from choiceledger.model.design import build_design
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import Column
@@ -85,12 +86,17 @@ class Comparison(Analysis):
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
         costs = _COSTS | (_WEIGHT_COSTS if self._models[0].weight_column else {})
         blocks = [bounds.create_norm_block(name, cost=cost) for name, cost in costs.items()]
+        max_weight = self._models[0].max_weight if self._models[0].weight_column else None
+        if max_weight:
+            blocks.append(bounds.create_norm_block(LENGTH_BLOCK_NAME, cost=_WEIGHT_COSTS["trips"]))
         pilot = yield Query("norms", _NORM_SHARE, (*blocks, *_SIZE_BLOCKS, _UNSHARED_BLOCK))
         share_noise = compute_sum_noise(context, pilot.rho_units) / pilot.cohort_size
-        measurement = long_diaries.create_size_measurement(pilot)
+        measurement = long_diaries.create_size_measurement(pilot, max_weight)
         if share_noise > _MAX_SHARE_NOISE or not measurement:
             return TOO_NOISY_ESTIMATE
-        max_norm = _MAX_TRIP_DIFFERENCE * measurement.mean_nonempty_size
+        max_norm = _MAX_TRIP_DIFFERENCE * max(
+            measurement.mean_nonempty_size, measurement.weighted_size
+        )
         sum_blocks = measurement.append_blocks(_create_sum_blocks(costs, pilot, max_norm))
         answer = yield Query("sums", 1.0, sum_blocks, measurement.arguments)
         sums = _read_sums(answer, max_norm)
@@ -212,6 +218,7 @@ class Comparison(Analysis):
             "squares": np.square(replicates.mean(axis=0)),
             "simulation_variance": np.square(replicates[0] - replicates[1]) / 4,
             "trips": 1.0 * evaluator.trip_counts,
+            LENGTH_BLOCK_NAME: 1.0 * evaluator.trip_counts,
             "weighted_trips": evaluator.weights * evaluator.trip_counts,
             _UNSHARED_BLOCK.name: 1.0 * (diaries.sum_by_resident(first != second) > 0),
         }

@@ -52,13 +52,16 @@ class SizeEstimate:
     def compute_excess_interval(self) -> tuple[float, float]:
         """Return the 95% interval of the excess, relative to the clipped sizes."""
         margin = bounds.NORMAL_QUANTILE_95 * self.excess_noise
-        lower, upper = self.excess - margin, self.excess + margin
-        return max(lower, 0) / self.clipped, max(upper, 0) / self.clipped
+        lower, upper = self.excess - margin, max(self.excess, 0) + margin
+        return max(lower, 0) / self.clipped, upper / self.clipped
 
     def compute_total_interval(self, share: float, share_error: float) -> tuple[float, float]:
-        """Return the 95% interval of share times the mean size. The true excess is not negative."""
+        """Return the 95% interval of share times the mean size.
+
+        The true excess is not negative. A negative measurement counts as 0, and keeps its noise.
+        """
         intervals, clipped_error = [], math.hypot(self.clipped_noise, self.absence_error)
-        for excess, noise in (0.0, 0.0), (self.excess, self.excess_noise):
+        for excess, noise in (0.0, 0.0), (max(self.excess, 0), self.excess_noise):
             size = self.clipped + excess
             error = math.hypot(share_error * size, share * clipped_error, share * noise)
             intervals.append(share * size + bounds.NORMAL_QUANTILE_95 * np.array([-error, error]))

@@ -84,7 +84,7 @@ def has_selection(model: Model) -> bool:
     return (
         model.filter is not None
         or model.weight_column is not None
-        or max(alternative_counts.values(), default=0) >= max(len(model.alternatives) - 1, 2)
+        or max(alternative_counts.values(), default=0) >= len(model.alternatives) - 1
     )
 
 

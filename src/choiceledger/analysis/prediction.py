@@ -4,13 +4,19 @@ import dataclasses
 import functools
 import math
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from choiceledger.analysis import measures, rows
-from choiceledger.analysis.bounds import MIN_SIGNAL_RATIO
-from choiceledger.analysis.handlers import BlockSource, QuerySequence
+from choiceledger.analysis import bounds, measures, rows
+from choiceledger.analysis.handlers import (
+    TOO_NOISY_ESTIMATE,
+    Answer,
+    BlockSource,
+    Query,
+    QuerySequence,
+    Rows,
+)
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
 from choiceledger.analysis.models import (
     ModelAnalysis,
@@ -36,6 +42,7 @@ from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
 from choiceledger.model.prediction import ChoicePredictor, TripPredictions
 from choiceledger.model.structure import Model
+from choiceledger.queries.blocks import Block, compute_sum_noise
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate, JobContext, PredictionTask
 from choiceledger.queries.results import ResultTable
@@ -45,6 +52,12 @@ MAX_SCENARIO_COUNT = 16
 _SCENARIO_NAME = re.compile(r"\w[\w %+-]{0,63}")
 _UNDEFINED_RATIO = Ratio("undefined", "usable trips", (1, 1), cost=0.1)
 _MIN_REPORTED_UNDEFINED_SHARE = 5e-4
+# Whether a resident has an undefined trip. It needs no clip bound, so it is always measured.
+_OMISSION_BLOCK = Block("omissions", 1, 0.5)
+# Its query takes the share of the budget, within these limits, that gives it this noise.
+_OMISSION_SHARE_LIMITS, _OMISSION_NOISE = (0.002, 0.08), 0.003
+# A job warns if it cannot exclude that a larger share of the residents has undefined trips.
+_MAX_UNRESOLVED_SHARE = 0.05
 
 
 class Prediction(ModelAnalysis):
@@ -73,7 +86,15 @@ class Prediction(ModelAnalysis):
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
         limited_ratios, range_warnings = self._limit_ratios()
         survey = RatioSurvey(limited_ratios, self.max_weight)
-        yield from survey.run_queries()
+        if not (measurement := (yield from survey.measure_norms())):
+            return TOO_NOISY_ESTIMATE
+        omissions = None
+        if _UNDEFINED_RATIO in self._ratios:
+            noise = compute_sum_noise(context, context.rho_units) / (2 * context.resident_count)
+            share = float(np.clip((noise / _OMISSION_NOISE) ** 2, *_OMISSION_SHARE_LIMITS))
+            omissions = yield Query(_OMISSION_BLOCK.name, share, (_OMISSION_BLOCK,))
+        yield from survey.measure_centres()
+        yield from survey.measure_sums(measurement)
         limits = {ratio.name: ratio.category_limits for ratio in limited_ratios}
         tables = [
             _create_table(
@@ -85,8 +106,9 @@ class Prediction(ModelAnalysis):
             for measure in self._measures
             for layout in measure.tables
         ]
-        undefined = survey.estimates.get(_UNDEFINED_RATIO.name)
-        warnings = _list_warnings(undefined) if undefined else []
+        warnings = []
+        if omissions:
+            warnings = _list_warnings(survey.estimates[_UNDEFINED_RATIO.name], omissions)
         return rows.create_estimate(
             tables, warnings + survey.sizes.list_warnings() + range_warnings
         )
@@ -113,7 +135,16 @@ class Prediction(ModelAnalysis):
             for name, ratio in ratios.items():
                 result.values[ratio.name] = sums.predictions[name]
                 result.gradients[ratio.name] = sums.gradients[name]
-        return RatioSource(self._ratios, result)
+        source, words = (
+            RatioSource(self._ratios, result),
+            np.sign(all_sums[0].undefined_trips) - 0.5,
+        )
+
+        def compute_blocks(query: Query, rows: Rows) -> Mapping[str, FloatArray]:
+            is_omission = query.stage == _OMISSION_BLOCK.name
+            return {query.stage: words[rows]} if is_omission else source(query, rows)
+
+        return compute_blocks
 
     def _limit_ratios(self) -> tuple[list[Ratio], list[str]]:
         """Return the ratios with the ranges that the data dictionary implies, and warnings."""
@@ -215,11 +246,22 @@ def _create_table(
     return ResultTable(segmentation.format_title(layout.title), key_names, tuple(table_rows))
 
 
-def _list_warnings(undefined: RatioEstimate) -> list[str]:
+def _list_warnings(undefined: RatioEstimate, omissions: Answer) -> list[str]:
     share, noise = undefined.values.item(), math.sqrt(undefined.noise_variances.item())
-    if not share > max(MIN_SIGNAL_RATIO * noise, _MIN_REPORTED_UNDEFINED_SHARE):
+    release = omissions.releases[_OMISSION_BLOCK.name]
+    [offset], resident_noise = release.sum_layers()
+    max_resident_share = min(offset + 0.5 + bounds.NORMAL_QUANTILE_95 * resident_noise, 1)
+    resident_share = bounds.detect_share(release, omissions.cohort_size)
+    if share > max(bounds.MIN_SIGNAL_RATIO * noise, _MIN_REPORTED_UNDEFINED_SHARE):
+        subject = f"about {min(share, 1):.1%} of the trips are left out"
+    elif resident_share > _MIN_REPORTED_UNDEFINED_SHARE:
+        subject = f"about {resident_share:.1%} of the residents have trips that are left out"
+    elif max_resident_share > _MAX_UNRESOLVED_SHARE:
+        subject = f"noise may hide that up to {max_resident_share:.0%} of the residents have trips "
+        subject += "that are left out"
+    else:
         return []
     return [
-        f"about {min(share, 1):.1%} of the trips are left out: as recorded or in a scenario, they "
-        "have a missing value, no available alternative or no positive utility of money"
+        f"{subject}: as recorded or in a scenario, they have a missing value, no available "
+        "alternative or no positive utility of money"
     ]

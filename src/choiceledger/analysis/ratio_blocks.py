@@ -88,8 +88,8 @@ class BlockPlanner:
 
     def get_limits(self, ratio: Ratio) -> Limits | tuple[Limits, ...] | None:
         limits = ratio.category_limits or ratio.limits
-        if limits is None and self._is_weighted and ratio.total is not None:
-            # A large weight makes an outlier of any value, even a share's.
+        if limits is None and ratio.total is not None:
+            # Beside a share near 0 or 1, or with a large weight, even a share has outliers.
             return SHARE_LIMITS if ratio.total else SHARE_DIFFERENCE_LIMITS
         if limits != UNLIMITED:
             return limits

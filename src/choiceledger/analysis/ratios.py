@@ -26,7 +26,7 @@ from choiceledger.analysis.ratio_blocks import (
     create_member_blocks,
     get_release,
 )
-from choiceledger.analysis.ratio_sums import NORM_STAGE, Part, Ratio
+from choiceledger.analysis.ratio_sums import NORM_STAGE, SHARE_LIMITS, Part, Ratio
 from choiceledger.queries.blocks import Release, count_words
 from choiceledger.queries.radial_code import FloatArray
 
@@ -155,11 +155,15 @@ class RatioSurvey:
                 magnitude = self._planner.get_mean_magnitude(ratio)
                 # Otherwise it counts residents, and each has one value: the weight itself.
                 sums_trips = ratio.grows_with_size
+                # The largest residual of an unweighted share is small enough to be the clip bound.
+                is_share = self._max_weight is None and (not ratio.limits or limits == SHARE_LIMITS)
+                if is_share or ratio.name in self._planner.default_names:
+                    bound = math.inf
                 self._ranges[ratio] = outliers.create_residual_range(
                     limits,
                     self.estimates[ratio.name].values,
                     mean_size if sums_trips else 1.0,
-                    math.inf if ratio.name in self._planner.default_names else bound,
+                    bound,
                     ratio.has_fractional_denominators,
                     weighted_size=weighted_size if sums_trips else 1.0,
                     mean_magnitude=magnitude if sums_trips else math.inf,

@@ -15,8 +15,8 @@ from choiceledger.model.structure import normalize_label
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Classification
 
-MAX_CLASS_COUNT = 100
-MAX_CELL_COUNT = 1000
+MAX_CLASS_COUNT = MAX_CELL_COUNT = 1000
+_MAX_INT8 = 127
 MAX_TABLE_COUNT = 32
 # Every row of a result repeats its columns and labels, and the result must fit into a ledger entry.
 MAX_SEGMENT_NAME_BYTES = 1000
@@ -133,13 +133,18 @@ def _list_labels(classification: Classification) -> Sequence[str]:
     return [f"under {texts[0]}", *inner_labels, f"{texts[-1]} or more"]
 
 
-def _classify_column(reader: ColumnReader, classification: Classification) -> NDArray[np.int8]:
+def _classify_column(reader: ColumnReader, classification: Classification) -> NDArray[np.int16]:
     """Return each trip's class, or -1. A binary search would take a time that depends on it."""
     if not classification.edges:
-        indexes = {normalize_label(label): i for i, label in enumerate(classification.labels)}
-        return reader.match_labels(classification.column, indexes)
+        keys = list(map(normalize_label, classification.labels))
+        classes = np.int16(-1)
+        for start in range(0, len(keys), _MAX_INT8):
+            indexes = {key: i for i, key in enumerate(keys[start : start + _MAX_INT8])}
+            matches = reader.match_labels(classification.column, indexes).astype(np.int16)
+            classes = np.maximum(classes, (matches >= 0) * np.int16(start) + matches)
+        return np.asarray(classes)
     values = reader.evaluate_expression(Column(classification.column))
-    classes = np.ones(len(values), np.int8)
+    classes = np.ones(len(values), np.int16)
     for edge in classification.edges:
         classes += values >= edge
     classes *= np.isfinite(values)

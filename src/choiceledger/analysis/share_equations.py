@@ -7,12 +7,14 @@ The logarithms of the shares are nearly linear in the utilities, so Newton's ste
 
 import numpy as np
 
-from choiceledger.analysis.bounds import MIN_SIGNAL_RATIO
+from choiceledger.analysis.bounds import MIN_SIGNAL_RATIO, NORMAL_QUANTILE_95
 from choiceledger.analysis.handlers import Flags
 from choiceledger.analysis.ratios import RatioEstimate
 from choiceledger.queries.radial_code import FloatArray
 
 _MIN_VALUE = 1e-9
+# In standard deviations of the noise.
+_SATURATION_THRESHOLD = 2
 
 
 class ShareEquations:
@@ -21,6 +23,9 @@ class ShareEquations:
     Attributes:
         step: shape (mode_count,), the shift of each utility. It is 0 unless has_constant is true.
         has_significant_gap: whether a share differs from its target by more than its noise.
+        has_probable_gap: whether a share that is near its limit probably differs from its target.
+        is_saturated: whether a share is significantly further from its target than it is
+            known to be able to move.
     """
 
     def __init__(
@@ -32,7 +37,9 @@ class ShareEquations:
     ) -> None:
         self._shares = shares
         self._gaps = goal if isinstance(goal, RatioEstimate) else shares
+        margins = self._gaps.outlier_margins[0].max(axis=1) / NORMAL_QUANTILE_95
         noise = np.sqrt(self._gaps.noise_variances[0])
+        self._noise_variances = np.square(noise + margins)
         self._values = _normalize_shares(shares.values[0], noise)
         if isinstance(goal, RatioEstimate):
             targets = _normalize_shares(self._values + goal.values[0], noise)
@@ -42,7 +49,11 @@ class ShareEquations:
         self.has_significant_gap = (np.abs(targets - self._values) > MIN_SIGNAL_RATIO * noise).any()
         means, self._substitution_variances = _shrink_substitutions(substitutions, self._values)
         self._inverse, free = np.zeros((len(noise),) * 2), np.ix_(has_constant, has_constant)
-        self._inverse[free] = np.linalg.pinv(_create_laplacian(means, len(noise))[free])
+        laplacian, gaps = _create_laplacian(means, len(noise)), targets - self._values
+        self._inverse[free] = np.linalg.pinv(laplacian[free])
+        ranges = _compute_ranges(self._values, np.diag(laplacian), gaps > 0)
+        self.is_saturated = bool((np.abs(gaps) > ranges + _SATURATION_THRESHOLD * noise).any())
+        self.has_probable_gap = bool(((np.abs(gaps) > noise) & (np.abs(gaps) > ranges / 2)).any())
         log_ratios = np.log(targets / self._values)
         self.step = self._inverse @ (self._values * (log_ratios - self._values @ log_ratios))
 
@@ -57,11 +68,21 @@ class ShareEquations:
         first, second = np.triu_indices(len(values), 1)
         variances = self._substitution_variances * np.square(self.step[first] - self.step[second])
         noise = _create_laplacian(variances, len(values))
-        noise += _rescale_covariance(np.eye(len(values)) - 1 / len(values), gaps.noise_variances[0])
+        noise += _rescale_covariance(np.eye(len(values)) - 1 / len(values), self._noise_variances)
         # Only variances are released, so sampling errors get the multinomial's correlations.
         multinomial = np.diag(values) - np.outer(values, values)
         sampling = _rescale_covariance(multinomial, gaps.sampling_variances[0])
         return inverse @ noise @ inverse, inverse @ (noise + sampling) @ inverse
+
+
+def _compute_ranges(shares: FloatArray, derivatives: FloatArray, is_rising: Flags) -> FloatArray:
+    """Return a lower bound on how far each share can move, from its derivative in its utility.
+
+    If a mode with the share s is available on a share a of the trips, that derivative is at most
+    s * (1 - s / a), by the Cauchy-Schwarz inequality. The same holds for all other modes together.
+    """
+    bases = np.where(is_rising, shares, 1 - shares)
+    return np.asarray(bases * derivatives / np.maximum(bases - derivatives, _MIN_VALUE))
 
 
 def _normalize_shares(values: FloatArray, noise: FloatArray) -> FloatArray:

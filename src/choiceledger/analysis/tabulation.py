@@ -41,6 +41,8 @@ from choiceledger.queries.results import ResultTable
 # A denominator that is 1 for every resident.
 _COHORT_NAME = "cohort"
 _MAX_EXPECTED_WEIGHT = 1024.0
+# The clip bounds of a smaller range, and their squares, could underflow.
+_MIN_RANGE_MAGNITUDE = 1e-15
 
 
 class Tabulation(Analysis):
@@ -107,10 +109,12 @@ class _CountTable:
             replace(_create_ratio(self.title, name, shape), shared_axes=(0, 1), cost=0.5)
             for name in ("residents", "trips")
         )
+        residents = replace(residents, limits=SHARE_LIMITS)
+        trips = replace(trips, limits=SHARE_LIMITS if segmentation.column_names else None)
+        self._is_weighted = weight is not None
         if weight:
             limits = (0.0, weight.maximum) if math.isfinite(weight.maximum) else UNLIMITED
             residents = replace(residents, unit=_MAX_EXPECTED_WEIGHT, limits=limits)
-            trips = replace(trips, limits=SHARE_LIMITS if segmentation.column_names else None)
         self.ratios = [
             replace(residents, denominator=_COHORT_NAME, grows_with_size=False),
             replace(trips, denominator=SIZE_BLOCK_NAME),
@@ -134,13 +138,17 @@ class _CountTable:
                     (
                         0.0,
                         math.inf
-                        if ratio.grows_with_size or ratio.limits
+                        if ratio.grows_with_size or self._is_weighted
                         else survey.eligible_count,
                     ),
                     survey.eligible_count,
                 )
                 for name, ratio in zip(("residents", "trips"), self.ratios, strict=True)
             )
+            if not segmentation.column_names and trips.note != rows.WITHHELD_NOTE:
+                # The only segment has all of the trips.
+                total = survey.eligible_count
+                trips = rows.create_row(trips.name, trips.keys, total, 0, 0) if total else trips
             table_rows += [residents, rows.create_total_row(trips, survey.sizes)]
         return ResultTable(self.title, (*segmentation.column_names, "count"), tuple(table_rows))
 
@@ -193,6 +201,11 @@ class _MeanTable:
                 f"as in 'mean {variable.column}(0, 100)'"
             )
         self._limits = variable.edges[0], variable.edges[1]
+        if max(map(abs, self._limits)) < _MIN_RANGE_MAGNITUDE:
+            raise ModelError(
+                f"the range of the mean of {variable.column!r} must reach a magnitude of "
+                f"{_MIN_RANGE_MAGNITUDE:g}"
+            )
         self.title = segmentation.format_title(f"Mean of {variable.column}")
         scope = " (only values from {:.12g} to {:.12g})".format(*self._limits)
         self._scope = definition.is_partial * scope

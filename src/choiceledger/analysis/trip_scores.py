@@ -14,6 +14,7 @@ from choiceledger.queries.radial_code import FloatArray
 _DRAW_COUNT = 2
 _CHUNK_ELEMENT_COUNT = 2**18
 _MIN_PROBABILITY = 1e-20
+_MAX_WEIGHT_RATIO = 100
 
 
 class TripScores:
@@ -31,14 +32,19 @@ class TripScores:
         self._chosen, self._alternative_count = design.chosen, len(model.alternatives)
         weights = compute_trip_weights(diaries, model.weight_column, model.max_weight)
         self._weights = weights * design.is_usable
+        max_weights = model.max_weight if model.max_weight < np.inf else _MAX_WEIGHT_RATIO * weights
+        self._cube_weights = self._weights * max_weights
         self._owners = np.repeat(np.arange(diaries.resident_count), np.diff(diaries.offsets))
 
     def sum_cubes(self, steps: FloatArray) -> FloatArray:
-        """Return shape (resident_count, step_count): the expected weight**2 * |score|**3."""
+        """Return shape (resident_count, step_count): the expected |score|**3, times max_weight.
+
+        Without a finite max_weight, that factor is a multiple of the trip's own weight.
+        """
         totals = np.zeros((self._diaries.resident_count, len(steps)))
         for trips, probabilities, scores in self._iterate_chunks(steps):
             cubes = np.einsum("jt,jst->ts", probabilities, np.abs(scores) * np.square(scores))
-            np.add.at(totals, self._owners[trips], np.square(self._weights[trips, None]) * cubes)
+            np.add.at(totals, self._owners[trips], self._cube_weights[trips, None] * cubes)
         return totals
 
     def sum_information(self, steps: FloatArray) -> tuple[FloatArray, FloatArray]:

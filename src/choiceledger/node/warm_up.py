@@ -17,7 +17,7 @@ from choiceledger.runtime import isolate_forked_child
 _TASK = FitTask("""
 choice = "x"
 parameters = { a = { distribution = "normal" }, b = {} }
-alternatives.first = { code = 1, utility = "a + b * x", available = "x > 0" }
+alternatives.first = { code = 1, utility = "a + b * x * (x > 0)" }
 alternatives.second = { code = 2, utility = "b * log(x) / 2" }
 """)
 _CONTEXT = JobContext(seed=0, rho_units=10**9, resident_count=1000, noise_inflation=1.0)

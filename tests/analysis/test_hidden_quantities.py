@@ -1,0 +1,146 @@
+"""Results in which noise hides a quantity that is not zero."""
+
+import numpy as np
+import pytest
+from scipy import special
+
+from choiceledger.analysis.long_diaries import SizeEstimate
+from choiceledger.analysis.registry import describe_task
+from choiceledger.analysis.table_syntax import parse_table
+from choiceledger.model.errors import ModelError
+from choiceledger.queries.records import (
+    CalibrationTask,
+    ComparisonTask,
+    FittedModel,
+    PredictionTask,
+    TabulationTask,
+    Weight,
+)
+from tests.analysis.support import compute_coverage, compute_rows, run_seeds
+from tests.analysis.travel import MODES, TRUE_VALUES, Travel, format_model
+
+FIT = FittedModel(format_model(), TRUE_VALUES)
+
+
+def create_tabulation(*tables):
+    return TabulationTask(tuple(map(parse_table, tables)))
+
+
+def restrict_mode(travel, mode, resident_share):
+    """Return the fit with an availability, and draw the choices."""
+    is_available = travel.generator.random(travel.owners[-1] + 1) < resident_share
+    is_available = travel.columns["can"] = 1.0 * is_available[travel.owners]
+    travel.draw_choices(**{mode: np.where(is_available, 0, -np.inf)})
+    text = format_model().replace(f"{mode} = {{ code", f'{mode} = {{ available = "can", code')
+    return FittedModel(text, TRUE_VALUES)
+
+
+def test_omitted_trips_always_give_a_warning():
+    travel = Travel(trip_count=8)
+    fit = restrict_mode(travel, "drive", 0.8)
+    travel.columns["time_drive"][travel.columns["can"] == 0] = np.nan
+    scenarios = {f"slow{x}": {"time_drive": f"time_drive + {x}"} for x in (1, 2, 3)}
+    task = PredictionTask((fit,), {}, scenarios | {"cars": {"can": "1"}})
+    for estimate in run_seeds(task, travel.diaries, 15, epsilon=0.5):
+        assert "left out" in " ".join(estimate.warnings)
+
+
+def test_negative_measurement_of_the_excess_keeps_its_noise():
+    _, upper = SizeEstimate(20.5, 0.5, -27.0, 13.0).compute_total_interval(1.0, 0.0)
+    assert upper > 20.5 + 1.9 * 13
+
+
+def test_common_class_beside_a_rare_one_is_covered():
+    travel = Travel(trip_count=8)
+    travel.columns["owner"] = 1.0 * (travel.owners < 100)
+    for table, name, expected in (
+        ("share owner(0.5)", "share.owner.under 0.5", 0.995),
+        ("count by owner(0.5)", "residents[owner=under 0.5]", 19_900),
+    ):
+        estimates = run_seeds(create_tabulation(table), travel.diaries, epsilon=0.3)
+        assert compute_coverage(estimates, name, expected) >= 0.9
+
+
+@pytest.mark.parametrize(("target", "epsilon", "min_count"), [(0.14, 0.5, 0), (0.06, 1, 9)])
+def test_calibration_gives_a_model_only_for_a_reachable_target(target, epsilon, min_count):
+    travel = Travel(
+        trip_count=np.ceil(np.random.default_rng(3).lognormal(1.3, 1, 20_000)).astype(int)
+    )
+    fit = restrict_mode(travel, "bike", 0.12)
+    targets = dict(zip(MODES, (0.3, 0.25, target, 0.45 - target), strict=True))
+    estimates = run_seeds(CalibrationTask((fit,), targets), travel.diaries, 10, epsilon)
+    count = sum(item.converged for item in estimates)
+    assert count >= min_count if min_count else count == 0
+
+
+def add_huge_weights(travel):
+    travel.draw_choices()
+    weights = travel.columns["weight"] = np.ones(travel.size)
+    weights[np.flatnonzero(travel.get_choices() == 1)[::100][:30]] = 200
+    return weights
+
+
+def test_calibration_allows_for_a_few_huge_weights():
+    travel = Travel(trip_count=3)
+    weights, shifts = add_huge_weights(travel), np.zeros(4)
+    observed, utilities = np.bincount(travel.get_choices(), weights), travel.compute_utilities()
+    for _ in range(30):
+        shifts += np.log(observed / (weights @ special.softmax(utilities + shifts, axis=1)))
+    task = CalibrationTask((FIT,), weight=Weight("weight", 200))
+    estimates = [item for item in run_seeds(task, travel.diaries, 20) if item.converged]
+    assert len(estimates) >= 10
+    assert compute_coverage(estimates, "adjustment.transit", shifts[1] - shifts[0]) >= 0.9
+
+
+def test_comparison_allows_for_a_few_huge_weights():
+    travel = Travel(trip_count=3)
+    weights, others = add_huge_weights(travel), (0.2, *TRUE_VALUES[1:])
+    first, second = (
+        special.log_softmax(travel.compute_utilities(x), axis=1) for x in (TRUE_VALUES, others)
+    )
+    differences = (second - first)[np.arange(travel.size), travel.get_choices()]
+    text = format_model(header='weight = "weight"\nmax_weight = 200')
+    task = ComparisonTask((FittedModel(text, TRUE_VALUES), FittedModel(text, others)))
+    for estimate in run_seeds(task, travel.diaries, 10):
+        value, noise = estimate.statistics["log_likelihood_difference"]
+        assert value == pytest.approx(weights @ differences / weights.mean(), abs=3 * noise)
+
+
+def test_range_that_would_underflow_is_refused():
+    with pytest.raises(ModelError, match="must reach a magnitude"):
+        describe_task(create_tabulation("mean distance(0, 1e-320)"))
+
+
+def test_column_may_have_more_classes_than_a_byte_holds():
+    travel, labels = Travel(2000, 2), [f"z{index}" for index in range(256)]
+    travel.columns["zone"] = np.tile([3.0, 255.0], 2000)
+    travel.diaries.labels["zone"] = tuple(labels)
+    rows = compute_rows(create_tabulation(f"share zone({', '.join(labels)})"), travel.diaries)
+    values = {name: row.value for name, row in rows.items() if row.value is not None}
+    assert values == pytest.approx({"share.zone.z3": 0.5, "share.zone.z255": 0.5}, abs=0.01)
+
+
+@pytest.mark.xfail(strict=True, reason="extreme values are assumed to be in ordinary diaries")
+def test_mean_allows_for_extreme_values_in_long_diaries():
+    travel = Travel(trip_count=np.repeat([100, 8], [12, 19_988]))
+    travel.columns["distance"][travel.owners < 12] = 200
+    estimates = run_seeds(create_tabulation("mean distance(0, 200)"), travel.diaries, 10)
+    assert compute_coverage(estimates, "mean.distance", travel.columns["distance"].mean()) >= 0.8
+
+
+@pytest.mark.xfail(strict=True, reason="a column without a range has an assumed limit")
+def test_appraisal_allows_for_extreme_values_of_a_column_without_a_range():
+    travel = Travel(trip_count=8)
+    travel.draw_choices()
+    travel.columns["distance"][travel.owners < 20] = 2000
+    shares = special.softmax(travel.compute_utilities(), axis=1)[:, 1]
+    estimates = run_seeds(PredictionTask((FIT,), {}, distance="distance"), travel.diaries, 10)
+    expected = np.mean(shares * travel.columns["distance"])
+    assert compute_coverage(estimates, "distance.transit", expected) >= 0.8
+
+
+@pytest.mark.xfail(strict=True, raises=ModelError, reason="a job's cells must fit into one query")
+def test_job_may_have_three_tables_of_the_largest_size():
+    edges = ", ".join(map(str, range(1, 10)))
+    columns = f"b({edges}), c({edges})"
+    describe_task(create_tabulation(*(f"share {x}({edges}) by {columns}" for x in "xyz")))
