@@ -126,7 +126,8 @@ class Calibration(ModelAnalysis):
         equations = self._create_equations(survey.estimates)
         if equations.is_saturated:
             return _UNREACHED_ESTIMATE
-        if availability := survey.estimates.get(_AVAILABILITY_NAME):
+        availability = survey.estimates.get(_AVAILABILITY_NAME)
+        if availability and self._targets is not None:
             margins = bounds.NORMAL_QUANTILE_95 * np.sqrt(availability.noise_variances)
             if (self._targets > availability.values + margins).any():
                 return _UNREACHED_ESTIMATE

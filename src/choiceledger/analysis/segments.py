@@ -137,12 +137,12 @@ def _classify_column(reader: ColumnReader, classification: Classification) -> ND
     """Return each trip's class, or -1. A binary search would take a time that depends on it."""
     if not classification.edges:
         keys = list(map(normalize_label, classification.labels))
-        classes = np.int16(-1)
+        classes: NDArray[np.int16] = np.array(-1, np.int16)
         for start in range(0, len(keys), _MAX_INT8):
             indexes = {key: i for i, key in enumerate(keys[start : start + _MAX_INT8])}
             matches = reader.match_labels(classification.column, indexes).astype(np.int16)
             classes = np.maximum(classes, (matches >= 0) * np.int16(start) + matches)
-        return np.asarray(classes)
+        return classes
     values = reader.evaluate_expression(Column(classification.column))
     classes = np.ones(len(values), np.int16)
     for edge in classification.edges:
