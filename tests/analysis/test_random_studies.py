@@ -136,8 +136,10 @@ class Study:
 
     def assert_values(self, task, expected, **tolerances):
         rows = index_rows(self.run_task(task))
-        actual = {name: rows[name].value for name in expected}
-        assert actual == pytest.approx(expected, **{"rel": 1e-3, "abs": 5e-4} | tolerances)
+        actual = {name: np.nan if rows[name].note else rows[name].value for name in expected}
+        assert actual == pytest.approx(
+            expected, nan_ok=True, **{"rel": 1e-3, "abs": 5e-4} | tolerances
+        )
 
 
 @pytest.fixture(scope="module", params=range(12))
@@ -168,7 +170,7 @@ def test_tabulation(study):
         }
         | name_modes(
             "share.choice.{}[age=under 45]",
-            np.where(is_withheld, None, compute_observed_shares(young)),
+            np.where(is_withheld, np.nan, compute_observed_shares(young)),
         ),
     )
 
