@@ -9,8 +9,8 @@ A second tester found that `pooled` likewise used only the last of two such file
 
 **Cause.** Any row with a known identifier was a correction, and any equal row a repeat.
 
-**Fix.** The import stops if an identifier returns with another day, if most repeated serial numbers change in several
-columns, or if an undated file repeats part of a diary and adds to it. `verified = ["trip_id"]` confirms corrections,
+**Fix.** The import stops if an identifier returns with another day, if most repeated serial numbers change their
+values, or if an undated file repeats part of a diary and adds to it. `verified = ["trip_id"]` confirms corrections,
 which the summary now counts. A first version refused any file that overlapped partly and added anything; it rejected
 ordinary excerpts, so the test is now for each resident.
 
