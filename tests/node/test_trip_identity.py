@@ -192,3 +192,8 @@ def test_residents_whose_joined_identifiers_collide_in_two_imports_are_refused(h
     host.import_files("a,b,choice\n1-1,2,bus\n", **options)
     with pytest.raises(InputError, match="are both resident"):
         host.import_files("a,b,choice\n1,1-2,car\n", **options)
+
+
+def test_file_of_skipped_trips_with_identifiers_leaves_a_store_without_them_alone(host):
+    host.import_files("resident_id,choice,time\nr001,bus,1\n")
+    assert import_trip(host, "2026/03/02,8:15", "not_a_trip").trip_count == 1

@@ -119,6 +119,7 @@ class TripMerger(ResidentSorter):
                 }
                 resident_rows = resident_rows[is_included]
                 columns[_SOURCE_INDEX] = np.zeros(len(resident_rows))
+                arrays.clear()
                 yield TripBlock(resident_rows, np.zeros_like(resident_rows), columns)
 
         # The first pass gives the encoders the stored kinds and labels.
@@ -186,7 +187,7 @@ class TripMerger(ResidentSorter):
             self._add_skipped_block(replace(block, row_numbers=row_numbers), skipped_source_index)
         for block in file.withdrawn_blocks if compared_trip_count else ():
             self._add_skipped_block(block, skipped_source_index)
-        if self._sources[0] == _STORE_SOURCE == self._column_source:
+        if self._column_source == _STORE_SOURCE and TRIP_ID_COLUMN in self._column_names:
             self._former_trip_ids += file.former_trip_ids
         self.erased_trip_count += file.erased_trip_count
         self.skipped_counts += file.skipped_counts

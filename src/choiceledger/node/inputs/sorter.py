@@ -134,6 +134,8 @@ class ResidentSorter:
                 first,
                 *(self._read_rows(run[group], run[group + 1]) for run in positions),
             ]
+            pending = pending.copy()  # A view would retain the rows before it.
+            del first
             for run in positions:
                 self._release_bytes(int(run[group]) * row_bytes, int(run[group + 1]) * row_bytes)
             if len(block := self._create_block(self._take_buffer())):

@@ -44,6 +44,7 @@ _TIME_OF_DAY = re.compile(
     r"(?: ?(?P<half>[AP])M)? ?(?P<offset>Z|[-+]\d\d(?::?\d\d){0,2})?",
     re.IGNORECASE,
 )
+_ISO_TIME = re.compile(r"\d{4}-\d\d-\d\d[T ]\d\d:\d\d(?::\d\d(?:\.\d+)?)?(?:Z|[-+]\d\d:\d\d)?")
 _MONTH_NUMBERS = {
     name.casefold(): number
     for number in range(1, 13)
@@ -83,6 +84,12 @@ def parse_time_of_day(text: str) -> datetime.time:
 
 def parse_time(text: str, time_zone: datetime.tzinfo = datetime.UTC) -> datetime.datetime:
     """Parse a date with an optional time, which is in time_zone unless it has an offset."""
+    if _ISO_TIME.fullmatch(text):  # A phone's export has a different one in every row.
+        try:
+            instant = datetime.datetime.fromisoformat(text)
+            return instant if instant.tzinfo else instant.replace(tzinfo=time_zone)
+        except ValueError:
+            pass
     iso_text = text if _ISO_DATE.match(text) else _normalize_date(text)
     if _ISO_DATE.match(iso_text) and iso_text[10:11] in "Tt _":
         with contextlib.suppress(ValueError):
