@@ -7,6 +7,7 @@ import scipy
 
 from choiceledger.fit.convergence import INTERVAL_Z
 from choiceledger.fit.inference import Inference
+from choiceledger.fit.scaling import Scales
 from choiceledger.fit.tuning import TUNING
 from choiceledger.queries.radial_code import FloatArray
 
@@ -34,6 +35,24 @@ def compute_flattening_factors(inference: Inference) -> FloatArray:
     factors: FloatArray = np.hypot(
         1 + np.minimum(changes, 1 / 2), drifts * np.minimum(2 * changes, 1 / 2)
     )
+    return factors
+
+
+def compute_hidden_choice_factors(scales: Scales, inference: Inference) -> FloatArray:
+    """Return the factors that allow for the residents who make a rare choice.
+
+    Their scores balance everyone else's. If the outer products are far below the Hessian, noise
+    hides them, and the error in their share of the residents is the noise of a whole layer.
+    """
+    derivatives = inference.derivatives
+    curvatures = derivatives.basis.compute_diagonal(derivatives.negative_hessian.floor_matrix())
+    ratios = derivatives.basis.compute_diagonal(derivatives.outer_products) / curvatures
+    hidden_fractions = np.maximum(1 - ratios / TUNING.min_information_ratio, 0)
+    release = derivatives.score.release
+    # Such a resident's score is the attribute, which is about twice its standard deviation.
+    errors = release.noise[0] / release.knots[0] * 2 / scales.units / curvatures
+    errors *= hidden_fractions * ~scales.is_logarithmic
+    factors: FloatArray = np.hypot(1, errors / inference.standard_errors)
     return factors
 
 
