@@ -6,6 +6,7 @@ import pytest
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.nonlinear_models import NonlinearCase, Units, create_case
 from choiceledger.fit.widening import compute_skew_factors, widen_covariance
+from choiceledger.model.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import FitTask
 
@@ -93,3 +94,24 @@ def test_bound_near_a_willingness_to_pay_costs_neither_convergence_nor_coverage(
     assert model.lower_bounds[-1] <= result.parameters[-1] <= model.upper_bounds[-1]
     is_at_bound = min(abs(result.parameters[-1] - bound) for bound in (1.4, 1.6)) < 1e-6
     assert is_at_bound == any(item.startswith("at a bound: w") for item in result.estimate.warnings)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_dummy_with_130_choosers_is_covered_or_withheld(seed):
+    generator, trip_count = np.random.default_rng(seed), 160_000
+    distances = generator.lognormal(1, 0.7, trip_count).clip(0.3, 25)
+    times = np.outer(distances, [2, 3, 12]) * generator.uniform(0.7, 1.3, (trip_count, 3))
+    times += [4, 8, 0]
+    choices = ([0, -0.3, 0.3] - 0.05 * times + generator.gumbel(size=times.shape)).argmax(axis=1)
+    columns = {f"time{index}": item for index, item in enumerate(times.T)}
+    task = FitTask("""
+        choice = "choice"
+        parameters = { asc_transit = {}, asc_walk = {}, b_time = {}, b_far = {} }
+        [alternatives]
+        0.utility = "b_time * time0"
+        1.utility = "asc_transit + b_time * time1"
+        2.utility = "asc_walk + b_time * time2 + b_far * (time2 > 90)"
+    """)
+    diaries = Diaries(np.arange(0, trip_count + 1, 8), columns | {"choice": 1.0 * choices})
+    result = run_job(task, diaries, 0.7, seed)
+    assert not abs(result.parameters[-1]) > 2.5 * result.standard_errors[-1]

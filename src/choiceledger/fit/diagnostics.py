@@ -12,11 +12,7 @@ from choiceledger.fit.inference import Inference
 from choiceledger.fit.scaling import LOGNORMAL_UTILITY_RANGE, Mask, Scales
 from choiceledger.fit.tails import estimate_mean
 from choiceledger.fit.tuning import TUNING
-from choiceledger.fit.widening import (
-    compute_flattening_factors,
-    compute_hidden_choice_factors,
-    widen_covariance,
-)
+from choiceledger.fit.widening import compute_widening_factors, widen_covariance
 from choiceledger.model.families.reparameterization import list_terms
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.model.structure import Model
@@ -99,9 +95,7 @@ def convert_inference(
 
     # A parameter that is still moving would take the others with it.
     is_unknown = is_failed | (is_unconverged & ~is_wrong_sign).any() | is_unusable
-    factors = np.maximum(
-        compute_flattening_factors(inference), compute_hidden_choice_factors(scales, inference)
-    )
+    factors = compute_widening_factors(scales, inference)
     factors /= np.clip(information_ratios, TUNING.min_information_ratio, 1)
     factors[is_unknown] = 1
     covariance = widen_covariance(inference.covariance, factors)

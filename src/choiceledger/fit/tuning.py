@@ -94,6 +94,8 @@ class Tuning:
     max_drift: float = 0.25
     # In standard errors, the most by which a drifting estimate is taken to have stopped short.
     max_remaining_drift: float = 2.0
+    # The further variance of an interval, over the squared shift from the undetected tail.
+    hidden_tail_weight: float = 6.0
 
     # The information test: the noise that it aims for, the most that it costs, and the least ratio
     # of the scores' outer product to the Hessian at which an estimate is usable.

@@ -1,4 +1,7 @@
-"""Widens intervals over which the score, or the map to the reported parameters, is not linear."""
+"""Widens the reported intervals for errors that the quadratic model of `inference.py` omits.
+
+Neither the search nor the convergence test uses the result.
+"""
 
 from collections.abc import Callable
 
@@ -19,7 +22,19 @@ _MAX_SKEW_FACTOR = 1e12
 _JITTER = 1e-9
 
 
-def compute_flattening_factors(inference: Inference) -> FloatArray:
+def compute_widening_factors(scales: Scales, inference: Inference) -> FloatArray:
+    """The three causes are alternative accounts of the same error, so the largest counts."""
+    factors: FloatArray = np.maximum.reduce(
+        [
+            _compute_flattening_factors(inference),
+            _compute_hidden_choice_factors(scales, inference),
+            _compute_heavy_tail_factors(inference),
+        ]
+    )
+    return factors
+
+
+def _compute_flattening_factors(inference: Inference) -> FloatArray:
     """Return the factors by which a falling curvature may lengthen the standard errors.
 
     The curvature changes by TUNING.curvature_slope per unit, so an error of a sizeable part of a
@@ -38,7 +53,7 @@ def compute_flattening_factors(inference: Inference) -> FloatArray:
     return factors
 
 
-def compute_hidden_choice_factors(scales: Scales, inference: Inference) -> FloatArray:
+def _compute_hidden_choice_factors(scales: Scales, inference: Inference) -> FloatArray:
     """Return the factors that allow for the residents who make a rare choice.
 
     Their scores balance everyone else's. If the outer products are far below the Hessian, noise
@@ -53,6 +68,23 @@ def compute_hidden_choice_factors(scales: Scales, inference: Inference) -> Float
     errors = release.noise[0] / release.knots[0] * 2 / scales.units / curvatures
     errors *= hidden_fractions * ~scales.is_logarithmic
     factors: FloatArray = np.hypot(1, errors / inference.standard_errors)
+    return factors
+
+
+def _compute_heavy_tail_factors(inference: Inference) -> FloatArray:
+    """Return the factors that allow for a tail that a few parameters hold most of.
+
+    The tail's prior is right on average over the parameters, and too small for those few. The outer
+    products lack that tail too. Both matter only where noise and sampling error are comparable.
+    """
+    derivatives, errors = inference.derivatives, inference.standard_errors
+    gradient = derivatives.score_axes @ derivatives.score.hidden_tail
+    step = np.linalg.solve(derivatives.negative_hessian.floor_matrix(), gradient)
+    shifts = derivatives.basis.axes @ step / errors
+    sampling_fractions = np.minimum(inference.sampling_errors / errors, 1) ** 2
+    variances = 1 - sampling_fractions + TUNING.hidden_tail_weight * shifts**2
+    variances *= derivatives.heavy_tail_probability
+    factors: FloatArray = np.sqrt(1 + sampling_fractions * variances)
     return factors
 
 
