@@ -70,6 +70,10 @@ class InProcessNodes:
             self._offsets.append(self._offsets[-1] + diaries.resident_count)
         self.resident_count = self._offsets[-1]
 
+    def select_population(self, plan: QueryPlan, rows: Rows) -> Rows:
+        """Return those of rows who have not left."""
+        return rows
+
     def select_cohort(self, plan: QueryPlan, rows: Rows) -> tuple[Rows, int]:
         """Return the rows that answer, and the number of others that their weights stand for."""
         return rows, 0
@@ -139,6 +143,7 @@ def run_job(
         planner_seconds += time.perf_counter()
         remaining_units -= plan.rho_units
         assert remaining_units >= 0, f"the planner overspent by {-remaining_units} units"
+        rows = nodes.select_population(plan, rows)
         cohort = rows[generator.random(len(rows)) >= offline_fraction]
         if plan.is_search and late_rows is not None:
             cohort = np.setdiff1d(cohort, late_rows)
@@ -159,6 +164,7 @@ def run_job(
                 offline_count,
                 len(rows) - len(cohort) - offline_count,
                 nodes.imbalance,
+                context.resident_count - len(rows),
             )
         )
         planner_seconds -= time.perf_counter()

@@ -114,6 +114,7 @@ class Store:
     import_counter: int
     residents: tuple[StoredResident, ...]
     column_names: tuple[str, ...] = COLUMN_NAMES
+    diary_counter: int = 1
 
     @property
     def lineage(self) -> tuple[tuple[int, int], ...]:

@@ -186,7 +186,8 @@ def charge_partly_funded_resident(patch: MonkeyPatch) -> None:
 
     def reserve_partly(self: funding.Funding, job: Job, *arguments):
         with MonkeyPatch.context() as job_patch:
-            job_patch.setattr(job, "format_version", 1)
+            rules = dataclasses.replace(job.rules, funds_whole_job=False)
+            job_patch.setattr(Job, "rules", rules)
             consenting, funded = reserve_allowances(self, job, *arguments)
         funded[list(job.refused)] = False
         return consenting, funded

@@ -67,6 +67,7 @@ class _Job:
     step_count: int = 0
     total: float = 0.0
     incumbent: float = 0.0
+    members: set[int] = field(default_factory=set)  # Those who consented at the latest opening.
 
 
 def _wrap_words(words: NDArray[np.int64], word_format: WordFormat) -> NDArray[np.int64]:
@@ -188,6 +189,10 @@ class PromiseChecker:
         job = self.reference.jobs.get_job(entry.job_id)
         consenting = self.model.find_consenting(job.submission.purpose, entry.time_ms)
         consenting = self._outages.remove_excluded(entry.job_id, consenting)
+        record = self._jobs.setdefault(entry.job_id, _Job())
+        if job.format_version >= 4 and record.cohort:
+            consenting = {row: each for row, each in consenting.items() if row in record.members}
+        record.members = set(consenting)
         opened = self.reference.jobs.find_query(log_entry.index)
         eligible = set(np.flatnonzero(opened.eligible).tolist()) if opened else set()
         require(eligible <= consenting.keys(), "P3: a resident without consent is eligible")

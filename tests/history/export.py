@@ -20,7 +20,7 @@ _FIELD_NAMES = {
     "ResidentSigned": "public_key message signature allowance",
     "NodeRegistered": "certificate",
     "NodeSigned": "node_name message signature",
-    "DiariesImported": "import_counter column_names",
+    "DiariesImported": "import_counter column_names keeps_diaries",
     "DiariesErased": "resident_ids",
     "ResidentsEnrolled": "resident_ids public_keys rule_indices rules allowances",
     "NodeSessionStarted": "replaces_index key_version sealed_keys",
@@ -64,6 +64,8 @@ def decode_payload(encoded: bytes) -> SimpleNamespace:
     if not encoded:
         return SimpleNamespace(kind="Empty")
     kind, *values = msgpack.decode(encoded)
+    if kind == "DiariesImported" and len(values) == 2:
+        values.append(False)
     return SimpleNamespace(kind=kind, **dict(zip(_FIELD_NAMES[kind].split(), values, strict=True)))
 
 

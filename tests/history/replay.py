@@ -82,7 +82,8 @@ class Query:
 class Job:
     """The arrays are per resident; refused_at is 0 without a refusal.
 
-    eligible_rho_units is the cost of the steps for which the resident was eligible.
+    eligible_rho_units is the cost of the steps for which the resident was eligible. is_member
+    flags those who consented at the latest reservation. Nobody joins them after the first charge.
     """
 
     entry: Entry
@@ -94,6 +95,7 @@ class Job:
     offline_query_counts: np.ndarray
     late_query_counts: np.ndarray
     unreachable_query_counts: np.ndarray
+    is_member: np.ndarray
     state: str = "paused"
     is_queued: bool = True
     has_started: bool = False
@@ -128,7 +130,8 @@ class Replay:
         self._node_columns: dict[str, frozenset[str]] = {}
         self._node_indices: dict[str, int] = {}
         self._import_counters: dict[str, int] = {}
-        self._enrolled: set[tuple[str, str]] = set()
+        self._enrolled: dict[tuple[str, str], int] = {}
+        self._erased_rows: list[int] = []
         self._scopes: dict[tuple, int] = {}
         self._tombstones: set[str] = set()
         self._revoked_names: set[str] = set()
@@ -223,13 +226,16 @@ class Replay:
             if statement.import_counter >= self._import_counters.get(node_name, 0):
                 self._import_counters[node_name] = statement.import_counter
                 self._node_columns[node_name] = _fold_names(statement.column_names)
+        elif statement.kind == "DiariesErased":
+            keys = self._enrolled.keys() & {(node_name, each) for each in statement.resident_ids}
+            self._erased_rows += [self._enrolled[key] for key in keys]
         elif statement.kind == "ResidentsEnrolled":
             first_row, added = len(self.rows), []
             for resident_id, key, rule_index in zip(
                 statement.resident_ids, statement.public_keys, statement.rule_indices, strict=True
             ):
                 if key.hex() not in self.rows and (node_name, resident_id) not in self._enrolled:
-                    self._enrolled.add((node_name, resident_id))
+                    self._enrolled[node_name, resident_id] = len(self.rows)
                     self.rows[key.hex()] = len(self.rows)
                     self.resident_ids.append(resident_id)
                     added.append((key.hex(), rule_index))
@@ -249,6 +255,7 @@ class Replay:
                 "reserved",
                 "refused_at",
                 "eligible_rho_units",
+                "is_member",
                 *(f"{cause}_query_counts" for cause in ABSENCE_CAUSES),
             ):
                 setattr(job, name, np.pad(getattr(job, name), (0, row_count)))
@@ -310,7 +317,7 @@ class Replay:
             for scope in self._scopes
         ]
         is_usable = [
-            name not in self._revoked_names and (not held or column_names <= held)
+            name not in self._revoked_names and bool(held) and column_names <= held
             for name, held in self._node_columns.items()
         ]
         is_held_out = arithmetic.compute_holdout(self._nonce, len(self.rows))
@@ -318,6 +325,7 @@ class Replay:
             np.array(is_permitted, bool)[self.columns["scope"]]
             & np.array(is_usable, bool)[self.columns["node"]]
             & (self.columns["is_revoked"] == 0)
+            & ~np.isin(np.arange(len(self.rows)), self._erased_rows)
             & {"all": True, "estimation": ~is_held_out, "holdout": is_held_out}[submission.sample]
             & (time_ms < self.columns["expiry_ms"])
         )
@@ -336,6 +344,7 @@ class Replay:
     def _reserve_budget(self, job: Job, cost: int, time_ms: int) -> tuple[np.ndarray, np.ndarray]:
         """Reserve what other jobs have not. Return who consents, and who can pay cost."""
         consents = self._compute_consent(job.entry.payload, time_ms)
+        job.is_member = consents = consents & job.is_member if job.spent else consents
         available = self._compute_available(self._list_started_jobs(job))
         remaining = _compute_charge(job, job.entry.payload.rho_units - job.spent)
         unsealed = _list_unsealed_queries(job)
@@ -358,7 +367,7 @@ class Replay:
             "P4.conversion",
             f"rho_units={submission.rho_units} exceeds epsilon {submission.epsilon}",
         )
-        job = Job(entry, *np.zeros((8, len(self.rows)), np.int64))
+        job = Job(entry, *np.zeros((9, len(self.rows)), np.int64))
         consents = self._compute_consent(submission, submission.time_ms)
         if _has_too_few_residents(job, self._count_funded(job, [], submission.time_ms), consents):
             return []

@@ -110,7 +110,7 @@ def test_snapshot_restores_what_later_entries_depend_on(ledger):
     ledger.enrol_residents(0, [0, 700, 701])
     ledger.run_step("started", progress=1.0)
     ledger.run_step("queued")
-    assert ledger.spent[[0, 7, 8, 599, 600, 601]].tolist() == [50, 20, 50, 0, 0, 20]
+    assert ledger.spent[[0, 7, 8, 599, 600, 601]].tolist() == [50, 20, 50, 0, 0, 10]
 
 
 def test_every_public_attribute_of_the_state_is_stored_or_derived(ledger):

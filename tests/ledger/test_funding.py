@@ -51,8 +51,8 @@ def test_lowered_allowance_refuses_at_the_query_that_would_exceed_it():
     )
 
 
-def test_resident_who_consents_during_a_job_must_fund_the_rest_of_it():
-    ledger = Ledger()
+def test_resident_who_consents_during_a_job_must_fund_the_rest_of_it_in_format_3():
+    ledger = Ledger(format_version=3)
     for resident_index in (7, 8):
         ledger.revoke_consent(resident_index)
     ledger.submit_job()

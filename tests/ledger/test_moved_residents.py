@@ -11,6 +11,7 @@ from tests.ledger.harness import ALLOWANCE, CERTIFICATES, NODE_SIZE, RULE, Ledge
 def replace_first_node(ledger):
     ledger.commit_entry(entries.CredentialRevoked("node-0", "administrator"))
     ledger.commit_entry(entries.NodeRegistered(CERTIFICATES[2]))
+    ledger.apply_statement(2, entries.DiariesImported(1, ("choice", "cost")))
     ledger.start_session(2)
 
 

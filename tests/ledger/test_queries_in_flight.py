@@ -82,8 +82,9 @@ def test_later_queries_end_uncharged_for_one_token(ledger, is_sealed, create_ent
     assert ledger.state.jobs.refill_times_ms == {"lab": ABANDONED_QUERY_INTERVAL_MS}
 
 
-def test_resident_enrolled_between_two_openings_joins_the_later_cohort_only(ledger):
+def test_resident_enrolled_between_two_openings_joins_neither_cohort(ledger):
     ledger.commit_entry(entries.NodeRegistered(CERTIFICATES[2]))
+    ledger.apply_statement(2, entries.DiariesImported(1, ("choice", "cost")))
     ledger.enrol_residents(2, [600])
     ledger.start_session(2)
     ledger.open_query()
@@ -93,7 +94,7 @@ def test_resident_enrolled_between_two_openings_joins_the_later_cohort_only(ledg
     ledger.commit_entry(ledger.create_seal(late_node_indices=late_node_indices))
     ledger.commit_entry(ledger.create_step())
     finish_queries(ledger)
-    assert [step.cohort_size for step in ledger.get_job().steps[-2:]] == [600, 601]
+    assert [step.cohort_size for step in ledger.get_job().steps[-2:]] == [600, 600]
 
 
 def test_operator_change_ends_every_query(ledger):

@@ -56,6 +56,24 @@ def test_equal_trips_are_kept_once_per_occurrence_in_a_file(host):
     assert host.read_column("time") == [10, 10, 10, 20, 10]
 
 
+@pytest.mark.parametrize(
+    ("rows", "options", "is_changed"),
+    [
+        ("r001,1,bus,10\n", {}, False),
+        ("r001,2,bus,10\n", {}, True),
+        ("r001,1,walk,10\n", {}, True),
+        ("r001,1,walk,10\nr002,1,bus,10\n", {"replace_trips": True}, True),
+        ("new,1,bus,10\n", {"residents": [ResidentRow("new", (), 1.0)]}, False),
+    ],
+)
+def test_store_records_the_last_import_that_changed_a_diary(host, rows, options, is_changed):
+    header = "resident_id,trip_id,choice,time\n"
+    first = host.import_files(header + "r001,1,bus,10\nr002,1,bus,10\n").import_counter
+    second = host.import_files(header + rows, **options).import_counter
+    erase_diary(host.directory, "r002")
+    assert host.store.load_snapshot().diary_counter == (second if is_changed else first)
+
+
 def test_trip_id_separates_equal_trips_and_applies_corrections(host):
     header = "resident_id,trip_id,choice,time\n"
     host.import_files(header + "r001,1,bus,10\nr002,1,bus,10\n")

@@ -43,7 +43,8 @@ def check_convergence(
     is_undetermined |= is_correlated @ is_undetermined
     # The step counts only as far as another measurement could follow it.
     step = np.maximum(inference.newton_point, scales.lowest_centre) - inference.derivatives.centre
-    is_moving = np.abs(step) > INTERVAL_Z * inference.standard_errors
+    shifts = np.sqrt(inference.derivatives.last_change_variance * unit_variances)
+    is_moving = np.abs(step) > INTERVAL_Z * np.hypot(inference.standard_errors, shifts)
     return ConvergenceStatus(is_undetermined, is_moving & ~is_undetermined)
 
 

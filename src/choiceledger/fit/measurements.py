@@ -44,6 +44,9 @@ class Measurement:
             rule rejected the move to centre, and otherwise 0.
         loss_noise: the standard deviation of the error in loss.
         search_hessian: the search's last Hessian, if it stands in for one of this measurement's.
+        changed_share: the session's, at the first iteration.
+        latest_changed_share: the session's, at the last.
+        change_variance: what later changes of the population add, in absence_variance's units.
     """
 
     centre: FloatArray
@@ -53,6 +56,9 @@ class Measurement:
     loss: float = 0.0
     loss_noise: float = 0.0
     search_hessian: Release | None = None
+    changed_share: float = 0.0
+    latest_changed_share: float = 0.0
+    change_variance: float = 0.0
 
     @property
     def hessian_release(self) -> Release:
@@ -108,6 +114,7 @@ def measure_move(
     first = builder.arrange_scores(blocks, repeat_count)[0]
     releases, result = yield from session.run_plan(builder.create_plan(first, is_tested=True))
 
+    changed_share = session.changed_share
     # The recorded query is what counts: another operator may have planned it with other rounding.
     centre = result.plan.get_candidates()[first.probes.centre_index].astype(np.float64)
     builder = replace(builder, centre=centre, score_steps=(first.steps, first.probes.step_length))
@@ -133,6 +140,8 @@ def measure_move(
         basis,
         merged,
         max(1 / cohort_size - 1 / session.context.resident_count, 0),
+        changed_share=changed_share,
+        latest_changed_share=session.changed_share,
     )
     if result.accepted_index == first.probes.centre_index:
         return measurement

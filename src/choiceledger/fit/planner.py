@@ -15,6 +15,7 @@ from choiceledger.fit.estimation import commit_estimate, estimate_optimum
 from choiceledger.fit.nonlinear_starts import create_first_incumbent
 from choiceledger.fit.optimizer import search_optimum
 from choiceledger.fit.plain_annealing import run_plain_annealing
+from choiceledger.fit.population_changes import widen_estimate
 from choiceledger.fit.reparameterized import run_reparameterized_fit
 from choiceledger.fit.scaling import measure_scales
 from choiceledger.fit.session import FitSession, Procedure
@@ -59,6 +60,10 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         # Collinearity would leave most directions resolved.
         advice = diagnostics.advise_epsilon(session.context.rho_units, 1.0)
         estimate = diagnostics.create_failed_estimate(model, f"{_TOO_NOISY} ({advice})")
+    late_share = session.changed_share - inference.derivatives.changed_share
+    estimate = widen_estimate(
+        estimate, late_share, scales.active_fraction, session.context.resident_count
+    )
     statistics = diagnostics.compute_fit_statistics(
         releases, session.cohort_size, len(inference.point), session.mean_weight_error
     )

@@ -12,6 +12,7 @@ from choiceledger.fit.curvature import pool_curvature
 from choiceledger.fit.matrices import MatrixEstimate
 from choiceledger.fit.measurements import Measurement, pool_releases
 from choiceledger.fit.nonlinearity import Nonlinearity, describe_nonlinearity
+from choiceledger.fit.population_changes import allow_for_changes
 from choiceledger.fit.scaling import Scales
 from choiceledger.fit.tails import MeanEstimate, estimate_heavy_tail_probability, estimate_mean
 from choiceledger.fit.tuning import TUNING
@@ -34,6 +35,8 @@ class PooledDerivatives:
         remainder_covariance: of the error from carrying the scores to centre.
         absence_variance: what offline residents add to the variance of a mean of unit variance.
         node_absence: that of the scores. Only the last measurement can have replicates.
+        changed_share: the session's, for the population that node_absence allows for.
+        last_change_variance: that of the measurement before the last, which led to centre.
     """
 
     basis: WhiteningBasis
@@ -48,6 +51,8 @@ class PooledDerivatives:
     remainder_covariance: FloatArray
     absence_variance: float
     node_absence: NodeAbsence
+    changed_share: float
+    last_change_variance: float
     heavy_tail_probability: float
     hessian_measurements: Sequence[Measurement]
 
@@ -75,6 +80,8 @@ class PooledDerivatives:
 def pool_measurements(scales: Scales, measurements: Sequence[Measurement]) -> PooledDerivatives:
     """A measurement's weight falls with its noise and with its distance from the last one."""
     basis, centre = measurements[-1].basis, measurements[-1].centre
+    changed_share, active_fraction = measurements[-1].latest_changed_share, scales.active_fraction
+    measurements = [allow_for_changes(x, changed_share, active_fraction) for x in measurements]
     # Each maps derivatives along one measurement's axes to derivatives along the last axes.
     transforms = np.array([item.basis.convert_step(basis.axes.T) for item in measurements])
     to_axes = transforms * [[item.basis.score_scales] for item in measurements]
@@ -127,7 +134,9 @@ def pool_measurements(scales: Scales, measurements: Sequence[Measurement]) -> Po
         ),
         node_absence=average_absences(
             [item.releases["score"].absence for item in measurements], np.abs(mean_weights)
-        ),
+        ).concentrate_outage(active_fraction),
+        changed_share=changed_share,
+        last_change_variance=measurements[-2:][0].change_variance,
         nonlinearity=nonlinearity,
         remainder_covariance=remainder_covariance,
         heavy_tail_probability=heavy_tail_probability,
@@ -147,6 +156,8 @@ def merge_measurements(first: Measurement, second: Measurement) -> Measurement:
         centre=first.centre + weight * (second.centre - first.centre),
         releases=first.releases | {"score": pool_releases([earlier, later])},
         absence_variance=(1 - weight) * first.absence_variance + weight * second.absence_variance,
+        changed_share=(1 - weight) * first.changed_share + weight * second.changed_share,
+        latest_changed_share=second.latest_changed_share,
     )
 
 
@@ -182,7 +193,7 @@ def _compute_weights(
     noise = np.array([item.releases["score"].noise[0] for item in measurements])
     variances = last_variance * (noise / noise[-1]) ** 2
     variances += (TUNING.third_derivative * distances**2) ** 2 / size
-    variances += [item.absence_variance for item in measurements]
+    variances += [item.absence_variance + item.change_variance for item in measurements]
     own_errors = remainders @ remainders.mT / 2**2
     noise_covariances = variances[:, None, None] * transforms @ transforms.mT
     precisions = np.linalg.inv(noise_covariances + own_errors + hessian_errors)

@@ -41,6 +41,7 @@ class FitSession:
         reported_bounds: those that model lacks, if it has search parameters.
         standard_errors: the latest that are known, for reads of a running job.
         independent_plans: the queries that will follow the current one, whatever its result.
+        changed_share: the sum, over the steps, of the share of the residents who had changed.
     """
 
     model: Model
@@ -57,9 +58,11 @@ class FitSession:
     reported_bounds: ReportedBounds | None = None
     standard_errors: tuple[float | None, ...] = ()
     independent_plans: Sequence[QueryPlan] = ()
+    changed_share: float = 0.0
     cohort_size: int = field(init=False)
     generator: np.random.Generator = field(init=False)
     _sum_noise: float = field(init=False)
+    _changed_count: int = field(init=False, default=0)
 
     def __post_init__(self) -> None:
         self.incumbent = self.round_parameters(self.incumbent)
@@ -147,6 +150,8 @@ class FitSession:
         result = yield plan
         self.incumbent = result.plan.get_candidates()[result.accepted_index].astype(np.float64)
         self.cohort_size = result.cohort_size
+        self.changed_share += (result.changed_count - self._changed_count) / result.eligible_count
+        self._changed_count = result.changed_count
         self.remaining_share = result.remaining_rho_units / self.context.rho_units
         self._sum_noise = result.noise_stddev * math.sqrt(
             result.plan.rho_units / self.context.rho_units

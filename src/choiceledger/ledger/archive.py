@@ -132,6 +132,7 @@ class JobArchive:
             charged=job.charged[:0],
             absence_counts=[column[:0] for column in job.absence_counts],
             cohort=job.cohort[:0],
+            population=replace(job.population, members=job.population.members[:0]),
             refusals=[],
         )
         record = zlib.compress(encode_record(stripped), _COMPRESSION_LEVEL)

@@ -157,9 +157,12 @@ class NodeRegistered(_Record, frozen=True):
     certificate: bytes
 
 
-class DiariesImported(_Record, frozen=True):
+class DiariesImported(_Record, frozen=True, omit_defaults=True):
+    """keeps_diaries says that the node has only added or erased residents since its last one."""
+
     import_counter: int
     column_names: tuple[str, ...]
+    keeps_diaries: bool = False
 
 
 class DiariesErased(_Record, frozen=True):

@@ -38,6 +38,8 @@ class FormatRules:
         keeps_seals_at_vouch: a vouch for disks that were not restored ends no sealed query.
         has_decision_digest: the state has a digest of its decisions, which operators compare.
         requeues_displaced_jobs: a displaced job waits, even if it was submitted not to queue.
+        fixes_population: nobody joins a job after its first charge, and its steps count changes.
+        requires_diaries: erased residents, and those of a node without diaries, are ineligible.
     """
 
     has_job_limits: bool = True
@@ -59,6 +61,8 @@ class FormatRules:
     keeps_seals_at_vouch: bool = True
     has_decision_digest: bool = True
     requeues_displaced_jobs: bool = True
+    fixes_population: bool = True
+    requires_diaries: bool = True
 
 
 _FORMAT_4 = FormatRules()
@@ -72,6 +76,8 @@ _FORMAT_3 = replace(
     keeps_seals_at_vouch=False,
     has_decision_digest=False,
     requeues_displaced_jobs=False,
+    fixes_population=False,
+    requires_diaries=False,
 )
 _FORMAT_2 = replace(
     _FORMAT_3,

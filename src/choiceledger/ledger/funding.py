@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from choiceledger.ledger.cohorts import create_bitmap
-from choiceledger.ledger.consent import ConsentTable, DataUse
+from choiceledger.ledger.consent import ConsentTable, DataUse, extend_column
 from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE
 from choiceledger.ledger.jobs import Job, Refusal
 from choiceledger.ledger.nodes import NodeAvailability, NodeRegistry
@@ -139,12 +139,16 @@ class Funding:
     ) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
         """Reserve the rest of the job's budget. Return who consents, and who of them is funded.
 
-        Recomputing this at every query follows enrolments, grants and other jobs' releases. A
+        Recomputing this at every query follows consent and other jobs' releases. A
         resident must fund the job's unsealed queries as well as query_rho_units.
         """
         consenting, job.missing_column_count, job.unexpected_count = self._compute_consent(
             job.use, time_ms, job.excluded_nodes
         )
+        if job.is_population_fixed:
+            consenting &= extend_column(job.population.members, len(consenting))
+        if job.rules.fixes_population:
+            job.population.members = consenting
         job.consenting_count = _count(consenting)
         job.extend_columns(len(consenting))
         funded = consenting.copy()
@@ -188,13 +192,23 @@ class Funding:
                 remaining_charge = _compute_charge(job, job.remaining_rho_units, block)
                 np.minimum(reserved, remaining_charge, out=reserved)
 
-    def count_eligible_by_node(self, job: Job) -> NDArray[np.intp]:
-        """Count the residents who were funded when job last reserved, and who still consent."""
-        consenting, _, _ = self._compute_consent(job.use, job.updated_at_ms, job.excluded_nodes)
-        row_count = len(job.reserved)
-        eligible = consenting[:row_count] & ((job.reserved > 0) | (job.charged[:row_count] > 0))
+    def count_eligible_by_node(self, job: Job, time_ms: int | None = None) -> NDArray[np.intp]:
+        """Count those who consent at time_ms and were funded at the last reservation, or may join.
+
+        time_ms defaults to that of the job's latest step.
+        """
+        time_ms = job.updated_at_ms if time_ms is None else time_ms
+        consenting, _, _ = self._compute_consent(job.use, time_ms, job.excluded_nodes)
+        is_funded = (job.reserved > 0) | (job.charged[: len(job.reserved)] > 0)
+        eligible = consenting & extend_column(is_funded, len(consenting))
+        is_member = extend_column(job.population.members, len(consenting))
+        if job.is_population_fixed:
+            eligible &= is_member
+        elif job.rules.fixes_population:
+            can_pay = Balances(self._consent, []).unspent >= _compute_remaining_cost(job)
+            eligible |= consenting & ~is_member & can_pay
         eligible[np.asarray(job.refused.to_array(), np.intp)] = False
-        resident_nodes = self._consent["node_index"][:row_count]
+        resident_nodes = self._consent["node_index"]
         return np.bincount(resident_nodes[eligible], minlength=len(self._registry.nodes))
 
     def _compute_consent(
@@ -205,6 +219,7 @@ class Funding:
         The first is of those whose node lacks a column, and the second of those on excluded_nodes.
         """
         consenting = self._consent.compute_consent(use, time_ms)
+        consenting[self._registry.get_erased_rows()] = False
         availability = self._registry.get_node_availability(use.column_names)
         is_usable = availability == NodeAvailability.USABLE
         if is_usable.all() and not excluded_nodes:

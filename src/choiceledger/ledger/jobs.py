@@ -22,6 +22,7 @@ from choiceledger.ledger.entries import (
 )
 from choiceledger.ledger.formats import FormatRules, get_format_rules
 from choiceledger.ledger.nodes import Session
+from choiceledger.ledger.populations import Population
 from choiceledger.queries.records import Estimate, JobContext, NodeImbalance
 
 
@@ -47,6 +48,7 @@ class Step(NamedTuple):
         late_count: the eligible residents on nodes that the seal did not wait for.
         offline_count, unreachable_count: those missing from a node that answered, and those on
             the remaining nodes.
+        changed_count: that of the job's population when the query opened.
     """
 
     opened_index: int
@@ -63,6 +65,7 @@ class Step(NamedTuple):
     offline_count: int = 0
     unreachable_count: int = 0
     imbalance: NodeImbalance = NodeImbalance()
+    changed_count: int = 0
 
     def get_parameters(self) -> list[float]:
         values: list[float] = np.frombuffer(self.parameters, "<f4").tolist()
@@ -140,6 +143,7 @@ class Query:
         operator_keys: the keys to which those sessions are sealed.
         outage_limit_percent: the job's limit at index.
         vouch_index: that of the first vouch that the sealed query has outlasted, or 0.
+        changed_count: that of the job's population at index.
     """
 
     index: int
@@ -153,6 +157,7 @@ class Query:
     outage_limit_percent: int
     seal: Seal | None = None
     vouch_index: int = 0
+    changed_count: int = 0
 
     @property
     def max_unreachable_count(self) -> int:
@@ -234,6 +239,7 @@ class Job:
     outage_limits_index: int = 0
     pause_index: int = 0
     is_held: bool = False
+    population: Population = field(default_factory=Population)
 
     @property
     def job_id(self) -> str:
@@ -246,6 +252,11 @@ class Job:
     @property
     def use(self) -> DataUse:
         return DataUse.from_submission(self.submission)
+
+    @property
+    def is_population_fixed(self) -> bool:
+        """Whether residents who enrol or consent now must wait for the next job."""
+        return self.rules.fixes_population and self.spent_rho_units > 0
 
     @property
     def remaining_rho_units(self) -> int:

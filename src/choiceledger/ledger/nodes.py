@@ -1,5 +1,6 @@
 """The registry of data nodes, their mask sessions and the operator keys that sessions use."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import IntEnum
 
@@ -15,6 +16,7 @@ from choiceledger.ledger.entries import (
     NodeSessionStarted,
     OperatorKeyPublished,
 )
+from choiceledger.ledger.formats import FormatRules
 from choiceledger.ledger.outcomes import ErrorCode, require
 
 # Privacy holds while at most one in this many counted nodes reveals its noise.
@@ -33,7 +35,12 @@ class Session:
 
 @dataclass(slots=True)
 class Node:
-    """erased_indices lists, in ascending order, the residents whose diaries the node has erased."""
+    """A data node.
+
+    Attributes:
+        erased_indices: in ascending order, the residents whose diaries the node has erased.
+        diary_index: the log index of the latest import that may have changed a stored diary.
+    """
 
     index: int
     name: str
@@ -43,6 +50,7 @@ class Node:
     column_names: frozenset[str] = frozenset()
     last_session_index: int = 0
     erased_indices: tuple[int, ...] = ()
+    diary_index: int = 0
 
 
 class NodeAvailability(IntEnum):
@@ -84,10 +92,27 @@ class NodeRegistry:
         for node in self.nodes:
             node.column_names = self._schemas.setdefault(node.column_names, node.column_names)
         self._availability: dict[tuple[str, ...], NDArray[np.int8]] = {}
-        self._has_fixed_folding = True
+        self._has_fixed_folding = self._requires_diaries = True
+        self._erased_rows: NDArray[np.intp] | None = None
+        self._max_diary_index = max((node.diary_index for node in self.nodes), default=0)
 
-    def set_case_folding(self, has_fixed_folding: bool) -> None:
-        self._has_fixed_folding, self._availability = has_fixed_folding, {}
+    def set_rules(self, rules: FormatRules) -> None:
+        self.counts_revoked_nodes = rules.counts_revoked_nodes
+        self._has_fixed_folding, self._availability = rules.has_fixed_folding, {}
+        self._requires_diaries = rules.requires_diaries
+
+    def get_erased_rows(self) -> NDArray[np.intp]:
+        """Return the residents of all nodes whose diaries are erased."""
+        if self._erased_rows is None:
+            rows = [row for node in self.nodes for row in node.erased_indices]
+            self._erased_rows = np.array(rows, np.intp)
+        return self._erased_rows
+
+    def find_changed_nodes(self, index: int) -> NDArray[np.bool_] | None:
+        """Flag the nodes whose diaries may have changed after the log index, if there are any."""
+        if self._max_diary_index <= index:
+            return None
+        return np.array([node.diary_index > index for node in self.nodes])
 
     @property
     def counted_node_count(self) -> int:
@@ -113,13 +138,15 @@ class NodeRegistry:
     def get_node_availability(self, column_names: tuple[str, ...]) -> NDArray[np.int8]:
         """Return each node's NodeAvailability for a job that reads column_names.
 
-        A node without any diary has no columns; its residents contribute zeros.
+        A node without any diary has no columns. Before format 4 its residents contributed zeros.
         """
         if column_names not in self._availability:
             if len(self._availability) >= _MAX_CACHED_COLUMN_SET_COUNT:
                 self._availability.clear()
             required = fold_names(column_names, self._has_fixed_folding)
             unusable = {schema for schema in self._schemas if schema and not required <= schema}
+            if self._requires_diaries:
+                unusable.add(frozenset())
             availability = np.full(len(self.nodes), NodeAvailability.USABLE, np.int8)
             for node in self.nodes:
                 if node.is_revoked:
@@ -172,12 +199,18 @@ class NodeRegistry:
         self.session_revision += 1
         self._availability.clear()
 
-    def record_import(self, node: Node, statement: DiariesImported) -> None:
+    def record_erasures(self, node: Node, rows: Iterable[int]) -> None:
+        node.erased_indices = tuple(sorted({*node.erased_indices, *rows}))
+        self._erased_rows = None
+
+    def record_import(self, node: Node, statement: DiariesImported, index: int) -> None:
         require(
             statement.import_counter >= node.import_counter,
             ErrorCode.STALE,
             f"import_counter={statement.import_counter} is behind {node.import_counter}",
         )
+        if statement.import_counter > node.import_counter and not statement.keeps_diaries:
+            node.diary_index = self._max_diary_index = index
         node.import_counter = statement.import_counter
         schema = fold_names(statement.column_names, self._has_fixed_folding)
         node.column_names = self._schemas.setdefault(schema, schema)

@@ -80,6 +80,11 @@ class QueryTable:
             return
         for earlier_query in job.queries:
             earlier_query.eligible = extend_column(earlier_query.eligible, len(eligible))
+        population = job.population
+        if job.is_population_fixed:
+            population.count_changes(eligible, self._consent["node_index"], self._registry)
+        if job.rules.fixes_population:
+            population.eligible_count, population.opened_index = eligible_count, index
         query = Query(
             index,
             entry_hash,
@@ -89,6 +94,7 @@ class QueryTable:
             *self._registry.copy_sessions(),
             self._registry.operator_keys,
             job.outage_limits.limit_percent,
+            changed_count=population.changed_count,
         )
         job.queries.append(query)
         self._jobs.take_token(job, entry.time_ms)
@@ -198,6 +204,7 @@ class QueryTable:
                 query.seal.offline_count,
                 query.seal.unreachable_count,
                 query.seal.imbalance,
+                query.changed_count,
             )
         )
         absent_counts = (

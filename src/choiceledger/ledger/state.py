@@ -263,8 +263,7 @@ class LedgerState:
             )
         self.format_version = format_version
         rules = get_format_rules(format_version)
-        self.registry.counts_revoked_nodes = rules.counts_revoked_nodes
-        self.registry.set_case_folding(rules.has_fixed_folding)
+        self.registry.set_rules(rules)
         self.consent.set_case_folding(rules.has_fixed_folding)
 
     def _publish_dictionary(self, entry: entries.DictionaryPublished) -> None:
@@ -355,7 +354,13 @@ class LedgerState:
                     _record_names(self.known_purposes, rule.purposes)
                     _record_names(self.known_institutions, rule.institutions or ())
             case entries.DiariesImported():
-                self.registry.record_import(node, statement)
+                is_counted = get_format_rules(self.format_version).fixes_population
+                require(
+                    is_counted or not statement.keeps_diaries,
+                    ErrorCode.INVALID,
+                    f"format version {self.format_version} has no keeps_diaries",
+                )
+                self.registry.record_import(node, statement, is_counted * self.applied_index)
             case entries.DiariesErased():
                 require(
                     get_format_rules(self.format_version).records_erasures,
@@ -364,7 +369,7 @@ class LedgerState:
                 )
                 roster = self.consent.get_roster(node.index)
                 indices = (roster[each] for each in statement.resident_ids if each in roster)
-                node.erased_indices = tuple(sorted({*node.erased_indices, *indices}))
+                self.registry.record_erasures(node, indices)
 
 
 def _require_version(document_name: str, replaces_version: int, current_version: int) -> None:

@@ -122,7 +122,8 @@ def import_diaries(
         problems.raise_errors()
         if replace_trips and previous.diaries.trip_count and not merger.input_trip_count:
             raise InputError("the files hold no trips, so --replace would discard every diary")
-        trip_count = _write_store(writer, merger, merged, load_fixed_capacity(directory))
+        trip_capacity = load_fixed_capacity(directory)
+        trip_count = _write_store(writer, merger, merged, trip_capacity, replace_trips)
         guard.check_overrides(merger.overriding_paths, is_recovery or guard.is_outdated)
         links.save_links({resident.resident_id for resident in merged if resident.is_erased})
     guard.save_import(writer.import_counter, paths, keeps_trips=not replace_trips)
@@ -197,6 +198,7 @@ def _write_store(
     merger: TripMerger,
     residents: Sequence[StoredResident],
     trip_capacity: int | None = None,
+    replace_trips: bool = False,
 ) -> int:
     trip_counts = np.zeros(len(residents), np.int64)
     for group in merger.read_groups():
@@ -204,6 +206,26 @@ def _write_store(
         trip_counts += np.bincount(group.resident_rows, minlength=len(residents))
     check_fixed_capacity(np.cumulative_sum(trip_counts, include_initial=True), trip_capacity)
     writer.write_manifest(
-        residents, trip_counts.tolist(), merger.describe_columns(), merger.list_ambiguous_id_parts()
+        residents,
+        trip_counts.tolist(),
+        merger.describe_columns(),
+        merger.list_ambiguous_id_parts(),
+        not replace_trips and _keeps_diaries(writer, merger, residents, trip_counts.tolist()),
     )
     return int(trip_counts.sum())
+
+
+def _keeps_diaries(
+    writer: StoreWriter,
+    merger: TripMerger,
+    residents: Sequence[StoredResident],
+    trip_counts: Sequence[int],
+) -> bool:
+    """Return whether the previous store's residents are unchanged or erased."""
+    rows = zip(residents, trip_counts, np.diff(writer.previous.diaries.offsets), strict=False)
+    return not (
+        merger.corrected_trip_count
+        or merger.removed_trip_count
+        or merger.updated_trip_count
+        or any(count != previous and not each.is_erased for each, count, previous in rows)
+    )

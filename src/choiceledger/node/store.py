@@ -117,6 +117,8 @@ class StoreSnapshot:
         self._manifest = manifest = file.read_manifest() if file else Manifest()
         self._is_retained = np.array([not each.is_erased for each in manifest.residents], np.bool_)
         self.import_counter = file.header.import_counter if file else 0
+        is_unknown = manifest.diary_counter is msgspec.UNSET
+        self.diary_counter = self.import_counter if is_unknown else manifest.diary_counter or 0
         self.residents = manifest.residents
         self.columns = manifest.columns
         self.resident_id_parts = manifest.resident_id_parts or ()
@@ -174,13 +176,14 @@ class StoreWriter:
         trip_counts: Sequence[int],
         columns: Sequence[StoredColumn],
         resident_id_parts: Sequence[tuple[str, ...]] = (),
+        keeps_diaries: bool = False,
     ) -> None:
         assert len(residents) == len(trip_counts)
         assert sum(trip_counts) == sum(group.trip_count for group in self._row_groups)
         lineage = (*self._earlier_lineage, (self.import_counter, self.import_counter))
-        data = msgspec.msgpack.encode(
-            Manifest(residents, trip_counts, columns, self._row_groups, lineage, resident_id_parts)
-        )
+        diary_counter = self.previous.diary_counter if keeps_diaries else self.import_counter
+        fields = residents, trip_counts, columns, self._row_groups, lineage, resident_id_parts
+        data = msgspec.msgpack.encode(Manifest(*fields, diary_counter))
         header = Header(self.import_counter, self._file.tell(), zlib.crc32(data))
         self._file.write(data)
         self._file.seek(0)

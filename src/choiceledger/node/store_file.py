@@ -103,7 +103,8 @@ class Manifest(msgspec.Struct, frozen=True):
     """trip_counts includes the blank trips that an erasure in place has left.
 
     lineage is as of the file's creation. resident_id_parts has the composite identifiers that
-    other parts could spell too. Older files lack both, and must keep their layout.
+    other parts could spell too. diary_counter is that of the latest import that changed the diary
+    of an earlier resident. Older files lack all three, and must keep their layout.
     """
 
     residents: Sequence[StoredResident] = ()
@@ -112,6 +113,7 @@ class Manifest(msgspec.Struct, frozen=True):
     row_groups: Sequence[RowGroup] = ()
     lineage: Lineage | msgspec.UnsetType = msgspec.UNSET
     resident_id_parts: Sequence[tuple[str, ...]] | msgspec.UnsetType = msgspec.UNSET
+    diary_counter: int | msgspec.UnsetType = msgspec.UNSET
 
     def locate_row_groups(self) -> Iterator[tuple[RowGroup, NDArray[np.int64]]]:
         """Yield each row group with its resident rows, one per trip."""

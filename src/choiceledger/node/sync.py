@@ -226,7 +226,13 @@ class LedgerSync:
                 f"(import {record.import_counter}); {OUTDATED_STORE_REMEDY}"
             )
         elif store.import_counter > record.import_counter:
-            statement = entries.DiariesImported(store.import_counter, tuple(store.column_names))
+            # A ledger that records no erasures predates keeps_diaries too.
+            keeps_diaries = (
+                record.erased_indices is not None and store.diary_counter <= record.import_counter
+            )
+            statement = entries.DiariesImported(
+                store.import_counter, tuple(store.column_names), keeps_diaries
+            )
         else:
             statement = self._create_enrolment(record.delta) or self._create_session(record)
         if statement is None:

@@ -8,8 +8,9 @@ The present nodes cannot show how far the region of an *outage* differs from the
 the error is a fixed multiple of the standard deviation between residents.
 """
 
+import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import scipy
@@ -30,8 +31,9 @@ _DEVIATION_RATIOS = np.linspace(0, 1, 101)
 _LOG_PRIOR = np.log(np.r_[100, np.ones(100)])
 # Intervals use this quantile of the posterior, which is 0.6 without replicates.
 _POSTERIOR_QUANTILE = 0.8
-# An outage's region has no replicates. A 95% interval covers one that differs by twice this ratio.
-_OUTAGE_DEVIATION_RATIO = 2 * _POSTERIOR_QUANTILE - 1
+# An outage's region has no replicates. A 95% interval covers one that differs by twice this many
+# standard deviations between residents.
+OUTAGE_DEVIATION_RATIO = 1.0
 
 
 @dataclass(frozen=True)
@@ -118,9 +120,17 @@ class NodeAbsence:
         covariance: FloatArray = np.outer(factors, factors) * products
         return covariance + self._outage_variance * resident_covariance
 
+    def concentrate_outage(self, active_fraction: float) -> "NodeAbsence":
+        """Allow for values that are zero outside active_fraction of the residents.
+
+        All residents of an outage may be active. They are then outage_share / active_fraction of
+        the active ones, whose standard deviation is that of all over sqrt(active_fraction).
+        """
+        return replace(self, outage_share=self.outage_share / math.sqrt(active_fraction))
+
     @property
     def _outage_variance(self) -> float:
-        return (_OUTAGE_DEVIATION_RATIO * self.outage_share) ** 2
+        return (OUTAGE_DEVIATION_RATIO * self.outage_share) ** 2
 
 
 def average_absences(absences: Sequence[NodeAbsence], weights: FloatArray) -> NodeAbsence:

@@ -282,6 +282,7 @@ class StepResult:
         remaining_rho_units: the job's budget after this query's charge.
         offline_count: the eligible residents that the answering nodes left out.
         missing_count: the eligible residents on nodes that did not answer.
+        changed_count: the job's running total of residents who left or whose diaries changed.
     """
 
     plan: QueryPlan
@@ -293,6 +294,11 @@ class StepResult:
     offline_count: int = 0
     missing_count: int = 0
     imbalance: NodeImbalance = field(default_factory=NodeImbalance)
+    changed_count: int = 0
+
+    @property
+    def eligible_count(self) -> int:
+        return self.cohort_size + self.offline_count + self.missing_count
 
 
 class JobStoppedError(ChoiceLedgerError):

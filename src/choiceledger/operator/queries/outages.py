@@ -67,7 +67,7 @@ class OutageGate:
         is_awaited = self._fleet.find_ready_nodes(job.job_id)
         counts = np.zeros(len(is_awaited), np.intp)
         if not is_awaited.all():
-            counts = self._get_eligible_counts(job)
+            counts = self._get_eligible_counts(job, time_ms)
         missing_counts, eligible_count = counts * ~is_awaited, int(counts.sum())
         missing_count = int(missing_counts.sum())
         if self._missing_count - missing_count > _MIN_RETURNED_SHARE * eligible_count:
@@ -107,7 +107,7 @@ class OutageGate:
         self._report_ms = self._ledger.now_ms + _UPDATE_INTERVAL_MS
         missing_nodes = create_bitmap(np.flatnonzero(missing_counts))
         changed_indices = list(missing_nodes ^ job.missing_nodes)
-        changed_count = self._get_eligible_counts(job)[changed_indices].sum()
+        changed_count = self._get_eligible_counts(job, time_ms)[changed_indices].sum()
         if not job.missing_nodes or changed_count >= _MIN_REPORTED_SHARE * eligible_count:
             reason = _describe_outage(job, missing_counts, eligible_count)
             entry = entries.JobPaused(job.job_id, reason, time_ms, missing_nodes.serialize())
@@ -153,13 +153,15 @@ class OutageGate:
             or int(missing_counts[absent_indices].sum()) < missing_count
         )
 
-    def _get_eligible_counts(self, job: Job) -> NDArray[np.intp]:
+    def _get_eligible_counts(self, job: Job, time_ms: int | None = None) -> NDArray[np.intp]:
+        """time_ms defaults to the opening of the job's newest query."""
         state = self._ledger.state
+        time_ms = job.queries[-1].entry.time_ms if time_ms is None else time_ms
         period = self._ledger.now_ms // _UPDATE_INTERVAL_MS
         key = period, len(state.registry.nodes), len(job.excluded_nodes)
         if key != self._count_key:
             self._count_key = key
-            self._eligible_counts = state.jobs.funding.count_eligible_by_node(job)
+            self._eligible_counts = state.jobs.funding.count_eligible_by_node(job, time_ms)
         return self._eligible_counts
 
 

@@ -11,7 +11,7 @@ import numpy as np
 
 from choiceledger.ledger.cohorts import CHECK_WORD_COUNT
 from choiceledger.ledger.entries import FORMAT_VERSION, QueryOpened, StepCommitted, decode_entry
-from choiceledger.ledger.jobs import Job, Seal, Step
+from choiceledger.ledger.jobs import Job, Query, Seal, Step
 from choiceledger.ledger.query_table import decide_job_step
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.workers.client import WorkerClient, WorkerLink
@@ -112,7 +112,7 @@ class PlannerCache:
                 query.entry,
                 sums,
                 query.seal,
-                query.eligible_count,
+                query,
                 len(query.seal.node_indices),
                 accepted_index,
                 job.remaining_rho_units,
@@ -146,7 +146,7 @@ class PlannerCache:
                 opened,
                 committed.sums,
                 step,
-                step.eligible_count,
+                step,
                 step.node_count,
                 step.accepted_index,
                 remaining_rho_units,
@@ -182,7 +182,7 @@ def _create_result(
     query: QueryOpened,
     sums: bytes,
     seal: Seal | Step,
-    eligible_count: int,
+    population: Query | Step,
     node_count: int,
     accepted_index: int,
     remaining_rho_units: int,
@@ -200,6 +200,7 @@ def _create_result(
         accepted_index,
         remaining_rho_units,
         seal.offline_count,
-        eligible_count - seal.cohort_size - seal.offline_count,
+        population.eligible_count - seal.cohort_size - seal.offline_count,
         seal.imbalance,
+        population.changed_count,
     )

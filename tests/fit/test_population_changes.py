@@ -1,0 +1,97 @@
+"""Fits whose residents leave or are missing, compared with the pooled fit of their population."""
+
+import functools
+
+import numpy as np
+import pytest
+
+from benchmarks.accuracy.harness import InProcessNodes, run_job
+from choiceledger.model.diaries import Diaries
+from choiceledger.model.pooled import fit_pooled
+from choiceledger.model.specification import parse_model
+from choiceledger.queries.records import FitTask, NodeImbalance
+
+MODEL_TEXT = """choice = "choice"
+[parameters]
+asc_transit = {}
+b_time = {}
+[alternatives.drive]
+utility = "0"
+[alternatives.transit]
+utility = "asc_transit + b_time * time"
+"""
+RESIDENT_COUNT, TRIP_COUNT = 30_000, 8
+
+
+def create_diaries(region_count, first_row=0, district_count=RESIDENT_COUNT):
+    """The first region_count residents are one standard deviation above the rest in asc_transit."""
+    generator = np.random.default_rng(0)
+    rows = np.arange(RESIDENT_COUNT).repeat(TRIP_COUNT)
+    times = generator.normal(size=len(rows))
+    utilities = 0.8 * (rows < region_count) - times + generator.logistic(size=len(rows))
+    columns = {"choice": 1.0 * (utilities > 0), "time": times}
+    columns["district"] = 1.0 * (rows < district_count)
+    return Diaries(
+        TRIP_COUNT * np.arange(RESIDENT_COUNT - first_row + 1),
+        {name: values[rows >= first_row] for name, values in columns.items()},
+        {"choice": ("drive", "transit")},
+    )
+
+
+def compute_z_scores(result, model_text, diaries):
+    expected = fit_pooled(parse_model(model_text), diaries, thread_count=1).estimates
+    return np.abs(result.parameters - expected) / result.standard_errors
+
+
+class DepartingNodes(InProcessNodes):
+    """The first departed_count residents leave before the step with departure_index."""
+
+    def __init__(self, task, diaries, departed_count, departure_index):
+        super().__init__(task, [diaries], 0)
+        self._departed_count, self._remaining_step_count = departed_count, departure_index
+
+    def select_population(self, plan, rows):
+        self._remaining_step_count -= 1
+        return rows[rows >= self._departed_count] if self._remaining_step_count < 0 else rows
+
+
+class OutageNodes(InProcessNodes):
+    def __init__(self, task, diaries, missing_count):
+        super().__init__(task, [diaries], 0)
+        self._missing_count = missing_count
+        self.imbalance = NodeImbalance(*[missing_count / RESIDENT_COUNT] * 2)
+
+    def select_cohort(self, plan, rows):
+        return rows[rows >= self._missing_count], 0
+
+
+@functools.cache
+def run_fit(departed_count=0, departure_index=0):
+    task = FitTask(MODEL_TEXT)
+    nodes = DepartingNodes(task, create_diaries(3000), departed_count, departure_index)
+    return run_job(task, nodes, 1.0, 0, offline_fraction=0)
+
+
+@pytest.mark.parametrize("remaining_step_count", [1, 2, 3, 4, 6])
+def test_fit_describes_those_who_remain_after_a_tenth_have_left(remaining_step_count):
+    result = run_fit(3000, len(run_fit().steps) - remaining_step_count)
+    assert result.estimate.converged and result.steps[-1].eligible_count == 27_000
+    assert (compute_z_scores(result, MODEL_TEXT, create_diaries(3000, 3000)) < 1.96).all()
+
+
+def test_departure_during_the_search_costs_little_precision():
+    assert (run_fit(3000, 2).standard_errors < 1.25 * run_fit().standard_errors).all()
+
+
+def test_a_few_revocations_cost_almost_nothing():
+    """At 1,000 an hour among 400,000 residents, this share leaves in three minutes."""
+    result = run_fit(4, len(run_fit().steps) - 1)
+    assert (result.standard_errors < 1.001 * run_fit().standard_errors).all()
+
+
+def test_filtered_fit_covers_a_district_that_has_lost_half_of_its_residents():
+    model_text = 'filter = "district == 1"\n' + MODEL_TEXT
+    task, diaries = FitTask(model_text), create_diaries(600, district_count=1300)
+    result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
+    assert result.estimate.converged
+    assert (compute_z_scores(result, model_text, diaries) < 1.96).all()
