@@ -12,7 +12,8 @@ job waits for an outage. `benchmarks.cluster.absence` runs the same populations.
     window    an estimation query stays open for --window-seconds, and includes whoever appears
 
 In the scenarios of OUTAGE_SHIFTS, the nodes with the highest constants are frozen throughout. They
-hold --outage-percent of the residents, and their presence history does not show the outage.
+hold --outage-percent of the residents, and their presence history does not show the outage. It began
+--outage-seconds before the job.
 """
 
 import argparse
@@ -38,12 +39,18 @@ from choiceledger.node.presence import PresenceHistory
 from choiceledger.operator.queries.outages import OUTAGE_WAIT_MS
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.privacy.units import QUANTIZED_NORM
+from choiceledger.protocol import HEARTBEAT_INTERVAL_MS
 from choiceledger.queries.absence import REPLICATE_COUNT
 from choiceledger.queries.blocks import BlockVectors, apply_weighting
-from choiceledger.queries.node_weights import calibrate_weights, measure_imbalance
+from choiceledger.queries.node_weights import (
+    add_offline_imbalance,
+    calibrate_weights,
+    measure_imbalance,
+)
 from choiceledger.queries.records import Classification, FitTask, TableDefinition, TabulationTask
+from choiceledger.queries.silent_groups import find_silent_groups
 from choiceledger.simulation import absence
-from choiceledger.simulation.churn import STEP_MS, schedule_freezes
+from choiceledger.simulation.churn import MEAN_FROZEN_MS, STEP_MS, schedule_freezes
 from choiceledger.simulation.generating_model import Alternative, Coefficient, GeneratingModel, Term
 from choiceledger.simulation.populations import PopulationSpec, draw_layout
 from choiceledger.simulation.presence import PresenceModel
@@ -143,7 +150,10 @@ class AbsentNodes(InProcessNodes):
         self._is_offline = self._draw_offline_residents(0)
         probabilities = dict(enumerate(population.frozen_probabilities.tolist()))
         self._freezes = schedule_freezes(probabilities, random.Random(seed))
-        self._frozen_ms = OUTAGE_WAIT_MS * population.is_in_outage
+        ages_ms = generator.exponential(MEAN_FROZEN_MS, options.nodes)
+        self._frozen_ms = np.where(population.is_in_outage, 1000 * options.outage_seconds, ages_ms)
+        # A node was last heard up to one heartbeat before it froze.
+        self._heartbeat_ms = generator.uniform(0, HEARTBEAT_INTERVAL_MS, options.nodes)
         self.elapsed_seconds, self._waited_seconds = -options.query_seconds, 0
         self._advance_time(-self.elapsed_seconds)
         self._histories = []
@@ -167,18 +177,30 @@ class AbsentNodes(InProcessNodes):
             is_frozen |= self._population.is_in_outage
             self._frozen_ms = is_frozen * (self._frozen_ms + STEP_MS)
 
-    def _wait_for_outage(self):
-        while np.average(self._frozen_ms > 0, weights=self._population.sizes) > 0.01 * (
-            self._tolerance_percent
-            if self._waited_seconds < OUTAGE_WAIT_MS / 1000
-            else entries.DEFAULT_OUTAGE_LIMIT_PERCENT
-        ):
+    def _find_groups(self):
+        silence_ms = np.where(self._frozen_ms > 0, self._frozen_ms + self._heartbeat_ms, np.nan)
+        return find_silent_groups(silence_ms)
+
+    def _must_wait(self, plan):
+        percent = 100 * np.average(self._frozen_ms > 0, weights=self._population.sizes)
+        if self._waited_seconds >= OUTAGE_WAIT_MS / 1000:
+            return percent > entries.DEFAULT_OUTAGE_LIMIT_PERCENT
+        return percent > self._tolerance_percent or (
+            self._histories
+            and not plan.is_search
+            and (self._frozen_ms[self._find_groups()] < OUTAGE_WAIT_MS).any()
+        )
+
+    def _wait_for_outage(self, plan):
+        while self._must_wait(plan):
             self._advance_time(1)
             self._waited_seconds += 1
+        percent = 100 * np.average(self._frozen_ms > 0, weights=self._population.sizes)
+        self._waited_seconds *= percent > self._tolerance_percent
 
     def select_cohort(self, plan, rows):
         self._advance_time(self._query_seconds)
-        self._wait_for_outage()
+        self._wait_for_outage(plan)
         window_seconds, sizes = (
             0 if plan.is_search else self._window_seconds,
             self._population.sizes,
@@ -193,11 +215,18 @@ class AbsentNodes(InProcessNodes):
             self._calibration = calibrate_weights(sizes, percents, is_present)
             has_answered, percent = self._frozen_ms == 0, entries.DEFAULT_OUTAGE_TOLERANCE_PERCENT
             self.imbalance = measure_imbalance(
-                sizes, percents, has_answered, self._calibration, percent
+                sizes, percents, has_answered, self._calibration, percent, self._find_groups()
             )
         is_reachable = np.repeat(self._frozen_ms <= 1000 * window_seconds, sizes)
         offline_count = bool(self._histories) * int((is_offline & is_reachable).sum())
-        return np.flatnonzero(is_reachable & ~is_offline), offline_count
+        is_included = is_reachable & ~is_offline
+        if self._histories:
+            node_rows = map(np.flatnonzero, np.split(is_included, self._population.starts[1:-1]))
+            count = sum(map(PresenceHistory.count_represented, self._histories, node_rows))
+            self.imbalance = add_offline_imbalance(
+                self.imbalance, offline_count, count, self.resident_count
+            )
+        return np.flatnonzero(is_included), offline_count
 
     def sum_vectors(self, plan, cohort, thread_count=1):
         """Blocks lie within the clip norm by construction, so nothing is clipped here."""
@@ -314,6 +343,7 @@ def create_parser():
     )
     parser.add_argument("--seeds", type=int, default=60)
     parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--outage-seconds", type=float, default=OUTAGE_WAIT_MS / 1000)
     parser.add_argument("--window-seconds", type=float, default=120)
     parser.add_argument("--history-hours", type=float, default=168)
     parser.add_argument("--processes", type=int)

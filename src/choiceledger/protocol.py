@@ -275,12 +275,16 @@ class NodeQuery(WireMessage, frozen=True):
 
 
 class NodeAnswer(WireMessage, frozen=True):
-    """A node's masked vector, which is empty if the node declines the query."""
+    """A node's masked vector, which is empty if the node declines the query.
+
+    represented_count is the number of offline residents that the included ones' histories predict.
+    """
 
     query_hash: bytes
     session_index: int
     included: bytes
     masked_words: bytes
+    represented_count: float = 0.0
 
 
 class AnswerCounts(NamedTuple):
@@ -318,6 +322,7 @@ class PartialSum(WireMessage, frozen=True):
 
     late_positions are those in the batch of the responsive nodes that a QueryCutoff left out.
     view_id and query_hash identify the batch: a query that is resumed has one batch per view.
+    represented_count is the total of the answers'.
     """
 
     view_id: bytes
@@ -326,6 +331,7 @@ class PartialSum(WireMessage, frozen=True):
     included: bytes
     masked_sum: bytes
     late_positions: tuple[int, ...] = ()
+    represented_count: Annotated[float, msgspec.Meta(ge=0, le=1e12)] = 0.0
 
 
 OperatorToRelay = View | OperatorList | SyncReply | QueryBatch | QueryCutoff

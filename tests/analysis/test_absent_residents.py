@@ -42,6 +42,8 @@ def test_count_of_trips_is_that_of_all_eligible_residents():
         "--scenarios outage --residents 20000 --nodes 80 --outage-percent 7",
         "--scenarios outage --residents 20000 --nodes 16 --outage-percent 9",
         "--scenarios outage-distinct --outage-percent 4",
+        "--scenarios outage-churn --outage-percent 2",
+        "--scenarios offline-8 --history-hours 0.05",
     ],
 )
 def test_interval_covers_all_residents_during_a_regional_outage(task, arguments):

@@ -1,6 +1,9 @@
 """When a job waits for missing nodes, and what it reports about them."""
 
+import dataclasses
+
 import msgspec
+import numpy as np
 import pytest
 
 from choiceledger.ledger import entries
@@ -201,3 +204,59 @@ def test_node_that_declines_the_queries_in_flight_is_awaited_by_the_next(system)
     node.core.connect_relay(node.now_ms)
     wait_until_finished(system, job)
     assert {step.node_count for step in job.steps} == {30}
+
+
+def give_history(system, absent_count):
+    for node in system.nodes:
+        record = PresenceRecord(1, 100_000 - absent_count, absent_count)
+        node.core.presence_history = PresenceHistory(record)
+        node.core.presence_history.set_residents([""] * len(node.store.residents))
+    system.run_for(2000)
+
+
+@pytest.mark.parametrize("system", [130], indirect=True)
+def test_nodes_that_fall_silent_together_are_an_outage_across_a_failover(system):
+    """Their 2.3% of the residents are below the 3% that the histories predict."""
+    give_history(system, 3000)
+    system.crash(system.nodes[:3])
+    job = submit_job(system, 2)
+    system.run_for(20_000)
+    system.find_leader().crash()
+    system.run_for(OUTAGE_WAIT_MS - 22_000)
+    assert job.reason.startswith("outage: 2.3%") and not job.spent_rho_units
+    wait_until_finished(system, job)
+    assert job.steps[-1].imbalance.outage_share == pytest.approx(3 / 130, abs=0.002)
+    assert list_warnings(job, "unusual absence: up to 2.3%")
+
+
+@pytest.mark.parametrize("system", [130], indirect=True)
+def test_nodes_that_fall_silent_apart_cause_no_wait(system):
+    give_history(system, 3000)
+    for node in system.nodes[:3]:
+        node.crash()
+        system.run_for(15_000)
+    job = submit_job(system, 2)
+    system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 2000)
+    assert not job.steps[-1].imbalance.outage_share
+
+
+def test_offline_residents_without_a_history_widen_the_intervals(system):
+    for node in system.nodes:
+        node.core._presence = lambda count: np.arange(count) % 4 > 0
+    wait_until_finished(system, job := submit_job(system, 1))
+    assert job.steps[0].imbalance.outage_share == pytest.approx(0.22, abs=0.03)
+    assert list_warnings(job, "unusual absence")
+    for node in system.nodes:
+        resident_ids = [each.resident_id for each in node.store.residents]
+        record = PresenceRecord(1, 100_000, 0, dict.fromkeys(resident_ids, 25_000))
+        node.core.presence_history = PresenceHistory(record)
+    wait_until_finished(system, job := submit_job(system, 1))
+    assert not job.steps[0].imbalance.outage_share
+
+
+@pytest.mark.parametrize(("format_version", "expected"), [(2, "did not widen"), (3, "are widened")])
+def test_outage_warning_follows_the_format_of_its_job(system, format_version, expected):
+    system.crash(system.nodes[:10])
+    wait_until_finished(system, job := submit_job(system, outage_limits=entries.NO_OUTAGE_LIMITS))
+    [warning] = list_warnings(dataclasses.replace(job, format_version=format_version), "outage")
+    assert expected in warning and "twice" not in warning

@@ -58,7 +58,9 @@ def test_steps_count_every_departure_and_nobody_returns():
     ledger.commit_entry(entries.CredentialRevoked("node-3", "administrator"))
     assert run_next_step(ledger) == (1195 - NODE_SIZE, 4 + NODE_SIZE)
     limits = entries.NO_OUTAGE_LIMITS
-    ledger.commit_entry(entries.OutageLimitsSet("job", "lab", limits, limits, encode_indices(np.array([2]))))
+    ledger.commit_entry(
+        entries.OutageLimitsSet("job", "lab", limits, limits, encode_indices(np.array([2])))
+    )
     assert run_next_step(ledger) == (1195 - 2 * NODE_SIZE, 4 + 2 * NODE_SIZE)
 
 

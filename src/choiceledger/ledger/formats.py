@@ -38,6 +38,8 @@ class FormatRules:
         keeps_seals_at_vouch: a vouch for disks that were not restored ends no sealed query.
         has_decision_digest: the state has a digest of its decisions, which operators compare.
         requeues_displaced_jobs: a displaced job waits, even if it was submitted not to queue.
+        outage_deviation_count: intervals cover an outage's region that differs from the others by
+            this many standard deviations between residents.
         fixes_population: nobody joins a job after its first charge, and its steps count changes.
         requires_diaries: erased residents, and those of a node without diaries, are ineligible.
     """
@@ -61,6 +63,7 @@ class FormatRules:
     keeps_seals_at_vouch: bool = True
     has_decision_digest: bool = True
     requeues_displaced_jobs: bool = True
+    outage_deviation_count: int = 2
     fixes_population: bool = True
     requires_diaries: bool = True
 
@@ -76,11 +79,13 @@ _FORMAT_3 = replace(
     keeps_seals_at_vouch=False,
     has_decision_digest=False,
     requeues_displaced_jobs=False,
+    outage_deviation_count=1,
     fixes_population=False,
     requires_diaries=False,
 )
 _FORMAT_2 = replace(
     _FORMAT_3,
+    outage_deviation_count=0,
     shares_job_slots=False,
     counts_all_absences=False,
     floor_counts_unreachable=True,

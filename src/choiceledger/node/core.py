@@ -66,6 +66,7 @@ class _Query:
     entry: QueryOpened
     readiness: Readiness
     included: NDArray[np.bool_] | None = None
+    represented_count: float = 0.0
     task: ScoringTask | None = None
     answer: NodeAnswer | None = None
     is_deferred: bool = False
@@ -193,6 +194,7 @@ class NodeCore:
         signs = self._random_bytes(REPLICATE_COUNT)
         calibration = query.message.query.calibration
         weighting = self.presence_history.create_weighting(rows, eligible_count, calibration, signs)
+        query.represented_count = self.presence_history.count_represented(rows)
         query.task = ScoringTask(query.entry, job_payload, readiness.store, rows, weighting)
         return query.task
 
@@ -215,7 +217,9 @@ class NodeCore:
             size = len(message.eligibility)
             included = np.packbits(query.included).tobytes()[:size].ljust(size, b"\0")
             packed = pack_words(words, message.query.word_format)
-            query.answer = NodeAnswer(message.query.hash, message.session_index, included, packed)
+            query.answer = NodeAnswer(
+                message.query.hash, message.session_index, included, packed, query.represented_count
+            )
         self._send(query.answer)
 
     def _find_online_residents(self, store: StoreSnapshot) -> NDArray[np.bool_]:

@@ -102,6 +102,10 @@ class PresenceHistory:
         record.absent_count *= decay
         self._offline_counts *= decay
 
+    def count_represented(self, rows: NDArray[np.int64]) -> float:
+        """Return the number of offline residents that the histories of rows predict."""
+        return float((self._compute_weights()[rows] - 1).sum())
+
     def create_weighting(
         self,
         rows: NDArray[np.int64],
@@ -113,13 +117,16 @@ class PresenceHistory:
 
         random_bytes holds REPLICATE_COUNT fresh, secret bytes.
         """
-        present_count = _PRIOR_SAMPLE_COUNT + self._record.present_count
-        weights = 1 / np.maximum(1 - self._offline_counts / present_count, 1 / MAX_WEIGHT)
+        weights = self._compute_weights()
         if len(rows):
             weights *= eligible_count / weights[rows].sum()
         node_weight, replicate_factor = calibration.compute_node_factors(self.absence_percent)
         signs = 1.0 - 2 * (np.frombuffer(random_bytes, np.uint8, REPLICATE_COUNT) & 1)
         return Weighting(np.minimum(node_weight * weights, MAX_WEIGHT), replicate_factor * signs)
+
+    def _compute_weights(self) -> NDArray[np.float64]:
+        present_count = _PRIOR_SAMPLE_COUNT + self._record.present_count
+        return 1 / np.maximum(1 - self._offline_counts / present_count, 1 / MAX_WEIGHT)
 
 
 def read_presence(path: Path) -> PresenceRecord | None:

@@ -22,6 +22,8 @@ MAX_ABSENCE_PERCENT = 80
 _MIN_ABSENCE_PROBABILITY = 0.0025
 # Independent absences exceed this deviance with a probability of about 0.1%.
 _OUTAGE_DEVIANCE = 3.0**2
+# Intervals already cover a number of offline residents within this many standard deviations.
+_CHANCE_DEVIATION_COUNT = 2
 
 
 class WeightCalibration(msgspec.Struct, frozen=True, array_like=True):
@@ -84,12 +86,14 @@ def measure_imbalance(
     has_answered: NDArray[np.bool_],
     calibration: WeightCalibration,
     outage_percent: int,
+    is_grouped: NDArray[np.bool_] | None = None,
 ) -> NodeImbalance:
     """Return the imbalance of a query for which the nodes used calibration.
 
     Chance explains as much absence as the nodes' histories predict. The nodes of a *surplus* beyond
     that may have failed together and be alike, so its error does not average out over them. It is
-    an *outage* if it is too large for a coincidence, or if over outage_percent are absent.
+    an *outage* if it is too large for a coincidence, or if over outage_percent are absent. So
+    are the nodes that is_grouped flags as having fallen silent together.
     """
     percents = _impute_percents(resident_counts, absence_percents, has_answered)
     levels, level_indices = np.unique(percents, return_inverse=True)
@@ -103,6 +107,9 @@ def measure_imbalance(
     absent_share = shares[~has_answered].sum()
     if 100 * absent_share > outage_percent:
         outage_share = surplus
+    if is_grouped is not None:
+        outage_share = max(outage_share, shares[is_grouped].sum())
+        surplus = max(surplus, outage_share)
     if len(levels) > 1:
         # The weights have moved at least this share between reliable and unreliable nodes.
         moved_share = abs(errors @ (percents - shares @ percents)) / np.ptp(levels)
@@ -113,6 +120,19 @@ def measure_imbalance(
         float(outage_share),
         float(np.linalg.norm(replicate_factors * weighted_shares)),
     )
+
+
+def add_offline_imbalance(
+    imbalance: NodeImbalance, offline_count: int, represented_count: float, eligible_count: int
+) -> NodeImbalance:
+    """Count as an outage the offline residents whom the presence histories do not predict.
+
+    represented_count is how many the online residents' weights stand for. It is too low after a
+    short history, or if a group is nearly always offline. If it is too high, the weights are wrong.
+    """
+    chance_count = _CHANCE_DEVIATION_COUNT * math.sqrt(max(offline_count, represented_count))
+    share = max(abs(offline_count - represented_count) - chance_count, 0) / eligible_count
+    return msgspec.structs.replace(imbalance, outage_share=imbalance.outage_share + min(share, 1))
 
 
 def _measure_surplus(

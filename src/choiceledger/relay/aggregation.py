@@ -13,6 +13,7 @@ from choiceledger.protocol import (
     QueryProgress,
     count_residents,
 )
+from choiceledger.queries.node_weights import MAX_WEIGHT
 
 _LAG_THRESHOLD_MS = 10_000
 
@@ -50,6 +51,7 @@ class Aggregation:
         self._has_answered = bytearray(len(batch.nodes))
         self._included = bytearray(len(batch.eligibility))
         self._masked_vectors: list[bytes] = []
+        self._represented_count = 0.0
         self._answer_size = batch.query.word_format.compute_size(batch.masked_word_count)
         committed, packed_candidates = batch.query.split_candidates()
         offset = 0
@@ -72,10 +74,12 @@ class Aggregation:
             and len(answer.masked_words) == self._answer_size
             and len(answer.included) == len(eligibility)
             and not int.from_bytes(answer.included) & ~int.from_bytes(eligibility)
+            and 0 <= answer.represented_count <= MAX_WEIGHT * part.eligible_count
         ):
             self._has_answered[part.position] = 1
             self._included[part.offset : part.offset + len(eligibility)] = answer.included
             self._masked_vectors.append(answer.masked_words)
+            self._represented_count += answer.represented_count
         self.awaited.pop(name, None)
         return not self.awaited
 
@@ -136,6 +140,7 @@ class Aggregation:
             bytes(self._included),
             pack_words(masked_sum, word_format),
             self._late_positions,
+            self._represented_count,
         )
 
     def _iterate_responsive_parts(self, is_silent: Callable[[str], bool]) -> Iterator[_Part]:

@@ -22,9 +22,12 @@ MEAN_FROZEN_MS = 60_000
 
 
 def schedule_freezes(
-    probabilities: Mapping[str, float], generator: random.Random
+    probabilities: Mapping[str, float], generator: random.Random, is_stationary: bool = True
 ) -> Iterator[set[str]]:
-    """Yield the frozen nodes of each step. Each node is a stationary two-state Markov chain."""
+    """Yield the frozen nodes of each step. Each node is a two-state Markov chain.
+
+    Unless is_stationary, at most one node is frozen at first: several at once would be an outage.
+    """
     resume_probability = STEP_MS / MEAN_FROZEN_MS
     freeze_probabilities = {
         name: resume_probability * probability / (1 - probability)
@@ -32,6 +35,7 @@ def schedule_freezes(
         if 0 < probability < 1
     }
     frozen = {name for name in probabilities if generator.random() < probabilities[name]}
+    frozen = frozen if is_stationary else set(sorted(frozen)[:1])
     while True:
         yield frozen
         frozen = frozen ^ {
@@ -72,7 +76,7 @@ def _send_signal(cluster: Cluster, name: str, signal_number: int) -> None:
 async def _run_churn(cluster: Cluster) -> None:
     names = [node.name for node in cluster.select_processes(Role.NODE)]
     probabilities = {name: cluster.workload.get_frozen_probability(name) for name in names}
-    schedule = schedule_freezes(probabilities, random.Random())
+    schedule = schedule_freezes(probabilities, random.Random(), is_stationary=False)
     frozen: set[str] = set()
 
     def set_frozen_nodes(expected: set[str]) -> None:

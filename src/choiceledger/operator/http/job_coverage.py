@@ -37,11 +37,24 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
             f"and {most_count:,} eligible residents. That moves the optimum and can prevent "
             "convergence, so repeat the fit on a stable cohort before raising epsilon"
         )
+    if (changed_count := job.steps[-1].changed_count) > math.sqrt(most_count):
+        warnings.append(
+            f"{changed_count:,} residents left, or their node imported trips, while the job ran. "
+            "The result describes the residents and diaries of its last step, and the intervals "
+            "allow for earlier measurements. Repeat the job if they are too wide"
+        )
+    outage_share = max(step.imbalance.outage_share for step in job.steps)
     if (share := job.coverage.max_unreachable_share) > tolerance:
         warnings.append(
             f"outage: up to {share:.1%} of the eligible residents were on unreachable nodes "
-            f"({coverage.unreachable:.1%} by budget). The intervals are widened to cover at most "
+            f"({coverage.unreachable:.1%} by budget). {_describe_allowance(job)} "
             f"{_describe_bias(coverage.unreachable, most_count)}. Repeat the job when they are back"
+        )
+    elif outage_share * math.sqrt(most_count) > 1:
+        warnings.append(
+            f"unusual absence: up to {outage_share:.1%} of the eligible residents were missing in "
+            "a way that the presence histories do not predict, so the intervals are widened. "
+            "Repeat the job when they are back, or when new nodes have run for a day"
         )
     if coverage.not_expected > tolerance:
         warnings.append(
@@ -50,6 +63,15 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
             f"The intervals may not cover {_describe_bias(coverage.not_expected, most_count)}"
         )
     return warnings
+
+
+def _describe_allowance(job: Job) -> str:
+    """A job of an earlier format keeps the intervals that its release gave it."""
+    return (
+        "The release that ran this job did not widen its intervals, so they may not cover",
+        "The intervals are widened to cover at most",
+        "The intervals are widened to cover at most twice",
+    )[job.rules.outage_deviation_count]
 
 
 def _describe_bias(missing_share: float, resident_count: int) -> str:

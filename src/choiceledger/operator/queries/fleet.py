@@ -208,6 +208,15 @@ class Fleet:
         nodes = self._ledger.state.registry.nodes
         return np.array([self._absence_percents.get(node.name, np.nan) for node in nodes], float)
 
+    def measure_silences(self, indices: NDArray[np.intp]) -> NDArray[np.float64]:
+        """Return the time since each node was last heard while not ready, or NaN if unknown.
+
+        Relays remember those times, so a change of leader loses none.
+        """
+        nodes = self._ledger.state.registry.nodes
+        heard_ms = [self._heard_ms.get(nodes[index].name, np.nan) for index in indices.tolist()]
+        return self._ledger.now_ms - np.array(heard_ms, float)
+
     def list_node_presences(self, wall_clock_ms: int) -> list[NodePresence]:
         """Describe the missing, slow and outdated nodes. wall_clock_ms is the present time."""
         now_ms, state = self._ledger.now_ms, self._ledger.state

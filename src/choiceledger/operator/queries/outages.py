@@ -23,6 +23,7 @@ from choiceledger.queries.node_weights import (
     measure_imbalance,
 )
 from choiceledger.queries.records import NodeImbalance
+from choiceledger.queries.silent_groups import find_silent_groups
 
 OUTAGE_WAIT_MS = 120_000
 # The age of the resident counts that decide a wait, and the shortest wait that the ledger records.
@@ -39,6 +40,10 @@ _ABSENCE_INTERVAL_MS_PER_NODE = 100
 
 # The eligible residents on each missing node, and 0 for every other node.
 MissingCounts = NDArray[np.intp]
+# How long each node that fell silent with others has been silent, and NaN for every other node.
+GroupSilences = NDArray[np.float64]
+
+_NO_INDICES = np.zeros(0, np.intp)
 
 
 class OutageGate:
@@ -72,13 +77,14 @@ class OutageGate:
         missing_count = int(missing_counts.sum())
         if self._missing_count - missing_count > _MIN_RETURNED_SHARE * eligible_count:
             self._missing_count, self._returned_ms = missing_count, now_ms
-        self._is_blocked = self.require_wait(job, missing_counts, eligible_count, time_ms)
+        group_ms = self.find_groups(job, missing_counts, time_ms)
+        self._is_blocked = self.require_wait(job, missing_counts, eligible_count, time_ms, group_ms)
         if self._is_blocked:
             if now_ms >= self._report_ms:
                 self.report_outage(job, missing_counts, eligible_count, time_ms)
             # Only a query can show that a straggler has recovered.
             unready_counts = counts * ~self._fleet.find_ready_nodes()
-            return not self._must_wait(job, unready_counts, eligible_count, time_ms)
+            return not self._must_wait(job, unready_counts, eligible_count, time_ms, group_ms)
         if was_blocked:
             self.ended_ms = now_ms
             pause_ms = _RETURN_PAUSE_FRACTION * (now_ms - self._started_ms)
@@ -88,11 +94,38 @@ class OutageGate:
         self._missing_count = 0
         return True
 
+    def find_groups(
+        self,
+        job: Job,
+        missing_counts: MissingCounts,
+        time_ms: int,
+        silent_indices: NDArray[np.intp] = _NO_INDICES,
+    ) -> GroupSilences:
+        """silent_indices are the nodes that were ready for a query, and did not answer it."""
+        silence_ms = np.full(len(missing_counts), np.nan)
+        if len(indices := np.flatnonzero(missing_counts)) < 2:
+            return silence_ms
+        # Nodes of which nothing is known may have failed together.
+        silence_ms[indices] = np.nan_to_num(self._fleet.measure_silences(indices))
+        is_ready = self._fleet.find_ready_nodes()
+        silence_ms[silent_indices[is_ready[silent_indices]]] = 0
+        for index, listed_ms in self._ledger.state.registry.absence_times_ms.items():
+            if silence_ms[index] < OUTAGE_WAIT_MS and not is_ready[index]:
+                silence_ms[index] = OUTAGE_WAIT_MS + max(time_ms - listed_ms, 0)
+        is_straggler = is_ready & ~self._fleet.find_ready_nodes(job.job_id)
+        silence_ms[is_straggler | (missing_counts == 0)] = np.nan
+        return np.where(find_silent_groups(silence_ms), silence_ms, np.nan)
+
     def require_wait(
-        self, job: Job, missing_counts: MissingCounts, eligible_count: int, time_ms: int
+        self,
+        job: Job,
+        missing_counts: MissingCounts,
+        eligible_count: int,
+        time_ms: int,
+        group_ms: GroupSilences,
     ) -> bool:
         """Start or continue a wait and return True, unless the job can spare those residents."""
-        if not self._must_wait(job, missing_counts, eligible_count, time_ms):
+        if not self._must_wait(job, missing_counts, eligible_count, time_ms, group_ms):
             return False
         if not self._missing_count:
             self._started_ms = self._ledger.now_ms
@@ -129,19 +162,35 @@ class OutageGate:
         return calibrate_weights(counts, percents, is_present)
 
     def compute_imbalance(
-        self, job: Job, has_answered: NDArray[np.bool_], calibration: WeightCalibration
+        self,
+        job: Job,
+        has_answered: NDArray[np.bool_],
+        calibration: WeightCalibration,
+        group_ms: GroupSilences,
     ) -> NodeImbalance:
         """has_answered lacks the nodes that were registered after the query opened."""
         counts, percents = self._get_eligible_counts(job), self._fleet.get_absence_percents()
         nodes, percent = slice(len(has_answered)), entries.DEFAULT_OUTAGE_TOLERANCE_PERCENT
-        return measure_imbalance(counts[nodes], percents[nodes], has_answered, calibration, percent)
+        is_grouped = np.isfinite(group_ms[nodes])
+        return measure_imbalance(
+            counts[nodes], percents[nodes], has_answered, calibration, percent, is_grouped
+        )
 
     def _must_wait(
-        self, job: Job, missing_counts: MissingCounts, eligible_count: int, time_ms: int
+        self,
+        job: Job,
+        missing_counts: MissingCounts,
+        eligible_count: int,
+        time_ms: int,
+        group_ms: GroupSilences,
     ) -> bool:
         missing_count, limits = int(missing_counts.sum()), job.outage_limits
         if eligible_count < entries.MINIMUM_COHORT_SIZE:
             return False  # Opening a query fails the job, with the right reason.
+        # Most groups of a coincidence dissolve in the wait, and a region may return in it.
+        is_group_recent = (group_ms < OUTAGE_WAIT_MS).any() and not _has_waited(job, time_ms)
+        if is_group_recent and limits.tolerance_percent is None:
+            return True
         if missing_count <= self.count_spare_residents(job, eligible_count, time_ms):
             return False
         # In a small consortium, a node that has left would otherwise delay every job for a week.

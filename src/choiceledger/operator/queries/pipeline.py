@@ -27,6 +27,7 @@ from choiceledger.operator.queries.planners import PlannerCache
 from choiceledger.operator.queries.rounds import ShareCollection, SumCollection
 from choiceledger.operator.queries.witnesses import SealStatus, SealWitnesses
 from choiceledger.protocol import OperatorToRelay, PartialSum, QueryProgress
+from choiceledger.queries.node_weights import add_offline_imbalance
 from choiceledger.queries.records import NodeImbalance, QueryPlan
 
 logger = logging.getLogger(__name__)
@@ -269,12 +270,17 @@ class QueryPipeline:
 
     def _seal_query(self, job: Job, query: Query, sums: SumCollection, time_ms: int) -> bool:
         """Return False if sums are too few for a seal, and the query is abandoned instead."""
-        _, late_rows, unreachable_rows = sums.classify_absences()
+        offline_rows, late_rows, unreachable_rows = sums.classify_absences()
         eligible_count, state = query.eligible_count, self._ledger.state
         missing_counts = np.bincount(
             state.consent["node_index"][unreachable_rows], minlength=len(state.registry.nodes)
         )
-        is_outage = self._outage.require_wait(job, missing_counts, eligible_count, time_ms)
+        silent_indices, group_ms = sums.list_silent_nodes(), np.zeros(0)
+        if not query.entry.plan.is_search:
+            group_ms = self._outage.find_groups(job, missing_counts, time_ms, silent_indices)
+        is_outage = self._outage.require_wait(
+            job, missing_counts, eligible_count, time_ms, group_ms
+        )
         minimum_size = job.compute_minimum_cohort_size(eligible_count, len(unreachable_rows))
         if is_outage or len(unreachable_rows) > query.max_unreachable_count:
             reason = f"too many residents were unreachable: {len(unreachable_rows)}"
@@ -288,7 +294,12 @@ class QueryPipeline:
         else:
             imbalance = NodeImbalance()
             if not query.entry.plan.is_search:
-                imbalance = self._outage.compute_imbalance(job, sums.has_answered, sums.calibration)
+                imbalance = self._outage.compute_imbalance(
+                    job, sums.has_answered, sums.calibration, group_ms
+                )
+                imbalance = add_offline_imbalance(
+                    imbalance, len(offline_rows), sums.represented_count, eligible_count
+                )
             run, seal = self._runs[query.index], sums.create_seal(job, imbalance, time_ms)
             assert run.shares is not None
             try:
@@ -300,7 +311,7 @@ class QueryPipeline:
             self.propose_entry(seal)
             run.shares.announce_seal(seal)
             run.is_sealing, run.sums = True, None
-            self._silent_indices = sums.list_silent_nodes()
+            self._silent_indices = silent_indices
             self._undersized_query_count = self._node_shortage_count = 0
             latency_ms = time_ms - query.entry.time_ms
             self._target_depth = choose_depth(run.depth, latency_ms, job.submission.timeout_ms)

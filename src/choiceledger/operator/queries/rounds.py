@@ -78,6 +78,7 @@ class SumCollection:
         """spare_count is how many eligible residents the seal may leave unreachable."""
         self.view_id, self.calibration = fleet.view.view_id, calibration
         self.has_answered = np.zeros(len(ledger.state.registry.nodes), np.bool_)
+        self.represented_count = 0.0
         self._is_late = np.zeros_like(self.has_answered)
         self._sent_cutoffs: dict[str, QueryCutoff] = {}
         self._ledger, self._fleet, self._send, self._query = ledger, fleet, send, query
@@ -209,6 +210,7 @@ class SumCollection:
         ):
             return
         self._masked_sum += sum_packed_words([partial.masked_sum], word_count, word_format)
+        self.represented_count += partial.represented_count
         included = np.unpackbits(np.frombuffer(partial.included, np.uint8))
         self._included[assignment.resident_indices] = included.view(np.bool_)
         self.has_answered[assignment.node_indices] = np.frombuffer(partial.has_answered, np.bool_)
