@@ -12,8 +12,8 @@ job waits for an outage. `benchmarks.cluster.absence` runs the same populations.
     window    an estimation query stays open for --window-seconds, and includes whoever appears
 
 In the scenarios of OUTAGE_SHIFTS, the nodes with the highest constants are frozen throughout. They
-hold --outage-percent of the residents, and their presence history does not show the outage. It began
---outage-seconds before the job.
+hold --outage-percent of the residents, and their presence history does not show the outage. It
+began --outage-seconds before the job.
 """
 
 import argparse

@@ -84,6 +84,7 @@ def test_query_that_needs_a_lost_relay_does_not_wait_for_the_other_nodes(system)
 
 
 def test_outage_of_7_percent_waits_once_across_a_failover_and_then_warns(system):
+    give_history(system, 0)
     system.crash(system.nodes[:2])
     job = submit_job(system)
     system.run_for(OUTAGE_WAIT_MS / 2)
@@ -207,29 +208,31 @@ def test_node_that_declines_the_queries_in_flight_is_awaited_by_the_next(system)
 
 
 def give_history(system, absent_count):
+    """No resident is offline, so that only the nodes' absence counts."""
     for node in system.nodes:
+        node.core._presence = None
         record = PresenceRecord(1, 100_000 - absent_count, absent_count)
         node.core.presence_history = PresenceHistory(record)
         node.core.presence_history.set_residents([""] * len(node.store.residents))
     system.run_for(2000)
 
 
-@pytest.mark.parametrize("system", [130], indirect=True)
+@pytest.mark.parametrize("system", [150], indirect=True)
 def test_nodes_that_fall_silent_together_are_an_outage_across_a_failover(system):
-    """Their 2.3% of the residents are below the 3% that the histories predict."""
+    """Their 2.0% of the residents are below the 3% that the histories predict."""
     give_history(system, 3000)
     system.crash(system.nodes[:3])
     job = submit_job(system, 2)
     system.run_for(20_000)
     system.find_leader().crash()
     system.run_for(OUTAGE_WAIT_MS - 22_000)
-    assert job.reason.startswith("outage: 2.3%") and not job.spent_rho_units
+    assert job.reason.startswith("outage: 2.0%") and len(job.steps) < 2
     wait_until_finished(system, job)
-    assert job.steps[-1].imbalance.outage_share == pytest.approx(3 / 130, abs=0.002)
-    assert list_warnings(job, "unusual absence: up to 2.3%")
+    assert job.steps[-1].imbalance.outage_share == pytest.approx(3 / 150, abs=0.002)
+    assert list_warnings(job, "unusual absence: up to 2.0%")
 
 
-@pytest.mark.parametrize("system", [130], indirect=True)
+@pytest.mark.parametrize("system", [150], indirect=True)
 def test_nodes_that_fall_silent_apart_cause_no_wait(system):
     give_history(system, 3000)
     for node in system.nodes[:3]:

@@ -68,7 +68,8 @@ def test_equal_trips_are_kept_once_per_occurrence_in_a_file(host):
 )
 def test_store_records_the_last_import_that_changed_a_diary(host, rows, options, is_changed):
     header = "resident_id,trip_id,choice,time\n"
-    first = host.import_files(header + "r001,1,bus,10\nr002,1,bus,10\n").import_counter
+    host.import_files(header + "r001,1,bus,10\n")
+    first = host.import_files(header + "r002,1,bus,10\n").import_counter
     second = host.import_files(header + rows, **options).import_counter
     erase_diary(host.directory, "r002")
     assert host.store.load_snapshot().diary_counter == (second if is_changed else first)
