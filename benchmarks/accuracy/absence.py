@@ -150,10 +150,11 @@ class AbsentNodes(InProcessNodes):
         self._is_offline = self._draw_offline_residents(0)
         probabilities = dict(enumerate(population.frozen_probabilities.tolist()))
         self._freezes = schedule_freezes(probabilities, random.Random(seed))
-        ages_ms = generator.exponential(MEAN_FROZEN_MS, options.nodes)
+        time_generator = np.random.default_rng([seed, 8])
+        ages_ms = time_generator.exponential(MEAN_FROZEN_MS, options.nodes)
         self._frozen_ms = np.where(population.is_in_outage, 1000 * options.outage_seconds, ages_ms)
         # A node was last heard up to one heartbeat before it froze.
-        self._heartbeat_ms = generator.uniform(0, HEARTBEAT_INTERVAL_MS, options.nodes)
+        self._heartbeat_ms = time_generator.uniform(0, HEARTBEAT_INTERVAL_MS, options.nodes)
         self.elapsed_seconds, self._waited_seconds = -options.query_seconds, 0
         self._advance_time(-self.elapsed_seconds)
         self._histories = []
