@@ -126,7 +126,8 @@ class PresenceHistory:
 
     def _compute_weights(self) -> NDArray[np.float64]:
         present_count = _PRIOR_SAMPLE_COUNT + self._record.present_count
-        return 1 / np.maximum(1 - self._offline_counts / present_count, 1 / MAX_WEIGHT)
+        presences: NDArray[np.float64] = 1 - self._offline_counts / present_count
+        return 1 / presences.clip(1 / MAX_WEIGHT)
 
 
 def read_presence(path: Path) -> PresenceRecord | None:

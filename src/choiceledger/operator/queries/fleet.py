@@ -215,7 +215,7 @@ class Fleet:
         """
         nodes = self._ledger.state.registry.nodes
         heard_ms = [self._heard_ms.get(nodes[index].name, np.nan) for index in indices.tolist()]
-        return self._ledger.now_ms - np.array(heard_ms, float)
+        return np.array([self._ledger.now_ms - each for each in heard_ms], float)
 
     def list_node_presences(self, wall_clock_ms: int) -> list[NodePresence]:
         """Describe the missing, slow and outdated nodes. wall_clock_ms is the present time."""
