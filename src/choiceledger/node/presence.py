@@ -126,8 +126,10 @@ class PresenceHistory:
 
     def _compute_weights(self) -> NDArray[np.float64]:
         present_count = _PRIOR_SAMPLE_COUNT + self._record.present_count
-        presences: NDArray[np.float64] = 1 - self._offline_counts / present_count
-        return 1 / presences.clip(1 / MAX_WEIGHT)
+        weights: NDArray[np.float64] = 1 / np.maximum(
+            1 - self._offline_counts / present_count, 1 / MAX_WEIGHT
+        )
+        return weights
 
 
 def read_presence(path: Path) -> PresenceRecord | None:
