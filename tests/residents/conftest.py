@@ -31,7 +31,7 @@ def browser(request, tmp_path_factory):
     executable_path = next(filter(None, map(shutil.which, _EXECUTABLE_NAMES[request.param])), None)
     if executable_path is None or shutil.which("certutil") is None:
         pytest.skip(f"needs {request.param} and certutil on PATH")
-    from playwright.sync_api import Error, expect, sync_playwright
+    from playwright.sync_api import expect, sync_playwright
 
     expect.set_options(timeout=60_000)
     home_directory = tmp_path_factory.mktemp("browser")
@@ -49,17 +49,9 @@ def browser(request, tmp_path_factory):
             browser = playwright.chromium.launch(args=arguments, **options)
         else:
             preferences = {"network.dns.disabled": True, "network.proxy.type": 0}
-            try:
-                browser = playwright.firefox.launch_persistent_context(
-                    store_directory,
-                    channel="moz-firefox",
-                    firefox_user_prefs=preferences,
-                    **options,
-                ).browser
-            except Error as error:
-                if "unknown command" in error.message:
-                    pytest.skip("this Playwright cannot drive this Firefox; see constraints.txt")
-                raise
+            browser = playwright.firefox.launch_persistent_context(
+                store_directory, channel="moz-firefox", firefox_user_prefs=preferences, **options
+            ).browser
         browser.download_directory = options["downloads_path"]
         yield browser
         browser.close()

@@ -53,11 +53,26 @@ def test_operator_states(states, expected_state, expected_code, expected_stoppab
     assert health.stoppable_operators == tuple(expected_stoppable)
 
 
+def test_readiness_does_not_outlast_a_leader_that_nobody_hears():
+    states, links = "unreachable ready ready ready ready", dict.fromkeys("bcde", tuple("bcde"))
+    health = assess_states(states, leader_name="a", links=links)
+    assert (health.problems[0].code, health.stoppable_operators) == ("no_leader", ())
+    health = assess_states(states, leader_name="a", links=links | {"c": tuple("abcde")})
+    assert health.state == "degraded"
+
+
+def test_missing_nodes_are_said_to_hold_up_jobs():
+    assert "A job waits for the others" in assess_states(ready_node_count=20).problems[0].cause
+
+
 @pytest.mark.parametrize(
     ("changes", "expected_codes"),
     [
         ({"ready_node_count": 38}, []),
         ({"ready_node_count": 35}, ["nodes_missing"]),
+        ({"expected_relay_count": 2}, []),
+        ({"expected_relay_count": 3}, ["relays_missing"]),
+        ({"is_fleet_known": False, "relay_count": 0, "ready_node_count": 0}, ["nodes_unknown"]),
         ({"ready_node_count": 0, "ready_resident_count": 0}, ["too_few_residents"]),
         ({"slow_node_count": 1, "job_counts": NO_JOBS | {"running": 1}}, ["nodes_slow"]),
         ({"job_counts": NO_JOBS | {"stalled": 1, "paused": 2}}, ["jobs_stalled", "jobs_paused"]),

@@ -333,8 +333,11 @@ def test_page_connects_again_when_every_operator_drops_it(page, resident):
     assert len(resident.get_record().changes) == 1
 
 
-@pytest.mark.parametrize(("grant_time_ms", "expected"), [(1, "spent 50%"), (3, "spent epsilon 2")])
-def test_study_before_a_grant_is_not_a_share_of_the_new_allowance(
+@pytest.mark.parametrize(
+    ("grant_time_ms", "expected"),
+    [(1, "spent 50% of your allowance"), (3, "spent 50% of your present allowance")],
+)
+def test_study_before_a_grant_is_named_as_a_share_of_the_present_allowance(
     page, resident, grant_time_ms, expected
 ):
     open_page(page, resident.link)

@@ -1,5 +1,6 @@
 """The status page's states, in browsers against five real operators."""
 
+import functools
 import re
 import sys
 
@@ -9,10 +10,15 @@ from playwright.sync_api import expect
 from tests.cluster.test_node_faults import replace_node
 from tests.residents.page_actions import assert_no_horizontal_scroll, expect_status
 from tests.residents.public_site import PublicSite
-from tests.residents.support import MARKUP, get_address
+from tests.residents.support import MARKUP, get_address, pause_processes
 
 JOB_NAME = MARKUP + "x" * 140
 NODE_NAMES = [f"node-{index}" for index in range(4)]
+RECORD_TEXTS_SCRIPT = """() => {
+  window.texts = new Set();
+  const observer = new MutationObserver(() => window.texts.add(document.body.innerText));
+  observer.observe(document.body, { childList: true, subtree: true });
+}"""
 
 
 @pytest.fixture(scope="module")
@@ -92,6 +98,34 @@ def test_slow_node_and_the_job_that_it_stalls_are_named(site, page, tmp_path):
     finally:
         cluster.run_json("job", "cancel", job_id)
         flag_path.unlink()
+
+
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_lost_leader_is_not_reported_as_lost_relays(site, page, fault):
+    open_status(site, page, site.token)
+    page.evaluate(RECORD_TEXTS_SCRIPT)
+    leader = site.cluster.wait_for_leader()
+    pause_operator = functools.partial(pause_processes, site.cluster)
+    with (site.kill_operators if fault == "kill" else pause_operator)(leader):
+        expect_health(page, "Degraded", f"{leader} cannot be reached")
+        expect(page.locator("#node-counts")).to_contain_text("4 of 4 nodes")
+        texts = page.evaluate("[...window.texts]")
+    assert texts
+    for text in texts:
+        assert not re.search("No relay is connected|Signing in failed", text)
+        if re.search(rf"{leader}\s*unreachable", text):
+            assert not re.search(f"any one of [^.]*{leader}", text)
+    expect_health(page, "Healthy")
+
+
+def test_missing_relay_is_a_problem(site, page):
+    open_status(site, page)
+    try:
+        site.cluster.kill_processes("relay-0")
+        expect_health(page, "Degraded", "Only 1 of 2 relays are connected")
+    finally:
+        site.cluster.start_processes("relay-0")
+    expect_health(page, "Healthy")
 
 
 def test_each_stage_of_an_outage_has_its_cause_and_remedy(site, page):

@@ -55,10 +55,8 @@ def test_earlier_studies_load_on_request_and_the_download_has_all(site, page):
     expect(get_button(page, "Show earlier studies")).to_be_hidden()
 
 
-def test_page_does_not_deny_a_study_that_it_has_not_loaded(site, page):
+def test_page_lists_a_study_that_precedes_the_recent_jobs(site, page):
     open_page(page, site.format_link("r1"), "Your consent is withdrawn")
-    expect(get_studies(page)).to_contain_text("No recent study has used your diary")
-    click_buttons(page, "Show earlier studies")
     expect(get_studies(page).get_by_role("heading", level=3)).to_have_text(NAMES[-1:])
     expect(page.get_by_text("study has used your diary")).to_be_hidden()
 

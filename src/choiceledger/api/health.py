@@ -82,6 +82,18 @@ class Observation:
     ready_resident_count: int
     job_counts: Mapping[str, int]
     links: Links = field(default_factory=dict)
+    leader_name: str | None = None
+    is_fleet_known: bool = True
+    expected_relay_count: int = 0
+
+    @property
+    def is_leader_lost(self) -> bool:
+        """Whether no ready operator hears the leader. Readiness outlasts a leader by seconds."""
+        leader_state = self.operator_states.get(self.leader_name or "")
+        return leader_state is OperatorState.UNREACHABLE and not any(
+            self.leader_name in self.links.get(name, ())
+            for name in self.list_operators(OperatorState.READY)
+        )
 
     @property
     def majority_size(self) -> int:
@@ -160,7 +172,7 @@ def _find_outage(observation: Observation) -> Problem | None:
             "Wait. If their details say that a majority of disks is lost, restore backups. If they "
             "say that ledgers are backups, run `choiceledger operator vouch`.",
         )
-    if observation.list_operators(OperatorState.READY):
+    if observation.list_operators(OperatorState.READY) and not observation.is_leader_lost:
         return None
     if observation.list_operators(OperatorState.CATCHING_UP):
         return Problem(
@@ -232,6 +244,13 @@ def _find_outdated_processes(observation: Observation) -> Iterator[Problem]:
 
 
 def _find_node_problems(observation: Observation) -> Iterator[Problem]:
+    if not observation.is_fleet_known:
+        yield Problem(
+            "nodes_unknown",
+            "No leader has reported yet which relays and data nodes are online.",
+            "Wait. A new leader needs up to 5 seconds.",
+        )
+        return
     node_count, ready_count = observation.registered_node_count, observation.ready_node_count
     ready_text = f"{ready_count} of {node_count} data nodes are ready"
     action = "Ask the hosts of the missing nodes to start them."
@@ -245,8 +264,19 @@ def _find_node_problems(observation: Observation) -> Iterator[Problem]:
         cause = f"No job can run: {ready_text}, with fewer than {MINIMUM_COHORT_SIZE} residents."
         yield Problem("too_few_residents", cause, action)
     elif node_count - ready_count > _MAX_MISSING_NODE_FRACTION * node_count:
-        cause = f"Only {ready_text}. Jobs omit the residents of the others."
+        cause = (
+            f"Only {ready_text}. A job waits for the others, unless its outage limits let it omit "
+            "their residents."
+        )
         yield Problem("nodes_missing", cause, action)
+    if 0 < observation.relay_count < observation.expected_relay_count:
+        yield Problem(
+            "relays_missing",
+            f"Only {observation.relay_count} of {observation.expected_relay_count} relays are "
+            "connected.",
+            "Start the others. If one is retired, remove it with `choiceledger consortium "
+            "addresses`, and renew the operators' credentials.",
+        )
     job_counts = observation.job_counts
     if observation.slow_node_count and (job_counts["running"] or job_counts["stalled"]):
         yield Problem(

@@ -29,6 +29,8 @@ class OperatorReport(msgspec.Struct, frozen=True):
         outdated_names: the operators and relays that must be upgraded.
         operator_states: this operator's state, and each other member's from its heartbeats.
         health: the consortium's, as seen from this operator.
+        is_fleet_known: false while no leader has reported the relays and the ready nodes.
+        expected_relay_count: the relay addresses in this operator's credentials.
     """
 
     name: str
@@ -57,6 +59,8 @@ class OperatorReport(msgspec.Struct, frozen=True):
     operator_states: dict[str, OperatorState] = {}
     health: Health | None = None
     operator_links: dict[str, tuple[str, ...]] = {}
+    is_fleet_known: bool = True
+    expected_relay_count: int = 0
 
     def count_jobs(self) -> dict[str, int]:
         return self.job_counts | {
@@ -86,6 +90,9 @@ class OperatorReport(msgspec.Struct, frozen=True):
             ready_resident_count=self.ready_resident_count,
             job_counts=self.count_jobs(),
             links=self.operator_links,
+            leader_name=self.leader_name,
+            is_fleet_known=self.is_fleet_known,
+            expected_relay_count=self.expected_relay_count,
         )
 
 

@@ -183,6 +183,7 @@ class OperatorCore:
             fleet.slow_node_count,
             fleet.outdated_node_count,
             fleet.outdated_relays,
+            heartbeat is not None and heartbeat.is_fleet_known,
         )
 
     def list_node_presences(self) -> list[NodePresence] | None:

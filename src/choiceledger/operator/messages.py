@@ -43,6 +43,12 @@ class PeerHeartbeat(WireMessage, frozen=True):
     reachable_names: tuple[str, ...] | None = None
     decisions: tuple[Checkpoint, bytes] | None = None
 
+    @property
+    def is_fleet_known(self) -> bool:
+        """Whether fleet is from a leader that the relays have had the time to report to."""
+        is_stable = self.ready_nodes is not None or self.format_version < entries.FORMAT_VERSION
+        return self.fleet is not None and is_stable
+
 
 class RevocationNotice(WireMessage, frozen=True):
     """The only answer to a revoked operator, with the position of the sender's membership."""

@@ -27,3 +27,4 @@ class OperatorStatus(msgspec.Struct, frozen=True):
     slow_node_count: int = 0
     outdated_node_count: int = 0
     outdated_relays: tuple[str, ...] = ()
+    is_fleet_known: bool = True

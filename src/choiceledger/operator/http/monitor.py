@@ -103,6 +103,8 @@ class Monitor:
             time_ms=service.get_time_ms(),
             operator_states=states,
             operator_links=service.view.links,
+            is_fleet_known=status.is_fleet_known,
+            expected_relay_count=len(service.credentials.relay_addresses),
         )
         expiry_times_ms = {report.name: report.certificate_expires_at_ms}
         observation = report.create_observation(report.time_ms, states, expiry_times_ms)

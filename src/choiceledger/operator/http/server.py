@@ -125,7 +125,8 @@ def close_surplus_connections(transports: Sequence[asyncio.Transport], kept_coun
 async def _allow_other_origins(request: web.Request, response: web.StreamResponse) -> None:
     """Let one operator's pages read those replies of another that no certificate authorized."""
     path = request.path
-    is_public = path.startswith("/v1/resident/") or path in ("/v1/status", "/v1/dictionary")
+    public_paths = "/v1/status", "/v1/dictionary", "/authority.pem"
+    is_public = path.startswith("/v1/resident/") or path in public_paths
     has_token = path.startswith("/v1/status/") and "Authorization" in request.headers
     if is_public or has_token or request.method == "OPTIONS":
         response.headers["Access-Control-Allow-Origin"] = "*"

@@ -18,6 +18,8 @@ export function createElement(tagName, properties, ...children) {
 export function fillNotice(id, { heading, text, kind = "" }) {
   const notice = getElement(id);
   notice.className = `notice ${kind}`;
-  notice.children[0].textContent = heading;
-  notice.children[1].textContent = text;
+  // A screen reader announces every write to a live region.
+  for (const [index, content] of [heading, text].entries()) {
+    if (notice.children[index].textContent !== content) notice.children[index].textContent = content;
+  }
 }

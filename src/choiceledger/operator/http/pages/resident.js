@@ -3,9 +3,11 @@
 import { directory, fillNotice, getElement, operatorOrigins } from "./dom.js";
 import { RequestError, ResidentClient, extractSeed } from "./resident_client.js";
 import {
+  downloadCertificate,
   downloadReceipt,
   hideRecord,
   showBackupLinks,
+  showConsent,
   showContacts,
   showRecord,
 } from "./resident_overview.js";
@@ -14,21 +16,37 @@ import { fillEditor, readEditor } from "./rule_editor.js";
 
 // The second tap of a double tap must not reach a button that the first one revealed.
 const TAP_GUARD_MS = 500;
-// The overview covers this many of the consortium's jobs, so its cost does not grow over the years.
+// The overview's first read covers this many of the consortium's jobs, so its cost does not grow.
 const RECENT_JOB_COUNT = 10;
+// Another device can change the consent, so a visible page reads it again after this delay.
+const REFRESH_INTERVAL_MS = 20_000;
+const MIN_REFRESH_DELAY_MS = 1000;
+// The fields of a record that change with every entry of the ledger.
+const POSITION_FIELDS = { commit_index: null, entry_hash: null, time_ms: null };
+
+// Tells this browser's other tabs that the consent may have changed.
+const changeChannel = new BroadcastChannel("consent-changes");
 
 let client;
 // The record on the overview, the one from which the editor was filled, and the rule under review.
 let snapshot = null;
 let editedSnapshot = null;
 let reviewedRule = null;
-// An unconfirmed grant may take effect later, unless a revocation advances the rule's version first.
-let hasUnconfirmedChange = false;
+// The rule version that an unconfirmed grant replaces. It may take effect until that version ends.
+let unconfirmedGrantVersion = null;
+let hasUnconfirmedRevocation = false;
+// The commit index of the change that the result view reports, if any.
+let resultIndex = null;
+let currentViewId = null;
+let isSending = false;
+let refreshTimer;
+// What the overview displays, as text, or null while it displays no record.
+let displayedContent = null;
 // A reply to an older read must not overwrite what a newer one shows.
 let latestRead = null;
 
 function showView(id) {
-  const view = getElement(id);
+  const view = getElement((currentViewId = id));
   for (const each of document.querySelectorAll(".view")) each.hidden = each !== view;
   view.querySelector("[data-progress]")?.replaceChildren();
   view.classList.add("guarded");
@@ -36,6 +54,7 @@ function showView(id) {
   view.querySelector("h2").focus({ preventScroll: true });
   scrollTo(0, 0);
   if (id === "overview") loadOverview();
+  else scheduleRefresh();
 }
 
 function navigateToView(id) {
@@ -55,24 +74,75 @@ async function readSnapshot() {
   }
 }
 
-async function loadOverview() {
-  const read = (latestRead = readSnapshot());
-  editedSnapshot = null;
+function loadOverview() {
+  editedSnapshot = displayedContent = null;
   hideRecord({ heading: "Loading your choices…", text: "" });
-  // Withdrawing must not depend on the record having loaded.
-  getElement("withdraw").hidden = false;
   getElement("reload").hidden = true;
+  updateWithdrawal();
+  refreshView();
+}
+
+// Without a current record, the resident can always withdraw.
+function updateWithdrawal(record) {
+  if (record?.is_revoked) hasUnconfirmedRevocation = false;
+  if (record && record.version !== unconfirmedGrantVersion) unconfirmedGrantVersion = null;
+  const hasUnconfirmedGrant = unconfirmedGrantVersion !== null;
+  getElement("withdraw").hidden = Boolean(record?.is_revoked) && !hasUnconfirmedGrant;
+  getElement("pending").hidden = !hasUnconfirmedRevocation && !hasUnconfirmedGrant;
+  fillNotice("pending", hasUnconfirmedRevocation ? NOTICES.pending_revocation : NOTICES.pending_grant);
+}
+
+function scheduleRefresh() {
+  const { rule, is_expired } = snapshot?.record ?? {};
+  const awaitsExpiry = displayedContent && !is_expired && rule.expires_at_ms !== null;
+  const delayMs = awaitsExpiry ? rule.expires_at_ms - client.getTimeMs() : Infinity;
+  clearTimeout(refreshTimer);
+  refreshTimer = setTimeout(
+    () => document.hidden || refreshView(),
+    Math.max(MIN_REFRESH_DELAY_MS, Math.min(REFRESH_INTERVAL_MS, delayMs)),
+  );
+}
+
+// Reads the record again if the current view states the resident's consent.
+async function refreshView() {
+  const viewId = currentViewId;
+  if (viewId !== "overview" && !(viewId === "result" && resultIndex)) return;
+  const read = (latestRead = readSnapshot());
   const [{ value, reason }] = await Promise.allSettled([read]);
-  if (read !== latestRead) return;
-  if (reason) {
-    const failure = reason.isServiceDown ? NOTICES.service_down : NOTICES.unavailable;
-    hideRecord(reason.code === "unknown_resident" ? NOTICES.unknown_resident : failure);
-    getElement("reload").hidden = false;
+  if (read !== latestRead || viewId !== currentViewId) return;
+  if (viewId === "overview") showSnapshot(value, reason);
+  else if (value && isResultOutdated(value.record)) showView("overview");
+  scheduleRefresh();
+}
+
+const isResultOutdated = (record) =>
+  record.changes[0]?.commit_index > resultIndex || (record.is_expired && !record.is_revoked);
+
+// Keeps the focus and the expanded list of studies unless the record has changed.
+function showSnapshot(value, error) {
+  getElement("reload").hidden = !error;
+  updateWithdrawal(value?.record);
+  if (error) {
+    const failure = error.isServiceDown ? NOTICES.service_down : NOTICES.unavailable;
+    hideRecord(error.code === "unknown_resident" ? NOTICES.unknown_resident : failure);
+    displayedContent = null;
     return;
   }
   snapshot = value;
-  showRecord(snapshot, client);
-  getElement("withdraw").hidden = snapshot.record.is_revoked && !hasUnconfirmedChange;
+  const content = JSON.stringify([{ ...value.record, ...POSITION_FIELDS }, value.choices]);
+  if (content === displayedContent) showConsent(value.record);
+  else showRecord(snapshot, client);
+  displayedContent = content;
+}
+
+// Stops presenting the displayed consent as current until it has been read again.
+function invalidateView() {
+  if (document.hidden) return;
+  if (currentViewId === "overview") {
+    fillNotice("state", { heading: "Checking your choices…", text: "" });
+    updateWithdrawal();
+  }
+  refreshView();
 }
 
 async function saveRule(rule, { record, choices }) {
@@ -112,24 +182,30 @@ async function submitChange(viewId, sendChange) {
   const showProgress = (textContent, kind) =>
     Object.assign(progress, { textContent, className: `notice ${kind}` }).focus();
   const setBusy = (isBusy) => {
+    isSending = isBusy;
     for (const button of document.querySelectorAll("button")) button.disabled = isBusy;
   };
   setBusy(true);
   showProgress("Sending. This takes at most 10 seconds…", "");
   try {
     const { notice, receipt, summary = [] } = await sendChange();
-    hasUnconfirmedChange = false;
-    editedSnapshot = null;
+    unconfirmedGrantVersion = editedSnapshot = displayedContent = null;
+    if (viewId === "withdrawal") hasUnconfirmedRevocation = false;
+    resultIndex = receipt ? JSON.parse(receipt.statement).commit_index : null;
     fillNotice("outcome", notice);
     getElement("receipt-actions").hidden = !receipt;
     getElement("change-receipt").onclick = () => downloadReceipt(receipt);
     getElement("saved-rule").replaceChildren(...summary);
     showView("result");
   } catch (error) {
-    hasUnconfirmedChange ||= error.code === "unconfirmed";
+    if (error.code === "unconfirmed") {
+      if (viewId === "withdrawal") hasUnconfirmedRevocation = true;
+      else unconfirmedGrantVersion = editedSnapshot.record.version;
+    }
     showProgress(describeFailure(error), "error");
   }
   setBusy(false);
+  changeChannel.postMessage(null);
 }
 
 function showLinkHelp(notice) {
@@ -139,16 +215,21 @@ function showLinkHelp(notice) {
 
 function openPastedLink(event) {
   event.preventDefault();
-  // A mail program may have broken the link over two lines.
-  const encodedSeed = extractSeed(getElement("pasted-link").value.replace(/\s/g, ""));
+  const encodedSeed = extractSeed(getElement("pasted-link").value);
   if (encodedSeed) location.assign(`/resident#${encodedSeed}`);
   else showLinkHelp(NOTICES.invalid_link);
 }
 
 function addHandlers() {
-  addEventListener("popstate", ({ state }) =>
-    showView(state === "editor" && editedSnapshot ? "editor" : "overview"),
-  );
+  addEventListener("popstate", ({ state }) => {
+    // The outcome of a change appears in the view that sent it.
+    if (isSending) history.pushState(currentViewId, "");
+    else showView(state === "editor" && editedSnapshot ? "editor" : "overview");
+  });
+  changeChannel.onmessage = document.onvisibilitychange = invalidateView;
+  addEventListener("focus", refreshView);
+  addEventListener("online", refreshView);
+  getElement("certificate").onclick = downloadCertificate;
   for (const button of document.querySelectorAll("[data-view]")) {
     button.onclick = () => navigateToView(button.dataset.view);
   }

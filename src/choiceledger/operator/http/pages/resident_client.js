@@ -1,7 +1,7 @@
 // Signs a resident's requests and sends them to the operators. Only the public key and signatures
 // leave the browser: the seed is in the URL's fragment, which browsers do not send.
 
-const REQUEST_TIMEOUT_MS = 9000;
+export const REQUEST_TIMEOUT_MS = 9000;
 const HEDGE_DELAY_MS = 700;
 const RETRY_DELAY_MS = 500;
 // An operator of an earlier release answers not_found on the newer routes.
@@ -17,8 +17,9 @@ export class RequestError extends Error {
   }
 }
 
-// Mail programs percent-encode the "#" of a link, and include the punctuation that follows it.
-export const extractSeed = (link) => link.match(/(?:#|%(?:25)*23)([\w-]{43})(?![\w-])/)?.[1];
+// Mail programs percent-encode the "#" of a link, wrap it, and include the text that follows it.
+export const extractSeed = (link) =>
+  link.match(/(?:#|%(?:25)*23)((?:\s*[\w-]){43})(?![\w-])/)?.[1].replace(/\s/g, "");
 
 const encodeBase64 = (bytes) => btoa(Array.from(bytes, (b) => String.fromCharCode(b)).join(""));
 

@@ -1,6 +1,7 @@
 // The overview of the resident's page: consent, allowance, receipts and contacts.
 
 import { createElement, directory, fillNotice, getElement, operatorOrigins } from "./dom.js";
+import { REQUEST_TIMEOUT_MS } from "./resident_client.js";
 import { showStudies } from "./resident_studies.js";
 import {
   createRuleSummary,
@@ -10,11 +11,32 @@ import {
   formatPercent,
 } from "./resident_text.js";
 
+const downloadBlob = (blob, download) =>
+  createElement("a", { href: URL.createObjectURL(blob), download }).click();
+
 export function downloadReceipt(receipt) {
   const { kind, commit_index } = JSON.parse(receipt.statement);
   const blob = new Blob([JSON.stringify(receipt, null, 2)], { type: "application/json" });
-  const href = URL.createObjectURL(blob);
-  createElement("a", { href, download: `receipt-${kind}-${commit_index}.json` }).click();
+  downloadBlob(blob, `receipt-${kind}-${commit_index}.json`);
+}
+
+// Every operator serves the same certificate, and the link's own may be down.
+export async function downloadCertificate(event) {
+  event.preventDefault();
+  const failure = getElement("certificate-error");
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  async function fetchCertificate(origin) {
+    const response = await fetch(`${origin}/authority.pem`, { signal });
+    if (!response.ok) throw new Error(`${origin} returned HTTP status ${response.status}`);
+    return response.blob();
+  }
+  failure.textContent = "";
+  try {
+    const origins = new Set([location.origin, ...operatorOrigins]);
+    downloadBlob(await Promise.any([...origins].map(fetchCertificate)), "authority.pem");
+  } catch {
+    failure.textContent = "The certificate cannot be loaded just now. Please try again.";
+  }
 }
 
 function requestReceipt(read, failure) {
@@ -78,9 +100,11 @@ export function hideRecord(notice) {
   fillNotice("state", notice);
 }
 
+export const showConsent = (record) => fillNotice("state", describeConsent(record));
+
 export function showRecord({ record, choices }, client) {
   setRecordVisibility(true);
-  fillNotice("state", describeConsent(record));
+  showConsent(record);
   const hasEnded = record.is_revoked || record.is_expired;
   getElement("rule").replaceChildren(...(hasEnded ? [] : createRuleSummary(record.rule, choices)));
   getElement("edit").textContent = hasEnded ? "Consent again" : "Change my choices";

@@ -1,23 +1,23 @@
-// The list of studies on the resident's page. Earlier ones are loaded on request.
+// The list of studies on the resident's page. Those beyond the first few are loaded on request.
 
 import { createElement, getElement } from "./dom.js";
-import { formatDate, formatNumber, formatShare } from "./resident_text.js";
+import { formatDate, formatShare } from "./resident_text.js";
 
 const FIRST_STUDY_COUNT = 5;
 const FURTHER_STUDY_COUNT = 20;
 const JOB_COUNT_PER_REQUEST = 100;
+const ROUNDING_TOLERANCE = 1e-12;
 
 function describeOutcome(study, changes) {
-  // The fractions are of the present allowance, which did not apply before the latest grant.
+  // The fractions are of the present allowance, which may have been different before the latest grant.
   const grant = changes.find((change) => change.action === "grant");
   const precedesGrant = grant && (grant.time_ms ?? Infinity) > study.submitted_at_ms;
-  const formatCost = (epsilon, fraction) =>
-    precedesGrant ? `epsilon ${formatNumber(epsilon)} of your allowance` : formatShare(fraction);
-  const charge = `Counted you, and spent ${formatCost(study.epsilon_charged, study.charged_fraction)}.`;
+  const allowanceName = precedesGrant ? "present allowance" : "allowance";
+  const charge = `Counted you, and spent ${formatShare(study.charged_fraction, allowanceName)}.`;
   if (study.refused_index === null) {
     return study.epsilon_charged > 0 ? charge : "Has not counted you, and has cost you nothing.";
   }
-  const cost = formatCost(study.epsilon_needed, study.needed_fraction);
+  const cost = formatShare(study.needed_fraction, allowanceName);
   const cause = `It needed ${cost}, and you had too little free`;
   return study.epsilon_charged > 0
     ? `${charge} Then it was refused. ${cause} at the time.`
@@ -64,45 +64,62 @@ function createStudyItem(study, choices, changes) {
 export function showStudies(record, choices, client) {
   const [list, notice] = [getElement("studies"), getElement("no-studies")];
   const [button, failure] = [getElement("earlier-studies"), getElement("studies-error")];
-  const unlistedStudies = [...record.studies];
+  const studies = [...record.studies];
   let earlierJobCount = record.earlier_job_count;
   let isLoading = false;
 
   function appendStudies(count) {
-    const items = unlistedStudies
-      .splice(0, count)
+    const items = studies
+      .slice(list.childElementCount, list.childElementCount + count)
       .map((study) => createStudyItem(study, choices, record.changes));
     list.append(...items);
-    button.hidden = !unlistedStudies.length && !earlierJobCount;
+    button.hidden = list.childElementCount === studies.length && !earlierJobCount;
     notice.hidden = list.childElementCount > 0;
-    notice.textContent = `No ${earlierJobCount ? "recent " : ""}study has used your diary.`;
+    notice.textContent = record.epsilon_spent
+      ? "Earlier studies have used your diary."
+      : "No study has used your diary.";
     return items;
   }
 
-  async function loadStudies() {
-    while (earlierJobCount && unlistedStudies.length < FURTHER_STUDY_COUNT) {
+  // The earlier jobs are worth reading unasked only if they include one that charged the resident.
+  function lacksFirstStudies() {
+    const loadedFraction = studies.reduce((sum, study) => sum + study.charged_fraction, 0);
+    const lacksCharge = loadedFraction < record.spent_fraction - ROUNDING_TOLERANCE;
+    return record.epsilon_spent > 0 && lacksCharge && studies.length < FIRST_STUDY_COUNT;
+  }
+
+  async function loadStudies(needsMore) {
+    while (earlierJobCount && needsMore()) {
       const jobRange = { job_count: JOB_COUNT_PER_REQUEST, earlier_job_count: earlierJobCount };
       const earlier = JSON.parse((await client.readRecord(jobRange)).statement);
       // An operator of an earlier release ignores jobRange.
       if (earlier.earlier_job_count === undefined) throw new Error("earlier_job_count is missing");
-      unlistedStudies.push(...earlier.studies);
+      studies.push(...earlier.studies);
       earlierJobCount = earlier.earlier_job_count;
     }
   }
 
-  async function showEarlierStudies() {
-    if (isLoading) return;
+  // Resolves to the appended items, or to null if it failed or a newer record is on display.
+  async function extendList(count, needsMore) {
+    if (isLoading) return null;
     isLoading = true;
     failure.textContent = "";
-    const [{ reason }] = await Promise.allSettled([loadStudies()]);
+    const [{ reason }] = await Promise.allSettled([loadStudies(needsMore)]);
     isLoading = false;
-    if (button.onclick !== showEarlierStudies) return; // A newer record is on display.
-    if (reason) failure.textContent = "Earlier studies cannot be loaded just now. Please try again.";
-    else (appendStudies(FURTHER_STUDY_COUNT)[0] ?? list.lastElementChild ?? notice).focus();
+    if (button.onclick !== showEarlierStudies) return null;
+    if (!reason) return appendStudies(count);
+    failure.textContent = "Earlier studies cannot be loaded just now. Please try again.";
+    return null;
+  }
+
+  async function showEarlierStudies() {
+    const needsMore = () => studies.length < list.childElementCount + FURTHER_STUDY_COUNT;
+    const items = await extendList(FURTHER_STUDY_COUNT, needsMore);
+    if (items) (items[0] ?? list.lastElementChild ?? notice).focus();
   }
 
   button.onclick = showEarlierStudies;
-  failure.textContent = "";
   list.replaceChildren();
-  appendStudies(FIRST_STUDY_COUNT);
+  const recentCount = appendStudies(FIRST_STUDY_COUNT).length;
+  extendList(FIRST_STUDY_COUNT - recentCount, lacksFirstStudies);
 }

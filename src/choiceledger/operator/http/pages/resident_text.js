@@ -32,9 +32,19 @@ export const NOTICES = {
   service_down: {
     heading: "Your choices cannot be loaded just now",
     text:
-      "The service is down. Your earlier choices still stand. Try again in a few minutes. You " +
-      "can still try to withdraw.",
+      "The service is down. A change that it did not confirm may still take effect when it " +
+      "returns. Try again in a few minutes. You can still try to withdraw.",
     kind: "error",
+  },
+  pending_revocation: {
+    heading: "Your withdrawal was not confirmed",
+    text: "It may still take effect. To be sure that it does, withdraw again.",
+    kind: "warning",
+  },
+  pending_grant: {
+    heading: "Your new choices were not confirmed",
+    text: "They may still take effect. To be sure of your consent, save again or withdraw.",
+    kind: "warning",
   },
   saved: {
     heading: "Your choices are saved",
@@ -72,8 +82,8 @@ const FAILURE_TEXTS = {
     "We could not confirm this. It may or may not have been recorded. Check your connection and " +
     "press the button again: that is always safe.",
   service_down:
-    "We could not confirm this, because the service is down. Assume that your earlier choices " +
-    "still stand, and press the button again in a few minutes: that is always safe.",
+    "We could not confirm this, because the service is down. It may or may not take effect " +
+    "when the service returns. Press the button again in a few minutes: that is always safe.",
   expired_rule: PAST_DAY_TEXT,
   too_large: "That is more than we can save. Go back and tick fewer boxes.",
 };
@@ -92,10 +102,11 @@ export function formatPercent(fraction) {
 }
 
 // fraction is null if the allowance is zero.
-export function formatShare(fraction) {
-  if (fraction !== null && fraction <= 1) return `${formatPercent(fraction)} of your allowance`;
-  if (fraction === null || fraction < 1.05) return "more than your whole allowance";
-  return `${fraction.toLocaleString("en", { maximumSignificantDigits: 2 })} times your allowance`;
+export function formatShare(fraction, allowanceName) {
+  if (fraction !== null && fraction <= 1) return `${formatPercent(fraction)} of your ${allowanceName}`;
+  if (fraction === null || fraction < 1.05) return `more than your whole ${allowanceName}`;
+  const factor = fraction.toLocaleString("en", { maximumSignificantDigits: 2 });
+  return `${factor} times your ${allowanceName}`;
 }
 
 export function formatDate(timeMs, timeStyle) {

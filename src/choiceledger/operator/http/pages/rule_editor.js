@@ -33,11 +33,12 @@ function formatLastDay(expiresAtMs) {
 }
 
 // Returns NaN if the date is empty, incomplete or out of range.
-function readExpiry(previousMs) {
+function readExpiry(previousMs, nowMs) {
   const { value } = lastDayInput;
   if (!isRestricted("expiry")) return null;
   if (!value || lastDayInput.validity.rangeOverflow) return NaN;
-  return value === formatLastDay(previousMs) ? previousMs : new Date(`${value}T24:00`).getTime();
+  const isUnchanged = value === formatLastDay(previousMs) && previousMs > nowMs;
+  return isUnchanged ? previousMs : new Date(`${value}T24:00`).getTime();
 }
 
 function createChoice(inputProperties, title, ...notes) {
@@ -89,7 +90,7 @@ export function readEditor(previousRule, nowMs) {
   const values = new FormData(form);
   const rule = {
     epsilon_allowance: Number(values.get("level")),
-    expires_at_ms: readExpiry(previousRule.expires_at_ms),
+    expires_at_ms: readExpiry(previousRule.expires_at_ms, nowMs),
   };
   const errors = {};
   for (const [field, text] of Object.entries(EMPTY_LIST_TEXTS)) {

@@ -4,6 +4,7 @@ import { createElement, fillNotice, getElement, operatorOrigins } from "./dom.js
 
 const POLL_INTERVAL_MS = 1000;
 const TIMEOUT_MS = 2000;
+const SIGN_IN_CODES = ["unauthenticated", "forbidden"];
 const NOTICES = {
   healthy: { heading: "Healthy", text: "No action is needed.", kind: "success" },
   degraded: { heading: "Degraded", text: "Revocations are still committed.", kind: "warning" },
@@ -118,16 +119,22 @@ const describeNode = (node, nowMs) => [
   node.resident_count,
 ];
 
+// A follower names its leader until an election, even if it no longer hears that operator.
+const hasLeader = (source) => Boolean(source?.reachable_operators.includes(source.leader_name));
+
+// An operator of an earlier release reports no is_fleet_known.
+const isFleetKnown = (source) => hasLeader(source) && source.is_fleet_known !== false;
+
 function showCounts(source) {
-  const stoppable = source?.health.stoppable_operators.join(", ");
+  const stoppable = hasLeader(source) && source.health.stoppable_operators.join(", ");
   getElement("stoppable").textContent = stoppable
     ? `Safe to stop now: any one of ${stoppable}.`
     : "It is not safe to stop any operator now.";
-  getElement("node-counts").textContent = source?.leader_name
+  getElement("node-counts").textContent = isFleetKnown(source)
     ? `${source.ready_node_count} of ${source.registered_node_count} nodes are online through ` +
       `${source.relay_count} relays. They hold ${source.ready_resident_count} of ` +
       `${source.resident_count} residents.`
-    : "Only a leader knows which nodes are online.";
+    : "Unknown, until a leader reports which nodes are online.";
   const counts = Object.entries({
     stalled: source?.stalled_job_count,
     queued: source?.queued_job_count,
@@ -149,7 +156,7 @@ async function updateTable(id, describeItem, sourceProbe) {
   }
   const isStale = !Array.isArray(reply) && updateTimes.has(id);
   getElement(`${id}-age`).textContent = isStale ? `Not updated since ${updateTimes.get(id)}.` : "";
-  return reply?.error;
+  return SIGN_IN_CODES.includes(reply?.error?.code) ? reply.error : null;
 }
 
 async function probeOperator(origin) {
@@ -170,7 +177,11 @@ const compareProbes = ({ report: a }, { report: b }) =>
   b.applied_index - a.applied_index;
 
 async function updatePage() {
-  const probes = await Promise.all(operatorOrigins.map(probeOperator));
+  let probes = await Promise.all(operatorOrigins.map(probeOperator));
+  if (probes.some(({ report }) => !report)) {
+    // The other reports may predate the timeout of a frozen operator.
+    probes = await Promise.all(probes.map((each) => (each.report ? probeOperator(each.origin) : each)));
+  }
   if (!probes.some(({ origin, report }) => report || origin === location.origin)) {
     probes.push(await probeOperator(location.origin));
   }
@@ -181,7 +192,7 @@ async function updatePage() {
   showRows("operators", probes.map(describeOperator));
   const [error] = await Promise.all([
     updateTable("jobs", describeJob, sourceProbe),
-    updateTable("nodes", describeNode, sourceProbe),
+    updateTable("nodes", describeNode, isFleetKnown(sourceProbe?.report) ? sourceProbe : null),
   ]);
   getElement("sign-in").hidden = !error;
   getElement("sign-in-error").textContent =

@@ -1,0 +1,147 @@
+"""What the resident's page says after it has been open through a change, an expiry or an outage."""
+
+import contextlib
+import datetime
+import itertools
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.cluster.harness import wait_until
+from tests.residents.page_actions import (
+    click_buttons,
+    expect_status,
+    get_button,
+    open_page,
+    save_choices,
+    withdraw_consent,
+)
+from tests.residents.public_site import PublicSite
+from tests.residents.test_resident_page import TIME_ZONE, grant_unchecked
+
+# A request whose route matches stays unanswered until the test calls window.failRequests().
+HOLD_REQUESTS_SCRIPT = """(pattern) => {
+  const realFetch = window.fetch;
+  const failure = new Promise((resolve) => (window.failRequests = resolve));
+  window.fetch = async (url, options) => {
+    if (!url.match(pattern)) return realFetch(url, options);
+    await failure;
+    return Response.json({ error: { code: "unconfirmed" } }, { status: 503 });
+  };
+}"""
+SHOW_TAB_SCRIPT = "document.dispatchEvent(new Event('visibilitychange'))"
+
+_resident_ids = (f"r{index}" for index in itertools.count())
+
+
+@pytest.fixture(scope="module")
+def site(start_shared_cluster):
+    return PublicSite(start_shared_cluster())
+
+
+@pytest.fixture
+def resident(site):
+    resident_id = next(_resident_ids)
+    client = site.cluster.connect_resident(resident_id)
+    client.link = site.format_link(resident_id)
+    return client
+
+
+def test_two_tabs_follow_each_other(page, resident):
+    other_page = page.context.new_page()
+    open_page(page, resident.link)
+    open_page(other_page, resident.link)
+    page.bring_to_front()
+    withdraw_consent(page)
+    other_page.bring_to_front()
+    expect(other_page.get_by_role("status")).to_contain_text("is withdrawn", timeout=15_000)
+    click_buttons(other_page, "Consent again")
+    save_choices(other_page)
+    page.bring_to_front()
+    expect(page.get_by_role("status")).to_contain_text("is active", timeout=15_000)
+    withdraw_consent(page)
+    assert resident.get_record().is_revoked
+
+
+def test_visible_page_follows_a_change_on_another_device(page, resident):
+    page.clock.install()
+    resident.revoke_consent()
+    open_page(page, resident.link, "Your consent is withdrawn")
+    resident.change_rule()
+    page.clock.run_for(20_000)
+    expect_status(page, "Your consent is active")
+    expect(get_button(page, "Withdraw my consent")).to_be_visible()
+
+
+def test_shown_tab_states_no_consent_until_it_has_read_again(page, resident):
+    resident.revoke_consent()
+    open_page(page, resident.link, "Your consent is withdrawn")
+    page.evaluate(HOLD_REQUESTS_SCRIPT, "/record")
+    page.evaluate(SHOW_TAB_SCRIPT)
+    assert "withdrawn" not in page.get_by_role("status").inner_text()
+    expect(get_button(page, "Withdraw my consent")).to_be_visible()
+    page.evaluate("window.failRequests()")
+    expect_status(page, "cannot be loaded")
+
+
+def test_expiry_is_shown_and_its_day_can_be_chosen_again(page, resident):
+    open_page(page, resident.link)
+    expires_at_ms = resident.get_record().time_ms + 4000
+    grant_unchecked(resident, expires_at_ms=expires_at_ms)
+    page.reload()
+    expect(page.get_by_role("status")).to_contain_text("has ended", timeout=15_000)
+    click_buttons(page, "Consent again")
+    save_choices(page)
+    day = datetime.datetime.fromtimestamp(expires_at_ms / 1000, TIME_ZONE).date()
+    midnight = datetime.datetime.combine(day + datetime.timedelta(1), datetime.time(), TIME_ZONE)
+    assert resident.get_record().rule.expires_at_ms == midnight.timestamp() * 1000
+
+
+@pytest.mark.parametrize(
+    ("pattern", "expected_status"),
+    [("/revoke", "Your consent is active"), ("/revoke|/record", "may still take effect")],
+)
+def test_overview_says_that_a_withdrawal_may_take_effect(page, resident, pattern, expected_status):
+    open_page(page, resident.link)
+    page.evaluate(HOLD_REQUESTS_SCRIPT, pattern)
+    page.evaluate("window.failRequests()")
+    click_buttons(page, "Withdraw my consent", "Yes, withdraw")
+    expect(page.get_by_role("alert")).to_contain_text("may or may not take effect")
+    click_buttons(page, "Go back")
+    expect_status(page, expected_status)
+    expect(page.locator("#pending")).to_contain_text("Your withdrawal was not confirmed")
+    expect(page.locator("#pending")).to_be_visible()
+
+
+def test_back_during_a_save_does_not_hide_its_failure(page, resident):
+    open_page(page, resident.link)
+    page.evaluate(HOLD_REQUESTS_SCRIPT, "/grant")
+    click_buttons(page, "Change my choices", "Review my choices", "Save and consent")
+    page.evaluate("new Promise((resolve) => { onpopstate = () => resolve(); history.back(); })")
+    page.evaluate("window.failRequests()")
+    expect(page.get_by_role("alert")).to_contain_text("We could not confirm this")
+
+
+def test_pasted_link_may_be_followed_by_a_word(site, page, resident):
+    open_page(page, f"https://{site.get_address('operator-0')}/", "Open your private link")
+    page.get_by_label("paste it here").fill(f"{resident.link[:-9]} {resident.link[-9:]} Thanks")
+    click_buttons(page, "Open my page")
+    expect_status(page, "Your consent is active")
+
+
+def test_certificate_downloads_while_the_operator_of_the_link_is_down(site, page, resident):
+    open_page(page, resident.link)
+    directory = page.context.browser.download_directory
+    credentials_directory = site.cluster.layout.get_credentials_directory("auditor")
+    expected = (credentials_directory / "credentials" / "authority.pem").read_bytes()
+
+    def is_downloaded():
+        with contextlib.suppress(FileNotFoundError):  # A browser renames a finished download.
+            return any(path.read_bytes() == expected for path in directory.iterdir())
+        return False
+
+    with site.kill_operators("operator-0"):
+        page.wait_for_selector(".guarded", state="detached")
+        page.get_by_text("How to check a receipt").click()
+        page.get_by_role("link", name="certificate").click()
+        wait_until(is_downloaded)
