@@ -3,6 +3,7 @@
     authority-key.pem   the certificate authority's private key and certificate
     consortium.json     the genesis hash, and the addresses that new credentials receive
     holders/NAME        the role under which each name has been issued
+    certificates/NAME   the latest certificate of each name, in DER
     operators/NAME/     each founding operator's directory, to be moved to its machine
 
 No running process reads this directory, so it can be kept offline.
@@ -35,7 +36,13 @@ from choiceledger.transport.credentials import (
     write_credentials,
 )
 from choiceledger.transport.files import create_directory, sync_directory, write_file_atomically
-from choiceledger.transport.identity import Identity, Role, validate_name, verify_certificate
+from choiceledger.transport.identity import (
+    Identity,
+    Role,
+    read_identity,
+    validate_name,
+    verify_certificate,
+)
 
 DEFAULT_LIFETIME_DAYS = 365
 CLIENT_ROLES = (Role.RESEARCHER, Role.AUDITOR, Role.ADMINISTRATOR)
@@ -82,16 +89,23 @@ class Consortium:
         Credentials already there are renewed: they must have the same role and name, and they
         supply the institution and hosts unless those are given. An operator's certificate also
         covers the host of its HTTP address. Issuing a name again into any other directory needs
-        is_renewal, because the ledger takes all holders of a name for one party.
+        is_renewal, because the ledger takes all holders of a name for one party. The name's latest
+        certificate then supplies the institution and hosts.
         """
         validate_name(name)
         identity = Identity(Role(role), name, institution)
         previous_path = output_directory / CREDENTIALS_DIRECTORY_NAME / IDENTITY_FILE_NAME
+        certificate_path = self.directory / "certificates" / name
         if previous_path.exists():
             previous_key = read_key(previous_path)
             identity = self._get_renewed_identity(identity, previous_key, output_directory)
             hosts = hosts or _read_hosts(previous_key.certificate)
             is_renewal = True
+        elif certificate_path.exists():
+            previous_der = certificate_path.read_bytes()
+            institution = institution or read_identity(previous_der).institution
+            identity = Identity(identity.role, name, institution)
+            hosts = hosts or _read_hosts(x509.load_der_x509_certificate(previous_der))
         holder_path = self.directory / "holders" / name
         if holder_path.exists():
             _require_renewal(identity, holder_path.read_text(), is_renewal)
@@ -102,6 +116,8 @@ class Consortium:
         write_credentials(output_directory, key, self.authority.certificate_pem, self.profile)
         holder_path.parent.mkdir(exist_ok=True)
         write_file_atomically(holder_path, identity.role.encode(), 0o644)
+        certificate_path.parent.mkdir(exist_ok=True)
+        write_file_atomically(certificate_path, key.certificate_der, 0o644)
         config_path = output_directory / "client.toml"
         if identity.role in CLIENT_ROLES and not config_path.exists():
             write_file_atomically(config_path, tomli_w.dumps({str(role): "."}).encode(), 0o644)

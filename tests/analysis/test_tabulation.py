@@ -216,3 +216,11 @@ def test_spellings_of_a_table_are_equivalent(text):
 def test_invalid_table_names_its_cause(texts, message):
     with pytest.raises(ModelError, match=message):
         describe_task(create_task(*texts))
+
+
+def test_means_over_two_ranges_are_two_tables():
+    diaries, trips = create_survey(20_000)
+    rows = compute_rows(create_task("mean time(0, 20)", "mean time(20, 300)"), diaries)
+    for lower, upper in (0, 20), (20, 300):
+        expected = trips.time[trips.time.between(lower, upper)].mean()
+        assert rows[f"mean.time({lower}, {upper})"].value == pytest.approx(expected, rel=0.02)

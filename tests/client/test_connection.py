@@ -2,6 +2,7 @@
 
 import json
 import os
+import pickle
 import socket
 import ssl
 import threading
@@ -12,13 +13,17 @@ import psutil
 import pytest
 
 from choiceledger.api import protocol
+from choiceledger.client import jobs
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
 from choiceledger.client.connection_pool import ConnectionPool
-from choiceledger.client.errors import ApiError, ConfigError, UnavailableError
+from choiceledger.client.errors import ApiError, ConfigError, JobEndedError, UnavailableError
+from choiceledger.client.resident import ResidentClient
 from choiceledger.consensus.entries import Member
+from choiceledger.node.enrolment import format_private_link
 from choiceledger.transport.credentials import ConsortiumProfile
 from choiceledger.transport.identity import Role
+from tests.client.documents import create_result
 from tests.cluster.harness import wait_until
 from tests.transport.support import CredentialFactory
 
@@ -38,6 +43,9 @@ class ScriptedHandler(BaseHTTPRequestHandler):
             self.send_header(name, value)
         self.end_headers()
         self.wfile.write(body)
+
+    def do_GET(self):
+        self.do_POST()
 
     def log_message(self, *arguments):
         pass
@@ -128,15 +136,30 @@ def test_write_is_not_rejected_while_a_copy_can_take_effect(
     assert caught.value.code == expected_code
 
 
-def test_connection_that_is_dropped_before_its_handshake_is_repeated(operators):
-    server = operators.start_server("succeed")
-
+def drop_next_connection(server):
     def drop_first_connection():
         del server.get_request
         socket.socket.accept(server.socket)[0].close()
         raise OSError("dropped")
 
     server.get_request = drop_first_connection
+
+
+def test_link_client_connects_again_after_a_dropped_handshake(operators, tmp_path):
+    server = operators.start_server("succeed")
+    server.name = {"ledger_id": "ab" * 32, "addresses": [], "time_ms": 0}
+    drop_next_connection(server)
+    authority_path = tmp_path / "trusted.pem"
+    authority_path.write_text(ssl.DER_cert_to_PEM_cert(operators.credentials.authority_der))
+    client = ResidentClient.from_link(
+        format_private_link(server.address, bytes(32)), authority_path
+    )
+    assert client.connection.genesis_hash.hex() == "ab" * 32
+
+
+def test_connection_that_is_dropped_before_its_handshake_is_repeated(operators):
+    server = operators.start_server("succeed")
+    drop_next_connection(server)
     with operators.connect(server) as connection:
         assert post_request(connection, timeout_seconds=60) == "o0"
     assert len(server.requests) == 1
@@ -207,6 +230,54 @@ def test_checkpoint_and_membership_outlast_the_process(operators):
         assert post_request(connection) == post_request(connection) == successor.name
     assert {request[protocol.CHECKPOINT_HEADER] for request in successor.requests} == {checkpoint}
     assert operators.connect(founder, genesis_hash="ef" * 32).view.checkpoint.index == 1
+
+
+@pytest.mark.parametrize("operator_name", [None, "o0"])
+def test_stored_address_does_not_hide_a_renewed_one(operators, operator_name):
+    old = operators.start_server("succeed", **{protocol.CHECKPOINT_HEADER: f"7:{'0' * 64}:0"})
+    with operators.connect(old) as connection:
+        post_request(connection)
+    old.behaviour, moved = "hang", operators.start_server("succeed")
+    moved.name = old.name
+    with operators.connect(moved, operator_name=operator_name) as connection:
+        assert post_request(connection) == "o0"
+    assert len(moved.requests) == 1
+
+
+def test_fork_waits_for_the_requests_of_other_threads(operators):
+    server = operators.start_server("hang")
+    with operators.connect(server) as connection, ThreadPoolExecutor(1) as executor:
+        executor.submit(post_request, connection)
+        wait_until(lambda: server.requests)
+        threading.Timer(0.5, server.is_released.set).start()
+        if not (pid := os.fork()):
+            os._exit(not server.is_released.is_set())
+        assert os.waitpid(pid, 0)[1] == 0
+
+
+def test_errors_keep_their_attributes_through_pickling():
+    unavailable = UnavailableError("unconfirmed", "message")
+    unavailable.job_id = "job"
+    for error in (
+        ApiError("code", "message"),
+        unavailable,
+        JobEndedError(create_result([0] * 3, [1] * 3).job),
+    ):
+        copy = pickle.loads(pickle.dumps(error))
+        assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
+
+
+@pytest.mark.timeout(60)
+def test_wait_ends_if_the_consortium_never_answers(operators, monkeypatch):
+    connection = operators.connect(operators.start_server("refused"))
+    monkeypatch.setattr(Connection, "from_config", lambda *_: connection)
+    monkeypatch.setattr(jobs, "load_config", lambda _: None)
+    monkeypatch.setattr(jobs, "_FIRST_CONTACT_TIMEOUT_SECONDS", 0.5)
+    with jobs.JobClient(progress=False) as client:
+        with pytest.raises(UnavailableError, match="job base is unaffected"):
+            client.wait("base")
+        with pytest.raises(TimeoutError, match="cannot be read after 1 seconds"):
+            client.wait("base", timeout_seconds=1)
 
 
 def test_vouched_ledger_replaces_a_higher_checkpoint(operators):

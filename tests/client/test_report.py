@@ -5,7 +5,7 @@ from html.parser import HTMLParser
 import msgspec
 import pytest
 
-from choiceledger.api.jobs import StepSummary
+from choiceledger.api.jobs import Statistic, StepSummary
 from choiceledger.client.reporting import plots
 from choiceledger.client.reporting.output_files import OutputError
 from choiceledger.client.reporting.report import Section, render_report, write_report
@@ -91,6 +91,35 @@ def test_analysis_report_names_its_fits_and_keeps_plot_labels_as_text():
     assert {*labels, "rare (withheld)", "mode", "Value, with its 95% interval"} <= set(
         list_plot_texts(uri)
     )
+
+
+def render_analysis(kind, labels):
+    rows = [ResultRow(f"mean.x[{label}]", (label,), 0.5, 0.1, 0.3, 0.2, 1.4) for label in labels]
+    options = {"kind": kind, "parameters": {}, "tables": (ResultTable("T", ("mode",), rows),)}
+    details = create_details(create_model_text(), [0] * 3, [1] * 3, **options)
+    return render_report([Section(details)])
+
+
+@pytest.mark.parametrize(("kind", "expected"), [("tabulate", 1), ("predict", 1), ("screen", 0)])
+def test_note_on_the_standard_error_names_the_clipping_allowance(kind, expected):
+    assert render_analysis(kind, "ab").count("bias from clipping") == expected
+
+
+def test_plot_shows_the_whole_of_long_labels():
+    labels = [
+        f"{'a long label ' * 4}{index} {'with a long end ' * 3}".strip() for index in range(8)
+    ]
+    [uri] = ParsedPage(render_analysis("tabulate", labels)).uris
+    assert " ".join(labels) in " ".join(list_plot_texts(uri))
+
+
+@pytest.mark.parametrize("error", [None, 0.1])
+def test_trajectory_caption_describes_only_the_plots_that_exist(error):
+    statistics = {"capped_resident_count": Statistic(30.0, 1.0)}
+    details = create_details(create_model_text(), [0] * 3, [error] * 3, statistics=statistics)
+    html = render_report([Section(details, create_steps(3))])
+    assert ("shaded band" in html) == bool(error)
+    assert "capped_resident_count is the number of" in html
 
 
 def test_report_replaces_only_a_report(tmp_path):

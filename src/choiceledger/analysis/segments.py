@@ -109,7 +109,10 @@ def validate_titles(titles: Sequence[str]) -> None:
     keys = [title.casefold() for title in titles]
     for title in titles:
         if keys.count(title.casefold()) > 1:
-            raise ModelError(f"the table {title!r} is given twice")
+            raise ModelError(
+                f"the table {title!r} is given twice; tables that differ only in their classes "
+                "need separate jobs"
+            )
 
 
 def _list_labels(classification: Classification) -> Sequence[str]:

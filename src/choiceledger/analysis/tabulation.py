@@ -54,6 +54,11 @@ class Tabulation(Analysis):
         self._weight = (task.weight.column, task.weight.maximum) if task.weight else (None, 1.0)
         self._filter = ONE if task.filter is None else parse_expression(task.filter, "filter")
         self._tables = [_create_table(definition, task.weight) for definition in task.tables]
+        titles = [table.title.casefold() for table in self._tables]
+        for index, definition in enumerate(task.tables):
+            is_ambiguous = titles.count(titles[index]) > 1
+            if is_ambiguous and definition.statistic == "mean" and definition.variable:
+                self._tables[index] = _MeanTable(definition, definition.variable, names_range=True)
         validate_titles([table.title for table in self._tables])
         self._ratios = [ratio for table in self._tables for ratio in table.ratios]
         validate_size(self._ratios)
@@ -192,7 +197,10 @@ class _ShareTable:
 class _MeanTable:
     """The mean of a column over the trips on which it lies in its range."""
 
-    def __init__(self, definition: TableDefinition, variable: Classification) -> None:
+    def __init__(
+        self, definition: TableDefinition, variable: Classification, names_range: bool = False
+    ) -> None:
+        """names_range puts the range into the title and the statistics' names."""
         segmentation = Segmentation(definition.segmentation)
         self._segmentation, self._column = segmentation, variable.column
         if len(variable.edges) != 2 or not -1e15 < variable.edges[0] < variable.edges[1] < 1e15:
@@ -206,9 +214,10 @@ class _MeanTable:
                 f"the range of the mean of {variable.column!r} must reach a magnitude of "
                 f"{_MIN_RANGE_MAGNITUDE:g}"
             )
-        self.title = segmentation.format_title(f"Mean of {variable.column}")
+        self._subject = variable.column + names_range * "({:.12g}, {:.12g})".format(*self._limits)
+        self.title = segmentation.format_title(f"Mean of {self._subject}")
         scope = " (only values from {:.12g} to {:.12g})".format(*self._limits)
-        self._scope = definition.is_partial * scope
+        self._scope = (definition.is_partial and not names_range) * scope
         shape, unit = (segmentation.segment_count, 1), max(map(abs, self._limits))
         self.ratios = [_create_ratio(self.title, "values", shape, unit=unit, limits=self._limits)]
 
@@ -223,7 +232,7 @@ class _MeanTable:
     def create_result(self, survey: RatioSurvey) -> ResultTable:
         table_rows = tuple(
             rows.create_cell_row(
-                self._segmentation.format_name(f"mean.{self._column}", segment),
+                self._segmentation.format_name(f"mean.{self._subject}", segment),
                 (*keys, self._column),
                 survey.estimates[self.ratios[0].name],
                 (segment, 0),

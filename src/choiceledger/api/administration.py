@@ -35,11 +35,15 @@ class CredentialRevocation(msgspec.Struct, frozen=True, forbid_unknown_fields=Tr
 
 
 class RevocationResult(msgspec.Struct, frozen=True):
-    """is_known_name is whether the ledger has a node or a job under the name."""
+    """is_known_name is whether the ledger has a node or a job under the name.
+
+    If not, similar_names are the unrevoked known names of which it may be a misspelling.
+    """
 
     name: str
     commit_index: int
     is_known_name: bool
+    similar_names: tuple[str, ...] = ()
 
 
 class LimitsDocument(msgspec.Struct, frozen=True):

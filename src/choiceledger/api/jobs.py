@@ -164,8 +164,12 @@ class JobSummary(msgspec.Struct, frozen=True):
         return self.state in ("running", "paused")
 
 
+class ListedJob(JobSummary, frozen=True):
+    partly_converged: bool = False
+
+
 class JobList(msgspec.Struct, frozen=True):
-    jobs: list[JobSummary]
+    jobs: list[ListedJob]
 
 
 class Coverage(msgspec.Struct, frozen=True):

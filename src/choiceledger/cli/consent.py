@@ -22,6 +22,7 @@ if TYPE_CHECKING:
     from choiceledger.api.residents import Confirmation, ResidentRecord
     from choiceledger.client.resident import ResidentClient
 
+_RECEIPT_SIGNATURE = r'\s*\{\s*"format_version":\s*1,\s*"statement":'
 _UNRESTRICTABLE_FIELDS = {
     "institutions": "institutions",
     "columns": "columns",
@@ -68,9 +69,9 @@ def _run_as_resident(
         **options: Any,
     ) -> None:
         from choiceledger.client.errors import ApiError
+        from choiceledger.client.reporting.output_files import write_output_files
         from choiceledger.client.resident.text import create_document, format_statement
         from choiceledger.ledger.outcomes import ErrorCode
-        from choiceledger.transport.files import write_file_atomically
 
         if resident_id and resident_id.startswith("https://"):
             # As an identifier, the private key would be echoed and the wrong key revoked.
@@ -93,7 +94,9 @@ def _run_as_resident(
             )
         print_result(create_document(statement), format_statement(statement), as_json)
         if receipt_path and client.receipt:
-            write_file_atomically(receipt_path, client.receipt.encode_json())
+            # The path is checked only now, so that it never holds up a revocation.
+            texts = {receipt_path: client.receipt.encode_json().decode()}
+            write_output_files(texts, "a receipt", _RECEIPT_SIGNATURE, 0o600)
 
     return run_command
 

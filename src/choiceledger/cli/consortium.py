@@ -182,8 +182,11 @@ def revoke_command(administrator: "Administrator", name: str, as_json: bool) -> 
     result = administrator.revoke_credential(name)
     text = f"Revoked the credential of {name} at entry {result.commit_index}."
     if not result.is_known_name:
-        text += " The ledger has no node or job under this name."
+        text += " The ledger has no node or job under this name, so check its spelling."
     print_result(result, text, as_json)
+    if result.similar_names:
+        names = ", ".join(map(repr, result.similar_names))
+        raise click.ClickException(f"{name!r} may be misspelt: {names} is still valid")
 
 
 def _print_consortium(consortium: "Consortium", as_json: bool) -> None:

@@ -44,6 +44,7 @@ def draft_command(
     from choiceledger.node.inputs.errors import InputProblems
     from choiceledger.node.inputs.settings import read_settings
     from choiceledger.node.tables import profile_file
+    from choiceledger.transport.files import write_file_atomically
 
     if output_path.exists():
         raise DictionaryError(f"{output_path} already exists; name another file with --output")
@@ -55,7 +56,7 @@ def draft_command(
     problems.raise_errors()
     skipped_counts = sum((profile.skipped_counts for profile in profiles), Counter[str]())
     dictionary = draft_dictionary(profiles, settings.mapping.modes)
-    output_path.write_text(format_dictionary(dictionary), "utf-8")
+    write_file_atomically(output_path, format_dictionary(dictionary).encode(), 0o666)
     advice = "Add meanings and units, review ranges and codes, then publish it."
     choice = dictionary.find_column(dictionary.choice_column)
     if choice and choice.missing_values:
@@ -74,10 +75,11 @@ def edit_command(
 ) -> None:
     """Open FILE in your editor, then check it. A new FILE starts as the published dictionary."""
     from choiceledger.dictionary.files import format_dictionary, read_dictionary
+    from choiceledger.transport.files import write_file_atomically
 
     if not path.exists():
         _, published = _fetch_published(config_path, operator_name)
-        path.write_text(format_dictionary(published), "utf-8")
+        write_file_atomically(path, format_dictionary(published).encode(), 0o666)
     click.edit(filename=str(path))
     _print_summary(path, read_dictionary(path), "It is valid; publish it to apply it.", as_json)
 

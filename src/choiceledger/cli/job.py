@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 import click
 
 from choiceledger.cli.job_results import result_commands
-from choiceledger.cli.options import print_result
+from choiceledger.cli.options import FiniteRange, print_result
 from choiceledger.cli.submission import (
     follow_job,
     job_argument,
@@ -33,17 +33,26 @@ def show_job(client: "Client", job_id: str, as_json: bool) -> None:
 
 @job_command.command("wait")
 @job_argument
+@click.option(
+    "--timeout",
+    "timeout_seconds",
+    type=FiniteRange(0),
+    metavar="SECONDS",
+    help="Fail after this long. The job continues.",
+)
 @pass_client
-def wait_for_job(client: "Client", job_id: str, as_json: bool) -> None:
+def wait_for_job(
+    client: "Client", job_id: str, as_json: bool, timeout_seconds: float | None = None
+) -> None:
     """Wait until the job ends, and print its result."""
-    follow_job(client, job_id, as_json)
+    follow_job(client, job_id, as_json, timeout_seconds=timeout_seconds)
 
 
 @job_command.command("cancel")
 @job_argument
 @pass_client
 def cancel_job(client: "Client", job_id: str, as_json: bool) -> None:
-    """End the job and release its unspent budget."""
+    """End the job. It keeps what it has spent, or the minimum charge if that is more."""
     job = client.cancel(job_id)
     print_result(job, f"Job {job_id} is {job.state}.", as_json)
 

@@ -1,6 +1,6 @@
 """`choiceledger status`: the health of the operators, data nodes and jobs."""
 
-import functools
+import contextlib
 import time
 from collections.abc import Callable, Collection
 from pathlib import Path
@@ -72,31 +72,32 @@ def status_command(
 
     DIRECTORY, instead of --config, is any directory with credentials, such as an operator's.
     """
+    from choiceledger.client.errors import UnavailableError
     from choiceledger.client.reporting.status_text import format_status
     from choiceledger.client.status import fetch_status
 
-    credentials = _load_credentials(directory, config_path)
-    addresses = {member.name: member.http_address for member in credentials.operators}
+    credentials, learned = _load_credentials(directory, config_path)
+    issued = {member.name: member.http_address for member in credentials.operators}
+    addresses = learned | {name: address for name, address in issued.items() if name not in learned}
     if operator_name is not None:
         _require_operator(operator_name, addresses)
         addresses = {operator_name: addresses[operator_name]}
+    # Renewed credentials may be newer than the learned addresses.
+    renewed = {name: issued.get(name, address) for name, address in addresses.items()}
     if prints_link:
         if requires_health or stopped_name or should_wait:
             raise click.UsageError("--link cannot be combined with --check, --can-stop or --wait")
-        address = (
-            addresses[operator_name]
-            if operator_name
-            else _find_live_address([credentials.link_address, *addresses.values()])
-        )
+        preferred = [] if operator_name else [credentials.link_address]
+        address = _find_live_address([*preferred, *addresses.values(), *renewed.values()])
         _print_link(credentials, address, lifetime_hours, as_json)
         return
-    get_status = functools.partial(
-        fetch_status,
-        addresses,
-        credentials.genesis_hash.hex(),
-        credentials.create_client_context(),
-        follows_membership=operator_name is None,
-    )
+    arguments = credentials.genesis_hash.hex(), credentials.create_client_context()
+
+    def get_status() -> "ConsortiumStatus":
+        if renewed != addresses:
+            with contextlib.suppress(UnavailableError):
+                return fetch_status(addresses, *arguments, follows_membership=operator_name is None)
+        return fetch_status(renewed, *arguments, follows_membership=operator_name is None)
 
     def check_status(status: "ConsortiumStatus") -> None:
         if stopped_name is not None:
@@ -111,16 +112,22 @@ def status_command(
     check_status(status)
 
 
-def _load_credentials(directory: Path | None, config_path: Path | None) -> "Credentials":
+def _load_credentials(
+    directory: Path | None, config_path: Path | None
+) -> tuple["Credentials", dict[str, str]]:
+    """Return the credentials, and the operators' addresses that the configured client knows."""
     from choiceledger.api.status import MONITORING_ROLES
     from choiceledger.client.config import load_config
+    from choiceledger.client.connection import Connection
     from choiceledger.transport.credentials import Credentials
 
-    if directory is None:
-        config = load_config(config_path)
-        roles = [role for role in MONITORING_ROLES if role in config.directories]
-        directory = config.get_directory(roles[0] if roles else None)
-    return Credentials.load(directory)
+    if directory is not None:
+        return Credentials.load(directory), {}
+    config = load_config(config_path)
+    roles = [role for role in MONITORING_ROLES if role in config.directories]
+    credentials = Credentials.load(config.get_directory(roles[0] if roles else None))
+    with Connection.from_config(config, None) as connection:
+        return credentials, connection.view.get_addresses()
 
 
 def _poll_status(
@@ -177,7 +184,6 @@ def _require_health(status: "ConsortiumStatus") -> None:
 
 def _find_live_address(addresses: list[str]) -> str:
     """Return the first of addresses that completes a TLS handshake, or else the first."""
-    import contextlib
     import ssl
 
     from choiceledger.transport.addresses import parse_address
@@ -195,11 +201,16 @@ def _print_link(
     """The link's token is valid at every operator."""
     from choiceledger.api.monitoring_tokens import create_token
     from choiceledger.api.status import MONITORING_ROLES
-    from choiceledger.api.times import read_wall_clock_ms
+    from choiceledger.api.times import format_time, read_wall_clock_ms
 
     if (role := credentials.identity.role) not in MONITORING_ROLES:
         raise click.ClickException(f"--link needs role {' or '.join(MONITORING_ROLES)}, not {role}")
     expires_at_ms = read_wall_clock_ms() + lifetime_hours * _HOUR_MS
+    if expires_at_ms > (last_ms := int(credentials.expires_at.timestamp() * 1000)):
+        expires_at_ms = last_ms
+        print_progress(
+            f"Warning: the link expires with your certificate, at {format_time(last_ms)}."
+        )
     token = create_token(credentials, expires_at_ms)
     link = f"https://{address}/status#{token}"
     print_result({"link": link, "token": token, "expires_at_ms": expires_at_ms}, link, as_json)

@@ -111,14 +111,20 @@ def print_job(job: "JobStatus", as_json: bool) -> None:
     print_result(job, format_job(job), as_json)
 
 
-def follow_job(client: "Client", job_id: str, as_json: bool, detach: bool = False) -> None:
+def follow_job(
+    client: "Client",
+    job_id: str,
+    as_json: bool,
+    detach: bool = False,
+    timeout_seconds: float | None = None,
+) -> None:
     from choiceledger.client.errors import JobEndedError
 
     if detach:
         print_result({"job_id": job_id}, "", as_json=True)
         return
     try:
-        print_job(client.wait(job_id), as_json)
+        print_job(client.wait(job_id, timeout_seconds=timeout_seconds), as_json)
     except JobEndedError as error:
         print_job(error.job, as_json)
         raise

@@ -8,6 +8,7 @@ import msgspec
 from choiceledger.api.audit import ENTRIES_PATH, HEAD_PATH
 from choiceledger.client.config import ClientConfig
 from choiceledger.client.connection import Connection
+from choiceledger.client.reporting.output_files import require_replaceable
 from choiceledger.consensus.entries import LogEntry
 from choiceledger.ledger.export import AuditError, SignedHead, write_export
 from choiceledger.transport.credentials import (
@@ -19,6 +20,7 @@ from choiceledger.transport.files import open_file_atomically
 
 # Long enough for an election, so that a failover does not restart a large download.
 _RETRY_SECONDS = 15
+_EXPORT_SIGNATURE = "choiceledger ledger export "
 
 
 def export_ledger(
@@ -29,6 +31,7 @@ def export_ledger(
     connection holds an auditor's certificate. report_progress receives the number of entries
     downloaded and the total.
     """
+    require_replaceable(path, "a ledger export", _EXPORT_SIGNATURE)
     head = connection.request_document("GET", HEAD_PATH, SignedHead, retry_seconds=_RETRY_SECONDS)
 
     def download_entries() -> Iterator[LogEntry]:

@@ -35,6 +35,11 @@ class ClientConfig:
     directories: dict[str, Path]
     resident_secret: bytes | None
 
+    @property
+    def view_path(self) -> Path:
+        """Where the client stores the operators and the checkpoint that it has learned."""
+        return self.path.with_suffix(".state.json")
+
     def get_directory(self, role: str | None) -> Path:
         """Return the directory of role, or for None any that identifies the consortium."""
         directory = self.directories.get(role or next(iter(self.directories), ""))

@@ -28,6 +28,7 @@ from choiceledger.api.protocol import ErrorDocument, HttpErrorCode
 from choiceledger.client.config import ClientConfig
 from choiceledger.client.connection_pool import ConnectionPool
 from choiceledger.client.errors import ApiError, ConfigError, DivergedError, UnavailableError
+from choiceledger.client.fork_barrier import delay_forks
 from choiceledger.client.ledger_view import LedgerView
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.transport import credentials
@@ -91,6 +92,8 @@ class _Failure(NamedTuple):
 
 
 _Outcome = bytes | _Failure | Exception
+# A name and an address. One name has two addresses if the credentials and the stored view differ.
+_Operator = tuple[str, str]
 
 
 class Connection(contextlib.AbstractContextManager["Connection"]):
@@ -122,8 +125,12 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
             ssl_context = create_anonymous_context(source / credentials.AUTHORITY_FILE_NAME)
         else:
             ssl_context = Credentials.load(directory, role).create_client_context()
-        view_path = config.path.with_suffix(".state.json")
-        return cls(profile, ssl_context, operator_name=operator_name, view_path=view_path)
+        return cls(profile, ssl_context, operator_name=operator_name, view_path=config.view_path)
+
+    @property
+    def has_reached_operator(self) -> bool:
+        """Whether any request has had a conclusive answer."""
+        return self._preferred_name is not None
 
     def close(self) -> None:
         self._pool.close()
@@ -214,14 +221,15 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
             time.sleep(_RETRY_DELAY_SECONDS)
         return response
 
-    def _order_operators(self) -> list[tuple[str, str]]:
+    def _order_operators(self) -> list[_Operator]:
         addresses, fallbacks = self.view.get_addresses(), self.view.get_fallback_addresses()
         if self._pinned_name is not None:
             known = addresses | fallbacks
             if self._pinned_name not in known:
                 names = ", ".join(known)
                 raise ConfigError(f"unknown operator {self._pinned_name!r}; expected {names}")
-            return [(self._pinned_name, known[self._pinned_name])]
+            operators = [*addresses.items(), *fallbacks.items()]
+            return [operator for operator in operators if operator[0] == self._pinned_name]
         operators = random.sample(list(addresses.items()), len(addresses))
         operators.sort(key=lambda operator: operator[0] != self._preferred_name)
         return [*operators, *fallbacks.items()]
@@ -234,38 +242,37 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
         rejection: ApiError | None = None
         deadline = time.monotonic() + request.timeout_seconds
         untried = self._order_operators()
-        addresses = dict(untried)
-        failure_counts = dict.fromkeys(addresses, 0)
-        pending_names: set[str] = set()
-        outcomes: queue.SimpleQueue[tuple[str, _Outcome]] = queue.SimpleQueue()
+        failure_counts = dict.fromkeys(untried, 0)
+        pending: set[_Operator] = set()
+        outcomes: queue.SimpleQueue[tuple[_Operator, _Outcome]] = queue.SimpleQueue()
 
-        def run_attempt(name: str, address: str) -> None:
+        def run_attempt(operator: _Operator) -> None:
             try:
-                outcomes.put((name, self._send_request(request, name, address, deadline)))
+                with delay_forks():
+                    outcomes.put((operator, self._send_request(request, *operator, deadline)))
             except Exception as error:
-                outcomes.put((name, error))
+                outcomes.put((operator, error))
 
-        while (untried or pending_names) and (wait_seconds := deadline - time.monotonic()) > 0:
+        while (untried or pending) and (wait_seconds := deadline - time.monotonic()) > 0:
             if untried:
-                name, address = untried.pop(0)
-                pending_names.add(name)
+                pending.add(operator := untried.pop(0))
                 # A daemon thread, so that an attempt on a paused operator never delays exit.
-                threading.Thread(target=run_attempt, args=(name, address), daemon=True).start()
+                threading.Thread(target=run_attempt, args=(operator,), daemon=True).start()
                 wait_seconds = min(wait_seconds, _HEDGE_DELAY_SECONDS)
             try:
-                name, outcome = outcomes.get(timeout=wait_seconds)
+                operator, outcome = outcomes.get(timeout=wait_seconds)
             except queue.Empty:
                 continue
-            pending_names.remove(name)
+            pending.remove(operator)
             if isinstance(outcome, _Failure):
                 failures.append(outcome)
-                failure_counts[name] += 1
+                failure_counts[operator] += 1
                 has_time = deadline - time.monotonic() > _MIN_CONNECT_TIMEOUT_SECONDS
-                may_reconnect = failure_counts[name] < _MAX_CONNECT_COUNT and not rejection
+                may_reconnect = failure_counts[operator] < _MAX_CONNECT_COUNT and not rejection
                 if outcome.is_dropped and has_time and may_reconnect:
-                    untried.append((name, addresses[name]))
+                    untried.append(operator)
                 continue
-            self._preferred_name = name
+            self._preferred_name = operator[0]
             if isinstance(outcome, ApiError) and not request.is_final(outcome):
                 rejection, untried = outcome, []
                 if request.request_id:  # A withdrawal is quicker than a paused operator.
@@ -274,7 +281,7 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
                 raise outcome
             else:
                 return outcome
-        failures += [_Failure(False, True, f"{name} timed out") for name in pending_names]
+        failures += [_Failure(False, True, f"{name} timed out") for name, _ in pending]
         if rejection:
             raise rejection
         return None

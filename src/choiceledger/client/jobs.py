@@ -23,6 +23,7 @@ ModelSource = str | os.PathLike[str]
 
 _POLL_SECONDS = 0.1
 _RETRY_SECONDS = 20
+_FIRST_CONTACT_TIMEOUT_SECONDS = 60
 
 _Document = TypeVar("_Document")
 
@@ -106,7 +107,7 @@ class JobClient:
         """Return the job as of its latest committed step. This read is linearizable."""
         return self._read_job_document(job_id, "", api.JobStatus)
 
-    def list_jobs(self) -> list[api.JobSummary]:
+    def list_jobs(self) -> list[api.ListedJob]:
         """Return this researcher's jobs, oldest first."""
         return self._connection.request_document("GET", "/v1/jobs", api.JobList).jobs
 
@@ -149,6 +150,8 @@ class JobClient:
         Raises:
             JobEndedError: the job failed or was cancelled.
             TimeoutError: timeout_seconds elapsed. The job continues.
+            UnavailableError: there is no timeout_seconds, and for a minute this client has failed
+                to get its first answer from the consortium.
         """
         silence = contextlib.nullcontext(lambda job: None)
         with display_progress(job_id) if self._shows_progress else silence as report_progress:
@@ -193,14 +196,20 @@ class JobClient:
         while True:
             try:
                 job = self.get_job(job_id)
-            except UnavailableError:
+            except UnavailableError as error:
                 job = None
+                is_overdue = time.monotonic() - start_time > _FIRST_CONTACT_TIMEOUT_SECONDS
+                has_contact = self._connection.has_reached_operator
+                if is_overdue and not has_contact and timeout_seconds is None:
+                    message = f"{error}; job {job_id} is unaffected, so wait for it again later"
+                    raise UnavailableError(error.code, message) from error
             for callback in callbacks:
                 callback(job)
             if job is not None and not job.is_active:
                 return job
             if timeout_seconds is not None and time.monotonic() - start_time > timeout_seconds:
-                raise TimeoutError(f"job {job_id} has not ended after {timeout_seconds:g} seconds")
+                outcome = "cannot be read" if job is None else "has not ended"
+                raise TimeoutError(f"job {job_id} {outcome} after {timeout_seconds:g} seconds")
             time.sleep(_POLL_SECONDS if job is not None else 5 * _POLL_SECONDS)
 
 

@@ -46,12 +46,12 @@ class LedgerView:
         return self._directory.addresses
 
     def get_fallback_addresses(self) -> dict[str, str]:
-        """Return operators that only the credentials name: retired ones, or ones added since."""
-        addresses = self.get_addresses()
+        """Return the addresses that only the credentials have: retired ones, or newer ones."""
+        addresses = self.get_addresses().values()
         return {
             name: address
             for name, address in self._issued_addresses.items()
-            if name not in addresses
+            if address not in addresses
         }
 
     def create_headers(self) -> dict[str, str]:

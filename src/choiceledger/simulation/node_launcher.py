@@ -51,18 +51,29 @@ def _fork_nodes(cluster: Cluster, names: list[str]) -> str | None:
     return None
 
 
-def _load_presence_model(cluster: Cluster, name: str) -> PresenceModel:
+def _load_presence_model(cluster: Cluster, name: str) -> PresenceModel | ChoiceLedgerError:
+    """Return the error of a damaged file, which must stop only the node of that name."""
     path = cluster.get_offline_probabilities_path(name)
-    probabilities = np.load(path) if path.exists() else ()
-    return PresenceModel(cluster.workload.offline_fraction, offline_probabilities=probabilities)
+    try:
+        probabilities = np.load(path) if path.exists() else ()
+        return PresenceModel(cluster.workload.offline_fraction, offline_probabilities=probabilities)
+    except (OSError, EOFError, ValueError, TypeError) as error:
+        advice = "restore it, or delete it to use the cluster's offline fraction"
+        return ChoiceLedgerError(f"{path} is damaged ({error}); {advice}")
 
 
 def _run_forked_node(
-    cluster: Cluster, name: str, relay_addresses: list[str], model: PresenceModel, core_share: float
+    cluster: Cluster,
+    name: str,
+    relay_addresses: list[str],
+    model: PresenceModel | ChoiceLedgerError,
+    core_share: float,
 ) -> None:
     with cluster.get_log_path(name).open("ab") as log:
         os.dup2(log.fileno(), sys.stdout.fileno())
         os.dup2(log.fileno(), sys.stderr.fileno())
+    if isinstance(model, ChoiceLedgerError):
+        raise model
     os.nice(_NODE_NICENESS)
     directory = cluster.get_data_directory(name)
     run_process(run_node(directory, relay_addresses, model.sample_presence, core_share=core_share))

@@ -47,6 +47,11 @@ _ERROR_SOURCES = {
     "predict": "privacy noise and the uncertainty of the fit's parameters",
     "elasticities": "privacy noise and the uncertainty of the fit's parameters",
 }
+_KINDS_WITHOUT_CLIPPING_ALLOWANCE = ("screen", "compare", "calibrate")
+_CLIPPING_NOTE = (
+    "The standard error and the interval also allow for the bias from clipping the most extreme "
+    "residents. That allowance can be their largest part, and can make the interval asymmetric."
+)
 _ALL_ERROR_SOURCES = "privacy noise, sampling error and the uncertainty of the fit's parameters"
 
 
@@ -94,6 +99,8 @@ def _format_table(table: ResultTable, kind: str) -> Table:
     notes = [_SCREENING_NOTE] if kind == "screen" else _explain_names(names)
     sources = _ERROR_SOURCES.get(kind, _ALL_ERROR_SOURCES)
     notes.append(f"The standard error covers {sources}. Noise is the first of these alone.")
+    if kind not in _KINDS_WITHOUT_CLIPPING_ALLOWANCE:
+        notes.append(_CLIPPING_NOTE)
     return Table(table.title, [header, *rows], len(table.key_names), notes)
 
 

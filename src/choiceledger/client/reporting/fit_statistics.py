@@ -32,7 +32,7 @@ _DEFINITIONS = {
         "on average"
     ),
     "capped_resident_count": _Definition(
-        "the intervals are for the estimate that caps the influence of this many extreme residents"
+        "the number of extreme residents whose influence on the estimates is capped"
     ),
     "unusable_trip_share": _Definition(
         "the residents' mean share of trips with a missing value or an unavailable choice", 0, 1

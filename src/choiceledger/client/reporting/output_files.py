@@ -26,7 +26,9 @@ def write_output_file(path: str | os.PathLike[str], text: str, kind: str, signat
     write_output_files({Path(path): text}, kind, signature)
 
 
-def write_output_files(texts: Mapping[Path, str | None], kind: str, signature: str) -> None:
+def write_output_files(
+    texts: Mapping[Path, str | None], kind: str, signature: str, mode: int = 0o666
+) -> None:
     """Like `write_output_file`, but a refusal or a full disk changes none of the files.
 
     A text of None removes its path, if the content matches signature.
@@ -36,17 +38,22 @@ def write_output_files(texts: Mapping[Path, str | None], kind: str, signature: s
             if text is None:
                 continue
             output_path = path.expanduser().resolve()
-            if output_path.exists() and not _is_replaceable(output_path, signature):
-                raise OutputError(
-                    f"{path} exists and is not {kind} that choiceledger wrote; "
-                    "choose another path or delete it"
-                )
-            file = stack.enter_context(open_file_atomically(output_path, 0o666))
+            require_replaceable(path, kind, signature)
+            file = stack.enter_context(open_file_atomically(output_path, mode))
             file.write(text.encode())
             file.flush()
     for path, text in texts.items():
         if text is None and _is_replaceable(path.expanduser(), signature):
             path.expanduser().unlink()
+
+
+def require_replaceable(path: Path, kind: str, signature: str) -> None:
+    """Raise OutputError if path has content that does not match signature."""
+    if path.expanduser().exists() and not _is_replaceable(path.expanduser(), signature):
+        raise OutputError(
+            f"{path} exists and is not {kind} that choiceledger wrote; "
+            "choose another path or delete it"
+        )
 
 
 def _is_replaceable(path: Path, signature: str) -> bool:

@@ -2,6 +2,7 @@
 
 import base64
 import math
+import textwrap
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from xml.etree import ElementTree
@@ -12,6 +13,7 @@ from choiceledger.client.reporting.formatting import NORMAL_QUANTILE_95
 _WIDTH, _LEFT, _RIGHT, _TOP, _BOTTOM, _BOTTOM_MARGIN = 238, 66, 220, 8, 118, 32
 _INTERVAL_LEFT, _INTERVAL_HEIGHT, _LINE_HEIGHT = 24, 24, 10
 _TARGET_TICK_COUNT = 5
+_LABEL_LINE_LENGTH = 44
 # A longer fit spends nearly all of its steps at the optimum, so a linear axis hides its approach.
 _MAX_LINEAR_STEP_COUNT = 100
 _LINE_COLOR, _BAND_COLOR, _GRID_COLOR, _TEXT_COLOR = "#1d5bb5", "#c9dcf5", "#e2e6ec", "#3d4654"
@@ -115,19 +117,24 @@ def plot_trajectory(
 def plot_intervals(title: str, axis_titles: tuple[str, str], intervals: Sequence[Interval]) -> Plot:
     """Plot one interval a row. Its label lies above it, so that both fit a narrow screen."""
     axis = _create_linear_axis([0.0, *(x for item in intervals for x in (item.lower, item.upper))])
-    left, bottom = _INTERVAL_LEFT, _TOP + _INTERVAL_HEIGHT * len(intervals)
+    labels = [textwrap.wrap(item.label, _LABEL_LINE_LENGTH) or [""] for item in intervals]
+    extra_height = _LINE_HEIGHT * (max(map(len, labels)) - 1)
+    row_height = _INTERVAL_HEIGHT + extra_height
+    left, bottom = _INTERVAL_LEFT, _TOP + row_height * len(intervals)
     canvas = _Canvas(axis, axis_titles, left, bottom)
     for tick in axis.ticks:
         x = axis.locate_value(tick, left, _RIGHT)
         canvas.draw_path(f"M{x},{_TOP} V{bottom}", _GRID_COLOR if tick else _TEXT_COLOR)
-    for top, item in zip(range(_TOP, bottom, _INTERVAL_HEIGHT), intervals, strict=True):
+    for top, lines, item in zip(range(_TOP, bottom, row_height), labels, intervals, strict=True):
         canvas.draw_path(f"M{left},{top} H{_RIGHT}", _BAND_COLOR)
         outline = "stroke: white; stroke-width: 3; stroke-linejoin: round; paint-order: stroke"
-        canvas.draw_text(item.label, left + 2, top + _LINE_HEIGHT, "start", style=outline)
+        for number, line in enumerate(lines, 1):
+            canvas.draw_text(line, left + 2, top + number * _LINE_HEIGHT, "start", style=outline)
         if math.isfinite(sum(numbers := (item.lower, item.value, item.upper))):
             lower, x, upper = (axis.locate_value(number, left, _RIGHT) for number in numbers)
-            canvas.draw_path(f"M{lower},{top + 17} H{upper}", _LINE_COLOR)
-            canvas.draw_marker(x, top + 17)
+            y = top + extra_height + 17
+            canvas.draw_path(f"M{lower},{y} H{upper}", _LINE_COLOR)
+            canvas.draw_marker(x, y)
     return canvas.render_plot(title, " by ".join(axis_titles))
 
 

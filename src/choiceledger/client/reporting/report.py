@@ -25,7 +25,7 @@ _SIGNATURE = (
 _MAX_PLOTTED_TEMPERATURE = 1e20
 # A plot with more intervals would not fit on an A4 page.
 _MAX_INTERVAL_COUNT = 24
-_MAX_LABEL_LENGTH = 44
+_MAX_AXIS_TITLE_LENGTH = 44
 _HEADINGS = {
     "tabulate": "Tables",
     "screen": "Screening",
@@ -108,8 +108,7 @@ def _plot_rows(title: str, key_names: Sequence[str], rows: Sequence[ResultRow]) 
     is_varying = [len(set(keys)) > 1 for keys in zip(*(row.keys for row in rows), strict=True)]
 
     def format_keys(keys: Sequence[str]) -> str:
-        text = ", ".join(itertools.compress(keys, is_varying))
-        return text if len(text) <= _MAX_LABEL_LENGTH else f"{text[: _MAX_LABEL_LENGTH - 3]}..."
+        return ", ".join(itertools.compress(keys, is_varying))
 
     # A row without a value keeps its position, so that neighbouring plots stay aligned.
     intervals = [
@@ -119,7 +118,10 @@ def _plot_rows(title: str, key_names: Sequence[str], rows: Sequence[ResultRow]) 
         )
         for row in rows
     ]
-    axis_titles = "Value, with its 95% interval", format_keys(key_names)
+    key_title = format_keys(key_names)
+    if len(key_title) > _MAX_AXIS_TITLE_LENGTH:
+        key_title = f"{key_title[: _MAX_AXIS_TITLE_LENGTH - 3]}..."
+    axis_titles = "Value, with its 95% interval", key_title
     return plots.plot_intervals(title, axis_titles, intervals)
 
 

@@ -3,7 +3,14 @@
 import datetime
 from collections.abc import Iterable, Mapping
 
-from choiceledger.api.jobs import Coverage, JobStatus, JobSummary, ParameterEstimate, Plan
+from choiceledger.api.jobs import (
+    Coverage,
+    JobStatus,
+    JobSummary,
+    ListedJob,
+    ParameterEstimate,
+    Plan,
+)
 from choiceledger.client.reporting.analysis_tables import create_analysis_tables
 from choiceledger.client.reporting.fit_statistics import create_fit_tables
 from choiceledger.client.reporting.formatting import (
@@ -118,12 +125,14 @@ def format_submission_time(job: JobSummary) -> str:
     return f"{submitted_at:%Y-%m-%d %H:%M}"
 
 
-def format_job_list(jobs: Iterable[JobSummary]) -> str:
+def format_job_list(jobs: Iterable[ListedJob]) -> str:
     labels = ("Job", "Submitted (UTC)", "Kind", "State", "Name", "Purpose", "Sample")
     rows = [(*labels, "Steps", "Epsilon", "Rho spent")]
     for job in jobs:
         is_unreliable = job.state == "finished" and not job.converged
         failure = "not converged" if job.kind == "fit" else "no result"
+        if job.partly_converged:
+            failure = "partly converged"
         rows.append(
             (
                 job.job_id,

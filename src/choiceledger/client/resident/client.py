@@ -3,6 +3,7 @@
 import base64
 import re
 import ssl
+import time
 from pathlib import Path
 from typing import Any, NamedTuple, Self, TypeVar
 from urllib.parse import urlencode
@@ -31,9 +32,12 @@ from choiceledger.ledger.entries import Grant, Revocation, Rule
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.transport.credentials import ConsortiumProfile
 
-# Together these leave 1 s of the promised 10 s for a command to start.
+# This leaves 1 s of the promised 10 s for a command to start.
+_TOTAL_TIMEOUT_SECONDS = 9.0
 _REQUEST_TIMEOUT_SECONDS = 7.0
-_DIRECTORY_TIMEOUT_SECONDS = 2.0
+# To connect to the link's operator, in any number of attempts, and then to read its directory.
+_DIRECTORY_CONNECT_SECONDS, _DIRECTORY_READ_SECONDS = 4.0, 1.0
+_RECONNECT_DELAY_SECONDS = 0.25
 # Mail programs percent-encode the "#" of a link, and include the punctuation around it.
 _LINK_PATTERN = re.compile(
     r"https://(?P<address>[^/#\s]+)/resident/?(?:#|%23)(?P<seed>[\w-]{43})(?![\w-])", re.ASCII
@@ -72,6 +76,7 @@ class ResidentClient:
         self.public_key = bytes(self._key.verify_key)
         self.connection = connection
         self.receipt: Receipt | None = None
+        self._next_timeout_seconds = _REQUEST_TIMEOUT_SECONDS
 
     @classmethod
     def from_link(cls, link: str, authority_path: Path | None = None) -> Self:
@@ -86,7 +91,11 @@ class ResidentClient:
             if authority_path
             else ssl.create_default_context()
         )
-        return cls(seed, Connection(_fetch_profile(address, ssl_context), ssl_context))
+        deadline = time.monotonic() + _TOTAL_TIMEOUT_SECONDS
+        client = cls(seed, Connection(_fetch_profile(address, ssl_context), ssl_context))
+        remaining_seconds = max(_DIRECTORY_READ_SECONDS, deadline - time.monotonic())
+        client._next_timeout_seconds = min(_REQUEST_TIMEOUT_SECONDS, remaining_seconds)
+        return client
 
     def get_record(
         self, job_count: int | None = None, earlier_job_count: int | None = None
@@ -142,11 +151,13 @@ class ResidentClient:
 
     def _send_request(self, route_name: str, request: Revocation | Grant | RecordRequest) -> bytes:
         message = msgspec.json.encode(request)
+        timeout_seconds = self._next_timeout_seconds
+        self._next_timeout_seconds = _REQUEST_TIMEOUT_SECONDS
         return self.connection.request_bytes(
             "POST",
             f"/v1/resident/{route_name}",
             SignedRequest(self.public_key, message, self._key.sign(message).signature),
-            timeout_seconds=_REQUEST_TIMEOUT_SECONDS,
+            timeout_seconds=timeout_seconds,
         )
 
     def _accept_receipt(self, content: bytes, statement_type: type[_Statement]) -> _Statement:
@@ -158,18 +169,32 @@ class ResidentClient:
             raise ApiError(HttpErrorCode.INTERNAL, cause) from error
 
 
+def _fetch_directory(address: str, ssl_context: ssl.SSLContext) -> Directory:
+    """Repeat the request until the deadline, because a busy operator drops or refuses some."""
+    deadline = time.monotonic() + _DIRECTORY_CONNECT_SECONDS
+    while True:
+        connect_seconds = max(_RECONNECT_DELAY_SECONDS, deadline - time.monotonic())
+        try:
+            response = httpx.get(
+                f"https://{address}/v1/resident/directory",
+                verify=ssl_context,
+                trust_env=False,
+                timeout=httpx.Timeout(_DIRECTORY_READ_SECONDS, connect=connect_seconds),
+            )
+            return msgspec.json.decode(response.raise_for_status().content, type=Directory)
+        except httpx.HTTPError:
+            if time.monotonic() + 2 * _RECONNECT_DELAY_SECONDS >= deadline:
+                raise
+        time.sleep(_RECONNECT_DELAY_SECONDS)
+
+
 def _fetch_profile(address: str, ssl_context: ssl.SSLContext) -> ConsortiumProfile:
     try:
-        response = httpx.get(
-            f"https://{address}/v1/resident/directory",
-            verify=ssl_context,
-            trust_env=False,
-            timeout=_DIRECTORY_TIMEOUT_SECONDS / 2,  # Once to connect and once to read.
-        )
-        directory = msgspec.json.decode(response.content, type=Directory)
+        directory = _fetch_directory(address, ssl_context)
     except (httpx.HTTPError, httpx.InvalidURL, msgspec.DecodeError) as error:
+        cause = str(error).partition("\n")[0]
         raise UnavailableError(
-            ErrorCode.REFUSED, f"refused: the link's operator at {address} is unusable: {error}"
+            ErrorCode.REFUSED, f"refused: the link's operator at {address} is unusable: {cause}"
         ) from error
     addresses = dict.fromkeys([address, *directory.addresses])
     members = tuple(Member(address, "", address) for address in addresses)

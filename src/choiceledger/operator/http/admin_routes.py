@@ -1,6 +1,8 @@
 """Credentials, membership, vouching, limits and cancellation. Each request is safe to repeat."""
 
+import difflib
 import logging
+import re
 
 from choiceledger.api import administration as api
 from choiceledger.api.times import read_wall_clock_ms
@@ -62,10 +64,24 @@ async def revoke_credential(call: Call) -> api.RevocationResult:
     )
     commit_index = await call.service.submit(CredentialRevoked(name, call.caller.name))
     state = call.service.state
-    is_known_name = name in state.registry.nodes_by_name or any(
-        job.researcher == name for job in state.jobs.list_summaries()
-    )
-    return api.RevocationResult(name, commit_index, is_known_name)
+    known_names = {*state.registry.nodes_by_name}
+    known_names.update(job.researcher for job in state.jobs.list_summaries())
+    if name in known_names:
+        return api.RevocationResult(name, commit_index, True)
+    similar_names = find_similar_names(name, known_names - state.revoked_names)
+    return api.RevocationResult(name, commit_index, False, similar_names)
+
+
+def find_similar_names(name: str, known_names: set[str]) -> tuple[str, ...]:
+    """Return what name may misspell. Names with other numbers belong to other holders."""
+    numbers = list(map(int, re.findall("[0-9]+", name)))
+    candidates = {
+        each.casefold(): each
+        for each in known_names
+        if list(map(int, re.findall("[0-9]+", each))) == numbers
+    }
+    matches = difflib.get_close_matches(name.casefold(), candidates, cutoff=0.8)
+    return tuple(candidates[match] for match in matches)
 
 
 async def vouch_for_disks(call: Call) -> api.Vouch:

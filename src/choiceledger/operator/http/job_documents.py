@@ -51,8 +51,14 @@ def describe_missing_columns(resident_count: int) -> str:
     )
 
 
-def create_summary(summary: JobSummary) -> api.JobSummary:
-    return api.JobSummary(**_collect_summary_fields(summary))
+def is_unconverged_fit(summary: JobSummary) -> bool:
+    return summary.kind == "fit" and summary.state is JobState.FINISHED and not summary.converged
+
+
+def create_summary(summary: JobSummary, job: Job | None) -> api.ListedJob:
+    """job is needed only if `is_unconverged_fit`."""
+    is_partial = job is not None and _is_partly_converged(job, job.estimate or _NO_ESTIMATE)
+    return api.ListedJob(**_collect_summary_fields(summary), partly_converged=is_partial)
 
 
 def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
@@ -73,7 +79,7 @@ def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
         warnings = (*list_coverage_warnings(job, coverage), *warnings)
     if job.missing_column_count:
         warnings += (describe_missing_columns(job.missing_column_count),)
-    if job.rules.has_dictionary and not job.submission.constraints:
+    if job.rules.has_dictionary and job.submission.column_names and not job.submission.constraints:
         warnings += (NO_DICTIONARY_WARNING,)
     usable_count = estimate.usable_resident_count
     return api.JobStatus(

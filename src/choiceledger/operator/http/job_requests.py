@@ -104,7 +104,10 @@ def create_fit_task(call: Call, request: tasks.FitRequest) -> records.FitTask:
     start_values, start_covariance = {}, b""
     if request.start_from is not None:
         job, _, estimate = _get_finished_fit(call, request.start_from)
-        values = get_parameters(job)
+        if not (values := get_parameters(job)):
+            raise HttpError(
+                HttpErrorCode.BAD_REQUEST, f"job {request.start_from!r} has no estimates"
+            )
         start_values = dict(zip(job.submission.parameter_names, values, strict=True))
         start_covariance = estimate.covariance
     return records.FitTask(

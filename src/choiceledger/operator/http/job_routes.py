@@ -1,5 +1,6 @@
 """The researcher's routes: plan, submit, read and cancel jobs."""
 
+import asyncio
 import contextlib
 import hashlib
 import secrets
@@ -140,13 +141,16 @@ async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitte
 
 
 async def list_jobs(call: Call) -> api.JobList:
-    return api.JobList(
-        [
-            job_documents.create_summary(summary)
-            for summary in call.service.state.jobs.list_summaries()
-            if summary.researcher == call.caller.name
-        ]
-    )
+    jobs = []
+    for summary in call.service.state.jobs.list_summaries():
+        if summary.researcher != call.caller.name:
+            continue
+        job = None
+        if job_documents.is_unconverged_fit(summary):
+            await asyncio.sleep(0)  # Each of these is one read of the archive.
+            job = call.service.state.jobs.find_job(summary.job_id)
+        jobs.append(job_documents.create_summary(summary, job))
+    return api.JobList(jobs)
 
 
 async def show_job(call: Call) -> bytes:
