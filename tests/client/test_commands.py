@@ -83,15 +83,16 @@ def test_status_uses_both_learned_and_issued_addresses(auditor_directory, outdat
     with socket.create_server(("127.0.0.1", 0)) as silent_server:
         address = f"127.0.0.1:{silent_server.getsockname()[1]}"
         if "operators" in document:
-            document["operators"] = [
-                {"name": "founder", "peer_address": address, "http_address": address}
-            ]
+            document["operators"] = [["founder", address, address]]
         else:
             addresses = document["directory"]["addresses"]
             addresses |= dict.fromkeys(addresses, address)
         path.write_text(json.dumps(document))
         for extra_options, expected_count in ((), 3), (("--operator", "operator-1"), 1):
-            status = json.loads(run_command("status", "--json", *options, *extra_options).stdout)
+            result = run_command(
+                "status", "--json", "--wait", "--timeout", 60, *options, *extra_options
+            )
+            status = json.loads(result.stdout)
             assert sum(bool(each["report"]) for each in status["operators"]) == expected_count
 
 
