@@ -1,6 +1,6 @@
 import numpy as np
 import pytest
-from scipy import stats
+from scipy import special, stats
 
 from choiceledger.client.errors import JobError
 from choiceledger.model.restrictions import RestrictionError, compute_chi_squared_tail
@@ -138,3 +138,27 @@ def test_invalid_restriction_names_its_cause(equations, message):
     fit = create_result([0.1, -2, 1, -1, 0.5], [0.1] * 5, b_time=NORMAL, b_cost=LOGNORMAL)
     with pytest.raises(RestrictionError, match=message):
         fit.restrict(*equations)
+
+
+def fit_grouped_logit(design, success_counts, trial_counts):
+    """Return the maximum likelihood estimates and their covariance, by Newton's method."""
+    values = np.zeros(design.shape[1])
+    for _ in range(30):
+        shares = special.expit(design @ values)
+        covariance = np.linalg.inv((design.T * trial_counts * shares * (1 - shares)) @ design)
+        values += covariance @ design.T @ (success_counts - trial_counts * shares)
+    return values, covariance
+
+
+@pytest.mark.xfail(strict=True, reason="a Wald test understates the distance to a rare outcome")
+def test_accurate_restricted_model_is_within_one_standard_error_of_a_refit():
+    """Three groups of trips. In the first, which alone has the dropped term, one is by bus."""
+    design = np.array([[1.0, 1, 0], [0, 1, 0], [0, 0, 1]])
+    counts = np.array([1, 50, 50]), np.array([25, 100, 100])
+    values, covariance = fit_grouped_logit(design, *counts)
+    errors = np.sqrt(np.diag(covariance))
+    fit = create_result(values, errors, correlations=covariance / np.outer(errors, errors))
+    result = fit.restrict(drop="asc")
+    expected, refit_covariance = fit_grouped_logit(design[:, 1:], *counts)
+    distance = abs(result.estimates["b_time"] - expected[0]) / np.sqrt(refit_covariance[0, 0])
+    assert not result.is_accurate or distance < 1
