@@ -141,14 +141,15 @@ class Comparison(Analysis):
         gain_noise = math.hypot(noise, first.shortfall[1], second.shortfall[1])
         sampling_variance = max(sums["squares"][0] - difference**2 / cohort_size, 0)
         standard_error = math.sqrt(sampling_variance + gain_noise**2)
-        # A few residents beyond the clip bound can reverse the sign, so the test allows for the
+        # A few residents beyond the clip bound can reverse the sign, so the test includes the
         # gap. Clipping long diaries only scales the difference, so it omits the excess.
-        standard_error = math.hypot(standard_error, *sums["gap"])
-        z_score = gain / standard_error
+        gap, gap_noise = sums["gap"]
+        standard_error = math.hypot(standard_error, gap_noise)
+        z_score = (gain + gap) / standard_error
         excess = sizes.detected_excess / sizes.clipped
         max_error = sizes.compute_excess_interval()[1] - excess
         clipping_error = difference * max_error / bounds.NORMAL_QUANTILE_95
-        clipping_error = math.hypot(clipping_error, *sums["gap"])
+        clipping_error = math.hypot(clipping_error, gap, gap_noise)
         gain += excess * difference
         criterion_noise = 2 * math.hypot(gain_noise, clipping_error)
         added_count = len(second.values) - len(first.values)
@@ -160,7 +161,7 @@ class Comparison(Analysis):
             "clipped_difference": (difference, noise),
             "aic_difference": (2 * added_count - 2 * gain, criterion_noise),
             "bic_difference": (added_count * math.log(cohort_size) - 2 * gain, criterion_noise),
-            "vuong_z": (z_score, math.hypot(gain_noise, *sums["gap"]) / standard_error),
+            "vuong_z": (z_score, math.hypot(gain_noise, gap_noise) / standard_error),
         }
         if added_count:
             statistics["likelihood_ratio"] = (
