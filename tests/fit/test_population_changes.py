@@ -9,7 +9,13 @@ from benchmarks.accuracy.harness import InProcessNodes, run_job
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import FitTask, NodeImbalance
+from choiceledger.queries.records import (
+    Classification,
+    FitTask,
+    NodeImbalance,
+    TableDefinition,
+    TabulationTask,
+)
 
 MODEL_TEXT = """choice = "choice"
 [parameters]
@@ -31,6 +37,7 @@ def create_diaries(region_count, first_row=0, district_count=RESIDENT_COUNT):
     utilities = 0.8 * (rows < region_count) - times + generator.logistic(size=len(rows))
     columns = {"choice": 1.0 * (utilities > 0), "time": times}
     columns["district"] = 1.0 * (rows < district_count)
+    columns["weight"] = 1 + 49 * columns["district"]
     return Diaries(
         TRIP_COUNT * np.arange(RESIDENT_COUNT - first_row + 1),
         {name: values[rows >= first_row] for name, values in columns.items()},
@@ -89,9 +96,32 @@ def test_a_few_revocations_cost_almost_nothing():
     assert (result.standard_errors < 1.001 * run_fit().standard_errors).all()
 
 
-def test_filtered_fit_covers_a_district_that_has_lost_half_of_its_residents():
-    model_text = 'filter = "district == 1"\n' + MODEL_TEXT
+@pytest.mark.parametrize(
+    "model_text",
+    [
+        'filter = "district == 1"\n' + MODEL_TEXT,
+        'weight = "weight"\nmax_weight = 50\n' + MODEL_TEXT,
+        MODEL_TEXT.replace("asc_transit +", "asc_transit * district +"),
+    ],
+    ids=["filter", "weight", "regional parameter"],
+)
+def test_fit_covers_a_district_that_has_lost_half_of_its_residents(model_text):
     task, diaries = FitTask(model_text), create_diaries(600, district_count=1300)
     result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
     assert result.estimate.converged
     assert (compute_z_scores(result, model_text, diaries) < 1.96).all()
+
+
+@pytest.mark.parametrize("statistic", ["share", "count"])
+@pytest.mark.parametrize("is_filtered", [True, False])
+def test_table_covers_a_district_that_has_lost_half_of_its_residents(statistic, is_filtered):
+    variable = Classification("choice", ("drive", "transit")) if statistic == "share" else None
+    segmentation = () if is_filtered else (Classification("district", edges=(0.5,)),)
+    table = TableDefinition(statistic, variable, segmentation)
+    task = TabulationTask((table,), "district == 1" if is_filtered else None)
+    diaries = create_diaries(600, district_count=1300)
+    result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
+    choices = diaries.columns["choice"][: 1300 * TRIP_COUNT]
+    expected = [1 - choices.mean(), choices.mean()] if variable else [1300, len(choices)]
+    for row, value in zip(result.estimate.tables[0].rows[-2:], expected, strict=True):
+        assert row.lower < value < row.upper

@@ -7,7 +7,7 @@ import pytest
 from choiceledger.consensus.entries import Member
 from choiceledger.consortium import create_consortium
 from choiceledger.node import process
-from choiceledger.node.capacity import CapacityError
+from choiceledger.node.capacity import MAX_DIARY_TRIP_COUNT, CapacityError
 from choiceledger.node.importer import erase_diary
 from choiceledger.transport.identity import Role
 from tests.node.hosts import Host
@@ -59,3 +59,11 @@ def test_import_above_the_capacity_is_refused_until_a_restart_raises_it(host, ne
     start_node(host, next_capacity)
     assert import_trip(host, "r003") == 3
     assert erase_diary(host.directory, "r001") == 1
+
+
+def test_import_refuses_a_diary_that_queries_could_not_use_whole(host):
+    rows = "".join(f"r001,bus,{index + 2}\n" for index in range(MAX_DIARY_TRIP_COUNT))
+    host.import_files("resident_id,choice,x\n" + rows, replace_trips=True)
+    with pytest.raises(CapacityError, match=r"'r001' would have 8,193 trips.*--replace"):
+        import_trip(host, "r001")
+    assert host.store.load_snapshot().diaries.trip_count == MAX_DIARY_TRIP_COUNT

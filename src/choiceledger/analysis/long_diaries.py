@@ -36,7 +36,8 @@ _DETECTION_THRESHOLD = 3
 class SizeEstimate:
     """The means of the sizes up to the bound and of the excess, with their noise.
 
-    absence_error is the standard deviation that absent residents add to clipped.
+    absence_error is the standard deviation that absent residents add to clipped. nonempty_share
+    is the share of the residents with a positive size.
     """
 
     clipped: float
@@ -44,6 +45,7 @@ class SizeEstimate:
     excess: float
     excess_noise: float
     absence_error: float = 0.0
+    nonempty_share: float = 1.0
 
     @property
     def detected_excess(self) -> float:
@@ -87,7 +89,7 @@ class SizeMeasurement:
     def __init__(self, pilot: Answer, bound: float, max_weight: float | None) -> None:
         self._rough_mean = bounds.estimate_mean_norm(pilot.releases[SIZE_BLOCK_NAME])
         [offset], noise = pilot.releases[_NONEMPTY_BLOCK_NAME].sum_layers()
-        nonempty_share = float(np.clip(offset + 0.5, noise, 1))
+        self._nonempty_share = nonempty_share = float(np.clip(offset + 0.5, noise, 1))
         self._bound = 2 * bound
         self.mean_nonempty_size = self._rough_mean / nonempty_share
         # The first undetected layer can still hold a quarter of the trips.
@@ -120,13 +122,17 @@ class SizeMeasurement:
             clipped = max(float(offset) + self._centre, clipped_noise)
             # No values from 0 to the bound have a larger variance (Bhatia and Davis 2000).
             max_variance = clipped * max(self._bound - clipped, 0)
-            [variance] = release.absence.compute_variances(np.array([max_variance]))
+            [variance] = release.absence.compute_variances(
+                np.array([max_variance]), self._nonempty_share
+            )
             variance += answer.absence_variance * max_variance
         [word], noise = answer.releases[PRIORITY_BLOCK_NAME].sum_layers()
         unit = self._max_excess / _EXCESS_RANGE
         noise = math.hypot(noise, bounds.QUANTIZATION_ERROR / _EXCESS_AMPLITUDE)
         excess = unit * (float(word) + 1)
-        return SizeEstimate(clipped, clipped_noise, excess, unit * noise, math.sqrt(variance))
+        return SizeEstimate(
+            clipped, clipped_noise, excess, unit * noise, math.sqrt(variance), self._nonempty_share
+        )
 
 
 def create_pilot_blocks(cost: float) -> list[Block]:

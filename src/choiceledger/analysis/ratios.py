@@ -242,6 +242,17 @@ class RatioSurvey:
         is_positive = floors >= bounds.MIN_SIGNAL_RATIO * floor_noise
         return np.where(is_positive, np.maximum(means, floors), np.nan), noise
 
+    def _estimate_active_fractions(
+        self, ratio: Ratio, cells: Flags, denominators: FloatArray
+    ) -> FloatArray:
+        """Return the share of the residents that would hold each cell's segment by themselves."""
+        fractions = denominators
+        if ratio.grows_with_size:
+            fractions = fractions * self.sizes.nonempty_share / self.sizes.clipped
+        if 0 in ratio.shared_axes:  # The segment is in the numerator.
+            fractions = fractions * self.estimates[ratio.name].values[cells]
+        return fractions
+
     def _record_variances(
         self, ratio: Ratio, answer: Answer, cells: Flags, denominators: FloatArray
     ) -> None:
@@ -252,7 +263,8 @@ class RatioSurvey:
         factor += (excess / (1 + excess)) ** 2
         squares, square_noise = _read_mean(answer, Part.SQUARES, ratio)
         absence = get_release(answer, Part.RESIDUALS, ratio).absence
-        variances = absence.compute_variances(squares.clip(square_noise))
+        active_fractions = self._estimate_active_fractions(ratio, cells, denominators)
+        variances = absence.compute_variances(squares.clip(square_noise), active_fractions)
         variances += factor * squares.clip(0)
         estimate.sampling_variances[cells] = variances / np.square(denominators)
         if ratio.gradient_count:

@@ -18,6 +18,7 @@ import scipy
 
 from choiceledger.analysis import bounds, rows
 from choiceledger.analysis.handlers import Answer, Query, QuerySequence
+from choiceledger.queries.absence import estimate_active_fraction
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import MAX_WORD_COUNT
@@ -171,7 +172,12 @@ class ScoreTests:
             bounds.sum_to_bound(releases["squares"], bound**2)[0],
         )
         variance = max(squares - score**2, 0)
-        [absence_variance] = releases["scores"].absence.compute_variances(np.array([variance]))
+        fraction = estimate_active_fraction(
+            bounds.estimate_mean_norm(releases["score_norms"]), squares
+        )
+        [absence_variance] = releases["scores"].absence.compute_variances(
+            np.array([variance]), fraction
+        )
         noise = math.hypot(noise, self._direction_errors[index])
         error = math.sqrt(variance / answer.cohort_size + absence_variance + noise**2)
         # The change of the candidate's coefficient along its probe.

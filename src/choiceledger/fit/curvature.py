@@ -30,6 +30,7 @@ class PooledCurvature:
         products: the outer products of the scores, after division by score_scales.
         measurements: those whose Hessians were pooled.
         deviations: per measurement, its own Hessian minus the pooled one; zero if it has none.
+        far_moment: the sum of the Hessian's detected layers beyond the second, times their knots.
     """
 
     negative_hessian: MatrixEstimate
@@ -37,6 +38,7 @@ class PooledCurvature:
     tail_shape: TailShape
     measurements: Sequence[Measurement]
     deviations: FloatArray
+    far_moment: FloatArray
 
 
 def pool_curvature(
@@ -64,6 +66,8 @@ def pool_curvature(
         pooled.floor_matrix() - unpack_layers(release)[0],
         compute_sandwich_covariance(projection, pooled.floor_matrix() - bulk.floor_matrix()),
     )
+    far = slice(2, pooled.layer_count)
+    far_moment = np.tensordot(release.knots[far], unpack_layers(release)[far], 1)
     deviations = np.zeros((len(measurements), *matrices.shape[1:]))
     deviations[indices] = matrices - hessian.floor_matrix()
 
@@ -71,7 +75,7 @@ def pool_curvature(
     releases = [item.releases["score_outer_product"] for item in selected]
     release, _ = _pool_matrices(releases, transforms / basis.score_scales[:, None], distances)
     products = estimate_matrix(release, trusts_basis=True)
-    return PooledCurvature(hessian, products, tail_shape, selected, deviations)
+    return PooledCurvature(hessian, products, tail_shape, selected, deviations, far_moment)
 
 
 def _measure_disagreements(

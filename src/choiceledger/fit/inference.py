@@ -85,8 +85,11 @@ def infer_optimum(
     unit_covariance = compute_sandwich_covariance(
         basis.axes @ inverse, derivatives.score_covariance
     )
+    active_fractions = derivatives.estimate_active_fractions(basis.axes @ inverse)
     covariance += derivatives.node_absence.compute_covariance(
-        unit_covariance, basis.axes @ inverse * basis.score_scales
+        unit_covariance,
+        basis.axes @ inverse * basis.score_scales,
+        active_fractions.clip(max=scales.active_fraction),
     )
     errors = np.sqrt(np.diag(covariance))
     return Inference(

@@ -35,6 +35,7 @@ class PooledDerivatives:
         remainder_covariance: of the error from carrying the scores to centre.
         absence_variance: what offline residents add to the variance of a mean of unit variance.
         node_absence: that of the scores. Only the last measurement can have replicates.
+        far_moment: that of `PooledCurvature`.
         changed_share: the session's, for the population that node_absence allows for.
         last_change_variance: that of the measurement before the last, which led to centre.
     """
@@ -51,6 +52,7 @@ class PooledDerivatives:
     remainder_covariance: FloatArray
     absence_variance: float
     node_absence: NodeAbsence
+    far_moment: FloatArray
     changed_share: float
     last_change_variance: float
     heavy_tail_probability: float
@@ -65,6 +67,18 @@ class PooledDerivatives:
             for item in (self.hessian_measurements[0], self.hessian_measurements[-1])
         )
         return math.log(first / last) if first > last else 0.0
+
+    def estimate_active_fractions(self, directions: FloatArray) -> FloatArray:
+        """Return the fraction of the residents who hold the information along each row.
+
+        If a fraction f holds it, the norms of their Hessians are at least its mean over f.
+        """
+        information = np.vecdot(directions @ self.negative_hessian.floor_matrix(), directions)
+        moments = np.vecdot(directions @ self.far_moment, directions).clip(0)
+        fractions: FloatArray = 1 / (
+            1 + moments * np.vecdot(directions, directions) / np.square(information).clip(1e-300)
+        )
+        return fractions
 
     def compute_gradient(self) -> FloatArray:
         """Return the gradient at centre."""
@@ -134,7 +148,8 @@ def pool_measurements(scales: Scales, measurements: Sequence[Measurement]) -> Po
         ),
         node_absence=average_absences(
             [item.releases["score"].absence for item in measurements], np.abs(mean_weights)
-        ).concentrate_outage(active_fraction),
+        ),
+        far_moment=curvature.far_moment,
         changed_share=changed_share,
         last_change_variance=measurements[-2:][0].change_variance,
         nonlinearity=nonlinearity,

@@ -6,6 +6,7 @@ length of the longest other diary. That total is rounded up at boundaries that a
 """
 
 import math
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
@@ -14,7 +15,8 @@ from numpy.typing import ArrayLike, NDArray
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.transport.files import write_file_atomically
 
-# A query uses at most this many trips of one diary: over 5 years of 4 trips a day.
+# An import refuses a longer diary, and a query uses no more of an older store's:
+# over 5 years of 4 trips a day.
 MAX_DIARY_TRIP_COUNT = 2**13
 # A longer diary's arrays can exceed the CPU cache, so each further trip counts twice.
 _CACHED_TRIP_COUNT = 2**11
@@ -28,7 +30,7 @@ _FIXED_CAPACITY_FILE_NAME = "trip-capacity"
 
 
 class CapacityError(ChoiceLedgerError):
-    """The diaries exceed the fixed trip capacity, so answer times would show their lengths."""
+    """The diaries exceed a limit on their trips, so answer times would show their lengths."""
 
 
 def weigh_diaries(offsets: ArrayLike) -> NDArray[np.int64]:
@@ -54,6 +56,16 @@ def check_fixed_capacity(offsets: ArrayLike, trip_capacity: int | None) -> None:
         raise CapacityError(
             f"the diaries need a capacity of {total} trips, above --trip-capacity {trip_capacity}; "
             "start the node with a larger value, or without the option"
+        )
+
+
+def check_diary_lengths(resident_ids: Sequence[str], trip_counts: NDArray[np.int64]) -> None:
+    """Raise CapacityError if a query could not use all of a diary."""
+    if len(rows := np.flatnonzero(trip_counts > MAX_DIARY_TRIP_COUNT)):
+        raise CapacityError(
+            f"resident {resident_ids[rows[0]]!r} would have {trip_counts[rows[0]]:,} trips, and "
+            f"{len(rows):,} in all would exceed the limit of {MAX_DIARY_TRIP_COUNT:,} per diary; "
+            "check the resident_id column, or import a shorter period with --replace"
         )
 
 

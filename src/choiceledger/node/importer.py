@@ -6,9 +6,14 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from choiceledger.dictionary.records import Dictionary
-from choiceledger.node.capacity import check_fixed_capacity, load_fixed_capacity
+from choiceledger.node.capacity import (
+    check_diary_lengths,
+    check_fixed_capacity,
+    load_fixed_capacity,
+)
 from choiceledger.node.enrolment import LinkFile, count_changed_rules, merge_residents
 from choiceledger.node.erasure import erase_in_place, erase_link
 from choiceledger.node.exports import find_resident_row
@@ -123,7 +128,9 @@ def import_diaries(
         if replace_trips and previous.diaries.trip_count and not merger.input_trip_count:
             raise InputError("the files hold no trips, so --replace would discard every diary")
         trip_capacity = load_fixed_capacity(directory)
-        trip_count = _write_store(writer, merger, merged, trip_capacity, replace_trips)
+        trip_counts = _write_store(writer, merger, merged, trip_capacity, replace_trips)
+        check_diary_lengths([resident.resident_id for resident in merged], trip_counts)
+        trip_count = int(trip_counts.sum())
         guard.check_overrides(merger.overriding_paths, is_recovery or guard.is_outdated)
         links.save_links({resident.resident_id for resident in merged if resident.is_erased})
     guard.save_import(writer.import_counter, paths, keeps_trips=not replace_trips)
@@ -186,7 +193,8 @@ def _rewrite_without_diary(store: DiaryStore, row: int) -> int:
         residents[row] = msgspec.structs.replace(residents[row], is_erased=True)
         merger.add_snapshot(writer.previous, [row])
         erase_link(store, residents[row].resident_id)
-        return writer.previous.diaries.trip_count - _write_store(writer, merger, residents)
+        trip_counts = _write_store(writer, merger, residents)
+        return writer.previous.diaries.trip_count - int(trip_counts.sum())
 
 
 def _list_erased_rows(residents: Sequence[StoredResident]) -> list[int]:
@@ -199,7 +207,8 @@ def _write_store(
     residents: Sequence[StoredResident],
     trip_capacity: int | None = None,
     replace_trips: bool = False,
-) -> int:
+) -> NDArray[np.int64]:
+    """Return each resident's number of trips."""
     trip_counts = np.zeros(len(residents), np.int64)
     for group in merger.read_groups():
         writer.write_row_group(len(group), group.columns.values())
@@ -212,7 +221,7 @@ def _write_store(
         merger.list_ambiguous_id_parts(),
         not replace_trips and _keeps_diaries(writer, merger, residents, trip_counts.tolist()),
     )
-    return int(trip_counts.sum())
+    return trip_counts
 
 
 def _keeps_diaries(

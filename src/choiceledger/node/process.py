@@ -222,7 +222,10 @@ class _NodeDriver:
         list(snapshot.diaries.labels.values())  # Builds the label tables, which no query may do.
         if long_count := np.count_nonzero(np.diff(snapshot.diaries.offsets) > MAX_DIARY_TRIP_COUNT):
             logger.warning(
-                "Queries use only the last %d trips of %d diaries", MAX_DIARY_TRIP_COUNT, long_count
+                "Queries use only the last %d trips of %d diaries; import a shorter period "
+                "with --replace",
+                MAX_DIARY_TRIP_COUNT,
+                long_count,
             )
         return snapshot
 

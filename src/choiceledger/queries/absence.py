@@ -10,7 +10,7 @@ the error is a fixed multiple of the standard deviation between residents.
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 import scipy
@@ -91,16 +91,22 @@ class NodeAbsence:
     outage_share: float = 0.0
     replicates: Replicates | None = None
 
-    def compute_variances(self, resident_variances: FloatArray) -> FloatArray:
+    def compute_variances(
+        self, resident_variances: FloatArray, active_fractions: FloatArray | float = 1.0
+    ) -> FloatArray:
         """Return the added variance of each value of the mean, from that between residents."""
         values, noise = np.zeros((0, len(resident_variances))), 1.0
         if self.replicates:
             values, noise = self.replicates.sum_layers(np.sqrt(resident_variances.sum()))
         node_variances = estimate_node_variances(values, noise**2, resident_variances)
-        return self.node_scale**2 * node_variances + self._outage_variance * resident_variances
+        outage_variances = self._compute_outage_ratios(active_fractions) ** 2 * resident_variances
+        return self.node_scale**2 * node_variances + outage_variances
 
     def compute_covariance(
-        self, resident_covariance: FloatArray, transform: FloatArray
+        self,
+        resident_covariance: FloatArray,
+        transform: FloatArray,
+        active_fractions: FloatArray | float = 1.0,
     ) -> FloatArray:
         """Return the added covariance of transform @ mean. resident_covariance is transformed too.
 
@@ -118,19 +124,23 @@ class NodeAbsence:
         variances = estimate_node_variances(values, noise_variances, resident_variances)
         factors = self.node_scale * np.sqrt(part_count * variances / np.diag(products).clip(1e-300))
         covariance: FloatArray = np.outer(factors, factors) * products
-        return covariance + self._outage_variance * resident_covariance
+        ratios = self._compute_outage_ratios(active_fractions)
+        return covariance + np.outer(ratios, ratios) * resident_covariance
 
-    def concentrate_outage(self, active_fraction: float) -> "NodeAbsence":
-        """Allow for values that are zero outside active_fraction of the residents.
+    def _compute_outage_ratios(self, active_fractions: FloatArray | float) -> FloatArray:
+        """Return each value's error from the outage, per standard deviation between residents.
 
-        All residents of an outage may be active. They are then outage_share / active_fraction of
-        the active ones, whose standard deviation is that of all over sqrt(active_fraction).
+        A value is zero outside its active fraction f of the residents. The outage may hold
+        outage_share / f of the active ones, whose standard deviation is that of all over sqrt(f).
         """
-        return replace(self, outage_share=self.outage_share / math.sqrt(active_fraction))
+        fractions = np.clip(active_fractions, min(max(self.outage_share, 1e-9), 1), 1)
+        ratios: FloatArray = OUTAGE_DEVIATION_RATIO * self.outage_share / np.sqrt(fractions)
+        return ratios
 
-    @property
-    def _outage_variance(self) -> float:
-        return (OUTAGE_DEVIATION_RATIO * self.outage_share) ** 2
+
+def estimate_active_fraction(mean_magnitude: float, mean_square: float) -> float:
+    """Return the fraction of the residents whose values, if normal, would give these moments."""
+    return math.pi / 2 * mean_magnitude**2 / mean_square if mean_square > 0 else 1.0
 
 
 def average_absences(absences: Sequence[NodeAbsence], weights: FloatArray) -> NodeAbsence:
