@@ -11,12 +11,14 @@ from choiceledger.model.errors import ModelError
 from choiceledger.queries.records import (
     CalibrationTask,
     ComparisonTask,
+    FitTask,
     FittedModel,
     PredictionTask,
+    ScreeningTask,
     TabulationTask,
     Weight,
 )
-from tests.analysis.support import compute_coverage, compute_rows, run_seeds
+from tests.analysis.support import compute_coverage, compute_rows, create_fit, run_seeds
 from tests.analysis.travel import MODES, TRUE_VALUES, Travel, format_model
 
 FIT = FittedModel(format_model(), TRUE_VALUES)
@@ -144,3 +146,32 @@ def test_job_may_have_three_tables_of_the_largest_size():
     edges = ", ".join(map(str, range(1, 10)))
     columns = f"b({edges}), c({edges})"
     describe_task(create_tabulation(*(f"share {x}({edges}) by {columns}" for x in "xyz")))
+
+
+def test_screening_allows_for_a_few_huge_weights():
+    travel = Travel(trip_count=3)
+    weights = add_huge_weights(travel)
+    rain = travel.columns["rain"] = np.maximum(travel.columns["rain"], weights > 1)
+    expected = travel.fit_logit({"transit": rain}, weights=weights)[0][-1]
+    text = format_model(header='weight = "weight"\nmax_weight = 200')
+    fit = create_fit(text, *travel.fit_logit(weights=weights))
+    task = ScreeningTask((fit,), {"b": {"transit": "rain"}})
+    estimates = run_seeds(task, travel.diaries, 10, epsilon=2)
+    assert compute_coverage(estimates, "b", expected) >= 0.8
+
+
+@pytest.mark.xfail(strict=True, reason="the clip bound follows the cap, not the weights")
+def test_unused_high_weight_cap_adds_little_error():
+    travel = Travel(trip_count=3)
+    travel.columns["weight"] = travel.generator.uniform(0.5, 1.5, travel.size)
+    tables, deviations = (parse_table("share rain(0.5)"),), []
+    for cap in 2, 100:
+        estimates = run_seeds(TabulationTask(tables, None, Weight("weight", cap)), travel.diaries)
+        deviations.append(np.std([item.tables[0].rows[0].value for item in estimates]))
+    assert deviations[1] < 2 * deviations[0]
+
+
+@pytest.mark.xfail(strict=True, reason="invalid values select residents without a count")
+def test_invalid_values_that_select_residents_need_the_minimum_count():
+    text = format_model(["b"], walk="b * rain / (zone == 3)")
+    assert describe_task(FitTask(text)).selects_residents
