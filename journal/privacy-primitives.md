@@ -61,8 +61,7 @@ rho from the measured variance. Faults planted in a copy of the source:
   rho / 1000.
 - Charges add up, so however a researcher divides an allowance into retries, the chance that any
   passes is at most the allowance's rho / 1000: 0.03% at epsilon 4.
-- The test also runs if one column appears in the availability of all alternatives but one, and of
-  at least two.
+- The test also runs if one column appears in the availability of all alternatives but one.
 - It is made once, on the first cohort. Residents who later go offline or withdraw are not
   recounted. A stopped job does not report its count.
 - A withheld share can be estimated, with noise, from the other shares of its segment. The noised

@@ -1,0 +1,13 @@
+# An earlier fit was applied to a column in another unit
+
+Found by an independent model tester. After the dictionary changed a column's unit, analyses used
+the old coefficients.
+
+**Cause.** Nothing compared the units.
+
+**Fix.** An analysis is refused, at no charge, if a unit that the fit recorded differs from the
+current one. Synonyms are equal. A fit of an earlier release recorded no units, and is not checked.
+
+**Cost.** None.
+
+**Test.** `tests/analysis/test_changed_units.py`.
