@@ -9,6 +9,7 @@ from benchmarks.accuracy.harness import InProcessNodes, run_job
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
+from choiceledger.queries.node_weights import calibrate_weights, measure_imbalance
 from choiceledger.queries.records import (
     Classification,
     FitTask,
@@ -112,6 +113,19 @@ def test_fit_covers_a_district_that_has_lost_half_of_its_residents(model_text):
     assert (compute_z_scores(result, model_text, diaries) < 1.96).all()
 
 
+@pytest.mark.xfail(strict=True, reason="ordinary absence is measured against all residents")
+def test_filtered_fit_covers_a_district_with_one_of_two_nodes_in_ordinary_absence():
+    model_text = 'filter = "district == 1"\n' + MODEL_TEXT
+    task, diaries = FitTask(model_text), create_diaries(600, district_count=1300)
+    nodes = OutageNodes(task, diaries, 600)
+    counts, percents = np.full(50, 600), np.full(50, 3.0)
+    has_answered = np.arange(50) > 0
+    calibration = calibrate_weights(counts, percents, has_answered)
+    nodes.imbalance = measure_imbalance(counts, percents, has_answered, calibration, 5)
+    result = run_job(task, nodes, 10.0, 0, offline_fraction=0)
+    assert (compute_z_scores(result, model_text, diaries) < 1.96).all()
+
+
 @pytest.mark.parametrize("statistic", ["share", "count"])
 @pytest.mark.parametrize("is_filtered", [True, False])
 def test_table_covers_a_district_that_has_lost_half_of_its_residents(statistic, is_filtered):
@@ -125,3 +139,21 @@ def test_table_covers_a_district_that_has_lost_half_of_its_residents(statistic, 
     expected = [1 - choices.mean(), choices.mean()] if variable else [1300, len(choices)]
     for row, value in zip(result.estimate.tables[0].rows[-2:], expected, strict=True):
         assert row.lower < value < row.upper
+
+
+def test_share_covers_a_rare_class_that_the_outage_has_taken_half_of():
+    variable = Classification("district", edges=(0.5,))
+    task = TabulationTask((TableDefinition("share", variable),))
+    nodes = OutageNodes(task, create_diaries(600, district_count=1300), 600)
+    row = run_job(task, nodes, 10.0, 0, offline_fraction=0).estimate.tables[0].rows[-1]
+    assert row.lower < 1300 / RESIDENT_COUNT < row.upper
+
+
+@pytest.mark.xfail(strict=True, reason="intervals cover a region up to 2 standard deviations away")
+def test_mean_covers_a_region_that_is_far_from_all_other_residents():
+    diaries = create_diaries(0)
+    diaries.columns["time"][: 600 * TRIP_COUNT] += 3
+    task = TabulationTask((TableDefinition("mean", Classification("time", edges=(-10, 10))),))
+    result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
+    [row] = result.estimate.tables[0].rows
+    assert row.lower < diaries.columns["time"].mean() < row.upper

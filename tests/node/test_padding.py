@@ -131,6 +131,13 @@ def test_only_the_last_trips_of_an_overlong_diary_count(clock):
     assert sum(source.sum_slices(plan, np.arange(3))) == expected
 
 
+@pytest.mark.xfail(strict=True, reason="queries truncate a long diary of an earlier release")
+def test_every_trip_of_an_overlong_stored_diary_counts(clock):
+    diaries, lengths = create_diaries([MAX_DIARY_TRIP_COUNT + 1], 1.0), []
+    PaddedSource(lambda each: lengths.append(each.trip_count), diaries, MINIMUM_TRIP_CAPACITY)
+    assert lengths[-1] == diaries.trip_count
+
+
 def test_fixed_cost_is_padded_but_not_scaled_to_the_capacity(clock):
     @fixed_costs.count_as_fixed_cost()
     def create_source(_):

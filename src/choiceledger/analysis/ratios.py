@@ -249,8 +249,11 @@ class RatioSurvey:
         fractions = denominators
         if ratio.grows_with_size:
             fractions = fractions * self.sizes.nonempty_share / self.sizes.clipped
+        values = self.estimates[ratio.name].values[cells]
         if 0 in ratio.shared_axes:  # The segment is in the numerator.
-            fractions = fractions * self.estimates[ratio.name].values[cells]
+            return fractions * values
+        if ratio.total == 1:  # One region may have all of a rare class, or of its complement.
+            return fractions * 2 * np.minimum(values, 1 - values)
         return fractions
 
     def _record_variances(
