@@ -12,4 +12,4 @@ focused, at the expiry, and every 20 s while visible. A tab that is shown states
 has read. An unchanged record is not redrawn, which keeps the focus. Cost: two reads per visible page every 20 s. A
 change on another device can be 20 s old.
 
-**Test.** The first four tests of `tests/residents/test_open_page.py`, in Chromium and Firefox.
+**Test.** The first five tests of `tests/residents/test_open_page.py`, in Chromium and Firefox.

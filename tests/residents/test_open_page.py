@@ -63,6 +63,13 @@ def test_two_tabs_follow_each_other(page, resident):
     assert resident.get_record().is_revoked
 
 
+def test_page_works_without_a_channel_between_tabs(page, resident):
+    page.add_init_script("window.BroadcastChannel = undefined")
+    open_page(page, resident.link)
+    withdraw_consent(page)
+    assert resident.get_record().is_revoked
+
+
 def test_visible_page_follows_a_change_on_another_device(page, resident):
     page.clock.install()
     resident.revoke_consent()

@@ -25,7 +25,7 @@ const MIN_REFRESH_DELAY_MS = 1000;
 const POSITION_FIELDS = { commit_index: null, entry_hash: null, time_ms: null };
 
 // Tells this browser's other tabs that the consent may have changed.
-const changeChannel = new BroadcastChannel("consent-changes");
+let changeChannel = null;
 
 let client;
 // The record on the overview, the one from which the editor was filled, and the rule under review.
@@ -205,7 +205,7 @@ async function submitChange(viewId, sendChange) {
     showProgress(describeFailure(error), "error");
   }
   setBusy(false);
-  changeChannel.postMessage(null);
+  changeChannel?.postMessage(null);
 }
 
 function showLinkHelp(notice) {
@@ -226,7 +226,13 @@ function addHandlers() {
     if (isSending) history.pushState(currentViewId, "");
     else showView(state === "editor" && editedSnapshot ? "editor" : "overview");
   });
-  changeChannel.onmessage = document.onvisibilitychange = invalidateView;
+  document.onvisibilitychange = invalidateView;
+  try {
+    changeChannel = new BroadcastChannel("consent-changes");
+    changeChannel.onmessage = invalidateView;
+  } catch {
+    // A browser that blocks storage has no channel, so its tabs rely on the other refreshes.
+  }
   addEventListener("focus", refreshView);
   addEventListener("online", refreshView);
   getElement("certificate").onclick = downloadCertificate;
