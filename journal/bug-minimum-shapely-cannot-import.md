@@ -11,3 +11,5 @@ NumPy 2 at all.
 and an export ran from `pip install .` with every direct dependency at its minimum, and with the newest.
 
 **Test.** `test_minimum_versions_support_numpy_2` guards the two bounds. The runs above are manual.
+
+`tests/http` and `tests/cluster/test_request_guards.py` also passed with the minimums, aiohttp 3.11.0 among them.
