@@ -9,8 +9,7 @@ Found by an independent model tester.
 
 **Fix.** The code is missing in every operation but the service test `COLUMN < 1e30`, which recorded models already
 contain. A scenario adds a mode to a coded trip only if the mode's other conditions were false there and the scenario
-makes them true. Cost: a utility that used another mode's code as a large number, as in `min(time_transit, 90)`, now
-leaves those trips out, and counts them as unusable.
+makes them true. Utilities and availabilities [still read it as infinity](bug-code-comparison-drops-trips.md).
 
 **Test.** `tests/dictionary/test_value_semantics.py::test_only_a_change_of_an_availability_adds_a_mode`, and the one
 before it.

@@ -8,6 +8,7 @@ from choiceledger.dictionary.files import create_dictionary
 from choiceledger.dictionary.models import resolve_model, select_constraints
 from choiceledger.dictionary.tasks import list_weight_columns, resolve_task
 from choiceledger.model.columns import ColumnReader
+from choiceledger.model.design import build_design
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import parse_data_expression
@@ -162,3 +163,64 @@ def test_weight_above_the_maximum_is_capped(task):
     else:
         maximum = parse_model(getattr(task, "fits", [task])[0].model_text).max_weight
     assert compute_trip_weights(trips, "expansion", maximum).tolist() == [100, 500, 0]
+
+
+@pytest.mark.parametrize(
+    ("walk", "expected"),
+    [
+        ('{ utility = "b * cost_transit", available = "cost_transit < 9" }', 0),
+        ('{ utility = "b * (cost_transit > 9)" }', 1 / (1 + np.e)),
+        ('{ utility = "b * min(cost_transit, 2)" }', 1 / (1 + np.e**2)),
+    ],
+)
+def test_code_of_one_mode_leaves_the_trip_usable_for_the_others(walk, expected):
+    transit = 'cost_transit", transit.available = "cost_transit < 1e30"'
+    model = parse_model(MODEL.replace('cost_transit"', f"{transit}, walk = {walk}"))
+    trips = create_trips(
+        DICTIONARY.columns,
+        {"choice": ("drive",)},
+        choice=[0],
+        cost_transit=[-1],
+        available_transit=[1],
+    )
+    assert build_design(model, trips).is_usable.all()
+    predictor = ChoicePredictor(
+        model, [{}, {"cost_transit": parse_data_expression("cost_transit / 2", ())}]
+    )
+    result = predictor.predict_trips(trips, np.array([FIT.values]), 2, np.random.default_rng(0))
+    assert result.is_defined.all()
+    np.testing.assert_allclose(result.probabilities[:, 2].ravel(), expected, atol=1e-12)
+
+
+@pytest.mark.parametrize(
+    "task",
+    [
+        records.FitTask('weight = "expansion"' + MODEL.replace("cost_transit", "Expansion")),
+        records.TabulationTask((), "expansion > 5", records.Weight("expansion", np.inf)),
+        records.TabulationTask(
+            (records.TableDefinition("mean", records.Classification("expansion")),),
+            weight=records.Weight("expansion", np.inf),
+        ),
+    ],
+)
+def test_weight_that_is_also_an_attribute_keeps_its_range(task):
+    constraints = select_constraints(["expansion"], DICTIONARY, list_weight_columns(task))
+    trips = create_trips(constraints, expansion=[100, 600])
+    np.testing.assert_array_equal(evaluate_text("expansion", trips), [100, np.nan])
+
+
+@pytest.mark.parametrize("text", ["!= '1971-05-05'", "> 42249600", "== '1970-01-01T08:15:00'"])
+def test_date_near_1970_is_accepted(text):
+    task = records.TabulationTask((), filter=f"departure {text}")
+    assert resolve_task(task, DICTIONARY) == task
+
+
+@pytest.mark.parametrize(
+    ("term", "value"),
+    [("1 / (1 + exp(-(expansion - k) / 2))", 65), ("(expansion / k) ** 2", 40_000)],
+)
+def test_fixed_parameter_in_real_units_is_no_redundancy(term, value):
+    text = MODEL.replace("b * cost_transit", f"b * {term}") + f"parameters.k.fixed = {value}"
+    assert parse_model(
+        resolve_task(records.FitTask(text), DICTIONARY).model_text
+    ).parameter_names == ("b",)

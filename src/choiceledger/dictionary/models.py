@@ -1,6 +1,7 @@
 """Checks models and expressions against a dictionary. It reads no diary, so it costs nothing."""
 
 import itertools
+import math
 import tomllib
 from collections.abc import Iterable, Iterator
 
@@ -32,8 +33,8 @@ from choiceledger.model.labels import get_label_table
 from choiceledger.model.specification import parse_model
 from choiceledger.model.structure import Alternative, Model
 
-# A smaller number, such as 20261231 or the difference 2026-12-31, is a date without its quotes.
 _MIN_DATE_SECONDS = 1e8
+_DAY_SECONDS = 86_400
 
 
 def resolve_model(model_text: str, dictionary: Dictionary | None) -> str:
@@ -120,7 +121,7 @@ def check_expression(expression: Expression, dictionary: Dictionary) -> None:
         case Operation(operator, (Column(name), other) | (other, Column(name))) if (
             operator in COMPARISON_OPERATORS
             and get_column(name, dictionary).type == "date"
-            and abs(number := evaluate_constant(other)) < _MIN_DATE_SECONDS
+            and _is_unquoted_date(number := evaluate_constant(other))
         ):
             raise ModelError(
                 f"column {name!r} holds dates, but is compared with the number {number:.12g}; "
@@ -138,6 +139,11 @@ def check_expression(expression: Expression, dictionary: Dictionary) -> None:
                 check_expression(operand, dictionary)
 
 
+def _is_unquoted_date(number: float) -> bool:
+    """A midnight near 1970 is as small as 20261231 or the difference 2026-12-31, but is meant."""
+    return abs(number) < _MIN_DATE_SECONDS and number % _DAY_SECONDS != 0
+
+
 def _check_label(label: str, column: ColumnDefinition) -> None:
     key = compute_label_key(label)
     labels = ("0", "1") if column.type == "indicator" else column.labels
@@ -150,7 +156,10 @@ def _check_label(label: str, column: ColumnDefinition) -> None:
         raise ModelError(
             f"column {column.name!r} has no label {label!r}{suggest_name(label, labels)}"
         )
-    if column.type == "date" and not abs(get_label_table(()).get_code(key)) >= _MIN_DATE_SECONDS:
+    seconds = get_label_table(()).get_code(key)
+    if column.type == "date" and (
+        _is_unquoted_date(key) if isinstance(key, float) else math.isnan(seconds)
+    ):
         raise ModelError(
             f"column {column.name!r} holds dates; write {label!r} as 2027-12-31 or "
             "2027-12-31T08:15:00"

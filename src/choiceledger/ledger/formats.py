@@ -42,6 +42,7 @@ class FormatRules:
             this many standard deviations between residents.
         fixes_population: nobody joins a job after its first charge, and its steps count changes.
         requires_diaries: erased residents, and those of a node without diaries, are ineligible.
+        separates_unlisted_pairs: two random coefficients that list no correlation are independent.
     """
 
     has_job_limits: bool = True
@@ -66,6 +67,7 @@ class FormatRules:
     outage_deviation_count: int = 2
     fixes_population: bool = True
     requires_diaries: bool = True
+    separates_unlisted_pairs: bool = True
 
 
 _FORMAT_4 = FormatRules()
@@ -82,6 +84,7 @@ _FORMAT_3 = replace(
     outage_deviation_count=1,
     fixes_population=False,
     requires_diaries=False,
+    separates_unlisted_pairs=False,
 )
 _FORMAT_2 = replace(
     _FORMAT_3,

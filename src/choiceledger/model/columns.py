@@ -4,7 +4,9 @@ Every utility, filter, segment, weight, scenario and appraisal reads a cell in t
 
 - A missing or out-of-range value is NaN, and so is every result that depends on it.
 - A no-service code, stored as infinity, is missing too, except in `match_service_test`. That
-  test is false for the code alone, so a column that is only tested may be missing.
+  test is false for the code alone, so a column that is only tested may be missing. A model's
+  utilities and availabilities read the code as infinity, so that one mode's lack of service does
+  not make the trip unusable for the others.
 - A label that spells no number differs from every number, and is missing in any other operation.
 - A date without a time matches every time of that day, in UTC.
 """
@@ -44,9 +46,17 @@ class ColumnReader:
     """Reads values so that they do not depend on whether other trips made a column text.
 
     condition_reader, if given, evaluates the comparisons and the logic within expressions.
+    keeps_codes reads a no-service code as infinity.
     """
 
-    def __init__(self, diaries: Diaries, condition_reader: "ColumnReader | None" = None) -> None:
+    def __init__(
+        self,
+        diaries: Diaries,
+        condition_reader: "ColumnReader | None" = None,
+        *,
+        keeps_codes: bool = False,
+    ) -> None:
+        self._keeps_codes = keeps_codes
         self._diaries = diaries
         self._condition_reader = condition_reader
         self._names = {name.casefold(): name for name in diaries.columns}
@@ -86,7 +96,8 @@ class ColumnReader:
     def _read_column(self, name: str, label_values: NDArray[np.float64]) -> NDArray[np.float64]:
         """Return a numeric column's values, or label_values at a text column's labels."""
         values = self._read_cells(name)
-        values += values * 0  # Infinity becomes NaN.
+        if not self._keeps_codes:
+            values += values * 0  # Infinity becomes NaN.
         return self._get_label_table(name).decode_values(values, label_values)
 
     def _evaluate_node(self, expression: Expression) -> NDArray[np.float64]:

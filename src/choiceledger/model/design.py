@@ -201,7 +201,7 @@ def build_design(model: Model, diaries: Diaries, dtype: type[np.floating] = np.f
     probabilities, but would round the differences away.
     """
     builder = _DesignBuilder(model, diaries)
-    is_filtered = ~builder.evaluate_condition(model.filter, "the filter")
+    is_filtered = ~builder.evaluate_condition(model.filter, "the filter", ColumnReader(diaries))
     builder.drop_trips(is_filtered, "excluded by the filter")
     trip_weights = compute_trip_weights(diaries, model.weight_column, model.max_weight)
     builder.drop_trips(trip_weights == 0, "zero or missing weight")
@@ -235,7 +235,7 @@ class _DesignBuilder:
     """Evaluates the parts of a model, and records the first cause that makes a trip unusable."""
 
     def __init__(self, model: Model, diaries: Diaries) -> None:
-        self._model, self._reader = model, ColumnReader(diaries)
+        self._model, self._reader = model, ColumnReader(diaries, keeps_codes=True)
         self.is_usable = np.ones(diaries.trip_count, np.bool)
         self.dropped_counts: Counter[str] = Counter()
 
@@ -243,8 +243,10 @@ class _DesignBuilder:
         self.dropped_counts[cause] += int(np.count_nonzero(is_dropped & self.is_usable))
         self.is_usable &= ~is_dropped
 
-    def evaluate_condition(self, expression: Expression | None, noun: str) -> NDArray[np.bool]:
-        values = self._reader.evaluate_expression(expression or ONE)
+    def evaluate_condition(
+        self, expression: Expression | None, noun: str, reader: ColumnReader | None = None
+    ) -> NDArray[np.bool]:
+        values = (reader or self._reader).evaluate_expression(expression or ONE)
         self.drop_trips(np.isnan(values), f"missing value in {noun}")
         is_true: NDArray[np.bool] = values != 0
         return is_true

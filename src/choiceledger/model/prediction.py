@@ -219,7 +219,8 @@ class _ScenarioEvaluator:
 
     def __init__(self, trips: Diaries, fixed_conditions: bool) -> None:
         self._trips = trips
-        self._reader = reader = ColumnReader(trips)
+        self._reader, reader = ColumnReader(trips), ColumnReader(trips, keeps_codes=True)
+        self._evaluate_change = cache(self._reader.evaluate_expression)
         self._condition_reader = reader if fixed_conditions else None
         self._evaluate_recorded = cache(reader.evaluate_expression)
 
@@ -229,7 +230,9 @@ class _ScenarioEvaluator:
         kept_names = [name for name in trips.columns if name.casefold() not in changed]
         columns = {name: trips.columns[name] for name in kept_names} | changed
         labels = {name: trips.labels[name] for name in kept_names if name in trips.labels}
-        reader = ColumnReader(Diaries(trips.offsets, columns, labels), self._condition_reader)
+        reader = ColumnReader(
+            Diaries(trips.offsets, columns, labels), self._condition_reader, keeps_codes=True
+        )
         return lambda expression: (
             reader.evaluate_expression(expression)
             if _is_changed(expression, scenario)
@@ -239,7 +242,7 @@ class _ScenarioEvaluator:
     @np.errstate(all="ignore")
     def _change_column(self, name: str, expression: Expression) -> Array:
         """A no-service code remains unless expression gives the trip a value without it."""
-        values = self._evaluate_recorded(expression)
+        values = self._evaluate_change(expression)
         values = values + values * 0  # An overflow is missing, and no code.
         is_code = self._reader.find_service_codes(name) & np.isnan(values)
         # The second operand is infinity where is_code, and NaN elsewhere.

@@ -44,6 +44,8 @@ _MIN_DERIVATIVE = 1e-8
 # Beyond these, a parameter's effect could vanish in rounding.
 _MAX_UTILITY, _MAX_NONLINEAR_FEATURE = 30.0, 20.0
 _UNAVAILABLE_UTILITY = -1e3
+# A larger or smaller value inside a function suits real units, which the arbitrary trips lack.
+_MAX_FIXED_VALUE = 4.0
 
 
 def check_redundant_parameters(model: Model, labels: Mapping[str, Sequence[str]]) -> None:
@@ -70,6 +72,10 @@ def check_redundant_parameters(model: Model, labels: Mapping[str, Sequence[str]]
 
 def _differentiate_probabilities(model: Model, labels: Mapping[str, Sequence[str]]) -> Array | None:
     """Return the log-probabilities' derivatives, shape (parameter_count, n), or None."""
+    nonlinear = (item for item in model.coefficients if item.name in model.nonlinear_names)
+    fixed = [abs(x.value) for item in nonlinear for x in item.parameters if x.is_fixed and x.value]
+    if not all(1 / _MAX_FIXED_VALUE <= value <= _MAX_FIXED_VALUE for value in fixed):
+        return None
     variables, generator = _Variables(labels), np.random.default_rng(0)
     conditions = [
         variables.substitute_expression(Operation("not_equal", (x.available or ONE, Number(0.0))))

@@ -11,6 +11,7 @@ from choiceledger.api import jobs as api
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.fit.matrices import unpack_triangle
 from choiceledger.ledger.jobs import Job, JobState, JobSummary, get_chosen_id
+from choiceledger.model.recorded_correlations import list_implied_pairs
 from choiceledger.operator.http.job_coverage import create_coverage, list_coverage_warnings
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.privacy.units import RHO_UNIT
@@ -33,8 +34,10 @@ def get_model_text(job: Job) -> str:
     """Return the model file of a job whose result is a model's parameters, and otherwise ""."""
     task = job.submission.task
     if isinstance(task, CalibrationTask):
-        return task.fits[0].model_text
-    return task.model_text if isinstance(task, FitTask) else ""
+        text = task.fits[0].model_text
+    else:
+        text = task.model_text if isinstance(task, FitTask) else ""
+    return text if job.rules.separates_unlisted_pairs else list_implied_pairs(text)
 
 
 def get_parameters(job: Job) -> Sequence[float]:
