@@ -45,6 +45,7 @@ from choiceledger.queries.blocks import BlockVectors, apply_weighting
 from choiceledger.queries.node_weights import (
     add_offline_imbalance,
     calibrate_weights,
+    has_improbable_absence,
     measure_imbalance,
 )
 from choiceledger.queries.records import Classification, FitTask, TableDefinition, TabulationTask
@@ -156,6 +157,7 @@ class AbsentNodes(InProcessNodes):
         # A node was last heard up to one heartbeat before it froze.
         self._heartbeat_ms = time_generator.uniform(0, HEARTBEAT_INTERVAL_MS, options.nodes)
         self.elapsed_seconds, self._waited_seconds = -options.query_seconds, 0
+        self._total_waited_seconds = 0
         self._advance_time(-self.elapsed_seconds)
         self._histories = []
         node_probabilities = np.split(population.offline_probabilities, population.starts[1:-1])
@@ -186,16 +188,20 @@ class AbsentNodes(InProcessNodes):
         percent = 100 * np.average(self._frozen_ms > 0, weights=self._population.sizes)
         if self._waited_seconds >= OUTAGE_WAIT_MS / 1000:
             return percent > entries.DEFAULT_OUTAGE_LIMIT_PERCENT
-        return percent > self._tolerance_percent or (
-            self._histories
-            and not plan.is_search
-            and (self._frozen_ms[self._find_groups()] < OUTAGE_WAIT_MS).any()
+        if percent > self._tolerance_percent or plan.is_search or not self._histories:
+            return percent > self._tolerance_percent
+        is_recent = (self._frozen_ms > 0) & (self._frozen_ms < OUTAGE_WAIT_MS)
+        percents = np.array([each.absence_percent for each in self._histories], float)
+        return (is_recent & self._find_groups()).any() or (
+            self._total_waited_seconds < OUTAGE_WAIT_MS / 1000
+            and has_improbable_absence(self._population.sizes, percents, ~is_recent)
         )
 
     def _wait_for_outage(self, plan):
         while self._must_wait(plan):
             self._advance_time(1)
             self._waited_seconds += 1
+            self._total_waited_seconds += 1
         percent = 100 * np.average(self._frozen_ms > 0, weights=self._population.sizes)
         self._waited_seconds *= percent > self._tolerance_percent
 

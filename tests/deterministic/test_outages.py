@@ -243,6 +243,18 @@ def test_nodes_that_fall_silent_apart_cause_no_wait(system):
     assert not job.steps[-1].imbalance.outage_share
 
 
+@pytest.mark.parametrize("system", [150], indirect=True)
+def test_job_waits_for_the_restart_of_a_node_that_is_always_present(system):
+    give_history(system, 0)
+    system.nodes[0].crash()
+    job = submit_job(system, 2)
+    system.run_for(10_000)
+    assert job.reason.startswith("outage: 0.7%")
+    system.nodes[0].start()
+    wait_until_finished(system, job)
+    assert job.steps[-1].node_count == 150
+
+
 def test_offline_residents_without_a_history_widen_the_intervals(system):
     for node in system.nodes:
         node.core._presence = lambda count: np.arange(count) % 4 > 0

@@ -122,6 +122,16 @@ def measure_imbalance(
     )
 
 
+def has_improbable_absence(
+    resident_counts: NDArray[np.intp], absence_percents: FloatArray, is_present: NDArray[np.bool_]
+) -> bool:
+    """Return whether the absent nodes exceed what the histories predict by more than chance."""
+    percents = _impute_percents(resident_counts, absence_percents, is_present)
+    levels, level_indices = np.unique(percents, return_inverse=True)
+    shares = resident_counts / max(resident_counts.sum(), 1)
+    return _measure_surplus(shares, is_present, levels / 100, level_indices)[1] > 0
+
+
 def add_offline_imbalance(
     imbalance: NodeImbalance, offline_count: int, represented_count: float, eligible_count: int
 ) -> NodeImbalance:

@@ -7,6 +7,7 @@ See journal/outages.md.
 
 import math
 from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,6 +21,7 @@ from choiceledger.operator.queries.fleet import Fleet
 from choiceledger.queries.node_weights import (
     WeightCalibration,
     calibrate_weights,
+    has_improbable_absence,
     measure_imbalance,
 )
 from choiceledger.queries.records import NodeImbalance
@@ -40,10 +42,19 @@ _ABSENCE_INTERVAL_MS_PER_NODE = 100
 
 # The eligible residents on each missing node, and 0 for every other node.
 MissingCounts = NDArray[np.intp]
-# How long each node that fell silent with others has been silent, and NaN for every other node.
-GroupSilences = NDArray[np.float64]
-
 _NO_INDICES = np.zeros(0, np.intp)
+
+
+class Silences(NamedTuple):
+    """What the missing nodes' times and histories show. The default is for a search query.
+
+    Attributes:
+        is_grouped: by node, whether it fell silent together with others.
+        is_recent_outage: whether they would widen the intervals, and may yet return.
+    """
+
+    is_grouped: NDArray[np.bool_] = np.zeros(0, np.bool_)
+    is_recent_outage: bool = False
 
 
 class OutageGate:
@@ -64,11 +75,14 @@ class OutageGate:
         self._missing_count = 0
         self._is_blocked = False
         self._started_ms = self._return_pause_ms = 0.0
+        self._checked_ms = self._blocked_total_ms = 0.0
         self._returned_ms = self._report_ms = -math.inf
 
     def admit_query(self, job: Job, time_ms: int) -> bool:
         """Return whether a job without queries may open one. Otherwise it may be paused."""
         now_ms, was_blocked = self._ledger.now_ms, self._is_blocked
+        self._blocked_total_ms += was_blocked * (now_ms - self._checked_ms)
+        self._checked_ms = now_ms
         is_awaited = self._fleet.find_ready_nodes(job.job_id)
         counts = np.zeros(len(is_awaited), np.intp)
         if not is_awaited.all():
@@ -77,14 +91,14 @@ class OutageGate:
         missing_count = int(missing_counts.sum())
         if self._missing_count - missing_count > _MIN_RETURNED_SHARE * eligible_count:
             self._missing_count, self._returned_ms = missing_count, now_ms
-        group_ms = self.find_groups(job, missing_counts, time_ms)
-        self._is_blocked = self.require_wait(job, missing_counts, eligible_count, time_ms, group_ms)
+        silences = self.assess_silences(job, missing_counts, time_ms)
+        self._is_blocked = self.require_wait(job, missing_counts, eligible_count, time_ms, silences)
         if self._is_blocked:
             if now_ms >= self._report_ms:
                 self.report_outage(job, missing_counts, eligible_count, time_ms)
             # Only a query can show that a straggler has recovered.
             unready_counts = counts * ~self._fleet.find_ready_nodes()
-            return not self._must_wait(job, unready_counts, eligible_count, time_ms, group_ms)
+            return not self._must_wait(job, unready_counts, eligible_count, time_ms, silences)
         if was_blocked:
             self.ended_ms = now_ms
             pause_ms = _RETURN_PAUSE_FRACTION * (now_ms - self._started_ms)
@@ -94,17 +108,17 @@ class OutageGate:
         self._missing_count = 0
         return True
 
-    def find_groups(
+    def assess_silences(
         self,
         job: Job,
         missing_counts: MissingCounts,
         time_ms: int,
         silent_indices: NDArray[np.intp] = _NO_INDICES,
-    ) -> GroupSilences:
+    ) -> Silences:
         """silent_indices are the nodes that were ready for a query, and did not answer it."""
         silence_ms = np.full(len(missing_counts), np.nan)
-        if len(indices := np.flatnonzero(missing_counts)) < 2:
-            return silence_ms
+        if not len(indices := np.flatnonzero(missing_counts)):
+            return Silences(missing_counts > 0)
         # Nodes of which nothing is known may have failed together.
         silence_ms[indices] = np.nan_to_num(self._fleet.measure_silences(indices))
         is_ready = self._fleet.find_ready_nodes()
@@ -114,7 +128,18 @@ class OutageGate:
                 silence_ms[index] = OUTAGE_WAIT_MS + max(time_ms - listed_ms, 0)
         is_straggler = is_ready & ~self._fleet.find_ready_nodes(job.job_id)
         silence_ms[is_straggler | (missing_counts == 0)] = np.nan
-        return np.where(find_silent_groups(silence_ms), silence_ms, np.nan)
+        is_grouped, is_recent = find_silent_groups(silence_ms), silence_ms < OUTAGE_WAIT_MS
+        # Most groups of a coincidence dissolve in the wait.
+        if (is_grouped & is_recent).any():
+            return Silences(is_grouped, True)
+        # Until nodes have histories, churn is a lasting surplus, so a job waits that long in all.
+        if self._blocked_total_ms >= OUTAGE_WAIT_MS or not is_recent.any():
+            return Silences(is_grouped)
+        counts, percents = (
+            self._get_eligible_counts(job, time_ms),
+            self._fleet.get_absence_percents(),
+        )
+        return Silences(is_grouped, has_improbable_absence(counts, percents, ~is_recent))
 
     def require_wait(
         self,
@@ -122,10 +147,10 @@ class OutageGate:
         missing_counts: MissingCounts,
         eligible_count: int,
         time_ms: int,
-        group_ms: GroupSilences,
+        silences: Silences,
     ) -> bool:
         """Start or continue a wait and return True, unless the job can spare those residents."""
-        if not self._must_wait(job, missing_counts, eligible_count, time_ms, group_ms):
+        if not self._must_wait(job, missing_counts, eligible_count, time_ms, silences):
             return False
         if not self._missing_count:
             self._started_ms = self._ledger.now_ms
@@ -166,12 +191,12 @@ class OutageGate:
         job: Job,
         has_answered: NDArray[np.bool_],
         calibration: WeightCalibration,
-        group_ms: GroupSilences,
+        silences: Silences,
     ) -> NodeImbalance:
         """has_answered lacks the nodes that were registered after the query opened."""
         counts, percents = self._get_eligible_counts(job), self._fleet.get_absence_percents()
         nodes, percent = slice(len(has_answered)), entries.DEFAULT_OUTAGE_TOLERANCE_PERCENT
-        is_grouped = np.isfinite(group_ms[nodes])
+        is_grouped = silences.is_grouped[nodes]
         return measure_imbalance(
             counts[nodes], percents[nodes], has_answered, calibration, percent, is_grouped
         )
@@ -182,14 +207,16 @@ class OutageGate:
         missing_counts: MissingCounts,
         eligible_count: int,
         time_ms: int,
-        group_ms: GroupSilences,
+        silences: Silences,
     ) -> bool:
         missing_count, limits = int(missing_counts.sum()), job.outage_limits
         if eligible_count < entries.MINIMUM_COHORT_SIZE:
             return False  # Opening a query fails the job, with the right reason.
-        # Most groups of a coincidence dissolve in the wait, and a region may return in it.
-        is_group_recent = (group_ms < OUTAGE_WAIT_MS).any() and not _has_waited(job, time_ms)
-        if is_group_recent and limits.tolerance_percent is None:
+        if (
+            silences.is_recent_outage
+            and limits.tolerance_percent is None
+            and not _has_waited(job, time_ms)
+        ):
             return True
         if missing_count <= self.count_spare_residents(job, eligible_count, time_ms):
             return False

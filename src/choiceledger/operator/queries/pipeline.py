@@ -22,7 +22,7 @@ from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.messages import PeerMessage, ShareReply
 from choiceledger.operator.peers import PeerMonitor
 from choiceledger.operator.queries.fleet import Fleet
-from choiceledger.operator.queries.outages import OutageGate
+from choiceledger.operator.queries.outages import OutageGate, Silences
 from choiceledger.operator.queries.planners import PlannerCache
 from choiceledger.operator.queries.rounds import ShareCollection, SumCollection
 from choiceledger.operator.queries.witnesses import SealStatus, SealWitnesses
@@ -275,11 +275,11 @@ class QueryPipeline:
         missing_counts = np.bincount(
             state.consent["node_index"][unreachable_rows], minlength=len(state.registry.nodes)
         )
-        silent_indices, group_ms = sums.list_silent_nodes(), np.zeros(0)
+        silent_indices, silences = sums.list_silent_nodes(), Silences()
         if not query.entry.plan.is_search:
-            group_ms = self._outage.find_groups(job, missing_counts, time_ms, silent_indices)
+            silences = self._outage.assess_silences(job, missing_counts, time_ms, silent_indices)
         is_outage = self._outage.require_wait(
-            job, missing_counts, eligible_count, time_ms, group_ms
+            job, missing_counts, eligible_count, time_ms, silences
         )
         minimum_size = job.compute_minimum_cohort_size(eligible_count, len(unreachable_rows))
         if is_outage or len(unreachable_rows) > query.max_unreachable_count:
@@ -295,7 +295,7 @@ class QueryPipeline:
             imbalance = NodeImbalance()
             if not query.entry.plan.is_search:
                 imbalance = self._outage.compute_imbalance(
-                    job, sums.has_answered, sums.calibration, group_ms
+                    job, sums.has_answered, sums.calibration, silences
                 )
                 imbalance = add_offline_imbalance(
                     imbalance, len(offline_rows), sums.represented_count, eligible_count
