@@ -15,7 +15,7 @@ DIARY_COUNT, COPY_COUNT, TRIP_COUNT, PARAMETER_COUNT = 2000, 100, 30, 20
 LATE_DIARY_COUNT = DIARY_COUNT // 10
 
 
-def run_large_fit(late_attribute_factor, seed, epsilon=2.0):
+def run_large_job(late_attribute_factor, seed, epsilon=2.0):
     """The late residents' first attribute is late_attribute_factor times that of the others."""
     generator = np.random.default_rng(seed)
     attributes = generator.normal(0, 0.3, (PARAMETER_COUNT, DIARY_COUNT * TRIP_COUNT))
@@ -39,7 +39,11 @@ def run_large_fit(late_attribute_factor, seed, epsilon=2.0):
     assert np.abs((result.parameters - pooled.estimates) / result.standard_errors).max() < 2
     ratios = result.standard_errors / pooled.standard_errors * np.sqrt(COPY_COUNT)
     assert ratios.min() > 0.9 and ratios.max() < 1.4
-    return result.steps
+    return task, result, ratios
+
+
+def run_large_fit(late_attribute_factor, seed, epsilon=2.0):
+    return run_large_job(late_attribute_factor, seed, epsilon)[1].steps
 
 
 def has_block(step, name):
@@ -59,6 +63,13 @@ def test_search_steers_by_outer_products_and_supplies_the_hessian(seed):
 def test_hessian_is_measured_again_if_late_nodes_inform_a_parameter(seed):
     steps = run_large_fit(4.0, seed)
     assert not all(step.plan.is_search for step in steps if has_block(step, "hessian"))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_reused_hessian_does_not_narrow_an_interval_that_late_nodes_do_not_inform(seed):
+    _, result, ratios = run_large_job(0.0, seed, epsilon=8.0)
+    assert all(step.plan.is_search for step in result.steps if has_block(step, "hessian"))
+    assert ratios[0] > 0.99
 
 
 def test_budget_is_left_unspent_once_the_noise_is_negligible():

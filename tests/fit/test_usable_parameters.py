@@ -1,12 +1,16 @@
 """A parameter with a standard error is near the maximum, wherever the search has ended."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import run_job
+from benchmarks.cases.families import FAMILIES
 from benchmarks.cases.nonlinear_models import NonlinearCase, Units, create_case
 from choiceledger.fit.widening import compute_skew_factors, widen_covariance
 from choiceledger.model.diaries import Diaries
+from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import FitTask
 
@@ -115,3 +119,18 @@ def test_dummy_with_130_choosers_is_covered_or_withheld(seed):
     diaries = Diaries(np.arange(0, trip_count + 1, 8), columns | {"choice": 1.0 * choices})
     result = run_job(task, diaries, 0.7, seed)
     assert not abs(result.parameters[-1]) > 2.5 * result.standard_errors[-1]
+
+
+def test_bound_where_the_likelihood_is_convex_is_not_taken_for_a_lack_of_identification():
+    values = {"b_cost": -0.4, "b_time": -0.05, "theta": 0.15}
+    family = replace(
+        FAMILIES["nested"], generating_values=values, tables={"theta": "{ lower = 0.9 }"}
+    )
+    diaries = family.generate_diaries([5] * 8000)
+    result = run_job(FitTask(family.model_text), diaries, 2.0, 0)
+    expected = fit_pooled(replace(family, tables={"theta": "{ fixed = 0.9 }"}).model, diaries)
+    assert result.estimate.converged
+    assert result.estimate.warnings == ("at a bound: theta (the interval is one-sided)",)
+    errors = result.standard_errors[:-1]
+    assert (np.abs(result.parameters[:-1] - expected.estimates) < 2 * errors).all()
+    assert (errors > 0.9 * expected.standard_errors).all()

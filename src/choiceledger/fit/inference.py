@@ -2,9 +2,10 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
+import scipy
 
 from choiceledger.fit.measurements import Measurement
 from choiceledger.fit.newton import (
@@ -15,8 +16,12 @@ from choiceledger.fit.newton import (
 from choiceledger.fit.pooling import PooledDerivatives, pool_measurements
 from choiceledger.fit.reported_bounds import ReportedBounds
 from choiceledger.fit.scaling import Mask, Scales
+from choiceledger.fit.tuning import TUNING
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.queries.radial_code import FloatArray
+
+# In units. It allows for the rounding of a centre to float32.
+_BOUND_TOLERANCE = 1e-4
 
 
 @dataclass(frozen=True)
@@ -55,7 +60,9 @@ def infer_optimum(
     bounds: ReportedBounds | None = None,
 ) -> Inference:
     """Return the one-step estimator on the pooled measurements, with its sandwich covariance."""
-    derivatives = pool_measurements(scales, measurements)
+    derivatives = _reflect_held_curvature(
+        scales, pool_measurements(scales, measurements), resident_count
+    )
     basis, centre, hessian = derivatives.basis, derivatives.centre, derivatives.negative_hessian
     score, score_axes = derivatives.score, derivatives.score_axes
 
@@ -107,6 +114,26 @@ def infer_optimum(
         optimality_gap=(float(np.trace(losses)) / 2, math.sqrt(np.trace(losses @ losses) / 2)),
         noise_ratio=math.sqrt(resident_count * score.variance / score_variance),
     )
+
+
+def _reflect_held_curvature(
+    scales: Scales, derivatives: PooledDerivatives, resident_count: int
+) -> PooledDerivatives:
+    """Reverse a negative curvature along each parameter that the gradient holds at a bound.
+
+    The point is a maximum all the same. The Hessian of the other parameters does not change.
+    """
+    basis, centre, hessian = derivatives.basis, derivatives.centre, derivatives.negative_hessian
+    tolerances = _BOUND_TOLERANCE * scales.units
+    directions = 1.0 * (scales.upper - centre < tolerances) - (centre - scales.lower < tolerances)
+    gradient = basis.convert_step(np.diag(directions)) @ derivatives.compute_gradient()
+    covariance = compute_sandwich_covariance(derivatives.score_axes, derivatives.score.covariance)
+    variances = basis.compute_diagonal(covariance + derivatives.score_covariance / resident_count)
+    is_held = scipy.special.ndtr(-gradient / np.sqrt(variances)) < TUNING.significance_level
+    for loadings in basis.axes[is_held]:
+        if (variance := (loadings @ hessian.vectors) ** 2 @ (1 / hessian.values)) < 0:
+            hessian = hessian.add_matrix(np.outer(loadings, loadings) * -2 / variance)
+    return replace(derivatives, negative_hessian=hessian)
 
 
 def _compute_gradient_covariance(

@@ -63,6 +63,15 @@ class MatrixEstimate:
             resolutions=_compute_resolutions(values, variances),
         )
 
+    def add_matrix(self, matrix: FloatArray) -> "MatrixEstimate":
+        """Return the sum with a symmetric matrix that has no error."""
+        values, vectors = np.linalg.eigh(self.compose_matrix(self.values) + matrix)
+        variances = compute_sandwich_covariance((vectors.T @ self.vectors) ** 2, self.variances)
+        resolutions = _compute_resolutions(values, variances)
+        return replace(
+            self, values=values, vectors=vectors, variances=variances, resolutions=resolutions
+        )
+
     def compute_relative_errors(self) -> FloatArray:
         """Return, per eigenvector, the norm of its row of errors once the matrix is whitened."""
         inverses = 1 / self.floor_values()

@@ -17,13 +17,15 @@ from choiceledger.queries.radial_code import FloatArray
 # The probabilities that must lie within these numbers of reported standard errors.
 _LEVELS, _MAX_ERRORS = np.array([0.95, 0.995]), np.array([INTERVAL_Z, 5])
 _DRAW_COUNT = 2048
+# The share of the residents that a search query may lack.
+_MAX_LATE_FRACTION = 0.1
 _MAX_SKEW_FACTOR = 1e12
 # Keeps a correlation matrix positive definite despite rounding.
 _JITTER = 1e-9
 
 
 def compute_widening_factors(scales: Scales, inference: Inference) -> FloatArray:
-    """The three causes are alternative accounts of the same error, so the largest counts."""
+    """The first three causes are alternative accounts of the same error, so the largest counts."""
     factors: FloatArray = np.maximum.reduce(
         [
             _compute_flattening_factors(inference),
@@ -31,6 +33,21 @@ def compute_widening_factors(scales: Scales, inference: Inference) -> FloatArray
             _compute_heavy_tail_factors(inference),
         ]
     )
+    return factors * _compute_late_node_factors(inference)
+
+
+def _compute_late_node_factors(inference: Inference) -> FloatArray:
+    """Return the factors that allow for the slow nodes that the search's Hessian lacks.
+
+    If they do not inform a parameter, that Hessian exceeds everyone's outer products.
+    """
+    derivatives = inference.derivatives
+    if not derivatives.hessian_measurements[-1].search_hessian:
+        return np.ones(len(inference.point))
+    matrix, axes = derivatives.negative_hessian.floor_matrix(), derivatives.basis.axes
+    traces = np.linalg.solve(matrix, axes.T).T
+    ratios = np.vecdot(traces @ derivatives.outer_products, traces) / np.vecdot(traces, axes)
+    factors: FloatArray = 1 / np.clip(ratios, 1 - _MAX_LATE_FRACTION, 1)
     return factors
 
 

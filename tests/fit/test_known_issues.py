@@ -1,0 +1,75 @@
+"""Open faults of the private fit. The README lists each among its known issues."""
+
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+import pytest
+
+from benchmarks.accuracy.harness import ResampledNodes, run_job
+from benchmarks.cases.nonlinear_models import NonlinearCase
+from benchmarks.cases.populations import CASES, MISSPECIFIED_MODELS
+from choiceledger.analysis.registry import forecast_precision
+from choiceledger.model.pooled import fit_pooled
+from choiceledger.model.specification import parse_model
+from choiceledger.queries.records import FitTask
+from choiceledger.simulation.populations import generate_population
+from tests.fit.binary_logits import (
+    LOGIT_TASK,
+    TRIP_COUNT,
+    fit_pooled_logit,
+    generate_binary_diaries,
+)
+from tests.fit.test_hard_models import draw_choices, replace_columns
+from tests.fit.test_large_fits import run_large_job
+
+expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
+
+
+@expect_failure(reason="noise hides a few extreme residents, so no interval allows for them")
+def test_interval_covers_the_uncapped_optimum_with_ten_extreme_residents():
+    columns = generate_binary_diaries().columns
+    is_extreme = np.arange(len(columns["cost"])) < 10 * TRIP_COUNT
+    diaries = replace_columns(
+        cost=np.where(is_extreme, 40, columns["cost"]),
+        choice=np.where(is_extreme, 1, columns["choice"]),
+    )
+    result = run_job(LOGIT_TASK, diaries, 1.0, 0)
+    errors = np.abs(result.parameters - fit_pooled_logit(diaries).estimates)
+    assert result.estimate.warnings or (errors < 3 * result.standard_errors).all()
+
+
+@expect_failure(reason="the score layers below the noise hold a standard error of some gradients")
+def test_misspecified_logit_with_long_diaries_is_unbiased():
+    spec = replace(CASES["city_logit"], resident_count=3000, trip_count=450_000)
+    task, diaries = FitTask(MISSPECIFIED_MODELS["city_logit"]), generate_population(spec, 1)[1]
+    model, rows = parse_model(task.model_text), np.repeat(np.arange(3000), 6)
+    results = [run_job(task, ResampledNodes(task, diaries, rows, x), 4.0, x) for x in range(2)]
+    expected = fit_pooled(model, diaries, thread_count=1)
+    errors = np.mean([item.parameters for item in results], axis=0) - expected.estimates
+    names = ["b_age_walk", "b_income_transit", "asc_transit"]
+    ratios = (errors / expected.standard_errors * np.sqrt(6))[np.isin(model.parameter_names, names)]
+    assert np.abs(ratios).mean() < 0.6
+
+
+@expect_failure(reason="at epsilon 1, a mode with 30 users cannot be told from one with none")
+def test_mode_with_30_users_is_estimated():
+    columns = generate_binary_diaries().columns
+    choices = draw_choices(-7.7 - 0.8 * columns["time"] - 0.5 * columns["cost"])
+    assert run_job(LOGIT_TASK, replace_columns(choice=choices), 1.0, 0).estimate.converged
+
+
+@expect_failure(reason="no transform matches the term, so the search has its curved ridge")
+def test_logistic_function_of_time_converges_from_default_starts():
+    case = NonlinearCase(
+        {"b_cost": -0.4, "b": 3.0, "k": 0.15, "midpoint": 20.0},
+        "b_cost * cost_{0} + b / (1 + exp(k * (time_{0} - midpoint)))",
+    )
+    diaries = case.generate_diaries(10_000, 4, 0)
+    assert run_job(FitTask(case.format_model()), diaries, 3.0, 0).estimate.converged
+
+
+@expect_failure(reason="a plan cannot know whether diaries are long enough for the short search")
+def test_plan_forecasts_the_iterations_of_a_large_fit():
+    task, result, _ = run_large_job(1.0, 0)
+    assert forecast_precision(task, result.context).iteration_count < 2 * len(result.steps)
