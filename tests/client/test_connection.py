@@ -255,6 +255,21 @@ def test_fork_waits_for_the_requests_of_other_threads(operators):
         assert os.waitpid(pid, 0)[1] == 0
 
 
+def test_thread_that_has_used_tls_does_not_exit(operators, monkeypatch):
+    """OpenSSL takes a process-wide lock in an exiting thread, which a fork cannot wait for."""
+    threads, send_request = set(), Connection._send_request
+
+    def record_thread(*arguments):
+        threads.add(threading.current_thread())
+        return send_request(*arguments)
+
+    monkeypatch.setattr(Connection, "_send_request", record_thread)
+    with operators.connect(operators.start_server("succeed")) as connection:
+        for _ in range(20):
+            post_request(connection)
+    assert all(thread.is_alive() for thread in threads)
+
+
 def test_errors_keep_their_attributes_through_pickling():
     unavailable = UnavailableError("unconfirmed", "message")
     unavailable.job_id = "job"

@@ -10,11 +10,11 @@ withdrawn through the ledger, and reported as unconfirmed if that fails.
 """
 
 import contextlib
+import functools
 import queue
 import random
 import secrets
 import ssl
-import threading
 import time
 from collections.abc import Mapping
 from pathlib import Path
@@ -28,8 +28,8 @@ from choiceledger.api.protocol import ErrorDocument, HttpErrorCode
 from choiceledger.client.config import ClientConfig
 from choiceledger.client.connection_pool import ConnectionPool
 from choiceledger.client.errors import ApiError, ConfigError, DivergedError, UnavailableError
-from choiceledger.client.fork_barrier import delay_forks
 from choiceledger.client.ledger_view import LedgerView
+from choiceledger.client.request_threads import start_task
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.transport import credentials
 from choiceledger.transport.credentials import ConsortiumProfile, Credentials
@@ -248,16 +248,14 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
 
         def run_attempt(operator: _Operator) -> None:
             try:
-                with delay_forks():
-                    outcomes.put((operator, self._send_request(request, *operator, deadline)))
+                outcomes.put((operator, self._send_request(request, *operator, deadline)))
             except Exception as error:
                 outcomes.put((operator, error))
 
         while (untried or pending) and (wait_seconds := deadline - time.monotonic()) > 0:
             if untried:
                 pending.add(operator := untried.pop(0))
-                # A daemon thread, so that an attempt on a paused operator never delays exit.
-                threading.Thread(target=run_attempt, args=(operator,), daemon=True).start()
+                start_task(functools.partial(run_attempt, operator))
                 wait_seconds = min(wait_seconds, _HEDGE_DELAY_SECONDS)
             try:
                 operator, outcome = outcomes.get(timeout=wait_seconds)
