@@ -122,6 +122,6 @@ def test_damaged_presence_file_stops_only_its_node(start_cluster):
     names = [f"node-{index}" for index in range(4)]
     cluster.kill_processes(*names)
     cluster.layout.get_offline_probabilities_path("node-0").write_bytes(b"")
-    result = run_command("local", "start", cluster.directory)
+    result = cluster.run_command("local", "start", cluster.directory)
     assert "is damaged" in get_error_line(result)
     wait_until(lambda: cluster.run_json("status")["ready_node_count"] == 3)
