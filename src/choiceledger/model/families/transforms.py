@@ -122,8 +122,9 @@ def match_transform(
     Each parameter must have one role, and only an exponent may be random.
     """
     matcher = _Matcher()
-    nonlinear = [item for item in factors if has_reference(item[0])]
-    nonlinear.sort(key=lambda item: [*iterate_references(item[0])])
+    # Every operator must find the same transform, whatever its order of sets.
+    ordered = sorted(factors, key=lambda item: ([*iterate_references(item[0])], repr(item)))
+    nonlinear = [item for item in ordered if has_reference(item[0])]
     parts = [(matcher.replace_attributes(item), power) for item, power in nonlinear]
     names = [name for item, _ in nonlinear for name in iterate_references(item)]
     arguments = tuple(dict.fromkeys(matcher.arguments))
@@ -135,7 +136,7 @@ def match_transform(
     ):
         return None
     others = set()
-    for item, power in set(factors) - set(nonlinear):
+    for item, power in (factor for factor in ordered if not has_reference(factor[0])):
         if (key := _normalize_attribute(item)[0]) in matcher.attributes:
             parts.append((Reference(str(matcher.attributes.index(key))), power))
         elif not _is_zero_guard(item, nonlinear):
