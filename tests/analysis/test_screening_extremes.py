@@ -5,7 +5,7 @@ import pytest
 
 from benchmarks.accuracy.harness import InProcessNodes
 from choiceledger.queries.records import ScreeningTask
-from tests.analysis.support import compute_rows, create_fit
+from tests.analysis.support import compute_rows, create_fit, index_rows, run_seeds
 from tests.analysis.travel import Travel, format_model
 
 
@@ -87,3 +87,19 @@ def test_weakly_determined_box_cox_power_does_not_distort_terms():
         "b_rain": travel.fit_logit(*base_terms, {"walk": travel.columns["rain"]}),
     }
     assert_screening_matches(travel, fit, terms, expected, [1, 2, 4, 100], 1.3)
+
+
+def test_nearly_collinear_term_is_not_attenuated():
+    travel = Travel(trip_count=1)
+    logarithms = np.log(travel.columns["time_transit"])
+    travel.draw_choices(transit=3 * (logarithms - logarithms.mean()))
+    terms = {"b": {"transit": "log(time_transit)"}, "b_rain": {"walk": "rain"}}
+    base_terms = [{mode: travel.columns["distance"]} for mode in ("transit", "bike", "walk")]
+    text = format_model("abc", transit="a * distance", bike="b * distance", walk="c * distance")
+    fit = create_fit(text, *travel.fit_logit(*base_terms))
+    task = ScreeningTask((fit,), {f"new_{name}": item for name, item in terms.items()})
+    expected = compute_rows(task, travel.diaries)["new_b"].value
+    rows = [index_rows(item).get("new_b") for item in run_seeds(task, travel.diaries, epsilon=0.7)]
+    values = [row.value for row in rows if row and row.value is not None]
+    assert len(values) >= 15
+    assert np.mean(values) == pytest.approx(expected, rel=0.12)

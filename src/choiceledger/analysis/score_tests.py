@@ -19,7 +19,7 @@ import scipy
 from choiceledger.analysis import bounds, rows
 from choiceledger.analysis.handlers import Answer, Query, QuerySequence
 from choiceledger.queries.absence import estimate_active_fraction
-from choiceledger.queries.blocks import Block, Release
+from choiceledger.queries.blocks import Block, Release, count_words
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import MAX_WORD_COUNT
 from choiceledger.queries.results import ResultRow
@@ -35,6 +35,8 @@ _SCORE_COSTS = {
     "information": 0.19,
     "cubes": 0.08,
 }
+# Relative to a candidate's row of the Hessian, and to the costs above.
+_BASE_COST, _LOADING_COST = 3.0, 0.08
 # The knots of an attribute's variance reach from 1e-18 to 1e41, beyond any usable attribute's.
 _VARIANCE_BLOCK = Block("variance", 1, 8.0**-20, layer_count=67, knot_ratio=8.0)
 # The range of a Hessian block's knots, relative to the first. A member of a group with the share p
@@ -72,6 +74,8 @@ class ScoreTests:
         # The part of the fit's errors that the errors of the Hessian leave in each score.
         self._direction_errors = np.zeros(len(names))
         self._first_steps = np.ones(len(names))
+        # The relative error of the Hessian's block of the fit's parameters.
+        self._base_error = 1.0
 
     def run_queries(self, resident_count: int) -> QuerySequence[dict[str, ResultRow]]:
         """Return the rows of the candidates that vary by more than the noise."""
@@ -93,6 +97,11 @@ class ScoreTests:
             for name, scale in zip(self._names, self._score_scales.tolist(), strict=True)
             for part in _SCORE_COSTS
         ]
+        word_count = (MAX_WORD_COUNT - count_words(blocks)) // (2 * len(self._names))
+        blocks += [
+            _create_hessian_block(f"hessian {name}", self._size + 1, 1, word_count, _LOADING_COST)
+            for name in self._names
+        ]
         answer = yield self._create_query(SCORE_STAGE, 1.0, blocks)
         return {name: self._create_row(index, answer) for index, name in enumerate(self._names)}
 
@@ -113,7 +122,9 @@ class ScoreTests:
         size, count = self._size, len(self._names)
         entry_count = size * (size + 1) // 2
         squares = [bounds.create_norm_block(f"squares {name}", cost=0.15) for name in self._names]
-        base = _create_hessian_block("hessian", entry_count, size, MAX_WORD_COUNT // 2, count**0.5)
+        base = _create_hessian_block(
+            "hessian", entry_count, size, MAX_WORD_COUNT // 2, _BASE_COST * count**0.5
+        )
         spare_count = MAX_WORD_COUNT - base.word_count - count * squares[0].word_count
         blocks = [
             _create_hessian_block(f"hessian {name}", size + 1, 1, spare_count // count, 1.0)
@@ -126,7 +137,10 @@ class ScoreTests:
     def _record_hessian(self, releases: Mapping[str, Release]) -> bool:
         """Change the probes so that the measured entries become those of the identity matrix."""
         size, hessian = self._size, np.zeros((self._size, self._size))
-        hessian[np.tril_indices(size)], base_noise = bounds.estimate_rough_mean(releases["hessian"])
+        # Later queries correct the fit's block's errors, so it needs low noise more than low bias.
+        hessian[np.tril_indices(size)], base_noise = bounds.estimate_rough_mean(
+            releases["hessian"], margin=0
+        )
         means = [bounds.estimate_rough_mean(releases[f"hessian {name}"]) for name in self._names]
         entries, noises = (np.array(item) for item in zip(*means, strict=True))
         base_noise, noises = base_noise + _ROUNDING_ERROR, noises + _ROUNDING_ERROR
@@ -156,7 +170,10 @@ class ScoreTests:
         ]
         self._score_scales = np.sqrt(squares / np.maximum(diagonal, floors))
         self._score_scales[self._score_scales == 0] = 1
-        return bool(eigenvalues[0] > floor and (information > floors).all())
+        self._base_error = min(floor / floored.mean(), 1.0)
+        return bool(
+            eigenvalues[0] > floor and (information > np.maximum(floors, diagonal / 2)).all()
+        )
 
     def _create_row(self, index: int, answer: Answer) -> ResultRow:
         name = self._names[index]
@@ -190,9 +207,16 @@ class ScoreTests:
         )
         if is_saturated:
             return row
-        if information > max(
-            bounds.MIN_SIGNAL_RATIO * (information_noise + rounding), _MIN_INFORMATION
-        ):
+        is_resolved = information > _MIN_INFORMATION
+        # What remains of the candidate's loadings adds to the information, but not to the score.
+        loadings, loading_noise = bounds.estimate_rough_mean(answer.releases[f"hessian {name}"])
+        square = float(loadings[:-1] @ loadings[:-1])
+        excess = max(square - self._size * loading_noise**2, 0)
+        information -= excess
+        information_noise = math.hypot(
+            information_noise, 2 * loading_noise * math.sqrt(excess), self._base_error * excess / 2
+        )
+        if is_resolved and information > bounds.MIN_SIGNAL_RATIO * (information_noise + rounding):
             factor = step / information
             deviations = np.hypot([noise, error], score * information_noise / information)
             row = rows.create_row(name, [name], factor * score, *factor * deviations)

@@ -177,11 +177,13 @@ class _ScreeningSource:
             columns = np.abs(diagonals.mean(axis=1)), *variances.T
             return {block.name: item for block, item in zip(query.blocks, columns, strict=True)}
         scores, information = scores[:, size:], diagonals[:, size:]
-        parts = {"squares": np.square(scores)}
+        parts = {
+            "squares": np.square(scores),
+            "hessian": np.dstack([hessians[:, size:, :size], information]),
+        }
         blocks = {}
         if query.stage == HESSIAN_STAGE:
             blocks["hessian"] = hessians[:, *np.tril_indices(size)]
-            parts["hessian"] = np.dstack([hessians[:, size:, :size], information])
         else:
             cubes = self._select_trips(rows).sum_cubes(_DIFFERENCE_STEP * probes[size:])
             parts |= {"scores": scores, "score_norms": np.abs(scores), "information": information}
