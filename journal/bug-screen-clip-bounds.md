@@ -17,11 +17,15 @@ resident who could have made the rare choice. With weights it uses the maximum w
 no value if its last layer is saturated, or if its information is below a quarter of what the
 Hessian predicted.
 
-**Cost.** Four terms at epsilon 1, with lognormal diary lengths, had median standard errors 1.1 to
-2.9 times the earlier ones at 20,000 residents (24 jobs), and 1.4 to 2.7 times at 5,000 (30 jobs).
+The first version shrank a nearly collinear term on the Canada survey from 1.20 to 0.78: noise in
+the Hessian left loadings that added to its information. The last query now measures and subtracts
+them, which gives 1.16.
+
+**Cost.** Four terms at epsilon 1, with lognormal diary lengths, had median standard errors 1.2 to
+2.9 times the earlier ones at 20,000 residents (24 jobs), and 1.5 to 2.8 times at 5,000 (30 jobs).
 All still got values, and the worst coverage of the refit was 92%. At epsilon 2 and 20,000
-residents, a group of 600 and the rare choice were each covered in 93% of 120 jobs, with a worst
-error of 3.7 standard errors. A group of 300 gets no value at epsilon 1. London's lognormal model
-now gets values at epsilon 2.
+residents, a group of 600 got a value in 106 of 120 jobs, with 95% coverage and a worst error of 3.7
+standard errors. A group of 300 gets no value at epsilon 1. In `benchmarks.accuracy.analysis_surveys
+--seeds 40`, 341 of 360 terms got a value, and 95.0% were covered (94.4% on the worst survey).
 
 **Test.** `tests/analysis/test_screening_extremes.py`.
