@@ -16,6 +16,7 @@ now follows most of its terms, not the last.
 
 Wrong guesses: `(1 + k * age) * (a * cost + b * time)` first matched as one transform with three rates. A rate of `log(1 + k * x)` crossed zero in two steps
 and left the domain in 3 of 72 weak fits, until its coordinate became logarithmic down to 3% of its magnitude.
+A second model tester found that `cost / income ** power` never converged: the typical income had the wrong sign. That sign now comes from the transform itself.
 
 ## The information test
 

@@ -46,6 +46,10 @@ CASES = {form: create_case([form], LARGE_UNITS, 0) for form in FORMS if form != 
     "shared_multiplier": NonlinearCase(
         {"b": -0.4, "power": 0.6, "w": 0.5}, "b * (time_{0} ** power + w * cost_{0})"
     ),
+    "power_in_divisor": NonlinearCase(
+        {"b_cost": -25.0, "b_time": -0.08, "power": 0.4},
+        "b_time * time_{0} + " + COST_TERM + " / income ** power",
+    ),
     "scale_by_age": NonlinearCase(
         {"b_cost": -0.3, "b_time": -0.06, "k": 0.01},
         "(1 + k * age) * (b_time * time_{0} + " + COST_TERM + ")",

@@ -37,10 +37,20 @@ def test_weak_cost_coefficient_leaves_willingness_to_pay_its_full_uncertainty(ta
     np.testing.assert_allclose(result.standard_errors, expected.standard_errors, rtol=0.5)
 
 
-@pytest.mark.parametrize(("table", "bound"), [("{ upper = 0.125 }", 0.125), ("{ upper = 0 }", 0)])
-def test_willingness_to_pay_stops_at_a_bound_that_excludes_the_optimum(table, bound):
-    # With a positive b_cost, a negative b_time would fit better than one of 0.
-    tables = {"b_cost": "{ upper = 0 }", "b_time": table}
+LOCAL_MAXIMUM = pytest.mark.xfail(
+    strict=True, reason="the likelihood is higher toward a positive b_cost and an infinite b_time"
+)
+
+
+@pytest.mark.parametrize(
+    ("tables", "bound"),
+    [
+        ({"b_time": "{ upper = 0.125 }"}, 0.125),
+        pytest.param({"b_time": "{ upper = 0 }"}, 0, marks=LOCAL_MAXIMUM),
+        ({"b_time": "{ upper = 0 }", "b_cost": "{ upper = 0 }"}, 0),
+    ],
+)
+def test_willingness_to_pay_stops_at_a_bound_that_excludes_the_optimum(tables, bound):
     family = replace(FAMILIES["willingness_to_pay"], tables=tables)
     diaries = family.generate_diaries([5] * 8000)
     result = run_job(FitTask(family.model_text), diaries, 4.0, 0)

@@ -23,6 +23,9 @@ from tests.fit.binary_logits import (
 )
 
 SEEDS = range(3)
+TOO_WIDE = pytest.mark.xfail(
+    strict=True, reason="the allowance for a flattening likelihood takes a standard error above 0.5"
+)
 
 
 def replace_columns(**columns):
@@ -77,13 +80,15 @@ def test_warm_start_moves_a_new_collinear_parameter(seed):
     assert_near(run_job(task, diaries, 2.0, seed + 10), [-7.7, -0.8, -0.5, 1], [0.5, 0.1, 0.1, 0.1])
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_mode_with_a_share_of_4_in_1000_is_estimated(seed):
+@pytest.mark.parametrize(
+    ("seed", "widening"), [pytest.param(0, 1, marks=TOO_WIDE), (0, 1.5), (1, 1), (2, 1)]
+)
+def test_mode_with_a_share_of_4_in_1000_is_estimated(seed, widening):
     columns = generate_binary_diaries().columns
     choices = draw_choices(-5.9 - 0.8 * columns["time"] - 0.5 * columns["cost"])
     assert choices.mean() == pytest.approx(0.004, abs=0.0007)
     result = run_job(LOGIT_TASK, replace_columns(choice=choices), 4.0, seed)
-    assert_near(result, [-5.9, -0.8, -0.5], 0.5, widening=1.5)
+    assert_near(result, [-5.9, -0.8, -0.5], 0.5, widening)
 
 
 @pytest.mark.parametrize("seed", [29, 65])
@@ -99,11 +104,13 @@ def test_wide_constant_of_a_rare_mode_is_estimated(seed):
     assert_near(run_job(FitTask(text), diaries, 1.0, seed), [-5.5, 1.8, -0.8, -0.5], 0.6)
 
 
-@pytest.mark.parametrize("seed", [12, 248])
-def test_narrow_normal_coefficients_are_estimated_from_two_trips_each(seed):
+@pytest.mark.parametrize(
+    ("seed", "widening"), [pytest.param(12, 1, marks=TOO_WIDE), (12, 1.5), (248, 1)]
+)
+def test_narrow_normal_coefficients_are_estimated_from_two_trips_each(seed, widening):
     case = generate_case(seed)
     result = run_job(FitTask(case.model_text), case.diaries, case.epsilon, seed)
-    assert_near(result, [case.truth[name] for name in result.parameter_names], 0.5, widening=1.5)
+    assert_near(result, [case.truth[name] for name in result.parameter_names], 0.5, widening)
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -26,7 +26,7 @@ from choiceledger.model.families.reparameterization import (
     list_terms,
     solve_levels,
 )
-from choiceledger.model.families.transforms import Argument
+from choiceledger.model.families.transforms import Argument, Transform
 from choiceledger.model.structure import Model, Parameter
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import FitTask
@@ -287,11 +287,22 @@ class _Scaler:
             alternatives = {term.alternative for term in self._terms if name in term.names}
             has_level = len(alternatives) < len(self._model.alternatives)
             divisor = steps[name] * (1 if transform.operator == "boxcox" and has_level else 2)
-            # The attribute's own sign is a part of the transform.
-            direction = 1 if argument.role == "exponent" else -argument.sign
-            logarithm = np.nan_to_num(math.log(stddevs[0][name] / stddevs[1][name]))
-            references[name] = direction * float(logarithm) / divisor
+            if transform.operator != "boxcox":
+                # The transform may negate the attribute, or divide by the exponential.
+                divisor = self._compute_log_ratio(transform, argument, steps[name]) or math.inf
+            logarithm = math.log(stddevs[0][name] / stddevs[1][name])
+            references[name] = float(np.nan_to_num(logarithm / divisor))
         return references
+
+    @np.errstate(all="ignore")
+    def _compute_log_ratio(self, transform: Transform, argument: Argument, step: float) -> float:
+        """Return the logarithm of the transform at step over that at -step, per unit attribute."""
+        values = {item.name: np.array(self._get_value(item.name)) for item in transform.arguments}
+        values[argument.name] = np.array([step, -step])
+        attributes = np.ones(transform.attribute_count)
+        attributes[argument.attribute_index] /= step
+        first, second = transform.evaluate(values, attributes)[0]
+        return step * float(np.log(np.abs(first / second)))
 
     def _measure_stddevs(
         self, names: list[str], origin: FloatArray, signs: Mapping[str, float] | None = None

@@ -42,8 +42,8 @@ def trace_profiles(
 ) -> Profiles:
     """maximize takes a start and flags for the held values. covariance is the inverse Hessian."""
     errors, covariance = np.sqrt(np.diag(covariance)), np.nan_to_num(covariance)
-    extents = np.zeros(len(errors))
-    for index, sign in product(indexes, (-1, 1)):
+    extents, is_traced = np.zeros(len(errors)), np.isin(range(len(errors)), list(indexes))
+    for index, sign in product(np.flatnonzero(is_traced), (-1, 1)):
         if not errors[index] > 0:
             continue
         is_held, values = np.arange(len(errors)) == index, optimum.values
@@ -57,7 +57,10 @@ def trace_profiles(
             if decrease == np.inf:
                 break
             shrinkage = math.sqrt(_DECREASE / max(decrease, _DECREASE))
-            extents = np.maximum(extents, shrinkage * np.abs(point.values - optimum.values))
+            # Shrinkage assumes a quadratic, so it must not override another value's own profile.
+            distances = shrinkage * np.abs(point.values - optimum.values)
+            is_counted = is_held | ~is_traced | (decrease <= _DECREASE)
+            extents = np.maximum(extents, distances * is_counted)
             is_at_bound = not space.lower_bounds[index] < start[index] < space.upper_bounds[index]
             if decrease >= _DECREASE or is_at_bound:
                 break
