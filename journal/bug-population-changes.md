@@ -15,7 +15,7 @@ that changed an earlier resident's diary, so that adding or erasing residents do
 The result describes the last step's population. A measurement from before a share d changed gets the variance d² / f per unit
 variance between residents, where f is the share with usable trips. Generalized least squares then prefers the later rounds, and what
 weight remains widens the intervals as an outage would. A change after the last round multiplies the covariance by 1 + n d² / f. Analyses
-take their values from their last query, and needed only the fixed population.
+take their values from their last query, except `screen`, which widens the rows of its earlier groups in the same way.
 
 **Tried and failed.** A departure just before the last round left the fit `not converged`, because the test for a moving parameter saw the
 shift of the optimum. That test now allows for the shift. Not built: a node could keep a job's old diaries in memory across an import, which

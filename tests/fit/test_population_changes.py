@@ -14,9 +14,11 @@ from choiceledger.queries.records import (
     Classification,
     FitTask,
     NodeImbalance,
+    ScreeningTask,
     TableDefinition,
     TabulationTask,
 )
+from tests.analysis.support import create_fit
 
 MODEL_TEXT = """choice = "choice"
 [parameters]
@@ -85,6 +87,22 @@ def test_fit_describes_those_who_remain_after_a_tenth_have_left(remaining_step_c
     result = run_fit(3000, len(run_fit().steps) - remaining_step_count)
     assert result.estimate.converged and result.steps[-1].eligible_count == 27_000
     assert (compute_z_scores(result, MODEL_TEXT, create_diaries(3000, 3000)) < 1.96).all()
+
+
+def test_screening_widens_a_term_that_it_tested_before_a_departure():
+    diaries = create_diaries(3000, district_count=15_000)
+    diaries.columns["partial"] = np.where(np.arange(diaries.trip_count) % 4, 1.0, np.nan)
+    diaries.columns["partial"] *= diaries.columns["district"]
+    terms = {"b_partial": {"transit": "partial"}, "b_square": {"transit": "time * time"}}
+    task = ScreeningTask((create_fit(MODEL_TEXT, [0.08, -1.0], 1e-4 * np.eye(2)),), terms)
+
+    def run_screening(departed_count, departure_index):
+        nodes = DepartingNodes(task, diaries, departed_count, departure_index)
+        return run_job(task, nodes, 5.0, 0, offline_fraction=0)
+
+    expected = run_screening(3000, 0).estimate.tables[0].rows[0].value
+    row = run_screening(3000, len(run_screening(0, 0).steps) - 1).estimate.tables[0].rows[0]
+    assert row.lower < expected < row.upper
 
 
 def test_departure_during_the_search_costs_little_precision():

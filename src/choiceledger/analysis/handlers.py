@@ -109,6 +109,7 @@ class Answer:
     rho_units: int
     remaining_rho_units: int
     absent_count: int = 0
+    changed_count: int = 0
 
     @property
     def eligible_count(self) -> int:
@@ -199,6 +200,7 @@ class _SequencePlanner:
             result.plan.rho_units,
             remaining_rho_units,
             result.offline_count + result.missing_count,
+            result.changed_count,
         )
         try:
             self._query = self._sequence.send(answer)

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from choiceledger.analysis import bounds, rows
 from choiceledger.analysis.handlers import (
+    Answer,
     BlockSource,
     Query,
     QuerySequence,
@@ -22,6 +23,7 @@ from choiceledger.analysis.models import (
     select_columns,
     select_terms,
 )
+from choiceledger.analysis.population_changes import widen_row
 from choiceledger.analysis.score_tests import HESSIAN_STAGE, SCALE_STAGE, ScoreTests
 from choiceledger.analysis.trip_scores import TripScores
 from choiceledger.model.design import build_design, build_terms
@@ -87,14 +89,17 @@ class Screening(ModelAnalysis):
         }
         groups = [[name] for name, share in shares.items() if share]
         groups += filter(None, [[name for name, share in shares.items() if not share]])
-        tested, remaining_count = dict[str, ResultRow](), len(self.term_names)
+        tested, remaining_count = dict[str, tuple[ResultRow, Answer]](), len(self.term_names)
         for names in groups:
             sequence = ScoreTests(self.covariance_root, names).run_queries(context.resident_count)
             indexes = [float(self.term_names.index(name)) for name in names]
-            tested |= yield from _run_group(sequence, indexes, len(names) / remaining_count)
+            group, answer = yield from _run_group(sequence, indexes, len(names) / remaining_count)
+            tested |= {name: (row, answer) for name, row in group.items()}
             remaining_count -= len(names)
         table_rows = tuple(
-            tested.get(name, ResultRow(name, (name,), None, note=rows.TOO_NOISY_NOTE))
+            widen_row(*tested[name], answer)
+            if name in tested
+            else ResultRow(name, (name,), None, note=rows.TOO_NOISY_NOTE)
             for name in self.term_names
         )
         warnings = [
@@ -129,8 +134,8 @@ class Screening(ModelAnalysis):
 
 def _run_group(
     sequence: QuerySequence[dict[str, ResultRow]], indexes: list[float], budget_share: float
-) -> QuerySequence[dict[str, ResultRow]]:
-    """Run sequence for the terms at indexes, on budget_share of the remaining budget."""
+) -> QuerySequence[tuple[dict[str, ResultRow], Answer]]:
+    """Return the rows of the terms at indexes and the last answer, for budget_share of the rest."""
     query = next(sequence)
     while True:
         share, arguments = budget_share * query.budget_share, query.arguments | {"terms": indexes}
@@ -139,7 +144,7 @@ def _run_group(
             query = sequence.send(answer)
         except StopIteration as stop:
             tested: dict[str, ResultRow] = stop.value
-            return tested
+            return tested, answer
         budget_share = (budget_share - share) / (1 - share)
 
 

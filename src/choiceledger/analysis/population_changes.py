@@ -1,0 +1,28 @@
+"""Widens a result that was measured before some of the job's residents left or changed."""
+
+import math
+
+import msgspec
+import scipy
+
+from choiceledger.analysis import rows
+from choiceledger.analysis.handlers import Answer
+from choiceledger.queries.absence import OUTAGE_DEVIATION_RATIO
+from choiceledger.queries.results import ResultRow
+
+
+def widen_row(row: ResultRow, answer: Answer, last_answer: Answer) -> ResultRow:
+    """Return a row of answer for the population of last_answer.
+
+    The row's standard error is at least the sampling error of answer's cohort.
+    """
+    if not (count := last_answer.changed_count - answer.changed_count):
+        return row
+    error = OUTAGE_DEVIATION_RATIO * count / last_answer.eligible_count
+    factor = math.sqrt(1 + answer.cohort_size * error**2)
+    p_value = row.p_value
+    if p_value is not None:
+        p_value = rows.compute_p_value(scipy.special.ndtri(max(p_value, 1e-300) / 2) / factor)
+    if row.value is not None and row.standard_error is not None:
+        row = rows.create_row(row.name, row.keys, row.value, row.noise, factor * row.standard_error)
+    return msgspec.structs.replace(row, p_value=p_value)
