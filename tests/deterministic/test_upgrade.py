@@ -43,6 +43,16 @@ def test_upgrade_waits_until_a_job_that_has_spent_is_cancelled(system):
     wait_until_finished(system, submit_job(system))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="old operators cannot decode it")
+def test_outage_limits_of_an_earlier_releases_job_can_change_during_the_upgrade(system):
+    job = system.job
+    limits = job.outage_limits, entries.OutageLimits(40)
+    entry = entries.OutageLimitsSet(job.job_id, job.submission.researcher, *limits, b"")
+    outcomes = system.submit_command(system.find_leader(), entry)
+    [outcome] = system.wait_until(lambda: outcomes, "outcome")
+    assert outcome.error is None
+
+
 def test_upgraded_leader_hands_over_to_the_operator_of_the_jobs_release(system):
     old_operator, send_message = system.get_followers(system.find_leader())[-1], system.send_message
 

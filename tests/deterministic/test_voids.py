@@ -67,6 +67,26 @@ def vouch_for_operators(system, operators):
         operator.vouch([each.name for each in operators])
 
 
+def test_change_of_operators_names_the_job_that_waits_for_nodes_after_a_vouch(system):
+    job, leader = submit_job(system), system.find_leader()
+    query = wait_for_seal_without_shares(system, job)
+    survivors = [leader, system.get_followers(leader)[0]]
+    system.crash([*system.members, *system.relays.values()])
+    vouch_for_operators(system, survivors)
+    system.wait_until(lambda: query.vouch_index, "vouch")
+    membership, names = system.promises.reference.membership, [each.name for each in survivors]
+    change = MembershipChange(
+        membership.epoch, tuple(member for member in membership.members if member.name in names)
+    )
+    outcomes = system.submit_command(leader, change)
+    [outcome] = system.wait_until(lambda: outcomes, "outcome")
+    assert outcome.error == "refused" and job.job_id in outcome.message
+    system.start(system.relays.values())
+    assert_finishes_without_a_void(system, job, query)
+    system.commit_command(change)
+    assert system.promises.reference.membership.members == change.members
+
+
 def wait_for_uncommitted_seal(system, job):
     """Return the leader, whose log alone holds the seal of the job's query."""
     leader, query = system.find_leader(), system.wait_until(lambda: job.query, "query")

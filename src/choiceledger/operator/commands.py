@@ -195,10 +195,21 @@ class CommandRouter:
             callback(Outcome(ledger.state.applied_index))
         elif command.epoch != ledger.state.membership.epoch:
             callback(Outcome(0, ErrorCode.MEMBERSHIP, "the membership has changed meanwhile"))
+        elif job_ids := self._list_jobs_with_vouched_seals():
+            message = (
+                f"job {job_ids[0]!r} has paid for a query that the change would void, and which "
+                "needs its data nodes after the vouch; start the relays and nodes, or run "
+                "`consortium cancel`; nothing changed"
+            )
+            callback(Outcome(0, ErrorCode.REFUSED, message))
         elif not self._pending_change and ledger.replica.membership == ledger.state.membership:
             self._pending_change = _PendingChange(
                 command, callback, ledger.replica.term, ledger.now_ms + _DRAIN_TIMEOUT_MS
             )
+
+    def _list_jobs_with_vouched_seals(self) -> list[str]:
+        jobs = self._ledger.state.jobs.active.values()
+        return [job.job_id for job in jobs if job.query and job.query.vouch_index]
 
     def _advance_membership_change(self, pending: _PendingChange) -> None:
         ledger = self._ledger
