@@ -216,3 +216,5 @@ Intervals widened by 3.4%, 14.4% and 2.7%, with 2.6%, 4.5% and 2.6% of the resid
 **What remains.** If 3% of 200 nodes are usually absent, a region of 4% is within their fluctuation, and the shares cannot reveal it. The times could:
 a region's nodes fall silent within a second, and the leader knows when it last heard each. That was not built. A local cluster freezes its first 3% of
 nodes at one instant, so its early fits would count as outages until the simulator staggers them.
+
+The times are [now used](bug-outage-amid-churn.md), and an outage's allowance is 1 standard deviation instead of 0.6.
