@@ -20,7 +20,8 @@ from tests.cluster.population import (
 )
 
 TRIPLESS_RESIDENTS = {"no-trips": "node-0", "empty-file": "empty", "header-file": "header"}
-TOTAL_RESIDENT_COUNT = RESIDENT_COUNT + len(TRIPLESS_RESIDENTS)
+# The node "empty" has no columns, so its resident is in no job.
+TOTAL_RESIDENT_COUNT = RESIDENT_COUNT + len(TRIPLESS_RESIDENTS) - 1
 
 
 def list_processes_using(directory):
@@ -62,6 +63,10 @@ def test_status_lists_every_process(cluster):
 def test_residents_without_trips_stay_in_the_cohort(cluster):
     job = cluster.fit_model()
     assert job["cohort_size"] == TOTAL_RESIDENT_COUNT
+    has_paid = {
+        name: cluster.get_consent(name)["spent_fraction"] > 0 for name in TRIPLESS_RESIDENTS
+    }
+    assert has_paid == {"no-trips": True, "empty-file": False, "header-file": True}
     for name, parameter in job["parameters"].items():
         assert abs(parameter["estimate"] - TRUE_VALUES[name]) < 5 * parameter["standard_error"]
 
