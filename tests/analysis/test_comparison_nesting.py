@@ -6,10 +6,12 @@ from scipy import special
 
 from choiceledger.analysis.exponent_nesting import find_model_restrictions
 from choiceledger.analysis.nesting import Domains
+from choiceledger.dictionary.records import ColumnDefinition, Dictionary
+from choiceledger.dictionary.tasks import resolve_task
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import ComparisonTask, FittedModel
 from tests.analysis.support import run_seeds
-from tests.analysis.travel import TRUE_VALUES, Travel, format_model
+from tests.analysis.travel import MODES, TRUE_VALUES, Travel, format_model
 
 DOMAINS = Domains(
     {"km": (0, 500), "income": (1000, 1e6)}, {"purpose": ("work", "shop"), "rain": ("0", "1")}
@@ -65,3 +67,35 @@ def test_rare_choices_do_not_reverse_vuongs_test():
     task = ComparisonTask(tuple(FittedModel(text, TRUE_VALUES) for text in texts))
     estimates = run_seeds(task, travel.diaries, 12, epsilon=0.5)
     assert max(item.statistics["vuong_z"][0] for item in estimates) < 3
+
+
+def resolve_comparison(smaller, larger, **definition):
+    """Return the models and the domains that a job records if time_bike has a no-service code."""
+    columns = [ColumnDefinition(f"time_{mode}") for mode in MODES if mode != "bike"]
+    columns += [ColumnDefinition("choice"), ColumnDefinition("rain", "indicator")]
+    columns.append(ColumnDefinition("time_bike", minimum=0, maximum=120, **definition))
+    fits = tuple(FittedModel(text, ()) for text in (smaller, larger))
+    task = resolve_task(ComparisonTask(fits), Dictionary((), tuple(columns)))
+    domains = Domains(task.column_ranges, task.column_labels, task.service_code_columns)
+    return [parse_model(fit.model_text) for fit in task.fits], domains
+
+
+@pytest.mark.parametrize("term", ["(time_bike < 1e30)", "(time_bike <= 120)", "(time_bike > 120)"])
+def test_dummy_of_a_service_code_is_restricted_to_zero(term):
+    texts = format_model(), format_model(["b"], walk=f"b * {term}")
+    models, domains = resolve_comparison(*texts, unavailable_values=(999,))
+    [row], [target] = find_model_restrictions(*models, np.ones(5), domains)
+    assert np.r_[row, target] / row[4] == pytest.approx([0, 0, 0, 0, 1, 0], abs=1e-6)
+
+
+def test_term_that_differs_only_at_a_service_code_is_not_nested():
+    smaller = format_model(["b"], walk="b * rain")
+    larger = format_model("bc", walk="b * rain * (time_bike < 1e30)", drive="c * rain")
+    models, domains = resolve_comparison(smaller, larger, unavailable_values=(999,))
+    assert find_model_restrictions(*models, np.ones(6), domains) is None
+
+
+def test_rank_deficient_design_has_no_restrictions():
+    texts = format_model(), format_model(["b"], walk="b * (time_bike <= 120)")
+    models, domains = resolve_comparison(*texts)
+    assert find_model_restrictions(*models, np.ones(5), domains) is None

@@ -68,7 +68,8 @@ Statistics = dict[str, tuple[float, float]]
 
 class Comparison(Analysis):
     def __init__(self, task: ComparisonTask) -> None:
-        self._fits, self._domains = task.fits, Domains(task.column_ranges, task.column_labels)
+        self._fits = task.fits
+        self._domains = Domains(task.column_ranges, task.column_labels, task.service_code_columns)
         self._models = first, second = [parse_model(fit.model_text) for fit in task.fits]
         if _describe_sample(first) != _describe_sample(second):
             raise ModelError(

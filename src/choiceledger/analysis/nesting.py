@@ -5,7 +5,7 @@ values that the data dictionary permits: another base alternative, rescaled unit
 is split at a threshold or by a category's labels. No diary is read.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -21,7 +21,7 @@ from choiceledger.model.structure import Alternative, Coefficient, Model
 from choiceledger.queries.radial_code import FloatArray
 
 _TRIP_COUNT = 8192
-_TOLERANCE = 1e-7
+_TOLERANCE, _RANK_TOLERANCE = 1e-7, 1e-11
 # Per column. On fewer rows, unrelated columns could span each other.
 _MIN_ROW_COUNT = 8
 _SCALE_QUANTILE = 0.75
@@ -35,6 +35,7 @@ class Domains(NamedTuple):
 
     ranges: Mapping[str, Range]
     labels: Mapping[str, Sequence[str]]
+    service_code_columns: Collection[str] = ()
 
 
 NO_DOMAINS = Domains({}, {})
@@ -49,8 +50,8 @@ def find_restrictions(
         return None
     terms = [x for m in (smaller, larger) for item in m.alternatives for x in item.utility.values()]
     trips = generate_permitted_trips(terms, _TRIP_COUNT, *domains)
-    features = np.hstack([_evaluate_differences(model, trips) for model in (smaller, larger)])
-    features = features[(np.abs(features) < MAX_FEATURE_MAGNITUDE).all(axis=1)]
+    attributes = [_evaluate_attributes(model, trips) for model in (smaller, larger)]
+    features = _compute_differences(np.concatenate(attributes, axis=2))
     if len(features) < _MIN_ROW_COUNT * features.shape[1]:
         return None
     features = _normalize_rows(features)
@@ -81,7 +82,10 @@ def _restrict_locations(
     required = np.column_stack(
         [small_free / _compute_column_norms(small_free), small_offset - large_offset]
     )
-    mapping = np.linalg.lstsq(large_free / scales, required)[0]
+    mapping, _, rank, _ = np.linalg.lstsq(large_free / scales, required, _RANK_TOLERANCE)
+    # The fit determined every coefficient, so the synthetic trips lack a case that real ones have.
+    if rank < len(scales):
+        return None
     errors = np.linalg.norm(large_free / scales @ mapping - required, axis=0)
     if (errors > _TOLERANCE * np.maximum(np.linalg.norm(required, axis=0), 1)).any():
         return None
@@ -161,13 +165,23 @@ def _compute_column_norms(features: FloatArray) -> FloatArray:
 
 
 @np.errstate(invalid="ignore")
-def _evaluate_differences(model: Model, trips: Diaries) -> FloatArray:
-    """Return attributes minus the first alternative's: a column per coefficient, then the rest."""
-    reader, names = ColumnReader(trips), [*(item.name for item in model.coefficients), None]
-    attributes = np.array(
-        [
-            [reader.evaluate_expression(item.utility.get(name, Number(0.0))) for name in names]
-            for item in sort_alternatives(model)
-        ]
-    )
-    return np.concatenate((attributes[1:] - attributes[0]).mT, dtype=np.float64)
+def _evaluate_attributes(model: Model, trips: Diaries) -> FloatArray:
+    """Return shape (alternative, trip, column): a column per coefficient, then the rest."""
+    reader = ColumnReader(trips, keeps_codes=True)
+    names = [*(item.name for item in model.coefficients), None]
+    attributes = [
+        [reader.evaluate_expression(item.utility.get(name, Number(0.0))) for name in names]
+        for item in sort_alternatives(model)
+    ]
+    return np.array(attributes, np.float64).mT
+
+
+def _compute_differences(attributes: FloatArray) -> FloatArray:
+    """Return a row for each valid alternative of a trip, minus the trip's first valid one.
+
+    An alternative with an invalid attribute may be unavailable, which leaves the trip usable.
+    """
+    is_valid = (np.abs(attributes) < MAX_FEATURE_MAGNITUDE).all(axis=2)
+    references = is_valid.argmax(axis=0)
+    alternatives, trips = np.nonzero(is_valid & (is_valid.cumsum(axis=0) > 1))
+    return np.asarray(attributes[alternatives, trips] - attributes[references[trips], trips])

@@ -1,7 +1,7 @@
 """Draws trips on which expressions differ unless they are equal on every permitted trip."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 
@@ -24,6 +24,7 @@ _SCALES = 0, 0, 1e-3, 1, 1
 _WIDE_SCALES = 0, 0, 1e-3, 1, 1, 6
 # A logarithm drops a trip with a negative value, so most trips have few.
 _NEGATIVE_PROBABILITIES = 0, 0.05, 0.5
+_SERVICE_CODE_PROBABILITIES = 0, 0, 0.1, 0.5
 _MAGNITUDES = 2.0 ** np.arange(-40, 50.1, 0.25)
 _GRID = np.r_[-_MAGNITUDES[::-1], 0, _MAGNITUDES]
 _BISECTION_COUNT = 56
@@ -60,10 +61,12 @@ def generate_permitted_trips(
     trip_count: int,
     ranges: Mapping[str, Range],
     labels: Mapping[str, Sequence[str]],
+    service_code_columns: Collection[str],
 ) -> Diaries:
     """Draw values of either sign and any magnitude, and on both sides of every threshold.
 
-    ranges and labels are the data dictionary's, by the column's name in lower case.
+    ranges, labels and service_code_columns are the data dictionary's, by the column's name in lower
+    case. A no-service code is drawn as infinity.
     """
     generator = np.random.default_rng(0)
     trips = generate_trips(terms, trip_count, generator)
@@ -82,6 +85,10 @@ def generate_permitted_trips(
             if lower is None or lower < 0:
                 values[generator.random(trip_count) < negative_probabilities] *= -1
             columns[name] = np.clip(values, lower, upper)
+    code_probabilities = generator.choice(_SERVICE_CODE_PROBABILITIES, trip_count)
+    for name in sorted(columns.keys() & service_code_columns):
+        is_code = generator.random(trip_count) < code_probabilities
+        columns[name] = np.where(is_code, np.inf, columns[name])
     return Diaries(trips.offsets, columns, label_tuples)
 
 

@@ -193,7 +193,8 @@ def _add_column_domains(
     }
     labels = {key: x for key, x in list_column_labels(dictionary).items() if key in columns}
     ranges = {key: (x.minimum, x.maximum) for key, x in columns.items() if x.type == "number"}
-    return replace(task, column_ranges=ranges, column_labels=labels)
+    coded = tuple(key for key, column in columns.items() if column.unavailable_values)
+    return replace(task, column_ranges=ranges, column_labels=labels, service_code_columns=coded)
 
 
 def _resolve_weight(weight: Weight, dictionary: Dictionary) -> Weight:

@@ -118,11 +118,13 @@ class ComparisonTask(msgspec.Struct, frozen=True, tag="compare", omit_defaults=T
     """Score two fitted models on one cohort. A calibrated model has no covariance.
 
     column_ranges and column_labels are the data dictionary's, by the column's name in lower case.
+    service_code_columns are the names of the columns that have a no-service code.
     """
 
     fits: tuple[FittedModel, FittedModel]
     column_ranges: dict[str, tuple[float | None, float | None]] = {}
     column_labels: dict[str, tuple[str, ...]] = {}
+    service_code_columns: tuple[str, ...] = ()
 
 
 class ValidationTask(msgspec.Struct, frozen=True, tag="validate"):
