@@ -92,3 +92,188 @@ Each entry records a design decision, the options and their measurements. Figure
 | [second-release-performance](second-release-performance.md) | The measurements of release 0.2.0, with its missed targets |
 | [annealing-at-scale](annealing-at-scale.md) | On 12 node hosts, the default fit of `metro` takes 69 to 89 s, and `newton` 20 to 25 s |
 | [standard-setting](standard-setting.md) | On 486 one-core hosts, the default fit of `metro` takes 23 to 27 s against a target of 15. Its dependent moves take half |
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, its fix and its test. The README lists those that are [still open](../README.md#known-issues).
+
+- [One absent operator blocks recovery after a majority was down](bug-absent-operator-blocks-recovery.md)
+- [Exported random coefficients were correlated in ActivitySim](bug-activitysim-draws-correlated.md)
+- [Allowances restarted when a revoked node returned under a new name](bug-allowance-restarts-under-new-name.md)
+- [New attributes did not reach stored trips](bug-attribute-update-not-applied.md)
+- [The audit accepted an export with added fields](bug-audit-accepts-added-fields.md)
+- [The audit's list of queries understated a job's cost](bug-audit-omits-minimum-charge.md)
+- [A binary model skipped the count of 500](bug-binary-model-minimum-count.md)
+- [Trips without coordinates escaped the limit on incomplete trips](bug-blank-coordinates-have-no-limit.md)
+- [One blank departure changed other residents' periods](bug-blank-departure-changes-other-trips.md)
+- [TRUE and 1 did not match the label yes](bug-boolean-spellings-miss-category.md)
+- [Bounds that spoiled a fit](bug-bounds-in-fits.md)
+- [A burst on a busy machine had its connections closed](bug-burst-closes-connections.md)
+- [A calibrated model was taken for a maximum](bug-calibrated-model-as-maximum.md)
+- [One accepted fit held every node, also after its cancellation](bug-cancelled-fit-blocks-nodes.md)
+- [Submitting and cancelling jobs grew the log without bound](bug-cancelled-jobs-fill-log.md)
+- [An earlier fit was applied to a column in another unit](bug-changed-unit.md)
+- [Clients and `status` each ignored one source of addresses](bug-client-addresses.md)
+- [A comparison with another mode's no-service code dropped the trip](bug-code-comparison-drops-trips.md)
+- [`compare` tested the wrong restriction for a dummy of a no-service code](bug-compare-ignores-service-code.md)
+- [A comparison tested the wrong restriction, or missed the right one](bug-compare-wrong-restriction.md)
+- [Composite identifiers collided on a hyphen](bug-composite-ids-collide.md)
+- [Unlisted pairs of coefficients were correlated, depending on their order](bug-correlation-depends-on-parameter-order.md)
+- [Three credential commands misled their user](bug-credential-commands.md)
+- [A damaged backup was restored and called verified](bug-damaged-backup-restored.md)
+- [A damaged epoch key voided charged queries](bug-damaged-epoch-key-voids-queries.md)
+- [A damaged store did not stop its node](bug-damaged-store-keeps-running.md)
+- [A date in a filter silently matched no trip](bug-date-literal-matches-nothing.md)
+- [Whether a node declines a job depends on one diary (open)](bug-decline-reveals-diary-length.md)
+- [A displaced job that was submitted not to queue failed](bug-displaced-job-fails.md)
+- [Operators whose states diverged did not notice](bug-divergence-unnoticed.md)
+- [Beside a rare class, the common class's interval missed](bug-dominant-class-interval.md)
+- [Dates from 1966 to 1973 were refused](bug-early-date-refused.md)
+- [Any rewrite returned an outdated store to queries](bug-erase-readmits-outdated-store.md)
+- [Erased diaries returned after a lost disk](bug-erased-diary-returns.md)
+- [An expiry under another name was ignored](bug-expiry-column-ignored.md)
+- [ActivitySim rejected a nest with the name of a mode](bug-export-duplicate-nest-name.md)
+- [A refused export had already replaced the coefficient file](bug-failed-export-replaces-main-file.md)
+- [`tabulate count` warned that no dictionary applies](bug-false-no-dictionary-warning.md)
+- [A fast clock blocked a later recovery](bug-fast-clock-blocks-recovery.md)
+- [The error that stopped a server was not a log record](bug-fatal-error-not-json.md)
+- [A finished fit whose result no command could read](bug-finished-fit-unreadable.md)
+- [A private fit gave a standard error to a nest parameter that no data identify](bug-fit-unidentified-nest-has-error.md)
+- [Intervals that missed because a fit stopped short](bug-fits-stop-short.md)
+- [A fixed threshold made an identified model look unidentified](bug-fixed-parameter-falsely-unidentified.md)
+- [A fixed `sigma` misplaced a lognormal coefficient](bug-fixed-sigma-start.md)
+- [One flipped bit gave an operator an earlier membership](bug-flipped-bit-shrinks-quorum.md)
+- [One valid forecast made the ledger fail its audit for ever](bug-forecast-breaks-audit.md)
+- [A returning operator overwrote its last committed entry](bug-fork-error-misses-last-commit.md)
+- [A forked child's client could deadlock](bug-forked-child-deadlocks.md)
+- [An erasure on a full disk left the diary's texts](bug-full-disk-erasure-keeps-text.md)
+- [A portable kernel cache gave wrong likelihoods on another processor](bug-generic-cache-lane-mismatch.md)
+- [A generous `max_weight` shrank the log-likelihood](bug-generous-max-weight.md)
+- [Half of an even number of operators could remove a mask](bug-half-of-the-operators-unmask.md)
+- [Calibration, screening and comparison ignored a few huge weights](bug-huge-weights-in-model-analyses.md)
+- [A longer export needed 3.6 times the store's size](bug-import-needs-more-space.md)
+- [Job identifiers revealed other researchers' jobs, and could not start with an underscore](bug-job-identifiers.md)
+- [keep did not apply to the residents' attributes](bug-keep-ignores-resident-attributes.md)
+- [A killed backup or restore left a hidden copy of the ledger](bug-killed-backup-leaves-copy.md)
+- [A killed import left a hidden copy of private links](bug-killed-import-leaves-private-keys.md)
+- [A label in another letter case stored a trip twice](bug-label-case-duplicates-trips.md)
+- [A large cookie blocked the resident's page and was logged](bug-large-cookie-logs-address.md)
+- [A large node never returned after a restart](bug-large-node-cannot-restart.md)
+- [Late copies of a write took effect](bug-late-copies-of-writes.md)
+- [Stopping or removing the leader was allowed while its followers were disconnected](bug-leader-removal-stops-ledger.md)
+- [A revocation by link gave up after one dropped handshake](bug-link-client-does-not-reconnect.md)
+- [Queries dropped the trips before a diary's last 8,192](bug-long-diaries-truncated.md)
+- [A long file's trip column was lost unless the chosen row held it](bug-long-trip-column-lost.md)
+- [A long trip in two files lost a mode or vanished](bug-long-trip-split-across-files.md)
+- [A weight above the dictionary's maximum became 0](bug-lowered-weight-maximum-drops-residents.md)
+- [Made-up keys ended revocations before enrolment](bug-made-up-keys-block-revocations.md)
+- [One malformed request ended an HTTP process](bug-malformed-target-kills-http-process.md)
+- [Two means of one column were refused as given twice](bug-means-over-two-ranges.md)
+- [No data node started with the stated minimum Numba](bug-minimum-numba-cannot-compile.md)
+- [The lowest permitted dependencies did not run](bug-minimum-shapely-cannot-import.md)
+- [A mapping's missing-value codes blanked stored values](bug-missing-codes-blank-stored-values.md)
+- [Numeric missing-value codes were stored as labels](bug-missing-codes-ignored-in-text.md)
+- [The dictionary's label n/a was read as missing](bug-missing-text-label-unreachable.md)
+- [Missing-value codes were stored as identifiers](bug-missing-values-skip-identifiers.md)
+- [Analyses of an earlier fit dropped the trips with a newly declared code](bug-new-unavailable-code-drops-trips.md)
+- [`cars != 0` dropped every trip whose label was `3+`](bug-numeric-label-drops-trips.md)
+- [The upgrade changed the ratios and exports of a finished fit](bug-old-correlated-fit-reinterpreted.md)
+- [An old job claimed that its intervals were widened](bug-old-job-outage-warning.md)
+- [A forecast left out a fifth of the trips with no warning](bug-omitted-trips-without-warning.md)
+- [One fast clock set the ledger's time](bug-one-fast-clock.md)
+- [One cell decided how a column was stored for everyone](bug-one-value-decides-column-kind.md)
+- [A change of operators, or a vouch, discarded a sealed query](bug-operator-change-fails-job.md)
+- [Some ordinary files were refused](bug-ordinary-files-refused.md)
+- [A regional outage hid in ordinary churn](bug-outage-amid-churn.md)
+- [An outage was measured against all residents](bug-outage-of-concentrated-information.md)
+- [One accepted table stopped the ledger](bug-oversized-step.md)
+- [A Parquet timestamp beyond 9999 gave a traceback](bug-parquet-far-timestamp-crashes.md)
+- [One long Parquet label exhausted the memory](bug-parquet-label-exhausts-memory.md)
+- [A waiting job did not notice expiries or enrolments](bug-paused-job-stale-counts.md)
+- [A frozen leader voided its sealed query](bug-paused-leader-voids-query.md)
+- [A 4 KB model took 1.8 GB to check](bug-plan-exhausts-operator.md)
+- [`pooled` doubled the standard error of an exponent](bug-pooled-exponent-error.md)
+- [`pooled` crashed or stayed at its start on valid nonlinear models](bug-pooled-nonlinear-crash.md)
+- [`pooled` reported an unidentified nest parameter as converged at 1](bug-pooled-unidentified-nest-converges.md)
+- [A fit pooled rounds over different populations](bug-population-changes.md)
+- [One damaged file stopped all of a simulated host's nodes](bug-presence-file-stops-all-nodes.md)
+- [The public host name accepted TLS 1.2](bug-public-name-accepts-tls12.md)
+- [Queries used a diary after its erasure was confirmed](bug-queries-include-erased-diary.md)
+- [A ratio's simulation error was three times its interval's half-width](bug-ratio-simulation-error.md)
+- [A real value was stored as the dictionary's code](bug-real-values-read-as-codes.md)
+- [`--receipt` and `audit export` replaced any file](bug-receipt-replaces-any-file.md)
+- [A recovery undid corrections and removals](bug-recovery-keeps-stale-trips.md)
+- [A refused vouch took effect later](bug-refused-vouch-takes-effect.md)
+- [Rejected submissions filled the log](bug-rejected-jobs-fill-log.md)
+- [A corrected mode without an identifier was stored as a second trip](bug-relabelled-trips-without-identifiers.md)
+- [A later not_a_trip row had no effect within one file](bug-relabelling-in-one-file-ignored.md)
+- [A relay that was cut off with a minority paused jobs](bug-relay-with-minority.md)
+- [An operator that was down at its removal kept its epoch key](bug-removed-operator-keeps-epoch-key.md)
+- [A repeated submission was refused after the dictionary changed](bug-repeated-submission-refused.md)
+- [A replayed request blocked its signer's revocation](bug-replay-blocks-revocation.md)
+- [A mode's time was divided by another mode's cost](bug-report-divides-by-other-mode-cost.md)
+- [Notes and labels of reports and job lists were false](bug-report-notes.md)
+- [`job report --ratio` used the second fit](bug-report-ratio-uses-other-fit.md)
+- [A ratio to income was printed as a value of time](bug-report-takes-income-for-cost.md)
+- [A report converted a value of time with a later dictionary's units](bug-report-uses-later-units.md)
+- [Three ordinary actions failed on the resident's page](bug-resident-page-small-failures.md)
+- [The resident's page showed an old consent as current](bug-resident-page-stale-consent.md)
+- [The resident's page omitted studies, and gave costs in epsilon](bug-resident-page-studies.md)
+- [The resident's page denied or hid an unconfirmed change](bug-resident-page-unconfirmed-change.md)
+- [One far expiry made node residents crash](bug-residents-export-crashes.md)
+- [Erased residents, and those of an empty node, stayed eligible](bug-residents-without-diaries.md)
+- [A node with a fixed capacity could not start on a full disk](bug-restart-on-full-disk-fails.md)
+- [Operators that were all restored recovered without a vouch](bug-restore-without-vouch.md)
+- [Restored jobs resumed by themselves](bug-restored-jobs-resume.md)
+- [A restored minority formed a second ledger](bug-restored-minority-forks.md)
+- [A parameter at a bound made harmless restrictions inaccurate](bug-restrict-blocked-by-bound.md)
+- [`job restrict --output` failed for correlated coefficients](bug-restrict-output-fails-if-correlated.md)
+- [`theta = 1` became 1.0000000000000002](bug-restrict-rounds-past-bound.md)
+- [`sd = 0.001` had four times the statistic of `sd = 0`](bug-restrict-sd-near-zero.md)
+- [An accurate restricted model can lie over a standard error from a refit](bug-restricted-model-accuracy.md)
+- [A cancelled dial ended a starting operator](bug-retired-address-crashes-operator.md)
+- [A returning operator put the vouched survivors back into recovery](bug-returning-operator-undoes-vouch.md)
+- [Files that numbered their trips anew overwrote each other](bug-reused-trip-ids-overwrite.md)
+- [A revocation got a receipt from a ledger that was rolled back](bug-revoke-accepts-rolled-back-ledger.md)
+- [One caller used up the rate limits of the others](bug-revoked-credential-blocks-others.md)
+- [A revoked name was served until its revocation was applied again](bug-revoked-name-served-before-replay.md)
+- [A command run as root locked the service out](bug-root-command-locks-out-service.md)
+- [A fare scenario created transit service](bug-scenario-creates-service.md)
+- [Rounded identifiers merged residents](bug-scientific-ids-merge-residents.md)
+- [Screening reported coefficients many times too large](bug-screen-clip-bounds.md)
+- [One screened term's missing values changed the other terms](bug-screen-shared-trips.md)
+- [After a vouch, a removal timed out with a false cause](bug-sealed-query-blocks-operator-removal.md)
+- [A second vouch for an older backup did not outrank the first](bug-second-vouch-not-counted.md)
+- [A column read as 0 where an unrelated alternative was unavailable](bug-shared-feature-zeroed.md)
+- [Two stored columns with one source kept only the last](bug-shared-source-column-dropped.md)
+- [Offline residents without a history biased a result](bug-short-presence-history.md)
+- [One cell of a skipped row kept other residents' removed trips](bug-skipped-row-keeps-other-trips.md)
+- [A small cohort's count of trips was far too low, with a narrow interval](bug-small-cohort-trip-total.md)
+- [`--start-from` a failed calibration crashed the handler](bug-start-from-failed-calibration.md)
+- [`status` took one operator's report for another's](bug-status-trusts-reused-address.md)
+- [The status took a lost leader for lost relays](bug-status-without-leader.md)
+- [A stray quotation mark dropped the following rows](bug-stray-quote-drops-rows.md)
+- [A misspelt label gave a wrong surplus](bug-surplus-unknown-label.md)
+- [A tiny range looked like an outage, and 150 labels were refused](bug-table-limits.md)
+- [`job table --output` replaced a researcher's own file](bug-table-replaces-foreign-files.md)
+- [The limit on texts counted the store](bug-text-limit-counts-store.md)
+- [08.45 was read as a fraction of a second](bug-time-of-day-misread.md)
+- [An interrupted erasure could make the store unreadable](bug-torn-label-in-erasure.md)
+- [A respelled identifier stored a trip twice](bug-trip-id-spelling-duplicates-trips.md)
+- [A no-service code passed `time_transit > 60`](bug-unavailable-code-compares-as-infinity.md)
+- [An unconfirmed fit was said to be safe to repeat](bug-unconfirmed-fit-unsafe-to-repeat.md)
+- [A revocation can be unconfirmed](bug-unconfirmed-revocations.md)
+- [A fit converged where most residents' utilities were undefined](bug-undefined-utility-drops-residents.md)
+- [Operators on different Python versions derived different consent](bug-unicode-version-forks-state.md)
+- [Requests that no rate limit covered made revocations fail](bug-unlimited-errors-block-revocations.md)
+- [A calibration returned a model for an unreachable target](bug-unreachable-calibration-target.md)
+- [An optional column with a no-service code removed trips from models that did not read it](bug-unread-optional-column-drops-trips.md)
+- [During an upgrade, `job continue` needs the earlier client (open)](bug-upgrade-blocks-job-continue.md)
+- [An upgrade wasted jobs](bug-upgrade-wastes-jobs.md)
+- [Vuong's test preferred the worse model](bug-vuong-sign-reversed.md)
+- [`job wait` never ended on a stopped cluster](bug-wait-never-ends.md)
+- [A column that was also the weight lost its maximum](bug-weight-column-loses-maximum.md)
+- [An expected error in a worker hung `multiprocessing.Pool`](bug-worker-error-hangs-pool.md)
+- [Nonlinear fits that converged on the wrong branch](bug-wrong-branch.md)
+- [A missing path in a later matrix of a sum was read as a time](bug-zero-in-later-skim.md)
+- [Trips got another zone's skim values](bug-zones-misidentified.md)
