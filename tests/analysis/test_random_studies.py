@@ -131,8 +131,9 @@ class Study:
     def run_task(self, task):
         task = resolve_task(task, self.dictionary)
         names = describe_task(task).column_names
-        constraints = select_constraints(names, self.dictionary, list_weight_columns(task))
-        return run_analysis(task, apply_constraints(self.diaries, constraints))
+        constraints = select_constraints(names, self.dictionary)
+        diaries = apply_constraints(self.diaries, constraints, list_weight_columns(task))
+        return run_analysis(task, diaries)
 
     def assert_values(self, task, expected, **tolerances):
         rows = index_rows(self.run_task(task))

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from choiceledger.analysis.models import select_columns
 from choiceledger.dictionary.constraints import apply_constraints
 from choiceledger.dictionary.files import create_dictionary
 from choiceledger.dictionary.models import resolve_model, select_constraints
@@ -38,10 +39,10 @@ alternatives = { drive.utility = 0, transit.utility = "b * cost_transit" }
 FIT = records.FittedModel(MODEL, (-1.0,))
 
 
-def create_trips(constraints=DICTIONARY.columns, labels=None, **columns):
+def create_trips(constraints=DICTIONARY.columns, labels=None, weight_names=(), **columns):
     arrays = {name: np.array(values, float) for name, values in columns.items()}
     offsets = np.arange(1 + len(next(iter(arrays.values()))))
-    return apply_constraints(Diaries(offsets, arrays, labels or {}), constraints)
+    return apply_constraints(Diaries(offsets, arrays, labels or {}), constraints, weight_names)
 
 
 def evaluate_text(text, trips):
@@ -156,8 +157,8 @@ def test_earlier_fit_gets_the_conditions_of_a_later_dictionary_once():
 )
 def test_weight_above_the_maximum_is_capped(task):
     task = resolve_task(task, DICTIONARY)
-    constraints = select_constraints(["expansion"], DICTIONARY, list_weight_columns(task))
-    trips = create_trips(constraints, expansion=[100, 600, 9999])
+    constraints = select_constraints(["expansion"], DICTIONARY)
+    trips = create_trips(constraints, {}, list_weight_columns(task), expansion=[100, 600, 9999])
     if isinstance(task, records.TabulationTask):
         maximum = task.weight.maximum
     else:
@@ -203,9 +204,11 @@ def test_code_of_one_mode_leaves_the_trip_usable_for_the_others(walk, expected):
         ),
     ],
 )
-def test_weight_that_is_also_an_attribute_keeps_its_range(task):
-    constraints = select_constraints(["expansion"], DICTIONARY, list_weight_columns(task))
-    trips = create_trips(constraints, expansion=[100, 600])
+def test_weight_that_is_also_an_attribute_is_capped_only_as_a_weight(task):
+    constraints = select_constraints(["expansion"], DICTIONARY)
+    trips = create_trips(constraints, {}, list_weight_columns(task), expansion=[100, 600])
+    trips = select_columns(trips, ["Expansion"])
+    assert compute_trip_weights(trips, "expansion", 500).tolist() == [100, 500]
     np.testing.assert_array_equal(evaluate_text("expansion", trips), [100, np.nan])
 
 
@@ -224,3 +227,9 @@ def test_fixed_parameter_in_real_units_is_no_redundancy(term, value):
     assert parse_model(
         resolve_task(records.FitTask(text), DICTIONARY).model_text
     ).parameter_names == ("b",)
+
+
+def test_weight_that_is_stored_as_text_is_capped():
+    labels = {"Expansion": ("600", "unknown", "100")}
+    trips = create_trips(DICTIONARY.columns, labels, ["expansion"], Expansion=[0, 1, 2])
+    assert compute_trip_weights(trips, "EXPANSION", 500).tolist() == [500, 0, 100]

@@ -23,6 +23,7 @@ from choiceledger.model.expressions import (
     parse_data_expression,
 )
 from choiceledger.model.specification import IDENTIFIER_COLUMNS, Model, ModelError, parse_model
+from choiceledger.model.weights import WEIGHT_SUFFIX
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import FittedModel, Weight
 
@@ -170,8 +171,8 @@ def merge_column_names(
 
 
 def select_columns(diaries: Diaries, column_names: Iterable[str]) -> Diaries:
-    """Return diaries with only the named columns, loaded."""
-    keys = set(map(str.casefold, column_names))
+    """Return diaries with only the named columns and their copies for weights, loaded."""
+    keys = {name.casefold() + suffix for name in column_names for suffix in ("", WEIGHT_SUFFIX)}
     columns = {name: diaries.columns[name] for name in diaries.columns if name.casefold() in keys}
     return dataclasses.replace(diaries, columns=columns)
 

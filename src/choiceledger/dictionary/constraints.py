@@ -10,6 +10,7 @@ import functools
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -17,17 +18,29 @@ from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.model.diaries import BOOLEAN_LABELS, Diaries
 from choiceledger.model.labels import LabelTable, get_label_table
 from choiceledger.model.structure import normalize_label
+from choiceledger.model.weights import WEIGHT_SUFFIX
 
 # Added to a value that is invalid or missing, valid, or a code for an unavailable mode.
 _OFFSETS = np.array([np.nan, 0.0, np.inf])
 
 
-def apply_constraints(diaries: Diaries, constraints: Iterable[ColumnDefinition]) -> Diaries:
-    """Return a view of diaries in which invalid values and missing-value codes are NaN."""
+def apply_constraints(
+    diaries: Diaries, constraints: Iterable[ColumnDefinition], weight_names: Iterable[str] = ()
+) -> Diaries:
+    """Return a view of diaries in which invalid values and missing-value codes are NaN.
+
+    Each of weight_names also gets a copy without the maximum, which `compute_trip_weights` reads
+    and caps. Every other reader sees the column's range.
+    """
     definitions = {column.name.casefold(): column for column in constraints}
     if not definitions:
         return diaries
-    return dataclasses.replace(diaries, columns=_ConstrainedColumns(diaries, definitions))
+    weight_keys = definitions.keys() & map(str.casefold, weight_names)
+    for key in weight_keys:
+        definitions[key + WEIGHT_SUFFIX] = msgspec.structs.replace(definitions[key], maximum=None)
+    sources = {name: name for name in diaries.columns}
+    sources |= {name + WEIGHT_SUFFIX: name for name in sources if name.casefold() in weight_keys}
+    return dataclasses.replace(diaries, columns=_ConstrainedColumns(diaries, definitions, sources))
 
 
 def compute_label_key(label: str) -> str | float:
@@ -78,16 +91,24 @@ def _find_valid_cells(
 
 
 class _ConstrainedColumns(Mapping[str, NDArray[np.float64]]):
-    def __init__(self, diaries: Diaries, definitions: Mapping[str, ColumnDefinition]) -> None:
+    """sources maps each name to the column of diaries that holds its values."""
+
+    def __init__(
+        self,
+        diaries: Diaries,
+        definitions: Mapping[str, ColumnDefinition],
+        sources: Mapping[str, str],
+    ) -> None:
+        self._sources = sources
         self._diaries = diaries
         self._definitions = definitions
 
     def __getitem__(self, name: str) -> NDArray[np.float64]:
-        values = self._diaries.columns[name]
+        values = self._diaries.columns[self._sources[name]]
         column = self._definitions.get(name.casefold())
         if column is None:
             return values
-        table = get_label_table(self._diaries.labels.get(name, ()))
+        table = get_label_table(self._diaries.labels.get(self._sources[name], ()))
         numbers = table.decode_values(values, table.stored_numbers)
         is_unavailable = match_codes(numbers, column.unavailable_values)
         states = _find_valid_cells(column, values, table) + 2 * is_unavailable
@@ -95,10 +116,10 @@ class _ConstrainedColumns(Mapping[str, NDArray[np.float64]]):
         return constrained
 
     def __contains__(self, name: object) -> bool:
-        return name in self._diaries.columns
+        return name in self._sources
 
     def __iter__(self) -> Iterator[str]:
-        return iter(self._diaries.columns)
+        return iter(self._sources)
 
     def __len__(self) -> int:
-        return len(self._diaries.columns)
+        return len(self._sources)

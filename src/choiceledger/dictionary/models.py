@@ -75,24 +75,14 @@ def get_column(name: str, dictionary: Dictionary) -> ColumnDefinition:
 
 
 def select_constraints(
-    column_names: Iterable[str], dictionary: Dictionary | None, weight_names: Iterable[str] = ()
+    column_names: Iterable[str], dictionary: Dictionary | None
 ) -> tuple[ColumnDefinition, ...]:
-    """Return what nodes and readers need of a job's columns' definitions, or raise ModelError.
-
-    A weight above its maximum is not missing: the task, which records that maximum, caps it.
-    """
+    """Return what nodes and readers need of a job's columns' definitions, or raise ModelError."""
     if dictionary is None:
         return ()
     columns = dict.fromkeys(get_column(name, dictionary) for name in column_names)
-    weight_keys = set(map(str.casefold, weight_names))
     return tuple(
-        msgspec.structs.replace(
-            column,
-            description="",
-            maximum=None if column.name.casefold() in weight_keys else column.maximum,
-            median_range=None,
-            per_resident=False,
-        )
+        msgspec.structs.replace(column, description="", median_range=None, per_resident=False)
         for column in columns
     )
 

@@ -1,7 +1,6 @@
 """Checks a researcher's task against a dictionary."""
 
 import contextlib
-import dataclasses
 from collections.abc import Iterable
 
 from msgspec.structs import replace
@@ -115,20 +114,10 @@ def check_task_size(task: Task) -> None:
 
 
 def list_weight_columns(task: Task) -> list[str]:
-    """Return the columns that task reads only as a weight. Any other use needs the whole range."""
+    if weight := getattr(task, "weight", None):
+        return [weight.column]
     fits = [task] if isinstance(task, records.FitTask) else getattr(task, "fits", ())
-    models = [parse_model(fit.model_text) for fit in fits]
-    weight = getattr(task, "weight", None)
-    names = [weight.column] if weight else [x.weight_column for x in models if x.weight_column]
-    other_names = list(getattr(task, "columns", ()))
-    for model in models:
-        other_names += dataclasses.replace(model, weight_column=None).column_names
-    for text in (*_list_expressions(task), getattr(task, "surplus", None) or "0"):
-        other_names += iterate_column_names(parse_data_expression(text, ()))
-    groups = [(table.variable, *table.segmentation) for table in getattr(task, "tables", ())]
-    for group in (*groups, *getattr(task, "segmentations", ())):
-        other_names += [item.column for item in group if item]
-    return [name for name in names if name.casefold() not in map(str.casefold, other_names)]
+    return [name for fit in fits if (name := parse_model(fit.model_text).weight_column)]
 
 
 def _check_weight_level(

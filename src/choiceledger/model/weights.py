@@ -11,6 +11,8 @@ from choiceledger.model.expressions import Column
 _MIN_WEIGHT, _MAX_WEIGHT = float(np.finfo(np.float32).smallest_normal), 1e15
 # A smaller relative difference between two weights of one resident is rounding.
 RELATIVE_TOLERANCE = 1e-3
+# Ends the name of a column's copy in which values above the dictionary's maximum are valid.
+WEIGHT_SUFFIX = "\0weight"
 
 
 def compute_trip_weights(
@@ -23,7 +25,13 @@ def compute_trip_weights(
     """
     if weight_column is None:
         return np.ones(diaries.trip_count)
-    values = ColumnReader(diaries).evaluate_expression(Column(weight_column))
+    copies = {
+        name.removesuffix(WEIGHT_SUFFIX): diaries.columns[name]
+        for name in diaries.columns
+        if name.casefold() == weight_column.casefold() + WEIGHT_SUFFIX
+    }
+    reader = ColumnReader(Diaries(diaries.offsets, copies or diaries.columns, diaries.labels))
+    values = reader.evaluate_expression(Column(weight_column))
     clipped = clip_values(values, 0, _MAX_WEIGHT)
     is_valid = clipped == values
     trip_counts = np.diff(diaries.offsets)

@@ -17,6 +17,7 @@ import numpy as np
 
 from choiceledger.analysis.resident_vectors import VectorSource, create_vector_source
 from choiceledger.dictionary.constraints import apply_constraints
+from choiceledger.dictionary.tasks import list_weight_columns
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.entries import JobSubmitted
 from choiceledger.model.diaries import Diaries
@@ -240,7 +241,7 @@ class _NodeDriver:
 
 
 def _create_source(job: JobSubmitted, diaries: Diaries) -> VectorSource:
-    constrained = apply_constraints(diaries, job.constraints)
+    constrained = apply_constraints(diaries, job.constraints, list_weight_columns(job.task))
     return create_vector_source(job.task, constrained, np.random.default_rng())
 
 

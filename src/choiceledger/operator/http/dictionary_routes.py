@@ -9,7 +9,7 @@ from choiceledger.api import dictionary as api
 from choiceledger.dictionary.errors import DictionaryError
 from choiceledger.dictionary.models import select_constraints
 from choiceledger.dictionary.records import ColumnDefinition
-from choiceledger.dictionary.tasks import check_task_size, list_weight_columns, resolve_task
+from choiceledger.dictionary.tasks import check_task_size, resolve_task
 from choiceledger.dictionary.validation import MAX_DICTIONARY_BYTES, validate_dictionary
 from choiceledger.ledger.entries import DictionaryPublished
 from choiceledger.ledger.state import LedgerState
@@ -38,9 +38,7 @@ async def check_task(call: Call, task: Task) -> CheckedTask:
         check_task_size(task)
         resolved = resolve_task(task, dictionary)
         description = describe_task(resolved)
-        names = description.column_names
-        constraints = select_constraints(names, dictionary, list_weight_columns(resolved))
-        return resolved, description, constraints
+        return resolved, description, select_constraints(description.column_names, dictionary)
 
     return await run_in_background(run_checks, call.caller.name)
 
