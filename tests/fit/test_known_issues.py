@@ -76,7 +76,8 @@ def test_plan_forecasts_the_iterations_of_a_large_fit():
     assert forecast_precision(task, result.context).iteration_count < 2 * len(result.steps)
 
 
-@expect_failure(reason="noise passes the separation test in about 1 fit of 300")
+# The fit has no first warning to name the parameter.
+@expect_failure(raises=IndexError, reason="noise passes the separation test in 1 fit of 300")
 def test_perfect_prediction_never_passes_for_converged():
     test_fit.test_attribute_that_predicts_choices_perfectly_is_named(0.5, 1.0, 129)
 
