@@ -9,8 +9,8 @@ missing (a drive share of 1.000 for 0.500), and an erased diary was back.
 clock.
 
 **Fix.** The manifest lists the counters of the store's predecessors. A node is ready only if the ledger's counter is
-among them, or precedes an import that declared itself complete: one with `--replace`, or a first import with the saved
-residents. A blocked node writes the ledger's counter to its directory, so that `node status` reports it and an import
+among them, or precedes an import that declared itself complete: one with `--replace`.
+A blocked node writes the ledger's counter to its directory, so that `node status` reports it and an import
 refuses to add to the store. An erasure in place cannot grow the manifest, so it adds 1 and each file has a range of
 counters. While the clock is behind the counter, the step is random, or a restored backup would reach the lost store's
 counter. The ledger's rule is unchanged, so this works before a format upgrade too.

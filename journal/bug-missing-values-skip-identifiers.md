@@ -6,6 +6,6 @@ Found by an independent model tester.
 
 **Cause.** Identifiers knew only the built-in missing texts.
 
-**Fix.** The mapping's codes apply to them, except that a resident may be numbered like a positive code.
+**Fix.** The mapping's codes apply to them, except that a resident or a trip may be numbered like a positive code.
 
 **Test.** `test_missing_value_code_is_no_identifier` in `tests/node/test_trip_identity.py`.

@@ -6,7 +6,7 @@ Found by an independent model tester.
 
 **Cause.** The argument order decided, and the files were merged into whatever store there was.
 
-**Fix.** The directory records the name and size of each imported file. Known files in alphabetical order are put into
+**Fix.** The directory records the name and size of each imported file. In a recovery, known files in alphabetical order are put into
 their original order, and replace an outdated store if they are complete. Without that record, files that disagree about
 a trip stop the import unless their order is explicit or their modification times confirm it. Sorting by those times was
 rejected, since a copy or an edit changes them. A digest would let an erased diary be guessed.

@@ -7,8 +7,9 @@ ambiguities.
 
 **Cause.** Only skipped rows could replace a trip, and every other week counted as omitted.
 
-**Fix.** A row that differs from a dated trip only in its mode replaces it. An undated one stops the import if the file
-repeats part of that diary. Stored trips that another file of the import holds are not omitted.
+**Fix.** A row that differs from a trip only in its mode stops the import if the file repeats part of that diary.
+Replacing the trip was tried and [undone](bug-return-trip-replaces-outbound.md). Stored trips that another file of the
+import holds are not omitted.
 
-**Test.** `test_dated_trip_without_an_identifier_gets_its_corrected_mode` in `tests/node/test_trip_identity.py`, and the
-test after it.
+**Test.** `test_changed_dated_trip_without_an_identifier_is_refused` and
+`test_repeated_import_of_weekly_files_reports_no_ambiguity` in `tests/node/test_trip_identity.py`.

@@ -6,8 +6,8 @@ Found by an independent model tester.
 
 **Cause.** The identifier's text was hashed.
 
-**Fix.** Dates, times and uniformly cased names are normalized first. A code in mixed case is kept, since generated
-codes differ in case alone. An import also computes the hash of the text, and renames a stored trip that has it, so
+**Fix.** Dates, times and UUIDs are normalized first. Other codes keep their
+[letter case](bug-trip-id-case-overwrites.md). An import also computes the hash of the text, and renames a stored trip that has it, so
 older stores gain no duplicate.
 
 **Cost.** An older store recognizes only its own spelling, until that has been imported once more. Hashed identifiers

@@ -41,6 +41,27 @@ def test_stray_quote_in_an_ignored_column_is_refused(host, middle_row_count, lin
         )
 
 
+@pytest.mark.parametrize(
+    "note", ["late, wet, cold\nmilk, eggs, tea, jam", "a, b, c\nd, e, f\ng, h, i", "late\n1,2,3,4"]
+)
+@pytest.mark.parametrize(
+    "template",
+    [
+        "resident_id,choice,note\nr001,bus,{}\nr002,car,\n",
+        "resident_id,note,choice\nr001,{},bus\nr002,,car\n",
+    ],
+)
+def test_ignored_note_may_have_lines_with_commas(host, note, template):
+    host.import_files(template.format(f'"{note}"'), mapping='ignore = ["note"]')
+    assert host.read_column("choice") == ["bus", "car"]
+
+
+def test_stray_quote_among_padded_cells_is_refused(host):
+    text = 'note, resident_id, choice\n"late, r001, bus\nx, r001, bus\n"y", r002, car\n'
+    with pytest.raises(InputError, match="row 2, column note: a quotation mark is not closed"):
+        host.import_files(text, mapping='ignore = ["note"]')
+
+
 def test_ignored_address_may_span_lines(host):
     text = 'resident_id,note,choice\nr001,"Flat 2, 1 Main St\nDenver\nCO, USA",bus\nr002,,car\n'
     assert host.import_files(text, mapping='ignore = ["note"]').trip_count == 2

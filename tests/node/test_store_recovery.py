@@ -213,6 +213,53 @@ def test_older_file_cannot_override_a_newer_by_its_name(host, tmp_path, is_copie
     assert host.read_column("choice") == ["bus", "car"]
 
 
+def test_known_files_are_not_reordered_outside_a_recovery(host, tmp_path):
+    files = Host(tmp_path / "files")
+    export, fixes = files.write_file(MARCH, "export.csv"), files.write_file(APRIL, "fixes.csv")
+    for path in (fixes, export):
+        host.import_files(path, mapping=MAPPING)
+    with pytest.raises(InputError, match="one command each"):
+        host.import_files(export, fixes, mapping=MAPPING)
+    host.import_files(fixes, mapping=MAPPING)
+    assert host.read_column("choice") == ["bus", "car"]
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_replacement_does_not_trust_the_times_of_copies(host, tmp_path, has_backup):
+    april, march = write_months(tmp_path)
+    if has_backup:
+        host.import_files(march, mapping=MAPPING)
+    march.touch()
+    with pytest.raises(InputError, match=r"march\.csv may be the older file"):
+        host.import_files(april, march, mapping=MAPPING, replace_trips=True)
+
+
+def test_weekly_import_with_saved_residents_is_no_recovery(host, tmp_path):
+    ledger_counter = Host(tmp_path / "lost").import_files(MARCH).import_counter
+    residents = [msgspec.structs.replace(RESIDENTS[0], public_key=bytes(32))]
+    StoreRecords(host.directory).save_ledger_counter(ledger_counter)
+    with pytest.raises(InputError, match=r"store is lost.*--replace"):
+        host.import_files(APRIL, mapping=MAPPING, residents=residents)
+    # A node that has not started yet does not know the ledger's counter.
+    StoreRecords(host.directory).save_ledger_counter(0)
+    host.import_files(APRIL, mapping=MAPPING, residents=residents)
+    assert not descends_from(host.store.load_snapshot().lineage, ledger_counter)
+    host.import_files(MARCH, residents=residents, replace_trips=True)
+    assert descends_from(host.store.load_snapshot().lineage, ledger_counter)
+
+
+def test_replacement_restores_saved_keys_and_deletes_their_obsolete_links(host):
+    host.import_files(MARCH, **RANDOM_KEYS)
+    residents = [msgspec.structs.replace(RESIDENTS[0], public_key=bytes(32))]
+    with pytest.raises(InputError, match=r"another public_key.*--replace"):
+        host.import_files(MARCH, residents=residents, **RANDOM_KEYS)
+    summary = host.import_files(MARCH, residents=residents, replace_trips=True, **RANDOM_KEYS)
+    assert summary.changed_rule_count == 0
+    assert host.store.load_snapshot().residents[0].public_key == bytes(32)
+    rows = host.store.links_path.read_text().splitlines()
+    assert [row.split(",")[0] for row in rows[1:]] == ["r002", "r003"]
+
+
 def test_erasure_outlasts_the_store(host, tmp_path):
     path = Host(tmp_path).write_file(MARCH + "r002,1,bus,a\n")
     host.import_files(path)

@@ -1,5 +1,6 @@
 """The same trips in another spelling are stored once, and different trips are never merged."""
 
+import contextlib
 import datetime
 
 import pyarrow as pa
@@ -9,7 +10,7 @@ from choiceledger.node.inputs import diary_files
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.resident_files import read_residents
 from choiceledger.node.residents import ResidentRow
-from tests.node.hosts import Host
+from tests.node.hosts import Host, define_columns
 
 SKIP_MAPPING = 'unknown_modes = "skip"\nmodes = {car = [], bus = []}\n'
 COMPOSITE_MAPPING = SKIP_MAPPING + 'trip_id = ["day", "start"]'
@@ -20,7 +21,7 @@ SPELLINGS = [
     ("2 Mar 2026,8:15 PM", "2026-03-02 00:00:00,20:15:00"),
     ("1,2026-03-02T08:15:00-07:00", "1.0,2026-03-02 15:15:00+00:00"),
     (f"a-b,{UUID.upper()}", f"a-b,{UUID}"),
-    ("Mon,T1", "MON,t1"),
+    ("2026-03-02T08:15-07:00,x", "2026-03-02T15:15:00Z,x"),
 ]
 
 
@@ -57,7 +58,17 @@ def test_store_with_hashes_of_spellings_gains_no_duplicate(host, monkeypatch, fi
     assert [import_trip(host, each).trip_count for each in (first, second, first)] == [1, 1, 1]
 
 
-@pytest.mark.parametrize(("first", "second"), [("1-1,2", "1,1-2"), ("a,Xy", "a,xY")])
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ("1-1,2", "1,1-2"),
+        ("a,Xy", "a,xY"),
+        ("a,2026-03-02_17-15", "a,2026-03-03_08-00"),
+        ("a,2026-03-02_01-02", "a,2026-03-02_02-01"),
+        ("a,2026-03-02 08:15-09:00", "a,2026-03-02 08:30-08:45"),
+        ("a,2026-03-02T08:15:00-02", "a,2026-03-02T09:15:00-01"),
+    ],
+)
 def test_different_identifiers_are_different_trips(host, first, second):
     import_trip(host, first)
     assert import_trip(host, second).trip_count == 2
@@ -141,11 +152,31 @@ def test_week_without_identifiers_that_wholly_equals_another_is_added(host):
     assert summary.trip_count == 2
 
 
-def test_dated_trip_without_an_identifier_gets_its_corrected_mode(host):
-    text = "resident_id,choice,date,time\nr001,bus,2026-03-02,10\nr001,car,2026-03-03,10\n"
-    host.import_files(text)
-    assert host.import_files(text.replace("bus", "car")).corrected_trip_count == 1
-    assert host.read_column("choice") == ["car", "car"]
+@pytest.mark.parametrize("changed_row", ["car,2026-03-02,10", "bus,2026-03-02,11"])
+def test_changed_dated_trip_without_an_identifier_is_refused(host, changed_row):
+    text = "resident_id,choice,date,time\nr001,{}\nr001,car,2026-03-03,10\n"
+    host.import_files(text.format("bus,2026-03-02,10"))
+    with pytest.raises(InputError, match=r"row 2: .* a correction or a new trip.*--replace"):
+        host.import_files(text.format(changed_row))
+    assert host.import_files(text.format(changed_row), replace_trips=True).trip_count == 2
+
+
+def test_return_trips_in_another_file_are_kept(host):
+    for day_count in (2, 4):
+        files = [
+            "resident_id,choice,date,time\n"
+            + "".join(f"r001,{mode},2026-03-0{day + 1},10\n" for day in range(day_count))
+            for mode in ("bus", "car")
+        ]
+        host.import_files(*files)
+        assert sorted(host.read_column("choice")) == ["bus"] * day_count + ["car"] * day_count
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells a corrected mode from a return trip")
+def test_excerpt_without_identifiers_corrects_a_mode(host):
+    header = "resident_id,choice,date,time\n"
+    host.import_files(header + "r001,bus,2026-03-02,10\nr001,bus,2026-03-03,10\n")
+    assert host.import_files(header + "r001,car,2026-03-02,10\n").trip_count == 2
 
 
 def test_repeated_import_of_weekly_files_reports_no_ambiguity(host):
@@ -197,3 +228,126 @@ def test_residents_whose_joined_identifiers_collide_in_two_imports_are_refused(h
 def test_file_of_skipped_trips_with_identifiers_leaves_a_store_without_them_alone(host):
     host.import_files("resident_id,choice,time\nr001,bus,1\n")
     assert import_trip(host, "2026/03/02,8:15", "not_a_trip").trip_count == 1
+
+
+def format_trips(trip_ids, offset=0, mode="bus", resident_ids=("r001", "r002", "r003")):
+    return "resident_id,trip_id,choice,a,b\n" + "".join(
+        f"{resident_id},{trip_id},{mode},{10 + offset},{20 + offset}\n"
+        for resident_id in resident_ids
+        for trip_id in trip_ids
+    )
+
+
+@pytest.mark.parametrize("is_one_import", [False, True])
+@pytest.mark.parametrize(("first", "second"), [("1a", "1A"), ("T1", "t1"), ("MON", "Mon")])
+def test_identifier_in_another_letter_case_is_refused(host, is_one_import, first, second):
+    files = [format_trips([first]), format_trips([second], 1)]
+    if not is_one_import:
+        host.import_files(files.pop(0))
+    with pytest.raises(InputError, match=r"row 2: .* another letter case"):
+        host.import_files(*files)
+    assert host.import_files(*files, mapping='text = ["trip_id"]').trip_count == 6
+
+
+def test_file_with_an_identifier_in_both_letter_cases_has_two_trips(host):
+    host.import_files(format_trips(["1a"]))
+    for _ in range(2):
+        assert host.import_files(format_trips(["1a", "1A"])).trip_count == 6
+
+
+@pytest.mark.parametrize("trip_id", ["99", "099", "99.0"])
+def test_trip_may_be_numbered_like_a_missing_value_code(host, trip_id):
+    summary = host.import_files(format_trips([98, trip_id]), mapping="missing_values = [99]")
+    assert (summary.trip_count, summary.skipped_trip_count) == (6, 0)
+
+
+def test_code_that_stands_for_unknown_identifiers_overwrites_no_trip(host):
+    host.import_files(format_trips([1, 2, 3, 99]), mapping="missing_values = [99]")
+    with pytest.raises(InputError, match=r"trip_id 99; if that is a missing-value code"):
+        host.import_files(format_trips([4, 99], 1), mapping="missing_values = [99]")
+    summary = host.import_files(format_trips([4, 99], 1), mapping="missing = {trip_id = [99]}")
+    assert summary.skipped_trips == {"missing trip_id": 3}
+
+
+@pytest.mark.parametrize("pattern", ["{}", "{:03}", "{:020}", "T{}", "mon-{}", "30000007_{}"])
+@pytest.mark.parametrize(("offset", "mode"), [(1, "bus"), (0, "car")])
+@pytest.mark.parametrize("earlier_trip_count", [4, 40])
+def test_restarted_numbering_is_refused(host, pattern, offset, mode, earlier_trip_count):
+    trip_ids = list(map(pattern.format, range(1, earlier_trip_count + 1)))
+    host.import_files(format_trips(trip_ids))
+    with pytest.raises(InputError, match="12 of 12 repeated identifiers"):
+        host.import_files(format_trips(trip_ids[:4], offset, mode))
+
+
+@pytest.mark.parametrize("pattern", ["2026-03-02T08:{:02}", "20260302_{}", UUID[:-2] + "{:02}"])
+def test_trips_with_unique_identifiers_may_all_be_corrected(host, pattern):
+    trip_ids = list(map(pattern.format, range(10)))
+    host.import_files(format_trips(trip_ids))
+    assert host.import_files(format_trips(trip_ids, 1)).corrected_trip_count == 30
+
+
+@pytest.mark.parametrize("pattern", ["{}", "T{}"])
+@pytest.mark.parametrize("added_numbers", [[], [11, 12]])
+def test_scattered_corrections_need_no_confirmation(host, pattern, added_numbers):
+    host.import_files(format_trips(list(map(pattern.format, range(1, 11)))))
+    trip_ids = list(map(pattern.format, [1, 7, *added_numbers]))
+    assert host.import_files(format_trips(trip_ids, 1)).corrected_trip_count == 6
+
+
+def test_verified_file_leaves_the_checks_of_other_files(host):
+    host.import_files(format_trips([1, 2]))
+    fixes, mapping = (
+        host.write_file(format_trips([1, 2], 1), "Fixes 1.csv"),
+        'verified = ["Fixes 1.csv"]',
+    )
+    with pytest.raises(InputError) as error:
+        host.import_files(fixes)
+    assert mapping in str(error.value)
+    assert host.import_files(fixes, mapping=mapping).corrected_trip_count == 6
+    with pytest.raises(InputError, match="repeated identifiers"):
+        host.import_files(format_trips([1, 2], 2), mapping=mapping)
+
+
+@pytest.mark.xfail(strict=True, reason="two renumbered trips without dates look like corrections")
+def test_few_renumbered_trips_without_dates_are_not_overwritten(host):
+    host.import_files(format_trips([1, 2], resident_ids=["r001"]))
+    with contextlib.suppress(InputError):
+        host.import_files(format_trips([1, 2], 1, resident_ids=["r001"]))
+    assert host.read_column("a")[:2] == [10, 10]
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the row may belong to anyone's trip")
+def test_long_row_without_its_resident_id_skips_only_its_trip(host):
+    rows = "r001,1,car,1,5\nr001,1,bus,0,6\nr002,2,car,1,7\n,2,bus,0,8\n"
+    host.import_files("resident_id,trip_id,mode,chosen,time\n" + rows, mapping=LONG_MAPPING)
+    assert host.read_column("time_car") == [5]
+
+
+@pytest.mark.parametrize(("first", "second"), [("4.1", "4.10"), ("01", "1"), ("1e2", "100")])
+def test_texts_that_equal_one_number_are_different_trips(host, first, second):
+    for zone in (first, second):
+        host.import_files(f"resident_id,choice,zone\nr001,bus,{zone}\n", mapping='text = ["zone"]')
+    assert host.read_column("zone") == [first, second]
+
+
+@pytest.mark.parametrize("id_name", ["trip_id", "number"])
+@pytest.mark.parametrize(
+    ("cell", "labels", "mapping", "expected"),
+    [
+        ("-9", '"-9"', "missing_values = [-9]", None),
+        ("-9", '"-9"', "missing = {reason = [-9]}", None),
+        ("n/a", '"n/a"', "", "n/a"),
+    ],
+)
+def test_cell_that_is_read_differently_later_adds_no_trip(
+    host, id_name, cell, labels, mapping, expected
+):
+    text = f"resident_id,choice,date,{id_name},reason\n" + "".join(
+        f"r001,bus,2026-03-0{day},{day},{reason}\n" for day, reason in ((1, "work"), (2, cell))
+    )
+    host.import_files(text, mapping='text = ["reason"]')
+    definitions = f'reason = {{type = "category", labels = ["work", {labels}], optional = true}}'
+    dictionary = define_columns(definitions + '\ndate = {type = "date"}\nnumber = {}')
+    summary = host.import_files(text, mapping=mapping, dictionary=dictionary)
+    assert host.read_column("reason") == ["work", expected]
+    assert host.store.load_snapshot().diary_counter == summary.import_counter

@@ -49,9 +49,9 @@ class LinkFile:
         self.issued_count += 1
         return _decode_seed(self._links[resident_id])
 
-    def save_links(self, erased_ids: Collection[str]) -> None:
-        if self.issued_count or not self._links.keys().isdisjoint(erased_ids):
-            rows = (row for row in self._links.items() if row[0] not in erased_ids)
+    def save_links(self, obsolete_ids: Collection[str]) -> None:
+        if self.issued_count or not self._links.keys().isdisjoint(obsolete_ids):
+            rows = (row for row in self._links.items() if row[0] not in obsolete_ids)
             text = format_csv(("resident_id", "link"), rows)
             write_file_atomically(self.path, text.encode())
 
@@ -76,21 +76,23 @@ def merge_residents(
     rows: Sequence[ResidentRow],
     get_seed: Callable[[str], bytes],
     erased_ids: Collection[str] = (),
+    replace_keys: bool = False,
 ) -> list[StoredResident]:
     """Return the stored residents, updated from rows, and then the new ones.
 
-    A stored resident keeps the row, the key and the erasure. get_seed supplies the private key of
-    a new resident whose row has no public key.
+    A stored resident keeps the row, the erasure and, unless replace_keys, the key. get_seed
+    supplies the private key of a new resident whose row has no public key.
     """
     residents = {resident.resident_id: resident for resident in stored}
     for row in rows:
         previous = residents.get(row.resident_id)
-        if previous and row.public_key not in (None, previous.public_key):
+        if previous and row.public_key not in (None, previous.public_key) and not replace_keys:
             raise InputError(
                 f"resident {row.resident_id!r} is stored with another public_key, and a key "
-                "cannot change"
+                "cannot change; to restore saved keys after a lost disk, import all files with "
+                "--replace"
             )
-        public_key = previous.public_key if previous else row.public_key
+        public_key = row.public_key or (previous.public_key if previous else None)
         residents[row.resident_id] = StoredResident(
             row.resident_id,
             public_key or bytes(SigningKey(get_seed(row.resident_id)).verify_key),
@@ -112,6 +114,6 @@ def merge_residents(
 
 def count_changed_rules(before: Sequence[StoredResident], after: Sequence[StoredResident]) -> int:
     return sum(
-        msgspec.structs.replace(new, is_erased=old.is_erased) != old
+        msgspec.structs.replace(new, is_erased=old.is_erased, public_key=old.public_key) != old
         for old, new in zip(before, after, strict=False)
     )

@@ -87,7 +87,7 @@ def import_diaries(
         derive_seed: returns a simulated resident's private key. Without it, keys are random and
             go to the links file.
         operator_address: the host and port in new links; by default, from the node's credentials.
-        replace_trips: whether to discard the stored trips.
+        replace_trips: whether to discard the stored trips, and the keys that residents replaces.
     """
     store, settings = DiaryStore(directory), create_settings(mapping, dictionary)
     with store.open_writer() as writer, TripMerger(store.path.parent) as merger:
@@ -95,16 +95,14 @@ def import_diaries(
         links = LinkFile(directory, operator_address)
         guard = ImportHistoryGuard(directory, previous)
         paths = guard.order_files(list(diary_paths))
-        # Only the saved output of `node residents` has keys.
-        is_recovery = not previous.import_counter and any(each.public_key for each in residents)
-        replace_trips = replace_trips or guard.requires_replacement(paths, is_recovery)
-        if replace_trips or is_recovery:
+        replace_trips = replace_trips or guard.requires_replacement(paths)
+        if replace_trips:
             writer.start_lineage(guard.latest_counter)
         resident_ids = [each.resident_id for each in previous.residents]
         resident_ids += [each.resident_id for each in residents]
         erased_ids = StoreRecords(directory).select_erased(resident_ids)
         get_seed = derive_seed or links.issue_seed
-        merged = merge_residents(previous.residents, residents, get_seed, erased_ids)
+        merged = merge_residents(previous.residents, residents, get_seed, erased_ids, replace_trips)
         resident_rows = {
             resident.resident_id: ERASED_ROW if resident.is_erased else row
             for row, resident in enumerate(merged)
@@ -131,8 +129,16 @@ def import_diaries(
         trip_counts = _write_store(writer, merger, merged, trip_capacity, replace_trips)
         check_diary_lengths([resident.resident_id for resident in merged], trip_counts)
         trip_count = int(trip_counts.sum())
-        guard.check_overrides(merger.overriding_paths, is_recovery or guard.is_outdated)
-        links.save_links({resident.resident_id for resident in merged if resident.is_erased})
+        # Only the saved output of `node residents` has keys.
+        is_restored = not previous.import_counter and any(each.public_key for each in residents)
+        guard.check_overrides(merger.overriding_paths, replace_trips or is_restored)
+        obsolete_ids = {resident.resident_id for resident in merged if resident.is_erased}
+        obsolete_ids.update(
+            old.resident_id
+            for old, new in zip(previous.residents, merged, strict=False)
+            if old.public_key != new.public_key
+        )
+        links.save_links(obsolete_ids)
     guard.save_import(writer.import_counter, paths, keeps_trips=not replace_trips)
     stored_keys = {column.name.casefold() for column in merger.describe_columns()}
     return ImportSummary(
@@ -236,5 +242,6 @@ def _keeps_diaries(
         merger.corrected_trip_count
         or merger.removed_trip_count
         or merger.updated_trip_count
+        or merger.has_recoded_values
         or any(count != previous and not each.is_erased for each, count, previous in rows)
     )

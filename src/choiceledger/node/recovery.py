@@ -32,9 +32,9 @@ class ImportHistoryGuard:
         self.latest_counter = max(counters)
         self._positions = {file: position for position, file in enumerate(history.files)}
 
-    def requires_replacement(self, paths: Sequence[Path], is_recovery: bool) -> bool:
+    def requires_replacement(self, paths: Sequence[Path]) -> bool:
         """Return whether paths rebuild an outdated store, or raise InputError if they may not."""
-        if not self.is_outdated or (is_recovery and not self._history.import_counter):
+        if not self.is_outdated:
             return False
         is_history_current = self._ledger_counter in (0, self._history.import_counter)
         if is_history_current and self._positions.keys() <= set(map(_identify_file, paths)):
@@ -46,7 +46,9 @@ class ImportHistoryGuard:
         )
 
     def order_files(self, paths: Sequence[Path]) -> list[Path]:
-        """Put files that a wildcard may have listed into the order of their earlier imports."""
+        """To rebuild an outdated store, restore the order of files that a wildcard has sorted."""
+        if not self.is_outdated:
+            return list(paths)
         positions = {path: self._positions.get(_identify_file(path), -1) for path in paths}
         if -1 in positions.values() or not all(map(_is_alphabetical, paths, paths[1:])):
             return list(paths)
@@ -54,12 +56,14 @@ class ImportHistoryGuard:
 
     def check_overrides(self, path_pairs: Iterable[tuple[Path, Path]], is_recovery: bool) -> None:
         """Raise InputError if a file overrides another only since its name comes later."""
-        margin_seconds = _MIN_RECOVERY_AGE_DIFFERENCE_SECONDS if is_recovery else 0
         for earlier, later in sorted(path_pairs):
             first, second = (self._positions.get(_identify_file(each)) for each in (earlier, later))
             if first is not None and second is not None:
                 is_newer = first <= second
             else:
+                # A file that the history has precedes one that it lacks.
+                is_unconfirmed = is_recovery and first is None
+                margin_seconds = _MIN_RECOVERY_AGE_DIFFERENCE_SECONDS if is_unconfirmed else 0
                 is_newer = later.stat().st_mtime >= earlier.stat().st_mtime + margin_seconds
             if _is_alphabetical(earlier, later) and not is_newer:
                 raise InputError(

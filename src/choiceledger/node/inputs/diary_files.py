@@ -26,6 +26,8 @@ from choiceledger.node.inputs.errors import InputError, InputProblems
 from choiceledger.node.inputs.identifiers import (
     SERIAL_NUMBER,
     encode_trip_id,
+    is_reusable,
+    list_case_variants,
     normalize_trip_id_part,
     parse_identifier,
 )
@@ -53,6 +55,7 @@ _MAX_INCOMPLETE_COUNT = 10
 # The words of a column name that announce a date, and a spreadsheet's numbers for 1954 to 2091.
 _DATE_NAME = re.compile(r"(?:.*[\W_])?(?:date|datetime|timestamp)|date[\W_](?:of[\W_].*|time)")
 _SERIAL_DATE_RANGE = (20_000, 70_000)
+_UNSIGNED_INTEGER = re.compile(r"\d+(?:\.0+)?")
 
 _Value = TypeVar("_Value")
 
@@ -141,6 +144,9 @@ class DiaryFile:
         withdrawn_blocks: the skipped trips whose mode the file names and the mapping excludes.
         former_trip_ids: arrays of shape (3, count): a resident row, the hash of an identifier as
             it is spelled, which older stores hold, and the different hash that is stored now.
+        case_variant_ids: arrays of shape (3, count): a resident row, the hash of an identifier in
+            another letter case, and its own hash. Empty if the mapping lists a part under text.
+        has_reusable_ids: whether a hashed identifier lacks a date and a generated code.
         problems: the errors after which reading went on. The blocks are invalid if there are any.
     """
 
@@ -154,6 +160,8 @@ class DiaryFile:
         self.skipped_blocks: list[TripBlock] = []
         self.withdrawn_blocks: list[TripBlock] = []
         self.former_trip_ids: list[NDArray[np.float64]] = []
+        self.case_variant_ids: list[NDArray[np.float64]] = []
+        self.has_reusable_ids = False
         self.problems = InputProblems()
         self._incomplete_examples: dict[str, str] = {}
         resident_names = list_names(mapping.resident_id)
@@ -291,13 +299,25 @@ class DiaryFile:
             part = parse_identifier(text)
             return part, normalize_trip_id_part(part)
 
-        @functools.cache
-        def encode_parts(*parts: tuple[str, str]) -> tuple[float, float]:
-            spelled_parts, normalized_parts = zip(*parts, strict=True)
-            return encode_trip_id(spelled_parts), encode_trip_id(normalized_parts)
+        is_case_sensitive = not set(self.trip_id_keys).isdisjoint(self._text_keys)
 
-        pairs = list(map(encode_parts, *(cells.parse_values(parse_part) for cells in columns)))
-        table = np.vstack([resident_rows, np.array(pairs, np.float64).reshape(-1, 2).T])
+        @functools.cache
+        def encode_parts(*parts: tuple[str, str]) -> tuple[float, ...]:
+            """Return the hash as spelled, the stored hash, and then those of the case variants."""
+            spelled_parts, normalized_parts = zip(*parts, strict=True)
+            self.has_reusable_ids = self.has_reusable_ids or is_reusable(normalized_parts)
+            variants = [] if is_case_sensitive else list_case_variants(normalized_parts)
+            return tuple(map(encode_trip_id, (spelled_parts, normalized_parts, *variants)))
+
+        hashes = list(map(encode_parts, *(cells.parse_values(parse_part) for cells in columns)))
+        pairs = np.array([each[:2] for each in hashes], np.float64).reshape(-1, 2)
+        table = np.vstack([resident_rows, pairs.T])
+        variant_rows = [
+            (row, variant, each[1])
+            for row, each in zip(resident_rows.tolist(), hashes, strict=True)
+            for variant in each[2:]
+        ]
+        self.case_variant_ids.append(np.array(variant_rows, np.float64).reshape(-1, 3).T)
         self.former_trip_ids.append(table[:, table[1] != table[2]])
         return np.array(table[2], np.float64)
 
@@ -355,6 +375,11 @@ class DiaryFile:
         if encoder.kind != "number":
             converted = np.where(np.isnan(converted), np.nan, np.inf)
         return np.where(np.isnan(numbers), others, converted)
+
+    def is_missing_label(self, key: str, label: str) -> bool:
+        """Return whether a stored label is a missing value, or was one for an earlier release."""
+        codes = self._missing_codes.get(self.source_keys.get(key, key), ())
+        return normalize_label(label) in codes or self.parser.is_missing(label)
 
     def parse_mode_label(self, text: str) -> str | None:
         codes = self._missing_codes.get(self.source_keys[CHOICE_COLUMN], ())
@@ -458,10 +483,10 @@ class DiaryFile:
         return dict(zip(self.find_keys(table), table.values(), strict=True))
 
     def _is_missing_identifier(self, source_key: str, text: str) -> bool:
-        # Residents are numbered like 99, which may be a code of the other columns.
-        is_resident = source_key in self._resident_keys and SERIAL_NUMBER.fullmatch(text)
+        # Residents and trips are numbered like 99, which may be a code of the other columns.
+        is_number = _UNSIGNED_INTEGER.fullmatch(text)
         codes = self._missing_codes.get(source_key, ())
-        return normalize_label(text) in codes or (not is_resident and self.parser.is_missing(text))
+        return normalize_label(text) in codes or (not is_number and self.parser.is_missing(text))
 
     def find_resident_rows(self, batch: Batch) -> NDArray[np.int64]:
         cells = batch.get_cells(self._resident_keys[0])

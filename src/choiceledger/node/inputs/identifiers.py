@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import hashlib
+import itertools
 import re
 from collections.abc import Sequence
 
@@ -12,6 +13,20 @@ SERIAL_NUMBER = re.compile("0|[1-9][0-9]{0,14}")
 
 _WHOLE_NUMBER = re.compile(r"(\d+)\.0+")
 _ROUNDED_NUMBER = re.compile(r"\d(?:[.,]\d+)?[eE]\+\d+")
+_HEXADECIMAL_CODE = re.compile("[0-9a-f-]{24,}|[0-9A-F-]{24,}")
+_NEGATIVE_OFFSET = r"-(?:(?:0\d|1[0-2]):?00|0[239]:?30)"
+# Stricter than parse_time, which reads a suffix such as _17-15 or 08:00-08:45 as a time with an
+# offset. A negative offset must be that of a time zone, and follow a T or seconds.
+_DATE_OR_TIMESTAMP = re.compile(
+    r"(?:\w+[-/. ]\w+(?:[-/. ]|, )[^\W_]{1,4})"
+    r"(?:[T _]\d\d?:[\d:.,]+(?: ?[AP]M)? ?(?:Z|\+[\d:]+)?"
+    rf"|(?:T\d\d:\d\d|[T _]\d\d?:\d\d:[\d.,]+) ?{_NEGATIVE_OFFSET})?",
+    re.IGNORECASE,
+)
+# A date, a timestamp or a generated code, none of which starts again in another file.
+_UNIQUE_PART = re.compile(
+    r"\d{4}\W+\d\d\W+\d\d|20\d\d[01]\d[0-3]\d|^1\d{9}|(?:-[0-9a-f]{12}|[^\W_]{16}(?<!0{4}....))$"
+)
 
 
 def parse_identifier(text: str) -> str:
@@ -27,22 +42,40 @@ def parse_identifier(text: str) -> str:
 
 
 def normalize_trip_id_part(part: str) -> str:
-    """Return one spelling for a date, a time or a name. Stores depend on the result.
+    """Return one spelling for a date, a time or a UUID. Stores depend on the result.
 
-    A code such as aXb7 keeps its letter case, in which generated codes differ. Hyphens are escaped,
-    so that parts which are joined by hyphens cannot collide.
+    Any other part keeps its letter case, in which generated codes differ. Hyphens are escaped, so
+    that parts which are joined by hyphens cannot collide.
     """
-    with contextlib.suppress(ValueError, OverflowError):
-        time = parse_time(part).astimezone(datetime.UTC).replace(tzinfo=None)
-        return time.isoformat().removesuffix("T00:00:00")
+    if _DATE_OR_TIMESTAMP.fullmatch(part):
+        with contextlib.suppress(ValueError, OverflowError):
+            time = parse_time(part).astimezone(datetime.UTC).replace(tzinfo=None)
+            return time.isoformat().removesuffix("T00:00:00")
     if ":" in part:
         with contextlib.suppress(ValueError):
             time_of_day = parse_time_of_day(part)
             has_seconds = time_of_day.second or time_of_day.microsecond
             return time_of_day.isoformat("auto" if has_seconds else "minutes")
-    if part.isupper() or part in (part.title(), part.capitalize()):
+    if _HEXADECIMAL_CODE.fullmatch(part):
         part = part.lower()
     return part.replace("\\", "\\\\").replace("-", "\\-")
+
+
+def is_reusable(parts: Sequence[str]) -> bool:
+    """Return whether another file may give normalized parts, such as 001 or T1, to another trip."""
+    return not any(map(_UNIQUE_PART.search, parts))
+
+
+def list_case_variants(parts: tuple[str, ...]) -> list[tuple[str, ...]]:
+    """Return the other spellings of normalized parts in lower, upper and title case."""
+
+    def list_spellings(part: str) -> set[str]:
+        if _DATE_OR_TIMESTAMP.fullmatch(part) or _HEXADECIMAL_CODE.match(part.replace("\\", "")):
+            return {part}
+        spellings = {part.lower(), part.upper(), part.title(), part.capitalize()}
+        return spellings if part in spellings else {part}
+
+    return [each for each in itertools.product(*map(list_spellings, parts)) if each != parts]
 
 
 def encode_trip_id(parts: Sequence[str]) -> float:

@@ -6,7 +6,7 @@ and its ordinal among the equal rows of its source: two equal rows in one file a
 importing that file again adds none. `relabelling` decides which of them a later file removes.
 
 Where either rule may merge different trips, or keep a trip in two versions, the merge stops, unless
-the mapping file lists trip_id under verified.
+the mapping file lists that file's name, or trip_id for all files, under verified.
 """
 
 import collections
@@ -20,7 +20,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from choiceledger.dictionary.constraints import compute_label_key, match_codes
-from choiceledger.dictionary.naming import find_availability_keys, format_label
+from choiceledger.dictionary.naming import compute_column_key, find_availability_keys, format_label
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.model.weights import find_varying_diaries
 from choiceledger.node.inputs.diary_files import DiaryFile, ImportContext
@@ -36,7 +36,14 @@ from choiceledger.node.inputs.relabelling import (
     match_relabelled_trips,
 )
 from choiceledger.node.inputs.resident_attributes import AttributeTable
-from choiceledger.node.inputs.reused_ids import compare_dates, count_changed_columns, is_renumbered
+from choiceledger.node.inputs.reused_ids import (
+    TripChange,
+    compare_dates,
+    count_changed_columns,
+    find_case_conflicts,
+    find_restarted_diaries,
+    is_renumbered,
+)
 from choiceledger.node.inputs.settings import ImportSettings, holds_text
 from choiceledger.node.inputs.sorter import ResidentSorter, TripBlock
 from choiceledger.node.inputs.values import ColumnEncoder
@@ -50,11 +57,11 @@ _SKIPPED_SOURCE = "skipped trips of a file"
 _REUSE_REMEDY = (
     "if each file numbers its trips anew, add a column that tells them apart, such as the date, to "
     "trip_id in the mapping file, and import every file with --replace; if the rows are "
-    'corrections, add verified = ["trip_id"]'
+    "corrections"
 )
 _OVERLAP_REMEDY = (
     "give the files a trip_id or a date, or import only the current files with --replace; to take "
-    'equal rows as repeats and keep all others, add verified = ["trip_id"] to the mapping file'
+    "equal rows as repeats and keep all others"
 )
 
 
@@ -67,6 +74,7 @@ class TripMerger(ResidentSorter):
         corrected_trip_count: the rows that replace other values of a trip; set by read_groups.
         updated_trip_count: the stored trips that get new attributes; set by read_groups.
         ambiguous_trip_count: the rows that may be versions of trips that stay; set by read_groups.
+        has_recoded_values: whether a repeat replaces a stored missing value; set by read_groups.
         overriding_paths: pairs of files of which the second changes or removes a trip of the
             first; set by read_groups.
     """
@@ -79,6 +87,7 @@ class TripMerger(ResidentSorter):
         self.corrected_trip_count = 0
         self.updated_trip_count = 0
         self.ambiguous_trip_count = 0
+        self.has_recoded_values = False
         self.skipped_counts = collections.Counter[str]()
         self.overriding_paths: set[tuple[Path, Path]] = set()
         self._spill_directory = spill_directory
@@ -89,14 +98,20 @@ class TripMerger(ResidentSorter):
         self._column_source = ""
         self._per_resident_columns: dict[str, ColumnDefinition] = {}
         self._missing_codes: Mapping[str, list[float]] = {}
-        self._is_verified = False
+        self._numeric_codes: list[float] = []
+        # By stored key, the indices of the labels that are compared as missing values.
+        self._missing_label_indices: dict[str, list[int]] = {}
+        self._latest_file: DiaryFile | None = None
+        self._verified_sources: set[str] = set()
+        self._reusable_id_sources: set[str] = set()
+        self._case_variant_ids = [np.zeros((3, 0))]
         self._attributes: AttributeTable | None = None
         self._attribute_updates: TripBlock | None = None
         self._resident_id_parts: dict[str, tuple[str, ...]] = {}
         self._former_trip_ids = [np.zeros((3, 0))]
-        # Both by source index. The second holds, by row number, the columns that a row changes.
+        # Both by source index. The second holds, by row number, what a row changes.
         self._repeated_counts = collections.Counter[int]()
-        self._changed_counts = collections.defaultdict[int, dict[int, int]](dict)
+        self._changes = collections.defaultdict[int, dict[int, TripChange]](dict)
 
     def add_snapshot(
         self,
@@ -170,7 +185,11 @@ class TripMerger(ResidentSorter):
             key: column for key, column in settings.definitions.items() if column.per_resident
         }
         self._missing_codes = settings.mapping.index_missing_codes()
-        self._is_verified = settings.mapping.is_verified(TRIP_ID_COLUMN)
+        self._numeric_codes = [
+            code for code in settings.mapping.missing_values if isinstance(code, float)
+        ]
+        if any(map(settings.mapping.is_verified, (TRIP_ID_COLUMN, compute_column_key(path.name)))):
+            self._verified_sources.add(str(path))
         earlier_trip_count = self.input_trip_count
         skipped_source_index = len(self._sources)
         self._sources.append(_SKIPPED_SOURCE)
@@ -189,6 +208,12 @@ class TripMerger(ResidentSorter):
             self._add_skipped_block(block, skipped_source_index)
         if self._column_source == _STORE_SOURCE and TRIP_ID_COLUMN in self._column_names:
             self._former_trip_ids += file.former_trip_ids
+        if file.table.column_names:
+            self._latest_file = file
+        if file.has_reusable_ids:
+            self._reusable_id_sources.add(str(path))
+        if earlier_trip_count:
+            self._case_variant_ids += file.case_variant_ids
         self.erased_trip_count += file.erased_trip_count
         self.skipped_counts += file.skipped_counts
         return inspector.create_profile()
@@ -204,29 +229,46 @@ class TripMerger(ResidentSorter):
 
     def read_groups(self) -> Iterator[TripBlock]:
         """Yield the distinct trips by resident, with columns in the order of describe_columns."""
+        self._case_variant_ids = [np.hstack(self._case_variant_ids)]
+        self._missing_label_indices = self._index_missing_labels()
         for group in super().read_groups():
             if TRIP_ID_COLUMN in self._column_names:
-                is_duplicate = self._find_superseded_trips(self._create_comparable_block(group))
+                is_duplicate = self._find_superseded_trips(group)
             else:
                 is_duplicate = self._merge_repeated_trips(group)
             group = group.select_rows(~is_duplicate) if is_duplicate.any() else group
             for key in sorted(self._per_resident_columns.keys() & self._column_names.keys()):
                 self._check_resident_values(group, key)
             yield replace(group, columns={key: group.columns[key] for key in self._column_names})
-        for index, counts in self._changed_counts.items():
-            if is_renumbered(counts.values(), self._repeated_counts[index]):
+        for index, changes in self._changes.items():
+            if is_renumbered(changes.values(), self._repeated_counts[index]):
                 self._refuse_ambiguity(
-                    f"{self._sources[index]}, row {min(counts)}: an earlier trip has the same "
-                    f"trip_id but other values, as in {len(counts):,} of "
-                    f"{self._repeated_counts[index]:,} repeated identifiers; {_REUSE_REMEDY}"
+                    index,
+                    min(changes),
+                    f"an earlier trip has the same trip_id but other values, as in "
+                    f"{len(changes):,} of {self._repeated_counts[index]:,} repeated identifiers; "
+                    + _REUSE_REMEDY,
                 )
 
     def _locate_row(self, group: TripBlock, sources: NDArray[np.intp], row: int) -> str:
         return f"{self._sources[sources[row]]}, row {abs(group.row_numbers[row])}"
 
-    def _refuse_ambiguity(self, message: str) -> None:
-        if not self._is_verified:
-            raise InputError(message)
+    def _refuse_ambiguity(self, source_index: int, row_number: int, message: str) -> None:
+        """Raise InputError unless the source is verified. message ends with when to verify it."""
+        if (source := self._sources[source_index]) not in self._verified_sources:
+            raise InputError(
+                f'{source}, row {row_number}: {message}, add verified = ["{Path(source).name}"] '
+                "to the mapping file"
+            )
+
+    def _index_missing_labels(self) -> dict[str, list[int]]:
+        file, self._latest_file = self._latest_file, None
+        indices = {
+            key: [i for i, label in enumerate(column.labels) if file.is_missing_label(key, label)]
+            for key, column in zip(self._column_names, self.describe_columns(), strict=True)
+            if file and key != CHOICE_COLUMN
+        }
+        return {key: each for key, each in indices.items() if each}
 
     def _load_attributes(self, settings: ImportSettings) -> AttributeTable | None:
         if self._attributes is None and (path := settings.mapping.resident_attributes):
@@ -288,6 +330,9 @@ class TripMerger(ResidentSorter):
             if key in self._column_names and self._encoders[key].kind == "number":
                 is_code = match_codes(columns[key], codes) & (group.row_numbers == 0)
                 columns[key] = np.where(is_code, np.nan, columns[key])
+        for key, label_indices in self._missing_label_indices.items():
+            is_code = np.isin(group.columns[key], label_indices)
+            columns[key] = np.where(is_code, np.nan, columns[key])
         return replace(group, columns=columns)
 
     def _list_trip_keys(self) -> list[str]:
@@ -360,7 +405,20 @@ class TripMerger(ResidentSorter):
                 "file with --replace to change stored ones"
             )
 
-    def _find_superseded_trips(self, group: TripBlock) -> NDArray[np.bool_]:
+    def _list_recoded_keys(self) -> set[str]:
+        return self._column_names.keys() & {*self._missing_codes, *self._missing_label_indices}
+
+    def _record_recoding(
+        self, group: TripBlock, earlier: NDArray[np.intp], later: NDArray[np.intp]
+    ) -> None:
+        """Set has_recoded_values if a stored value changes between a code and a blank."""
+        for key in self._list_recoded_keys():
+            values = group.columns[key]
+            is_recoded = np.isnan(values[earlier]) != np.isnan(values[later])
+            self.has_recoded_values |= bool((is_recoded & (group.row_numbers[earlier] == 0)).any())
+
+    def _find_superseded_trips(self, original: TripBlock) -> NDArray[np.bool_]:
+        group = self._create_comparable_block(original)
         trip_ids, sources = (
             group.columns[TRIP_ID_COLUMN],
             group.columns[_SOURCE_INDEX].astype(np.intp),
@@ -371,10 +429,17 @@ class TripMerger(ResidentSorter):
         is_same = (np.diff(trip_ids[order]) == 0) & (np.diff(group.resident_rows[order]) == 0)
         earlier, later = order[:-1][is_same], order[1:][is_same]
         is_usable = ~is_skipped[earlier] & ~is_skipped[later]
-        self._check_versions(group, sources, earlier[is_usable], later[is_usable])
+        oldest, latest = order[np.append(True, ~is_same)], order[np.append(~is_same, True)]
+        self._check_versions(group, sources, earlier[is_usable], later[is_usable], oldest)
+        self._record_recoding(original, earlier[is_usable], later[is_usable])
+        for row in find_case_conflicts(group, sources, self._case_variant_ids[0])[:1]:
+            raise InputError(
+                f"{self._locate_row(group, sources, row)}: an earlier trip has this trip_id in "
+                "another letter case; if they are one trip, spell it as before or use --replace; "
+                "if they are two, list the identifier's column under text in the mapping file"
+            )
         is_mixed = is_skipped[earlier] != is_skipped[later]
         self._check_fragments(group, sources, earlier[is_mixed], later[is_mixed])
-        oldest, latest = order[np.append(True, ~is_same)], order[np.append(~is_same, True)]
         # A file that has a usable version after its skipped one overrides nothing by that.
         is_final = np.isin(later, latest)
         self._record_overrides(
@@ -393,6 +458,7 @@ class TripMerger(ResidentSorter):
         sources: NDArray[np.intp],
         earlier: NDArray[np.intp],
         later: NDArray[np.intp],
+        first_rows: NDArray[np.intp],
     ) -> None:
         """Count the corrections among pairs of rows with one identifier, or raise InputError."""
         self._repeated_counts.update(sources[later].tolist())
@@ -410,17 +476,31 @@ class TripMerger(ResidentSorter):
                 "under trip_id in the mapping file"
             )
         is_same_day, is_other_day = compare_dates(group, earlier, later, self._list_date_keys())
-        for pair in np.flatnonzero(is_other_day)[:1]:
-            self._refuse_ambiguity(
-                f"{self._locate_row(group, sources, later[pair])}: "
-                f"{self._sources[sources[earlier[pair]]]} has a trip of another day with the same "
-                f"resident and trip_id; {_REUSE_REMEDY}"
-            )
         changed_counts = count_changed_columns(group, earlier, later, self._list_trip_keys())
-        is_serial = group.columns[TRIP_ID_COLUMN][later] >= 0
-        for pair in np.flatnonzero((changed_counts > 0) & is_serial & ~is_same_day).tolist():
-            row = later[pair]
-            self._changed_counts[sources[row]][group.row_numbers[row]] = changed_counts[pair]
+        trip_ids = group.columns[TRIP_ID_COLUMN][later]
+        is_code = match_codes(trip_ids, self._numeric_codes) & (changed_counts > 1) & ~is_same_day
+        is_verified, is_reusable = (
+            np.array([source in each for source in self._sources])[sources[later]]
+            for each in (self._verified_sources, self._reusable_id_sources)
+        )
+        for pair in np.flatnonzero((is_other_day | is_code) & ~is_verified)[:1]:
+            problem = (
+                f"a trip of another day with the same resident and trip_id; {_REUSE_REMEDY}"
+                if is_other_day[pair]
+                else f"other values for trip_id {trip_ids[pair]:.0f}; if that is a missing-value "
+                "code, list it for the column under [missing]; if the row is a correction"
+            )
+            self._refuse_ambiguity(
+                sources[later[pair]],
+                group.row_numbers[later[pair]],
+                f"{self._sources[sources[earlier[pair]]]} has {problem}",
+            )
+        is_doubtful = ((trip_ids >= 0) | is_reusable) & ~is_same_day & ~is_verified
+        if len(rows := later[is_doubtful]):
+            is_restarted = find_restarted_diaries(group, sources, first_rows, rows)
+            changes = map(TripChange, changed_counts[is_doubtful].tolist(), is_restarted.tolist())
+            for row, change in zip(rows.tolist(), changes, strict=True):
+                self._changes[sources[row]][group.row_numbers[row]] = change
         self.corrected_trip_count += len(later)
         self._record_overrides(sources[earlier], sources[later])
 
@@ -461,14 +541,20 @@ class TripMerger(ResidentSorter):
         is_repeated[np.delete(indices, current)] = True
         last_rows = np.zeros(len(shared), np.intp)
         np.maximum.at(last_rows, trips, indices)
-        for key in self._missing_codes.keys() & self._column_names.keys():
-            group.columns[key][indices[current]] = group.columns[key][last_rows[trips[current]]]
+        earlier, later = indices[current], last_rows[trips[current]]
+        self._record_recoding(group, earlier, later)
+        for key in self._list_recoded_keys():
+            is_missing = np.isnan(shared.columns[key][current])
+            group.columns[key][earlier[is_missing]] = group.columns[key][later[is_missing]]
         return is_repeated
 
     def _select_current_rows(self, group: TripBlock, trips: NDArray[np.intp]) -> NDArray[np.intp]:
         """Return the first row of each of trips, unless a later file relabels that trip."""
-        attributes, dates = (
-            _encode_rows(group, keys) for keys in (self._list_trip_keys(), self._list_date_keys())
+        date_keys = self._list_date_keys()
+        mode_keys = self._column_names.keys() & {CHOICE_COLUMN}
+        attributes, dates, dated_modes = (
+            _encode_rows(group, keys)
+            for keys in (self._list_trip_keys(), date_keys, [*date_keys, *mode_keys])
         )
         sources, residents = group.columns[_SOURCE_INDEX].astype(np.intp), group.resident_rows
         is_dated = find_dated_rows(group, self._list_date_keys())
@@ -507,15 +593,24 @@ class TripMerger(ResidentSorter):
                 is_partial = np.isin(residents, np.intersect1d(residents[kept], residents[changed]))
                 for row in repeated[(is_partial & ~is_dated)[repeated]][:1]:
                     self._refuse_ambiguity(
-                        f"{self._locate_row(group, sources, row)}: the row equals an earlier trip, "
-                        "but the file does not repeat that whole diary, so its rows may be "
-                        f"repeats, corrections or new trips; {_OVERLAP_REMEDY}"
+                        source_index,
+                        group.row_numbers[row],
+                        "the row equals an earlier trip, but the file does not repeat that whole "
+                        "diary, so its rows may be repeats, corrections or new trips; "
+                        + _OVERLAP_REMEDY,
                     )
-                is_corrected = np.isin(attributes[removed], attributes[added])
-                self.corrected_trip_count += int(is_corrected.sum())
-                self.removed_trip_count += int(
-                    (group.row_numbers[removed[~is_corrected]] == 0).sum()
-                )
+                is_similar = np.isin(attributes[added], attributes[kept])
+                is_similar |= np.isin(dated_modes[added], dated_modes[kept])
+                is_similar &= is_dated[added] & np.isin(residents[added], residents[overlapping])
+                for row in added[is_similar][:1]:
+                    self._refuse_ambiguity(
+                        source_index,
+                        group.row_numbers[row],
+                        "the file repeats trips of this resident, but omits one of this row's "
+                        "date, so the row may be a correction or a new trip; "
+                        + _OVERLAP_REMEDY.replace(" or a date", ""),
+                    )
+                self.removed_trip_count += int((group.row_numbers[removed] == 0).sum())
                 self.ambiguous_trip_count += len(ambiguous)
                 earlier_indices = file_indices[trips[removed]]
                 earlier_indices = earlier_indices[earlier_indices >= 0]

@@ -2,7 +2,7 @@
 
 A skipped row that equals an earlier trip but for its mode may be that trip, or another day's. It is
 that trip if the file holds the resident's whole diary again, or if the two share a date. A row
-with another usable mode is that trip only if the two share a date.
+with another usable mode never replaces a trip, since it may be the return trip.
 """
 
 from collections.abc import Iterable
@@ -45,9 +45,9 @@ def match_relabelled_trips(
         dates: likewise for its resident and its dates.
     """
     omitted_attributes = attributes[omitted]
-    is_matched = _count_matches(
-        attributes[np.append(skipped, added[is_dated[added]])], omitted_attributes
-    ) >= _count_matches(omitted_attributes, omitted_attributes)
+    is_matched = _count_matches(attributes[skipped], omitted_attributes) >= _count_matches(
+        omitted_attributes, omitted_attributes
+    )
     is_diary_repeated = ~np.isin(residents[omitted], residents[omitted[~is_matched]])
     is_removed = is_matched & (is_diary_repeated | is_dated[omitted])
     kept = omitted[~is_removed]

@@ -4,17 +4,33 @@ A finding only ever stops an import, so it may depend on all residents of a file
 """
 
 from collections.abc import Collection, Iterable
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.node.inputs.relabelling import find_dated_rows
+from choiceledger.node.inputs.relabelling import count_earlier_occurrences, find_dated_rows
 from choiceledger.node.inputs.sorter import TripBlock
+from choiceledger.node.store import TRIP_ID_COLUMN
 
 # A corrected time or time zone moves a trip by less.
 _MIN_OTHER_DAY_SECONDS = 15 * 3600
 # Changed columns of a trip -> the number of such trips that is too many for corrections by hand.
 _MIN_REWRITTEN_TRIP_COUNTS = {1: 11, 2: 3}
+# A file may correct this many trips in any way, in diaries whose numbering does not restart.
+_MAX_SCATTERED_CORRECTION_COUNT = 20
+
+
+class TripChange(NamedTuple):
+    """A row that has an earlier trip's identifier.
+
+    Attributes:
+        column_count: the columns in which the two differ, other than the mode.
+        is_restarted: whether the file appears to number this resident's trips anew.
+    """
+
+    column_count: int
+    is_restarted: bool
 
 
 def compare_dates(
@@ -41,8 +57,82 @@ def count_changed_columns(
     return changed_counts
 
 
-def is_renumbered(changed_counts: Collection[int], repeated_count: int) -> bool:
+def find_restarted_diaries(
+    group: TripBlock,
+    sources: NDArray[np.intp],
+    first_rows: NDArray[np.intp],
+    rows: NDArray[np.intp],
+) -> NDArray[np.bool_]:
+    """Return which of rows belong to a resident whose numbering restarts in the row's source.
+
+    It restarts if the source changes half of the resident's earlier trips or the first two, or adds
+    a serial number below an earlier one.
+
+    Args:
+        first_rows: the first row of each resident and identifier.
+        rows: the rows that change an earlier trip.
+    """
+    trip_ids, residents = group.columns[TRIP_ID_COLUMN], group.resident_rows
+    # Hashes have no order, so they keep that of their rows.
+    order = np.lexsort((first_rows, np.maximum(trip_ids[first_rows], -1), residents[first_rows]))
+    first_rows, resident_count = first_rows[order], residents.max(initial=0) + 1
+    keys, is_restarted = residents + 1j * trip_ids, np.zeros(len(rows), np.bool_)
+    for source in np.unique(sources[rows]):
+        is_selected = sources[rows] == source
+        changed, earlier = rows[is_selected], first_rows[sources[first_rows] < source]
+        leading = earlier[count_earlier_occurrences(residents[earlier]) < 2]
+        highest_ids = np.full(resident_count, -np.inf)
+        np.maximum.at(highest_ids, residents[earlier], trip_ids[earlier])
+        added = first_rows[(sources[first_rows] == source) & (trip_ids[first_rows] >= 0)]
+        changed_counts, earlier_counts, leading_counts, inserted_counts = (
+            np.bincount(residents[each], minlength=resident_count)[residents[changed]]
+            for each in (
+                changed,
+                earlier,
+                leading[np.isin(keys[leading], keys[changed])],
+                added[trip_ids[added] < highest_ids[residents[added]]],
+            )
+        )
+        is_restarted[is_selected] = (
+            (2 * changed_counts >= earlier_counts) | (leading_counts == 2) | (inserted_counts > 0)
+        )
+    return is_restarted
+
+
+def find_case_conflicts(
+    group: TripBlock, sources: NDArray[np.intp], variants: NDArray[np.float64]
+) -> NDArray[np.intp]:
+    """Return the rows that are new, unless they respell an identifier of an earlier source.
+
+    Args:
+        variants: of shape (3, count): a resident row, an identifier's case variant, the identifier.
+    """
+    variants = variants[:, np.isin(variants[1], group.columns[TRIP_ID_COLUMN])]
+    if not variants.size:
+        return np.zeros(0, np.intp)
+    keys, order = group.resident_rows + 1j * group.columns[TRIP_ID_COLUMN], np.argsort(sources)
+    rows_by_key: dict[complex, list[int]] = {}
+    for row in order[np.isin(keys[order], variants[0] + 1j * variants[1:])].tolist():
+        rows_by_key.setdefault(keys[row], []).append(row)
+    conflicts = []
+    for resident_row, *trip_ids in variants.T.tolist():
+        other, own = (rows_by_key.get(complex(resident_row, each), []) for each in trip_ids)
+        # A source that has both spellings shows that they are two trips.
+        is_distinct = not set(sources[other]).isdisjoint(sources[own])
+        if other and own and sources[other[0]] < sources[own[0]] and not is_distinct:
+            conflicts.append(own[0])
+    return np.array(conflicts, np.intp)
+
+
+def is_renumbered(changes: Collection[TripChange], repeated_count: int) -> bool:
     """Return whether a file rewrites too many of the repeated_count identifiers that it repeats."""
+    is_small = sum(each.column_count > 0 for each in changes) <= _MAX_SCATTERED_CORRECTION_COUNT
+    # Another mode alone counts as one column, and only where the numbering restarts.
+    changed_counts = [
+        max(each.column_count, each.is_restarted)
+        for each in changes
+        if each.is_restarted or not is_small
+    ]
     return any(
         sum(count >= column_count for count in changed_counts)
         >= max(trip_count, repeated_count // 2 + 1)

@@ -376,11 +376,17 @@ class TableFile:
         for index, values in enumerate(records.columns):
             has_break = pc.or_(pc.match_substring(values, "\n"), pc.match_substring(values, "\r"))
             for row in pc.indices_nonzero(has_break).to_pylist():
-                first, *middle, last = re.split("[\r\n]+", values[row].as_py())
+                text = values[row].as_py()
+                # Prose has a space after a comma. A row has none, unless this row's cells do too.
+                cells = (column[row].as_py() or "" for column in records.columns)
+                if delimiter in ",;" and not any(cell.startswith(" ") for cell in cells):
+                    text = text.replace(f"{delimiter} ", " ")
+                first, *middle, last = re.split("[\r\n]+", text)
                 has_whole_row = any(line.count(delimiter) >= delimiter_count for line in middle)
                 if first.count(delimiter) >= delimiter_count - index and (
                     last.count(delimiter) >= index
-                    and (has_whole_row or not "".join(middle).strip())
+                    if has_whole_row
+                    else last.count(delimiter) == index and not "".join(middle).strip()
                 ):
                     raise InputError(
                         f"{format_location(self.path, row_numbers[row], self._header[index])}: a "

@@ -29,6 +29,7 @@ _NUMBER = re.compile(r"[-+]?(?:\d+[.,]?\d*|[.,]\d+)(?:[eE][-+]?\d+)?|[-+]?(?i:in
 _GROUPED_NUMBER = re.compile(r"[-+]?[1-9]\d{0,2}([.,' ])\d{3}(?:\1\d{3})*(?!\1)(?:([.,])\d*)?")
 # A number with a unit, a currency or brackets: 12 min, $1.50, CHF 3, (0.8).
 _QUANTITY = re.compile(r"\W{0,3}(?:[A-Z]{3} )?\d[\d.,' ]*\D*")
+_CANONICAL_INTEGER = re.compile(r"-?(?:0|[1-9]\d{0,14})(?:\.0)?")
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
 # The start of a date in any order: 2026-03-02, 2/3/26, 02.03.2026, 2 Mar 2026.
 _ANY_DATE = re.compile(r"\d{1,4}([-/. ])(?:\d\d?|[A-Za-z]{3,9})\1\d{1,4}(?![\d.,])")
@@ -109,7 +110,9 @@ def _identify_code(text: str) -> float | datetime.datetime | str:
 
 
 def _identify_label(label: str) -> str | float | datetime.time:
-    """Return a key that is equal for all spellings of a text."""
+    """Return a key that is equal for all spellings of a text. 4.1 and 4.10 may be two zones."""
+    if _NUMBER.fullmatch(label) and not _CANONICAL_INTEGER.fullmatch(label):
+        return label
     if ":" in label:
         with contextlib.suppress(ValueError):
             return parse_time_of_day(label)
