@@ -1,26 +1,36 @@
 """Limits bound what a task costs operators and nodes, and not only its text."""
 
 import asyncio
+import contextlib
 import time
 from unittest import mock
 
 import pytest
 
 from choiceledger.dictionary.tasks import check_task_size
+from choiceledger.model import redundancy
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import parse_data_expression
 from choiceledger.model.identification import expand_expression
 from choiceledger.model.specification import parse_model
 from choiceledger.operator.http import submission_budgets
+from choiceledger.operator.http.admission import RequestClass
 from choiceledger.operator.http.background import run_in_background
 from choiceledger.operator.http.errors import HttpError
+from choiceledger.operator.http.request_routes import withdraw_request
+from choiceledger.operator.http.server import collect_routes
 from choiceledger.queries import records
 
+SERVICE = mock.Mock()
 PARAMETER_SUM = "+".join(f"p{index}*y{index}" for index in range(128))
 
 
-def create_model(utilities):
-    lines = ['choice = "c"', "[parameters]", *(f"p{index} = {{}}" for index in range(128))]
+def create_model(utilities, parameter_count=128):
+    lines = [
+        'choice = "c"',
+        "[parameters]",
+        *(f"p{index} = {{}}" for index in range(parameter_count)),
+    ]
     for index, utility in enumerate(utilities):
         lines += [f"[alternatives.a{index}]", f'utility = "{utility}"']
     return "\n".join(lines)
@@ -84,11 +94,39 @@ def test_callers_take_turns_on_the_background_thread():
     assert callers.index("other") == 1
 
 
+def create_call(caller):
+    call = mock.Mock(service=SERVICE)
+    call.caller.name = caller
+    return call
+
+
 def test_submissions_of_one_researcher_cannot_fill_the_log(monkeypatch):
     monkeypatch.setattr(submission_budgets, "encode_entry", lambda entry: bytes(2**20 - 1))
-    call = mock.Mock()
     for _ in range(16):
-        submission_budgets.charge_submission(call, mock.Mock(researcher="flood"))
+        submission_budgets.charge_entry(create_call("flood"), mock.Mock())
     with pytest.raises(HttpError, match="too many submissions"):
-        submission_budgets.charge_submission(call, mock.Mock(researcher="flood"))
-    submission_budgets.charge_submission(call, mock.Mock(researcher="other"))
+        submission_budgets.charge_entry(create_call("flood"), mock.Mock())
+    submission_budgets.charge_entry(create_call("other"), mock.Mock())
+
+
+def test_withdrawals_of_one_caller_cannot_fill_the_log(monkeypatch):
+    monkeypatch.setattr(submission_budgets, "DAILY_BYTES", 5 * 2**10 + 1)
+    call = create_call("flood")
+    call.service = mock.Mock(submit=mock.AsyncMock())
+    call.service.state.requests.find_outcome.return_value = None
+    call.decode_body.return_value.request_id = "0" * 32
+    for _ in range(20):
+        with contextlib.suppress(HttpError):
+            asyncio.run(withdraw_request(call))
+    assert call.service.submit.call_count == 5
+
+
+def test_only_residents_use_the_limit_of_grants():
+    assert not [route for route in collect_routes() if route.request_class is RequestClass.WRITE]
+
+
+def test_check_for_redundant_parameters_counts_the_size_of_each_feature():
+    conditions = "*".join(f"(x>{index})" for index in range(16))
+    text = create_model([f"p0*(rain*{conditions}*max({','.join(['rain**3'] * 100)}))", "0"], 1)
+    with mock.patch.object(redundancy, "ColumnReader", side_effect=AssertionError):
+        redundancy.check_redundant_parameters(parse_model(text), {"rain": ("0", "1")})

@@ -93,6 +93,22 @@ def test_residents_of_a_node_without_diaries_do_not_fill_the_minimum(
     assert ledger.submit_job().error is expected_error
 
 
+def test_residents_whose_node_imports_a_column_late_are_still_reported_as_left_out():
+    ledger = Ledger()
+    ledger.commit_entry(entries.NodeRegistered(CERTIFICATES[2]))
+    ledger.apply_statement(2, entries.DiariesImported(1, ("other",)))
+    ledger.enrol_residents(2, range(600, 900))
+    ledger.submit_job()
+    nodes = {"node_indices": [0, 1]}
+    for import_counter in (2, 3):
+        ledger.open_query()
+        ledger.commit_entry(ledger.create_seal("job", ledger.get_job().query.eligible, **nodes))
+        ledger.commit_entry(ledger.create_step("job"))
+        job = ledger.get_job()
+        assert (job.steps[-1].eligible_count, job.missing_column_count) == (600, 300)
+        ledger.apply_statement(2, entries.DiariesImported(import_counter, ("cost",)))
+
+
 def test_counts_of_a_waiting_job_follow_expiries():
     ledger = Ledger()
     ledger.grant_consent(0, expires_at_ms=1000)

@@ -1,5 +1,9 @@
 """Copies of one request in the log have one outcome."""
 
+import pytest
+
+from choiceledger.api.administration import LimitsChange
+from choiceledger.api.jobs import OutageRequest
 from choiceledger.ledger import entries
 from choiceledger.ledger.outcomes import ErrorCode
 from tests.ledger.harness import Ledger
@@ -35,3 +39,20 @@ def test_outage_limits_reject_a_request_that_predates_their_last_change():
         "job", "lab", limits, entries.OutageLimits(60), b"", "", read_index
     )
     assert ledger.apply_entry(entry).error is ErrorCode.VERSION_CONFLICT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is qualified before the commit")
+def test_two_researchers_may_submit_one_job_id_at_once():
+    ledger = Ledger()
+    job_ids = {name: ledger.state.jobs.qualify_job_id("job", name) for name in ("lab", "other")}
+    outcomes = [ledger.submit_job(job_id, 20, researcher=name) for name, job_id in job_ids.items()]
+    assert [outcome.error for outcome in outcomes] == [None, None]
+
+
+def test_bodies_of_limit_changes_have_only_the_fields_of_the_earlier_release():
+    assert LimitsChange.__struct_fields__ == ("replaces", "limits")
+    assert OutageRequest.__struct_fields__ == (
+        "outage_limit_percent",
+        "outage_tolerance_percent",
+        "exclude_missing_nodes",
+    )

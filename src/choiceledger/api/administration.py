@@ -4,7 +4,6 @@ from typing import Annotated
 
 import msgspec
 
-from choiceledger.api.protocol import LogIndex
 from choiceledger.consensus.entries import Member
 from choiceledger.ledger.entries import JobLimits
 from choiceledger.ledger.jobs import JobState
@@ -54,11 +53,8 @@ class LimitsDocument(msgspec.Struct, frozen=True):
 
 
 class LimitsChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """It fails if the limits were set after read_index."""
-
     replaces: JobLimits
     limits: JobLimits
-    read_index: LogIndex | None = None
 
 
 class JobCancellation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -6,7 +6,6 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
-from choiceledger.api.protocol import LogIndex
 from choiceledger.api.tasks import FitRequest, TaskRequest
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.privacy.accounting import DEFAULT_DELTA, PrivacyParameterError, validate_delta
@@ -60,13 +59,11 @@ class OutageRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     """Changes how an active job treats outages. None keeps a limit.
 
     exclude_missing_nodes removes the nodes for which the job is paused from the rest of the job.
-    The request fails if the limits, or the pause that it ends, were recorded after read_index.
     """
 
     outage_limit_percent: Percent | None = None
     outage_tolerance_percent: Percent | None = None
     exclude_missing_nodes: bool = False
-    read_index: LogIndex | None = None
 
 
 class Allowance(msgspec.Struct, frozen=True):

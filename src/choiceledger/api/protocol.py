@@ -60,6 +60,15 @@ class WithdrawalResult(msgspec.Struct, frozen=True):
     has_taken_effect: bool
 
 
+class ReadPosition(msgspec.Struct, frozen=True):
+    """A change of limits fails if what it replaces or ends was recorded after read_index.
+
+    It is a query string, because an earlier release rejects an unknown field in the body.
+    """
+
+    read_index: LogIndex | None = None
+
+
 class OperatorDirectory(msgspec.Struct, frozen=True):
     """Each operator's HTTP address by name, as of a membership epoch."""
 

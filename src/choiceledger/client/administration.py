@@ -49,8 +49,14 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         """Replace the given fields of JobLimits. Started jobs continue, at their minimum charge."""
         current = self.get_limits().limits
         limits = msgspec.structs.replace(current, **changes)
-        change = api.LimitsChange(current, limits, self._connection.view.checkpoint.index)
-        return self._request("POST", api.LIMITS_PATH, api.LimitsDocument, change)
+        return self._connection.request_document(
+            "POST",
+            api.LIMITS_PATH,
+            api.LimitsDocument,
+            api.LimitsChange(current, limits),
+            query={"read_index": self._connection.view.checkpoint.index},
+            retry_seconds=_RETRY_SECONDS,
+        )
 
     def cancel_job(self, job_id: str, reason: str = "") -> api.CancellationResult:
         """Cancel any researcher's job. What it has charged stays charged."""

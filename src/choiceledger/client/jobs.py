@@ -7,8 +7,6 @@ import secrets
 import time
 from typing import Required, Self, TypedDict, TypeVar, Unpack
 
-from msgspec.structs import replace
-
 from choiceledger.api import jobs as api
 from choiceledger.api import tasks
 from choiceledger.client.config import load_config
@@ -183,10 +181,10 @@ class JobClient:
 
     def _post_outage_request(self, job_id: str, request: api.OutageRequest) -> api.JobStatus:
         self._read_job_document(job_id, "", api.JobStatus, _RETRY_SECONDS)
-        request = replace(request, read_index=self._connection.view.checkpoint.index)
+        query = {"read_index": self._connection.view.checkpoint.index}
         path = f"{_get_job_path(job_id)}/outage"
         return self._connection.request_document(
-            "POST", path, api.JobStatus, request, retry_seconds=_RETRY_SECONDS
+            "POST", path, api.JobStatus, request, query=query, retry_seconds=_RETRY_SECONDS
         )
 
     def _poll_job(

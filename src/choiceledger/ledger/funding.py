@@ -142,11 +142,15 @@ class Funding:
         Recomputing this at every query follows consent and other jobs' releases. A
         resident must fund the job's unsealed queries as well as query_rho_units.
         """
-        consenting, job.missing_column_count, job.unexpected_count = self._compute_consent(
+        consenting, missing_column_count, unexpected_count = self._compute_consent(
             job.use, time_ms, job.excluded_nodes
         )
         if job.is_population_fixed:
             consenting &= extend_column(job.population.members, len(consenting))
+            # Residents whose node has since gained the columns, or returned, are still left out.
+            missing_column_count = max(missing_column_count, job.missing_column_count)
+            unexpected_count = max(unexpected_count, job.unexpected_count)
+        job.missing_column_count, job.unexpected_count = missing_column_count, unexpected_count
         if job.rules.fixes_population:
             job.population.members = consenting
         job.consenting_count = _count(consenting)

@@ -17,6 +17,7 @@ import numpy as np
 
 from choiceledger.model.arithmetic import apply_operator
 from choiceledger.model.columns import ColumnReader
+from choiceledger.model.costs import MAX_MODEL_SIZE, measure_size
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import (
@@ -36,7 +37,7 @@ from choiceledger.model.formulas import Array, apply_to_parameters
 from choiceledger.model.identification import find_null_space_members
 from choiceledger.model.structure import Model
 
-# Of trips, times parameters, times features. This takes under a second.
+# Of trips, times the operations on each. This takes under a second.
 _MAX_ELEMENT_COUNT = 10_000_000
 _DIFFERENCE_STEP = 1e-5
 # A smaller derivative is the rounding error of a difference.
@@ -87,7 +88,11 @@ def _differentiate_probabilities(model: Model, labels: Mapping[str, Sequence[str
     size = len(model.parameters)
     repeat_count = 2 * size if variables.continuous_names or model.random_coefficients else 1
     trip_count = variables.combination_count * repeat_count
-    if trip_count * size * (len(features) + len(conditions)) > _MAX_ELEMENT_COUNT:
+    # A feature is evaluated once, and a nonlinear term for each step of each parameter.
+    nonlinear_terms = filter(None, (item.nonlinear_term for item in model.alternatives))
+    step_cost = len(features) + len(conditions) + measure_size(nonlinear_terms, MAX_MODEL_SIZE)
+    feature_cost = measure_size([*substitutes.values(), *conditions], MAX_MODEL_SIZE)
+    if trip_count * (size * step_cost + feature_cost) > _MAX_ELEMENT_COUNT:
         return None
     reader = ColumnReader(variables.create_trips(trip_count, generator))
     values = {item: reader.evaluate_expression(other) for item, other in substitutes.items()}

@@ -195,11 +195,11 @@ class CommandRouter:
             callback(Outcome(ledger.state.applied_index))
         elif command.epoch != ledger.state.membership.epoch:
             callback(Outcome(0, ErrorCode.MEMBERSHIP, "the membership has changed meanwhile"))
-        elif job_ids := self._list_jobs_with_vouched_seals():
+        elif job_ids := self._list_jobs_with_held_seals():
             message = (
                 f"job {job_ids[0]!r} has paid for a query that the change would void, and which "
-                "needs its data nodes after the vouch; start the relays and nodes, or run "
-                "`consortium cancel`; nothing changed"
+                "needs its data nodes after a vouch, or its own release during an upgrade; start "
+                "those, or run `consortium cancel`; nothing changed"
             )
             callback(Outcome(0, ErrorCode.REFUSED, message))
         elif not self._pending_change and ledger.replica.membership == ledger.state.membership:
@@ -207,9 +207,14 @@ class CommandRouter:
                 command, callback, ledger.replica.term, ledger.now_ms + _DRAIN_TIMEOUT_MS
             )
 
-    def _list_jobs_with_vouched_seals(self) -> list[str]:
+    def _list_jobs_with_held_seals(self) -> list[str]:
         jobs = self._ledger.state.jobs.active.values()
-        return [job.job_id for job in jobs if job.query and job.query.vouch_index]
+        return [
+            job.job_id
+            for job in jobs
+            if job.query and job.query.seal
+            if job.query.vouch_index or job.format_version < FORMAT_VERSION
+        ]
 
     def _advance_membership_change(self, pending: _PendingChange) -> None:
         ledger = self._ledger

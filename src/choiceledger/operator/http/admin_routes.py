@@ -5,6 +5,7 @@ import logging
 import re
 
 from choiceledger.api import administration as api
+from choiceledger.api.protocol import ReadPosition
 from choiceledger.api.times import read_wall_clock_ms
 from choiceledger.consensus.vouching import compute_vouch_number
 from choiceledger.consortium import validate_addresses
@@ -99,10 +100,11 @@ async def get_limits(call: Call) -> api.LimitsDocument:
 
 async def change_limits(call: Call) -> api.LimitsDocument:
     change, time_ms = call.decode_body(api.LimitsChange), call.service.get_time_ms()
+    read_index = call.decode_query(ReadPosition).read_index
     await submit_request(
         call,
         JobLimitsSet(
-            change.replaces, change.limits, call.caller.name, time_ms, read_index=change.read_index
+            change.replaces, change.limits, call.caller.name, time_ms, read_index=read_index
         ),
     )
     return await get_limits(call)

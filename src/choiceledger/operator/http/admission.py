@@ -36,7 +36,7 @@ class RequestClass(enum.StrEnum):
     PAGE = "page"
     MONITORING = "monitoring"
     WRITE = "write"  # Residents' grants.
-    JOB_CONTROL = "job control"  # Researchers' cancellations and outage limits.
+    JOB_CONTROL = "job control"  # Cancellations, outage limits and withdrawals.
     MODEL = "model"  # Requests that parse a model: plans and submissions.
     BULK = "bulk"  # Reads of up to a few milliseconds each: pages of the log or of a trajectory.
     ADMINISTRATION = "administration"

@@ -11,6 +11,7 @@ from typing import Annotated
 import msgspec
 
 from choiceledger.api import jobs as api
+from choiceledger.api.protocol import ReadPosition
 from choiceledger.ledger.consent import DataUse
 from choiceledger.ledger.entries import (
     DEFAULT_OUTAGE_LIMIT_PERCENT,
@@ -37,7 +38,7 @@ from choiceledger.operator.http.job_requests import (
 )
 from choiceledger.operator.http.request_routes import find_effect_index, submit_request
 from choiceledger.operator.http.routing import Call, Route
-from choiceledger.operator.http.submission_budgets import charge_submission
+from choiceledger.operator.http.submission_budgets import charge_entry
 from choiceledger.queries.records import FitTask, JobContext
 from choiceledger.transport.identity import Role
 
@@ -88,7 +89,7 @@ async def submit_job(call: Call) -> bytes:
             # A rejected or repeated submission must not put its model in the log for ever.
             result = call.service.state.jobs.validate_submission(entry, FORMAT_VERSION)
             if not isinstance(result, Job):
-                charge_submission(call, entry)
+                charge_entry(call, entry)
                 await submit_request(call, entry)
     return _encode_status(call, get_own_job(call, request.job_id))
 
@@ -177,11 +178,10 @@ async def cancel_job(call: Call) -> bytes:
 
 async def set_outage_limits(call: Call) -> bytes:
     job, request = _get_addressed_job(call), call.decode_body(api.OutageRequest)
+    read_index = call.decode_query(ReadPosition).read_index
     excludes_nodes = request.exclude_missing_nodes and bool(job.missing_nodes)
     require(
-        not excludes_nodes
-        or was_read(job.pause_index, request.read_index)
-        or find_effect_index(call),
+        not excludes_nodes or was_read(job.pause_index, read_index) or find_effect_index(call),
         ErrorCode.VERSION_CONFLICT,
         "the nodes that the job waits for have changed meanwhile; see `choiceledger job show`",
     )
@@ -191,8 +191,9 @@ async def set_outage_limits(call: Call) -> bytes:
         job.outage_limits,
         _update_outage_limits(job.outage_limits, request),
         job.missing_nodes.serialize() if excludes_nodes else b"",
-        read_index=request.read_index,
+        read_index=read_index,
     )
+    charge_entry(call, entry)
     with _hide_ledger_id(job.job_id):
         await submit_request(call, entry)
     return _encode_status(call, _get_addressed_job(call))
@@ -250,7 +251,7 @@ def _encode_status(call: Call, job: Job) -> bytes:
 
 
 _RESEARCHER = frozenset({Role.RESEARCHER})
-_MODEL = RequestClass.MODEL
+_MODEL, _CONTROL = RequestClass.MODEL, RequestClass.JOB_CONTROL
 
 ROUTES = (
     Route("POST", "/v1/plan", plan_job, _RESEARCHER, _MODEL, max_body_bytes=_MAX_REQUEST_BYTES),
@@ -259,6 +260,6 @@ ROUTES = (
     Route("GET", "/v1/jobs/{job_id}", show_job, _RESEARCHER),
     Route("GET", "/v1/jobs/{job_id}/details", show_details, _RESEARCHER, RequestClass.BULK),
     Route("GET", "/v1/jobs/{job_id}/steps", list_steps, _RESEARCHER, RequestClass.BULK),
-    Route("POST", "/v1/jobs/{job_id}/cancel", cancel_job, _RESEARCHER, RequestClass.WRITE),
-    Route("POST", "/v1/jobs/{job_id}/outage", set_outage_limits, _RESEARCHER, RequestClass.WRITE),
+    Route("POST", "/v1/jobs/{job_id}/cancel", cancel_job, _RESEARCHER, _CONTROL),
+    Route("POST", "/v1/jobs/{job_id}/outage", set_outage_limits, _RESEARCHER, _CONTROL),
 )

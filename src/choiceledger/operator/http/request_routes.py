@@ -12,6 +12,7 @@ from choiceledger.ledger.requests import RequestEntry
 from choiceledger.operator.http.admission import RequestClass
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.routing import Call, Route
+from choiceledger.operator.http.submission_budgets import charge_entry
 from choiceledger.transport.identity import Role
 
 
@@ -34,7 +35,9 @@ async def submit_request(call: Call, entry: RequestEntry) -> int:
 async def withdraw_request(call: Call) -> protocol.WithdrawalResult:
     caller, request_id = call.caller.name, call.decode_body(protocol.Withdrawal).request_id
     if call.service.state.requests.find_outcome(caller, request_id) is None:
-        await call.service.submit(RequestWithdrawn(caller, request_id))
+        entry = RequestWithdrawn(caller, request_id)
+        charge_entry(call, entry)
+        await call.service.submit(entry)
     outcome = call.service.state.requests.find_outcome(caller, request_id)
     return protocol.WithdrawalResult(outcome is not None and outcome.error is None)
 
@@ -50,4 +53,6 @@ def _read_request_id(call: Call) -> str:
 
 
 _ROLES = frozenset({Role.RESEARCHER, Role.ADMINISTRATOR})
-ROUTES = (Route("POST", protocol.WITHDRAWALS_PATH, withdraw_request, _ROLES, RequestClass.WRITE),)
+ROUTES = (
+    Route("POST", protocol.WITHDRAWALS_PATH, withdraw_request, _ROLES, RequestClass.JOB_CONTROL),
+)
