@@ -110,6 +110,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Bounds that spoiled a fit](bug-bounds-in-fits.md)
 - [A burst on a busy machine had its connections closed](bug-burst-closes-connections.md)
 - [A calibrated model was taken for a maximum](bug-calibrated-model-as-maximum.md)
+- [Cancellations still used residents' limit on grants](bug-cancellations-share-grant-limit.md)
 - [One accepted fit held every node, also after its cancellation](bug-cancelled-fit-blocks-nodes.md)
 - [Submitting and cancelling jobs grew the log without bound](bug-cancelled-jobs-fill-log.md)
 - [An earlier fit was applied to a column in another unit](bug-changed-unit.md)
@@ -118,6 +119,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`compare` tested the wrong restriction for a dummy of a no-service code](bug-compare-ignores-service-code.md)
 - [A comparison tested the wrong restriction, or missed the right one](bug-compare-wrong-restriction.md)
 - [Composite identifiers collided on a hyphen](bug-composite-ids-collide.md)
+- [One of two simultaneous submissions of a job ID is refused (open)](bug-concurrent-job-identifier-rejected.md)
 - [Unlisted pairs of coefficients were correlated, depending on their order](bug-correlation-depends-on-parameter-order.md)
 - [Three credential commands misled their user](bug-credential-commands.md)
 - [A damaged backup was restored and called verified](bug-damaged-backup-restored.md)
@@ -132,6 +134,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Any rewrite returned an outdated store to queries](bug-erase-readmits-outdated-store.md)
 - [Erased diaries returned after a lost disk](bug-erased-diary-returns.md)
 - [An expiry under another name was ignored](bug-expiry-column-ignored.md)
+- [Files were applied in another order than the given one](bug-explicit-file-order-reversed.md)
 - [ActivitySim rejected a nest with the name of a mode](bug-export-duplicate-nest-name.md)
 - [A refused export had already replaced the coefficient file](bug-failed-export-replaces-main-file.md)
 - [`tabulate count` warned that no dictionary applies](bug-false-no-dictionary-warning.md)
@@ -160,6 +163,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A large cookie blocked the resident's page and was logged](bug-large-cookie-logs-address.md)
 - [A large node never returned after a restart](bug-large-node-cannot-restart.md)
 - [Late copies of a write took effect](bug-late-copies-of-writes.md)
+- [A late import hid that a third of the residents were left out](bug-late-import-hides-omitted-residents.md)
 - [Stopping or removing the leader was allowed while its followers were disconnected](bug-leader-removal-stops-ledger.md)
 - [A revocation by link gave up after one dropped handshake](bug-link-client-does-not-reconnect.md)
 - [Queries dropped the trips before a diary's last 8,192](bug-long-diaries-truncated.md)
@@ -171,14 +175,18 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Two means of one column were refused as given twice](bug-means-over-two-ranges.md)
 - [No data node started with the stated minimum Numba](bug-minimum-numba-cannot-compile.md)
 - [The lowest permitted dependencies did not run](bug-minimum-shapely-cannot-import.md)
+- [A missing-value code skipped the trip of that number](bug-missing-code-skips-trip-number.md)
 - [A mapping's missing-value codes blanked stored values](bug-missing-codes-blank-stored-values.md)
 - [Numeric missing-value codes were stored as labels](bug-missing-codes-ignored-in-text.md)
 - [The dictionary's label n/a was read as missing](bug-missing-text-label-unreachable.md)
 - [Missing-value codes were stored as identifiers](bug-missing-values-skip-identifiers.md)
+- [The new client could not change limits on old operators](bug-new-client-rejected-by-old-operators.md)
 - [Analyses of an earlier fit dropped the trips with a newly declared code](bug-new-unavailable-code-drops-trips.md)
+- [A note with line breaks and commas was refused](bug-note-with-commas-refused.md)
 - [`cars != 0` dropped every trip whose label was `3+`](bug-numeric-label-drops-trips.md)
 - [The upgrade changed the ratios and exports of a finished fit](bug-old-correlated-fit-reinterpreted.md)
 - [An old job claimed that its intervals were widened](bug-old-job-outage-warning.md)
+- [The earlier release adopted new caches, and then restarted](bug-old-operator-adopts-new-caches.md)
 - [A forecast left out a fifth of the trips with no warning](bug-omitted-trips-without-warning.md)
 - [One fast clock set the ledger's time](bug-one-fast-clock.md)
 - [One cell decided how a column was stored for everyone](bug-one-value-decides-column-kind.md)
@@ -187,6 +195,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A regional outage hid in ordinary churn](bug-outage-amid-churn.md)
 - [An outage was measured against all residents](bug-outage-of-concentrated-information.md)
 - [One accepted table stopped the ledger](bug-oversized-step.md)
+- [Weekly files numbered 001 or T1 overwrote each other](bug-padded-trip-numbers-overwrite.md)
 - [A Parquet timestamp beyond 9999 gave a traceback](bug-parquet-far-timestamp-crashes.md)
 - [One long Parquet label exhausted the memory](bug-parquet-label-exhausts-memory.md)
 - [A waiting job did not notice expiries or enrolments](bug-paused-job-stale-counts.md)
@@ -203,6 +212,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A real value was stored as the dictionary's code](bug-real-values-read-as-codes.md)
 - [`--receipt` and `audit export` replaced any file](bug-receipt-replaces-any-file.md)
 - [A recovery undid corrections and removals](bug-recovery-keeps-stale-trips.md)
+- [The saved keys were refused after a weekly import on an empty disk](bug-recovery-refused-after-weekly-import.md)
+- [A recovery trusted the modification times of copies](bug-recovery-trusts-copy-times.md)
+- [The check for redundant parameters held every operator for minutes](bug-redundancy-check-blocks-jobs.md)
 - [A refused vouch took effect later](bug-refused-vouch-takes-effect.md)
 - [Rejected submissions filled the log](bug-rejected-jobs-fill-log.md)
 - [A corrected mode without an identifier was stored as a second trip](bug-relabelled-trips-without-identifiers.md)
@@ -232,6 +244,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`sd = 0.001` had four times the statistic of `sd = 0`](bug-restrict-sd-near-zero.md)
 - [An accurate restricted model can lie over a standard error from a refit](bug-restricted-model-accuracy.md)
 - [A cancelled dial ended a starting operator](bug-retired-address-crashes-operator.md)
+- [A return trip by another mode replaced the outbound trip](bug-return-trip-replaces-outbound.md)
 - [A returning operator put the vouched survivors back into recovery](bug-returning-operator-undoes-vouch.md)
 - [Files that numbered their trips anew overwrote each other](bug-reused-trip-ids-overwrite.md)
 - [A revocation got a receipt from a ledger that was rolled back](bug-revoke-accepts-rolled-back-ledger.md)
@@ -243,12 +256,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Screening reported coefficients many times too large](bug-screen-clip-bounds.md)
 - [One screened term's missing values changed the other terms](bug-screen-shared-trips.md)
 - [After a vouch, a removal timed out with a false cause](bug-sealed-query-blocks-operator-removal.md)
+- [A weight above the maximum was 0 if the job also read its column](bug-second-table-uncaps-weight.md)
 - [A second vouch for an older backup did not outrank the first](bug-second-vouch-not-counted.md)
 - [A column read as 0 where an unrelated alternative was unavailable](bug-shared-feature-zeroed.md)
 - [Two stored columns with one source kept only the last](bug-shared-source-column-dropped.md)
 - [Offline residents without a history biased a result](bug-short-presence-history.md)
 - [One cell of a skipped row kept other residents' removed trips](bug-skipped-row-keeps-other-trips.md)
 - [A small cohort's count of trips was far too low, with a narrow interval](bug-small-cohort-trip-total.md)
+- [A file of five corrections was refused](bug-small-corrections-refused.md)
 - [`--start-from` a failed calibration crashed the handler](bug-start-from-failed-calibration.md)
 - [`status` took one operator's report for another's](bug-status-trusts-reused-address.md)
 - [The status took a lost leader for lost relays](bug-status-without-leader.md)
@@ -257,9 +272,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A tiny range looked like an outage, and 150 labels were refused](bug-table-limits.md)
 - [`job table --output` replaced a researcher's own file](bug-table-replaces-foreign-files.md)
 - [The limit on texts counted the store](bug-text-limit-counts-store.md)
+- [Texts that spell one number merged two trips](bug-text-zones-merge-trips.md)
 - [08.45 was read as a fraction of a second](bug-time-of-day-misread.md)
 - [An interrupted erasure could make the store unreadable](bug-torn-label-in-erasure.md)
+- [Identifiers that differ in letter case overwrote each other](bug-trip-id-case-overwrites.md)
 - [A respelled identifier stored a trip twice](bug-trip-id-spelling-duplicates-trips.md)
+- [An identifier's suffix was read as a UTC offset](bug-trip-id-suffix-read-as-offset.md)
 - [A no-service code passed `time_transit > 60`](bug-unavailable-code-compares-as-infinity.md)
 - [An unconfirmed fit was said to be safe to repeat](bug-unconfirmed-fit-unsafe-to-repeat.md)
 - [A revocation can be unconfirmed](bug-unconfirmed-revocations.md)
@@ -268,11 +286,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Requests that no rate limit covered made revocations fail](bug-unlimited-errors-block-revocations.md)
 - [A calibration returned a model for an unreachable target](bug-unreachable-calibration-target.md)
 - [An optional column with a no-service code removed trips from models that did not read it](bug-unread-optional-column-drops-trips.md)
-- [During an upgrade, `job continue` needs the earlier client (open)](bug-upgrade-blocks-job-continue.md)
+- [During an upgrade, `job continue` needs an old operator (open)](bug-upgrade-blocks-job-continue.md)
+- [A cell that was read differently stored its trip twice](bug-upgrade-duplicates-recoded-trips.md)
 - [An upgrade wasted jobs](bug-upgrade-wastes-jobs.md)
 - [Vuong's test preferred the worse model](bug-vuong-sign-reversed.md)
 - [`job wait` never ended on a stopped cluster](bug-wait-never-ends.md)
+- [A weekly import returned a node with a lost disk to queries](bug-weekly-import-readmits-lost-store.md)
 - [A column that was also the weight lost its maximum](bug-weight-column-loses-maximum.md)
+- [Withdrawals of made-up requests grew the log by 7 GB a day](bug-withdrawals-fill-log.md)
 - [An expected error in a worker hung `multiprocessing.Pool`](bug-worker-error-hangs-pool.md)
 - [Nonlinear fits that converged on the wrong branch](bug-wrong-branch.md)
 - [A missing path in a later matrix of a sum was read as a time](bug-zero-in-later-skim.md)

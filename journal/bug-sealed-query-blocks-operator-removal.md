@@ -15,3 +15,5 @@ through if the nodes return.
 paid query.
 
 **Test.** `test_change_of_operators_names_the_job_that_waits_for_nodes_after_a_vouch`.
+
+The same refusal covers a query that was sealed by the earlier release during an upgrade, which no upgraded leader finishes.

@@ -83,8 +83,16 @@ def test_query_that_needs_a_lost_relay_does_not_wait_for_the_other_nodes(system)
     assert job.steps[0].node_count == 30
 
 
-def test_outage_of_7_percent_waits_once_across_a_failover_and_then_warns(system):
-    give_history(system, 0)
+@pytest.mark.parametrize(
+    ("has_offline_residents", "expected_share"),
+    [(False, 0.067), (True, 0.072)],
+)
+def test_outage_of_7_percent_waits_once_across_a_failover_and_then_warns(
+    system, has_offline_residents, expected_share
+):
+    """Offline residents whom no history predicts add to the outage's share."""
+    if not has_offline_residents:
+        give_history(system, 0)
     system.crash(system.nodes[:2])
     job = submit_job(system)
     system.run_for(OUTAGE_WAIT_MS / 2)
@@ -94,7 +102,7 @@ def test_outage_of_7_percent_waits_once_across_a_failover_and_then_warns(system)
     system.wait_until(lambda: job.state is JobState.FINISHED, "finished job", 5000)
     [warning] = list_warnings(job, "outage: up to 6.7% of the eligible residents")
     assert "would bias the result by 2.2 times its sampling error" in warning
-    assert job.steps[-1].imbalance.outage_share == pytest.approx(0.067, abs=0.003)
+    assert job.steps[-1].imbalance.outage_share == pytest.approx(expected_share, abs=0.003)
     assert create_status(job, b"").coverage.unreachable == pytest.approx(2 / 30, abs=1e-3)
 
 

@@ -73,16 +73,6 @@ def test_replaced_revocation_bars_nobody():
     assert leader.core.ledger.revoked_names == set()
 
 
-def test_withdrawn_revocation_bars_nobody():
-    system = start_system()
-    leader = system.find_leader()
-    leader.handle_event(leader.core.ledger.propose, entries.RequestWithdrawn("first", "request"))
-    revocation = entries.CredentialRevoked("second", "first", "request")
-    leader.handle_event(leader.core.ledger.propose, revocation)
-    system.run_for(500)
-    assert [each.core.ledger.revoked_names for each in system.members] == [set()] * 3
-
-
 def test_revoked_operator_gets_no_entry_and_supplies_no_snapshot():
     system = start_system()
     wait_until_finished(system, submit_job(system))

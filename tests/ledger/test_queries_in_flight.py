@@ -14,8 +14,11 @@ from tests.ledger.harness import CERTIFICATES, MEMBERS, Ledger
 
 @pytest.fixture
 def ledger():
+    return start_queries(Ledger())
+
+
+def start_queries(ledger):
     """A job of 60 units has made one step of 10, and has three such queries open."""
-    ledger = Ledger()
     ledger.submit_job()
     ledger.run_step()
     assert open_queries(ledger, 3, rho_units=10) == 3
@@ -82,7 +85,11 @@ def test_later_queries_end_uncharged_for_one_token(ledger, is_sealed, create_ent
     assert ledger.state.jobs.refill_times_ms == {"lab": ABANDONED_QUERY_INTERVAL_MS}
 
 
-def test_resident_enrolled_between_two_openings_joins_neither_cohort(ledger):
+@pytest.mark.parametrize(("format_version", "expected_size"), [(3, 601), (4, 600)])
+def test_resident_enrolled_between_two_openings_joins_at_most_the_later_cohort(
+    format_version, expected_size
+):
+    ledger = start_queries(Ledger(format_version=format_version))
     ledger.commit_entry(entries.NodeRegistered(CERTIFICATES[2]))
     ledger.apply_statement(2, entries.DiariesImported(1, ("choice", "cost")))
     ledger.enrol_residents(2, [600])
@@ -94,7 +101,7 @@ def test_resident_enrolled_between_two_openings_joins_neither_cohort(ledger):
     ledger.commit_entry(ledger.create_seal(late_node_indices=late_node_indices))
     ledger.commit_entry(ledger.create_step())
     finish_queries(ledger)
-    assert [step.cohort_size for step in ledger.get_job().steps[-2:]] == [600, 600]
+    assert [step.cohort_size for step in ledger.get_job().steps[-2:]] == [600, expected_size]
 
 
 def test_operator_change_ends_every_query(ledger):

@@ -49,7 +49,7 @@ class RevocationScanner:
             self._index, self._hash = batch[-1].index, batch[-1].hash
 
     def _has_rejected_revocation(self, state: LedgerState) -> bool:
-        """Drop the pending revocations that state has decided. One may have been withdrawn."""
+        """Drop the pending revocations that state has decided."""
         while self._pending and self._pending[0][0] <= state.applied_index:
             if self._pending.popleft()[1] not in state.revoked_names:
                 return True
