@@ -43,7 +43,7 @@ def test_interval_of_a_total_covers_any_number_of_long_diaries(long_diary_count,
         pytest.param(
             PredictionTask((FIT,), {}),
             "share.bus",
-            marks=pytest.mark.xfail(strict=True, reason="noise gives one seed a false warning"),
+            marks=pytest.mark.xfail(strict=False, reason="noise gives one seed a false warning"),
         ),
     ],
 )

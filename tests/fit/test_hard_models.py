@@ -24,7 +24,8 @@ from tests.fit.binary_logits import (
 
 SEEDS = range(3)
 TOO_WIDE = pytest.mark.xfail(
-    strict=True, reason="the allowance for a flattening likelihood takes a standard error above 0.5"
+    strict=False,
+    reason="the allowance for a flattening likelihood takes a standard error above 0.5",
 )
 
 

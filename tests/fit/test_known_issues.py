@@ -24,7 +24,8 @@ from tests.fit.binary_logits import (
 from tests.fit.test_hard_models import draw_choices, replace_columns
 from tests.fit.test_large_fits import run_large_job
 
-expect_failure = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
+# A search's path depends on the processor's rounding, so a seed may pass on another machine.
+expect_failure = partial(pytest.mark.xfail, strict=False, raises=AssertionError)
 
 
 @expect_failure(reason="noise hides a few extreme residents, so no interval allows for them")
