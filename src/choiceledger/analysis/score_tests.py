@@ -3,28 +3,37 @@
 A private estimate is not the exact maximum, so the plain score of a new coefficient would reflect
 the errors of the old ones. Each candidate is therefore scored along its *efficient direction*, in
 which the old parameters adjust to it (Neyman's C(alpha) test). One query measures the candidates'
-scales, two or three refine the directions from the Hessian, and the last sums the scores.
+scales, two or three refine the directions from the Hessian, and the last sums the scores. If the
+old parameters are far from their maximum on these trips, further queries take Newton steps.
 
 Each candidate has blocks of its own, so its clip bounds cannot affect another's result.
 """
 
 import itertools
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
 import scipy
 
 from choiceledger.analysis import bounds, rows
+from choiceledger.analysis.base_scores import (
+    NORM_BLOCK_NAME,
+    SCORE_BLOCK_NAME,
+    BaseScore,
+    read_base_score,
+)
 from choiceledger.analysis.handlers import Answer, Query, QuerySequence
+from choiceledger.model.structure import Model
 from choiceledger.queries.absence import estimate_active_fraction
-from choiceledger.queries.blocks import Block, Release, count_words
+from choiceledger.queries.blocks import Block, count_words
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import MAX_WORD_COUNT
 from choiceledger.queries.results import ResultRow
 
 SCALE_STAGE, HESSIAN_STAGE, SCORE_STAGE = "scales", "hessian", "scores"
+NO_MAXIMUM_NOTE = "the fit is too far from the maximum on this term's trips"
 
 # Shares of the remaining budget (journal/analysis-jobs.md).
 _SCALE_SHARE, _HESSIAN_SHARES = 0.12, (0.08, 0.12, 0.22)
@@ -37,6 +46,11 @@ _SCORE_COSTS = {
 }
 # Relative to a candidate's row of the Hessian, and to the costs above.
 _BASE_COST, _LOADING_COST = 3.0, 0.08
+_BASE_SCORE_COST, _BASE_NORM_COST = 0.4, 0.1
+_MAX_STEP_COUNT = 6
+# Of a candidate's score, relative to its error: the bias that needs a Newton step, and the bias
+# that leaves the candidate without a result.
+_STEP_BIAS, _MAX_BIAS = 0.25, 1.0
 # The knots of an attribute's variance reach from 1e-18 to 1e41, beyond any usable attribute's.
 _VARIANCE_BLOCK = Block("variance", 1, 8.0**-20, layer_count=67, knot_ratio=8.0)
 # The range of a Hessian block's knots, relative to the first. A member of a group with the share p
@@ -59,13 +73,22 @@ _TRIP_SCORE_FACTOR = 2.0
 
 
 class ScoreTests:
-    """covariance_root is that of the fit, and names are the candidates'.
+    """model, values and covariance_root are those of the fit, and names are the candidates'.
 
     The columns of the probes are directions in the parameters of the extended model: first those
     of the fit, and then one for each candidate. A candidate's block is named "PART NAME".
     """
 
-    def __init__(self, covariance_root: FloatArray, names: Sequence[str]) -> None:
+    def __init__(
+        self,
+        model: Model,
+        values: Sequence[float],
+        covariance_root: FloatArray,
+        names: Sequence[str],
+    ) -> None:
+        self._model, self._values = model, np.array(values)
+        self._base_score = BaseScore(np.zeros(len(values)))
+        self._step_count = 0
         self._covariance_root, self._size = covariance_root, len(covariance_root)
         self._names = list(names)
         self._probes = scipy.linalg.block_diag(covariance_root, np.zeros((len(names), 0)))
@@ -106,7 +129,8 @@ class ScoreTests:
         return {name: self._create_row(index, answer) for index, name in enumerate(self._names)}
 
     def _create_query(self, stage: str, share: float, blocks: Sequence[Block]) -> Query:
-        return Query(stage, share, tuple(blocks), {"probes": self._probes.ravel().tolist()})
+        arguments = {"probes": self._probes.ravel().tolist(), "values": self._values.tolist()}
+        return Query(stage, share, tuple(blocks), arguments)
 
     def _record_scales(self, answer: Answer) -> None:
         trace, *variances = map(bounds.estimate_mean_norm, answer.releases.values())
@@ -118,24 +142,38 @@ class ScoreTests:
         self._first_steps = candidates.sum(axis=0)
 
     def _measure_hessian(self, share: float, measures_scores: bool = False) -> QuerySequence[bool]:
-        """Return whether every direction stood clear of the noise."""
+        """Return whether every direction stood clear of the noise. Repeat after a Newton step."""
         size, count = self._size, len(self._names)
         entry_count = size * (size + 1) // 2
         squares = [bounds.create_norm_block(f"squares {name}", cost=0.15) for name in self._names]
         base = _create_hessian_block(
             "hessian", entry_count, size, MAX_WORD_COUNT // 2, _BASE_COST * count**0.5
         )
-        spare_count = MAX_WORD_COUNT - base.word_count - count * squares[0].word_count
+        base_score = _create_hessian_block(
+            SCORE_BLOCK_NAME, size, size, MAX_WORD_COUNT // 16, _BASE_SCORE_COST * count**0.5
+        )
+        base_blocks = [
+            base,
+            msgspec.structs.replace(
+                base_score, first_knot=base_score.first_knot * self._base_score.scale
+            ),
+            bounds.create_norm_block(NORM_BLOCK_NAME, cost=_BASE_NORM_COST * count**0.5),
+        ]
+        spare_count = MAX_WORD_COUNT - count_words([*base_blocks, *squares])
         blocks = [
             _create_hessian_block(f"hessian {name}", size + 1, 1, spare_count // count, 1.0)
             for name in self._names
         ]
-        blocks = [base, *blocks, *squares * measures_scores]
+        blocks = [*base_blocks, *blocks, *squares * measures_scores]
         answer = yield self._create_query(HESSIAN_STAGE, share, blocks)
-        return self._record_hessian(answer.releases)
+        step_count, is_resolved = self._step_count, self._record_hessian(answer)
+        if self._step_count > step_count:
+            return (yield from self._measure_hessian(share, measures_scores))
+        return is_resolved
 
-    def _record_hessian(self, releases: Mapping[str, Release]) -> bool:
+    def _record_hessian(self, answer: Answer) -> bool:
         """Change the probes so that the measured entries become those of the identity matrix."""
+        releases = answer.releases
         size, hessian = self._size, np.zeros((self._size, self._size))
         # Later queries correct the fit's block's errors, so it needs low noise more than low bias.
         hessian[np.tril_indices(size)], base_noise = bounds.estimate_rough_mean(
@@ -157,8 +195,19 @@ class ScoreTests:
         noises = np.hypot(noises, base_noise * np.linalg.norm(adjustments, axis=0))
         # A floored eigenvalue leaves a part of the loading in place.
         residuals = entries[:, :size] @ eigenvectors * (1 - eigenvalues / floored) @ eigenvectors.T
+        self._base_score = base = read_base_score(
+            releases, answer.cohort_size, floored, eigenvectors
+        )
+        needs_step = base.compute_bias(base.distance) > _STEP_BIAS * base.scale / math.sqrt(
+            answer.cohort_size
+        )
+        if needs_step and self._step_count < _MAX_STEP_COUNT:
+            self._step_count += 1
+            values = self._values + self._probes[:size, :size] @ base.step
+            self._values = values.clip(self._model.lower_bounds, self._model.upper_bounds)
         self._direction_errors = np.hypot(
-            noises * np.linalg.norm(fit_root), np.linalg.norm(residuals @ fit_root, axis=1)
+            noises * math.hypot(np.linalg.norm(fit_root), self._estimate_distance()),
+            np.linalg.norm(residuals @ fit_root, axis=1),
         ) / np.sqrt(information)
         transform = scipy.linalg.block_diag(whitening, np.eye(len(self._names)))
         transform[:size, size:] = adjustments
@@ -174,6 +223,11 @@ class ScoreTests:
         return bool(
             eigenvalues[0] > floor and (information > np.maximum(floors, diagonal / 2)).all()
         )
+
+    def _estimate_distance(self) -> float:
+        """After a Newton step, the fit's covariance no longer bounds what the noise hides."""
+        base = self._base_score
+        return math.hypot(base.distance, base.noise * (self._step_count > 0))
 
     def _create_row(self, index: int, answer: Answer) -> ResultRow:
         name = self._names[index]
@@ -195,8 +249,11 @@ class ScoreTests:
         [absence_variance] = releases["scores"].absence.compute_variances(
             np.array([variance]), fraction
         )
-        noise = math.hypot(noise, self._direction_errors[index])
+        noise, base = math.hypot(noise, self._direction_errors[index]), self._base_score
         error = math.sqrt(variance / answer.cohort_size + absence_variance + noise**2)
+        if base.compute_bias(base.distance) > _MAX_BIAS * error:
+            return ResultRow(name, (name,), None, note=NO_MAXIMUM_NOTE)
+        error = math.hypot(error, base.compute_bias(self._estimate_distance()))
         # The change of the candidate's coefficient along its probe.
         step = self._probes[self._size :, self._size + index].sum()
         rounding = _ROUNDING_ERROR + _CANCELLATION_ERROR * (step / self._first_steps[index]) ** 2

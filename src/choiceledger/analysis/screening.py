@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.analysis import bounds, rows
+from choiceledger.analysis.base_scores import NORM_BLOCK_NAME, SCORE_BLOCK_NAME
 from choiceledger.analysis.handlers import (
     Answer,
     BlockSource,
@@ -24,7 +25,12 @@ from choiceledger.analysis.models import (
     select_terms,
 )
 from choiceledger.analysis.population_changes import widen_row
-from choiceledger.analysis.score_tests import HESSIAN_STAGE, SCALE_STAGE, ScoreTests
+from choiceledger.analysis.score_tests import (
+    HESSIAN_STAGE,
+    NO_MAXIMUM_NOTE,
+    SCALE_STAGE,
+    ScoreTests,
+)
 from choiceledger.analysis.trip_scores import TripScores
 from choiceledger.model.design import build_design, build_terms
 from choiceledger.model.diaries import Diaries
@@ -91,7 +97,8 @@ class Screening(ModelAnalysis):
         groups += filter(None, [[name for name, share in shares.items() if not share]])
         tested, remaining_count = dict[str, tuple[ResultRow, Answer]](), len(self.term_names)
         for names in groups:
-            sequence = ScoreTests(self.covariance_root, names).run_queries(context.resident_count)
+            tests = ScoreTests(self.model, self.parameter_values, self.covariance_root, names)
+            sequence = tests.run_queries(context.resident_count)
             indexes = [float(self.term_names.index(name)) for name in names]
             group, answer = yield from _run_group(sequence, indexes, len(names) / remaining_count)
             tested |= {name: (row, answer) for name, row in group.items()}
@@ -108,12 +115,19 @@ class Screening(ModelAnalysis):
             for name, share in shares.items()
             if share
         ]
+        warnings += [
+            f"{row.name} has no result: {row.note}; fit the model with it instead"
+            for row in table_rows
+            if row.note == NO_MAXIMUM_NOTE
+        ]
         table = ResultTable("Candidate terms", ("term",), table_rows)
         return rows.create_estimate([table], warnings)
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
         diaries = select_columns(diaries, self.column_names)
-        shared_source = _ScreeningSource(self, self.term_names, diaries, generator)
+        shared_source = _ScreeningSource(
+            self, self.term_names, self.parameter_values, diaries, generator
+        )
         is_usable, omissions = build_design(self.model, diaries, np.float32).is_usable, {}
         for name in self.term_names:
             design = build_design(select_terms(self.extend_model([name]), [name]), diaries)
@@ -122,11 +136,14 @@ class Screening(ModelAnalysis):
 
         def compute_blocks(query: Query, rows: Rows) -> Mapping[str, FloatArray]:
             if query.stage == _OMISSION_STAGE:
-                return {name: values[rows] for name, values in omissions.items()}
+                return {name: flags[rows] for name, flags in omissions.items()}
             names = tuple(self.term_names[int(index)] for index in query.arguments["terms"])
-            if names == self.term_names:
+            values = tuple(query.arguments["values"])
+            if names == self.term_names and values == tuple(self.parameter_values):
                 return shared_source(query, rows)
-            source = _ScreeningSource(self, names, diaries.select_residents(rows), generator)
+            source = _ScreeningSource(
+                self, names, values, diaries.select_residents(rows), generator
+            )
             return source(query, np.arange(len(rows)))
 
         return compute_blocks
@@ -155,6 +172,7 @@ class _ScreeningSource:
         self,
         analysis: Screening,
         term_names: Sequence[str],
+        values: Sequence[float],
         diaries: Diaries,
         generator: np.random.Generator,
     ) -> None:
@@ -162,7 +180,7 @@ class _ScreeningSource:
         self._diaries, self._generator = diaries, generator
         self._evaluator = create_likelihood(model, diaries, generator)
         self._size = len(analysis.parameter_values)
-        self._values = np.pad(analysis.parameter_values, (0, len(term_names)))
+        self._values = np.pad(values, (0, len(term_names)))
         design, terms = build_design(model, diaries, np.float32), build_terms(model)
         variances = design.compute_attribute_variances(terms)
         self._variances = variances[:, list(map(terms.coefficient_names.index, term_names))]
@@ -181,7 +199,7 @@ class _ScreeningSource:
             variances = self._evaluator.weights[rows, np.newaxis] * self._variances[rows]
             columns = np.abs(diagonals.mean(axis=1)), *variances.T
             return {block.name: item for block, item in zip(query.blocks, columns, strict=True)}
-        scores, information = scores[:, size:], diagonals[:, size:]
+        base_scores, scores, information = scores[:, :size], scores[:, size:], diagonals[:, size:]
         parts = {
             "squares": np.square(scores),
             "hessian": np.dstack([hessians[:, size:, :size], information]),
@@ -189,6 +207,8 @@ class _ScreeningSource:
         blocks = {}
         if query.stage == HESSIAN_STAGE:
             blocks["hessian"] = hessians[:, *np.tril_indices(size)]
+            blocks[SCORE_BLOCK_NAME] = base_scores
+            blocks[NORM_BLOCK_NAME] = bounds.compute_norms(base_scores)
         else:
             cubes = self._select_trips(rows).sum_cubes(_DIFFERENCE_STEP * probes[size:])
             parts |= {"scores": scores, "score_norms": np.abs(scores), "information": information}

@@ -1,0 +1,65 @@
+"""Measures how far a fit is from the maximum on the trips on which `screening` tests a term.
+
+A score test is valid only near that maximum. The fit misses it if the term has a value on unusual
+trips, or if the diaries have changed since the fit.
+"""
+
+import math
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+import scipy
+
+from choiceledger.analysis import bounds
+from choiceledger.queries.blocks import Release
+from choiceledger.queries.radial_code import FloatArray
+
+SCORE_BLOCK_NAME, NORM_BLOCK_NAME = "base_scores", "base_norms"
+
+_MAX_P_VALUE = 1e-4
+# In standard deviations. A step along a direction that is all noise could be arbitrarily long.
+_MIN_COMPONENT = 2.5
+
+
+class BaseScore(NamedTuple):
+    """Lengths are in a basis in which the Hessian of a resident's log-likelihood is the identity.
+
+    Attributes:
+        step: a damped Newton step, in the basis of the query's probes.
+        distance: the length of the undamped step, or 0 if the score may be noise.
+        scale: the mean magnitude of a resident's score along one direction.
+        noise: the length of the score's noise, which may hide a distance of that size.
+    """
+
+    step: FloatArray
+    distance: float = 0.0
+    scale: float = 1.0
+    noise: float = 0.0
+
+    def compute_bias(self, distance: float) -> float:
+        """Return the order of the second-order term that distance leaves in a candidate's score."""
+        return distance**2 / (2 * self.scale)
+
+
+def read_base_score(
+    releases: Mapping[str, Release],
+    cohort_size: int,
+    eigenvalues: FloatArray,
+    eigenvectors: FloatArray,
+) -> BaseScore:
+    """eigenvalues, which are positive, and eigenvectors are those of the query's Hessian."""
+    release, norms, size = releases[SCORE_BLOCK_NAME], releases[NORM_BLOCK_NAME], len(eigenvalues)
+    if not (bound := bounds.choose_bound(norms)):
+        return BaseScore(np.zeros(size))
+    score, noise = bounds.sum_to_bound(release, max(bound, release.knots[0]))
+    scale = bounds.estimate_mean_norm(norms) / math.sqrt(size)
+    # The test itself allows for an offset of the size of the sampling error.
+    deviation = math.hypot(noise, scale / math.sqrt(cohort_size))
+    components = score @ eigenvectors
+    if np.square(components / deviation).sum() < scipy.special.chdtri(size, _MAX_P_VALUE):
+        return BaseScore(np.zeros(size), 0.0, scale, noise * math.sqrt(size))
+    components *= np.abs(components) > _MIN_COMPONENT * deviation
+    distance = float(np.linalg.norm(components / np.sqrt(eigenvalues)))
+    step = eigenvectors @ (components / eigenvalues) * scale / max(distance, scale)
+    return BaseScore(step, distance, scale, noise * math.sqrt(size))
