@@ -75,6 +75,30 @@ def test_calibration_gives_a_model_only_for_a_reachable_target(target, epsilon, 
     assert count >= min_count if min_count else count == 0
 
 
+def count_jointly_calibrated_models(walk_column, joint_target, epsilon):
+    """Bike and walk are available on the same 12% of the trips, and split joint_target."""
+    travel = Travel(
+        trip_count=np.ceil(np.random.default_rng(3).lognormal(1.3, 1, 20_000)).astype(int)
+    )
+    text = restrict_mode(travel, "bike", 0.12).model_text
+    travel.columns[walk_column] = travel.columns["can"]
+    travel.columns["choice"] *= travel.columns["can"]
+    text = text.replace("walk = { code", f'walk = {{ available = "{walk_column}", code')
+    shares = 0.5, 0.5 - joint_target, joint_target / 2, joint_target / 2
+    task = CalibrationTask((FittedModel(text, TRUE_VALUES),), dict(zip(MODES, shares, strict=True)))
+    return sum(item.converged for item in run_seeds(task, travel.diaries, 10, epsilon))
+
+
+def test_modes_with_one_availability_must_reach_their_targets_together():
+    assert count_jointly_calibrated_models("can", 0.13, 0.5) == 0
+    assert count_jointly_calibrated_models("can", 0.06, 2) >= 9
+
+
+@pytest.mark.xfail(strict=True, reason="the overlap of different availabilities is not measured")
+def test_modes_with_overlapping_availabilities_must_reach_their_targets_together():
+    assert count_jointly_calibrated_models("can_walk", 0.13, 0.5) == 0
+
+
 def add_huge_weights(travel):
     travel.draw_choices()
     weights = travel.columns["weight"] = np.ones(travel.size)

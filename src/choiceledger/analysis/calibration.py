@@ -128,10 +128,14 @@ class Calibration(ModelAnalysis):
             return _UNREACHED_ESTIMATE
         availability = survey.estimates.get(_AVAILABILITY_NAME)
         if availability and self._targets is not None:
-            margins = bounds.NORMAL_QUANTILE_95 * np.sqrt(availability.noise_variances)
-            if (self._targets > availability.values + margins).any():
+            groups = _match_availabilities(self.model)
+            targets, counts = self._targets @ groups, groups.sum(axis=0)
+            limits = availability.values @ groups / counts
+            deviations = np.sqrt(availability.noise_variances @ groups) / counts
+            margins = bounds.NORMAL_QUANTILE_95 * deviations
+            if (targets > limits + margins).any():
                 return _UNREACHED_ESTIMATE
-            if not ((self._targets < availability.values - margins) | ~self._is_restricted).all():
+            if not ((targets < limits - margins) | ~self._is_restricted).all():
                 return _UNCONFIRMED_ESTIMATE
         if np.abs(equations.step).max() > _MAX_STEP:
             return _UNREACHED_ESTIMATE if equations.has_significant_gap else TOO_NOISY_ESTIMATE
@@ -243,6 +247,14 @@ def find_constants(model: Model) -> FloatArray:
             directions[:, index] = 0
             directions[model.parameters.index(coefficient.location), index] = 1 / factors[index]
     return directions
+
+
+def _match_availabilities(model: Model) -> FloatArray:
+    """Return a matrix with 1 for each pair of modes whose targets must fit into the same trips."""
+    conditions = [item.available for item in model.alternatives]
+    is_same = np.array([[first == second for first in conditions] for second in conditions])
+    # A condition that every mode has only selects the trips.
+    return np.eye(len(conditions)) if is_same.all() else is_same.astype(np.float64)
 
 
 def _normalize_targets(model: Model, targets: Mapping[str, float]) -> FloatArray:
