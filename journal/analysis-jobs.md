@@ -223,7 +223,8 @@ the mean's in quadrature. Coverage of a mean in a range up to 2,000, over 300 se
 | 200 | 40%, 7.4 | 40%, 7.4 | 94%, 30 |
 
 The same seeds guided these changes. The remaining misses go with a pilot that underestimates the mean diary, here by a quarter.
-With one trip each, and for a scenario, coverage is 95% to 100%.
+With one trip each, and for a scenario, coverage is 95% to 100%. Measured again with the present code, the row of 100 residents
+covers 94.8% (600 seeds), and the change in revenue of 100 and 200 residents, below, 96% and 95% (100 seeds).
 
 In `town`, the mean distance by car, as one of four tables, has a standard error of 0.227 km (was 0.256), and as the only
 table the overall mean has 0.067 (was 0.074). The one-sided limit gave 0.193, and was dropped for the coverage above. The word has
