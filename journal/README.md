@@ -110,6 +110,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Bounds that spoiled a fit](bug-bounds-in-fits.md)
 - [A burst on a busy machine had its connections closed](bug-burst-closes-connections.md)
 - [A calibrated model was taken for a maximum](bug-calibrated-model-as-maximum.md)
+- [A calibration returned a model for targets that two modes could not reach together](bug-calibration-joint-targets.md)
 - [Cancellations still used residents' limit on grants](bug-cancellations-share-grant-limit.md)
 - [One accepted fit held every node, also after its cancellation](bug-cancelled-fit-blocks-nodes.md)
 - [Submitting and cancelling jobs grew the log without bound](bug-cancelled-jobs-fill-log.md)
@@ -180,6 +181,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Numeric missing-value codes were stored as labels](bug-missing-codes-ignored-in-text.md)
 - [The dictionary's label n/a was read as missing](bug-missing-text-label-unreachable.md)
 - [Missing-value codes were stored as identifiers](bug-missing-values-skip-identifiers.md)
+- [Two spellings of a negative offset store a trip twice (open)](bug-negative-offset-duplicates-trips.md)
 - [The new client could not change limits on old operators](bug-new-client-rejected-by-old-operators.md)
 - [Analyses of an earlier fit dropped the trips with a newly declared code](bug-new-unavailable-code-drops-trips.md)
 - [A note with line breaks and commas was refused](bug-note-with-commas-refused.md)
@@ -195,6 +197,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A regional outage hid in ordinary churn](bug-outage-amid-churn.md)
 - [An outage was measured against all residents](bug-outage-of-concentrated-information.md)
 - [One accepted table stopped the ledger](bug-oversized-step.md)
+- [A padded cell hid a stray quotation mark](bug-padded-cell-hides-stray-quote.md)
 - [Weekly files numbered 001 or T1 overwrote each other](bug-padded-trip-numbers-overwrite.md)
 - [A Parquet timestamp beyond 9999 gave a traceback](bug-parquet-far-timestamp-crashes.md)
 - [One long Parquet label exhausted the memory](bug-parquet-label-exhausts-memory.md)
@@ -255,6 +258,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Rounded identifiers merged residents](bug-scientific-ids-merge-residents.md)
 - [Screening reported coefficients many times too large](bug-screen-clip-bounds.md)
 - [One screened term's missing values changed the other terms](bug-screen-shared-trips.md)
+- [`screen` found significant effects for an irrelevant term that only some trips have](bug-screen-subset-false-positive.md)
 - [After a vouch, a removal timed out with a false cause](bug-sealed-query-blocks-operator-removal.md)
 - [A weight above the maximum was 0 if the job also read its column](bug-second-table-uncaps-weight.md)
 - [A second vouch for an older backup did not outrank the first](bug-second-vouch-not-counted.md)
@@ -278,6 +282,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Identifiers that differ in letter case overwrote each other](bug-trip-id-case-overwrites.md)
 - [A respelled identifier stored a trip twice](bug-trip-id-spelling-duplicates-trips.md)
 - [An identifier's suffix was read as a UTC offset](bug-trip-id-suffix-read-as-offset.md)
+- [Two growing exports without identifiers are refused one at a time (open)](bug-two-growing-exports-refused.md)
 - [A no-service code passed `time_transit > 60`](bug-unavailable-code-compares-as-infinity.md)
 - [An unconfirmed fit was said to be safe to repeat](bug-unconfirmed-fit-unsafe-to-repeat.md)
 - [A revocation can be unconfirmed](bug-unconfirmed-revocations.md)

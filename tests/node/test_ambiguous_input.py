@@ -62,6 +62,18 @@ def test_stray_quote_among_padded_cells_is_refused(host):
         host.import_files(text, mapping='ignore = ["note"]')
 
 
+@pytest.mark.parametrize("header", ["resident_id,choice,note,time", "resident_id,note,time,choice"])
+def test_stray_quote_in_a_row_with_a_right_aligned_number_is_refused(host, header):
+    notes = {5: '"late', 14: 'wheel 26"'}
+    rows = [
+        {"resident_id": "r001", "choice": "bus", "note": notes.get(time, ""), "time": f"{time:2}"}
+        for time in range(1, 21)
+    ]
+    lines = [header, *(",".join(map(row.get, header.split(","))) for row in rows), ""]
+    with pytest.raises(InputError, match="row 6, column note: a quotation mark is not closed"):
+        host.import_files("\n".join(lines), mapping='ignore = ["note"]')
+
+
 def test_ignored_address_may_span_lines(host):
     text = 'resident_id,note,choice\nr001,"Flat 2, 1 Main St\nDenver\nCO, USA",bus\nr002,,car\n'
     assert host.import_files(text, mapping='ignore = ["note"]').trip_count == 2

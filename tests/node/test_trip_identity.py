@@ -351,3 +351,19 @@ def test_cell_that_is_read_differently_later_adds_no_trip(
     summary = host.import_files(text, mapping=mapping, dictionary=dictionary)
     assert host.read_column("reason") == ["work", expected]
     assert host.store.load_snapshot().diary_counter == summary.import_counter
+
+
+@pytest.mark.xfail(strict=True, reason="-07 and -07:00 could also be a suffix and a range")
+@pytest.mark.parametrize("spelling", ["2026-03-02 08:15:00-07", "2026-03-02 08:15-07:00"])
+def test_timestamp_with_a_short_negative_offset_identifies_one_trip(host, spelling):
+    expected = host.import_files(format_trips([spelling])).trip_count
+    assert host.import_files(format_trips(["2026-03-02T08:15:00-07:00"])).trip_count == expected
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the store does not know a trip's file")
+def test_two_growing_exports_may_be_imported_one_at_a_time(host):
+    for day_count in (2, 4):
+        for time in (10, 20):
+            rows = "".join(f"r001,bus,2026-03-0{day + 1},{time}\n" for day in range(day_count))
+            summary = host.import_files(f"resident_id,choice,date,time\n{rows}")
+    assert summary.trip_count == 8

@@ -376,18 +376,24 @@ class TableFile:
         for index, values in enumerate(records.columns):
             has_break = pc.or_(pc.match_substring(values, "\n"), pc.match_substring(values, "\r"))
             for row in pc.indices_nonzero(has_break).to_pylist():
-                text = values[row].as_py()
-                # Prose has a space after a comma. A row has none, unless this row's cells do too.
+                lines = re.split("[\r\n]+", values[row].as_py())
+                counts = [line.count(delimiter) for line in lines]
+                # Prose has a space after every comma. A row has not, unless this row's cells do.
                 cells = (column[row].as_py() or "" for column in records.columns)
-                if delimiter in ",;" and not any(cell.startswith(" ") for cell in cells):
-                    text = text.replace(f"{delimiter} ", " ")
-                first, *middle, last = re.split("[\r\n]+", text)
-                has_whole_row = any(line.count(delimiter) >= delimiter_count for line in middle)
-                if first.count(delimiter) >= delimiter_count - index and (
-                    last.count(delimiter) >= index
-                    if has_whole_row
-                    else last.count(delimiter) == index and not "".join(middle).strip()
-                ):
+                may_be_prose = delimiter in ",;" and not any(cell.startswith(" ") for cell in cells)
+                first_count, *middle_counts, last_count = (
+                    0 if may_be_prose and line.count(f"{delimiter} ") == count else count
+                    for line, count in zip(lines, counts, strict=True)
+                )
+                if max(middle_counts, default=-1) >= delimiter_count:
+                    has_rows = counts[0] >= delimiter_count - index and counts[-1] >= index
+                else:
+                    has_rows = (
+                        first_count >= delimiter_count - index
+                        and last_count == index
+                        and not "".join(lines[1:-1]).strip()
+                    )
+                if has_rows:
                     raise InputError(
                         f"{format_location(self.path, row_numbers[row], self._header[index])}: a "
                         "quotation mark is not closed in its row, so the value includes further "
