@@ -72,6 +72,8 @@ class LedgerBuilder:
                 (rho_units,),
             )
         )
+        if format_version >= 4:  # A node without diaries is in no job.
+            self.append_node_statement(entries.DiariesImported(1, ("choice",)))
         self.session_index = self.append_node_statement(
             entries.NodeSessionStarted(0, key_version, (b"sealed",))
         )
