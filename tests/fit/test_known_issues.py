@@ -71,6 +71,25 @@ def test_logistic_function_of_time_converges_from_default_starts():
     assert run_job(FitTask(case.format_model()), diaries, 3.0, 0).estimate.converged
 
 
+@expect_failure(reason="no transform matches the term, so the search has its curved ridge")
+@pytest.mark.parametrize(
+    ("truth", "term"),
+    [
+        (
+            {"b_cost": -0.3, "b": -0.6, "p": 0.5, "q": 0.1},
+            "b_cost * cost_{0} + b * time_{0} ** (p + q * (age > 50))",
+        ),
+        ({"b": -0.6, "v": 4.0, "p": 0.6}, "b * (time_{0} + v * cost_{0}) ** p"),
+        ({"b": -0.08, "v": 0.001, "p": 0.5}, "b * (time_{0} + cost_{0} / (v * income ** p))"),
+    ],
+    ids=["varying_exponent", "generalized_time", "product_in_divisor"],
+)
+def test_power_with_a_second_inner_parameter_converges(truth, term):
+    case = NonlinearCase(truth, term)
+    diaries = case.generate_diaries(8000, 5, 0)
+    assert run_job(FitTask(case.format_model()), diaries, 4.0, 0).estimate.converged
+
+
 @expect_failure(reason="a plan cannot know whether diaries are long enough for the short search")
 def test_plan_forecasts_the_iterations_of_a_large_fit():
     task, result, _ = run_large_job(1.0, 0)

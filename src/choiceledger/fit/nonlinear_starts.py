@@ -111,7 +111,7 @@ class _Scaler:
             if argument.role != "exponent":
                 self._set_value(name, argument.sign * _NEGLIGIBLE_VALUE)
             elif self._locations[name].kind == "coefficient":
-                self._set_value(name, _EXPONENT_START)
+                self._set_value(name, argument.root + argument.sign * _EXPONENT_START)
         for name in (name for name, item in self._products.items() if item.is_divisor):
             self._set_value(name, 1 / _NEGLIGIBLE_VALUE)
         # The multipliers' starts, and the change in each other parameter that bends its term.
@@ -228,11 +228,17 @@ class _Scaler:
         is_singular = self._is_singular_at_zero(argument)
         value = self._given_values.get(location.name)
         if value is None and argument.role == "exponent":
-            value = location.value
+            value = argument.root or location.value
+            # (x**k - 1) / k counts as boxcox(x, k), but is undefined at 0.
+            is_singular |= any(
+                x.transform and x.transform.operator == "boxcox" and name in x.inner_names
+                for x in self._terms
+            )
         if argument.role == "rate" and argument.sign < 0:
             # Whoever writes log(1 - k * x) expects k > 0, where only a small k is defined.
             magnitude *= -2 * _SINGULAR_RATE_FRACTION
-        value = value or is_singular * argument.sign * magnitude
+        if value is None or value == argument.root:
+            value = argument.root + is_singular * argument.sign * magnitude
         if not location.lower < value < location.upper and location.name not in self._given_values:
             value = -value if location.lower < -value < location.upper else value
         return min(max(value, location.lower), location.upper)
@@ -245,7 +251,7 @@ class _Scaler:
             assert term.transform
             if term.transform.operator == "boxcox":
                 continue
-            values = {x.name: np.array(float(x != argument)) for x in term.transform.arguments}
+            values = {x.name: np.array(x.root + (x != argument)) for x in term.transform.arguments}
             group = [item for item in own if item.names == term.names]
             if (
                 not (term.attributes and term.transform.has_references)
@@ -278,7 +284,7 @@ class _Scaler:
         steps = {name: self._magnitudes.get(item.name, 1.0) for name, item in arguments.items()}
         for sign in (1, -1):
             for name, argument in arguments.items():
-                origin[self._get_index(argument.name)] = sign * steps[name]
+                origin[self._get_index(argument.name)] = argument.root + sign * steps[name]
             stddevs.append((yield from self._measure_stddevs([*arguments], origin)))
         references = {}
         for name, argument in arguments.items():
@@ -298,7 +304,7 @@ class _Scaler:
     def _compute_log_ratio(self, transform: Transform, argument: Argument, step: float) -> float:
         """Return the logarithm of the transform at step over that at -step, per unit attribute."""
         values = {item.name: np.array(self._get_value(item.name)) for item in transform.arguments}
-        values[argument.name] = np.array([step, -step])
+        values[argument.name] = argument.root + np.array([step, -step])
         attributes = np.ones(transform.attribute_count)
         attributes[argument.attribute_index] /= step
         first, second = transform.evaluate(values, attributes)[0]

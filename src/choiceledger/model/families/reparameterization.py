@@ -13,7 +13,7 @@ there. The search then passes smoothly through power = 0 in b * x**power, where 
 
 import copy
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from dataclasses import replace
 from functools import lru_cache
@@ -22,7 +22,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
-from choiceledger.model.expressions import Reference, has_reference, iterate_references
+from choiceledger.model.expressions import (
+    Expression,
+    Number,
+    Operation,
+    Reference,
+    has_reference,
+    iterate_references,
+)
 from choiceledger.model.families.transforms import (
     Factor,
     Transform,
@@ -361,8 +368,17 @@ def _expand_utilities(model: Model) -> list[Term]:
         for monomial, weight in expand_expression(separate_factors(expression)).items()
         if weight
     ]
+    # A function of coefficients that every utility has, as -b in b * (x**k - 1), cancels.
+    counts = Counter(
+        (monomial, weight)
+        for _, name, monomial, weight in monomials
+        if not name and all(_is_free_of_attributes(item) for item, _ in monomial)
+    )
+    monomials = [x for x in monomials if x[1] or counts[x[2:]] < len(model.alternatives)]
     divisors = _find_divisors(model, [(name, monomial) for _, name, monomial, _ in monomials])
     random_names = {x.name for x in model.random_coefficients}
+    factor_counts = Counter(x for _, x in {(item[0], x) for item in monomials for x in item[2]})
+    common_factors = {factor for factor, count in factor_counts.items() if count > 1}
     terms = []
     for index, name, monomial, weight in monomials:
         powers = {
@@ -371,10 +387,17 @@ def _expand_utilities(model: Model) -> list[Term]:
             if isinstance(item, Reference) and (power == 1 or item.name in divisors)
         }
         factors = monomial - {(Reference(key), power) for key, power in powers.items()}
-        transform, attributes = match_transform(factors, random_names) or (None, factors)
+        matched = match_transform(factors, random_names, common_factors)
+        transform, attributes = matched or (None, factors)
         names = frozenset([name] if name else powers)
         terms.append(Term(index, weight, names, names & divisors, transform, attributes))
     return terms
+
+
+def _is_free_of_attributes(expression: Expression) -> bool:
+    if isinstance(expression, Operation):
+        return all(map(_is_free_of_attributes, expression.operands))
+    return isinstance(expression, Number | Reference)
 
 
 def _find_divisors(model: Model, monomials: list[tuple[str | None, frozenset[Factor]]]) -> set[str]:

@@ -43,12 +43,14 @@ class Argument(NamedTuple):
             f(k * x), divisor in f(x / k), and offset in f(x + k).
         sign: that of the values of k for which the transform is defined and bounded, if x > 0.
         attribute_index: the index of x, which is log(x) for an exponent, among the attributes.
+        root: the k at which an exponent such as 1 - k is 0. If it is not 0, sign is the slope's.
     """
 
     name: str
     role: Role
     sign: float
     attribute_index: int
+    root: float = 0.0
 
     @property
     def is_exponential(self) -> bool:
@@ -91,6 +93,13 @@ class Transform(NamedTuple):
 def separate_factors(expression: Expression) -> Expression:
     """Rewrite quotients as products, and expand (x - k)**2, so that monomials have all factors."""
     match expression:
+        case Operation("power", (Operation("multiply", (factor, guard)), Number() as number)) if (
+            power := _match_power(factor)
+        ) and _is_zero_guard(guard, [(factor, 1)]):
+            # (x**k)**2 is x**(2 * k).
+            product = Operation("multiply", (number, power.exponent))
+            exponent = Operation("multiply", (product, Operation("log", (power.base,))))
+            return Operation("multiply", (Operation("exp", (exponent,)), guard))
         case Operation("add" | "multiply" as operator, operands) if has_reference(expression):
             operands = tuple(map(separate_factors, operands))
             polynomials = [*map(expand_expression, operands)] if operator == "multiply" else []
@@ -102,6 +111,8 @@ def separate_factors(expression: Expression) -> Expression:
                 )
             return Operation(operator, operands)
         case Operation("divide", (dividend, divisor)) if has_reference(expression):
+            if box_cox := _substitute_box_cox(dividend, divisor):
+                return separate_factors(box_cox)
             dividend = separate_factors(dividend)
             if len(expand_expression(divisor)) == 1 or not has_reference(divisor):
                 return Operation("divide", (dividend, divisor))
@@ -115,19 +126,29 @@ def separate_factors(expression: Expression) -> Expression:
 
 
 def match_transform(
-    factors: Collection[Factor], random_names: Collection[str]
+    factors: Collection[Factor], random_names: Collection[str], common_factors: Collection[Factor]
 ) -> tuple[Transform, frozenset[Factor]] | None:
     """Return the transform in a monomial's factors and the remaining factors, if there is one.
 
-    Each parameter must have one role, and only an exponent may be random.
+    Each parameter must have one role, and only an exponent may be random. common_factors are those
+    that occur in more than one utility.
     """
     matcher = _Matcher()
     # Every operator must find the same transform, whatever its order of sets.
     ordered = sorted(factors, key=lambda item: ([*iterate_references(item[0])], repr(item)))
     nonlinear = [item for item in ordered if has_reference(item[0])]
-    parts = [(matcher.replace_attributes(item), power) for item, power in nonlinear]
-    names = [name for item, _ in nonlinear for name in iterate_references(item)]
+    ordered = _merge_powers(ordered, common_factors)
+    originals = [item for item in ordered if has_reference(item[0])]
+    parts = [(matcher.replace_attributes(item), power) for item, power in originals]
     arguments = tuple(dict.fromkeys(matcher.arguments))
+    exponent_names = {item.name for item in arguments if item.role == "exponent"}
+    # A factor that depends only on an exponent, as in x**k / k, gives it no second role.
+    names = [
+        name
+        for (item, _), (part, _) in zip(originals, parts, strict=True)
+        if not {*iterate_references(part)} <= exponent_names
+        for name in iterate_references(item)
+    ]
     if (
         not names
         or len(names) != len(matcher.arguments)
@@ -177,6 +198,10 @@ class _Matcher:
     def _match_arguments(self, operation: Operation, parent: str) -> Iterable[Argument]:
         data = [x for x in operation.operands if not has_reference(x) and _is_attribute(x)]
         matches = [*filter(None, map(_match_scaled_reference, operation.operands))]
+        power = _match_power(Operation(parent, (operation,)))
+        if power and data and not matches:
+            index, sign = self._index_attribute(data[0]), math.copysign(1, power.slope)
+            yield Argument(power.name, "exponent", sign, index, power.root)
         if len(data) != 1 or len(matches) != 1:
             return
         (name, factor), index = matches[0], self._index_attribute(data[0])
@@ -200,6 +225,73 @@ class _Matcher:
         if (key := _normalize_attribute(expression)[0]) not in self.attributes:
             self.attributes.append(key)
         return self.attributes.index(key)
+
+
+class _Power(NamedTuple):
+    """base ** exponent, where exponent is slope * (the coefficient name - root)."""
+
+    base: Expression
+    exponent: Expression
+    name: str
+    slope: float
+    root: float
+
+
+def _match_power(expression: Expression) -> _Power | None:
+    match expression:
+        case Operation("exp", (Operation("multiply", (exponent, Operation("log", (base,)))),)):
+            names = [*iterate_references(exponent)]
+            if len(names) == 1 and not has_reference(base):
+                polynomial = expand_expression(exponent)
+                slope = polynomial.pop(frozenset([(Reference(names[0]), 1)]), 0.0)
+                intercept = polynomial.pop(frozenset(), 0.0)
+                if slope and not polynomial:
+                    return _Power(base, exponent, names[0], slope, -intercept / slope)
+    return None
+
+
+def _merge_powers(factors: list[Factor], common_factors: Collection[Factor]) -> list[Factor]:
+    """Rewrite x**k / y**k as (x / y)**k, and x**k * y**(1 - k) as (x / y)**k * y.
+
+    The remainder y is among common_factors if possible, since it then cancels where k is 0.
+    """
+    result: list[Factor] = []
+    groups: dict[str, list[tuple[_Power, Factor]]] = {}
+    for factor in sorted(factors, key=common_factors.__contains__):
+        if power := _match_power(factor[0]):
+            groups.setdefault(power.name, []).append((power, factor))
+    groups = {name: group for name, group in groups.items() if len(group) > 1}
+    for group in groups.values():
+        first, bases = group[0][0], []
+        for power, (_, multiplicity) in group:
+            slope = power.slope * multiplicity
+            bases.append(Operation("power", (power.base, Number(slope / first.slope))))
+            if remainder := slope * (first.root - power.root):
+                result.append((Operation("power", (power.base, Number(remainder))), 1))
+        logarithm = Operation("log", (Operation("multiply", tuple(bases)),))
+        result.append((Operation("exp", (Operation("multiply", (first.exponent, logarithm)),)), 1))
+    merged = {factor for group in groups.values() for _, factor in group}
+    return [item for item in factors if item not in merged] + result
+
+
+def _substitute_box_cox(dividend: Expression, divisor: Expression) -> Expression | None:
+    """Return dividend / divisor with boxcox(x, k), if divisor is k and x**k - 1 is a factor."""
+    match dividend:
+        case Operation("add", (Operation("multiply", (factor, guard)), constant)):
+            power = _match_power(factor)
+            if (
+                power
+                and power.exponent == divisor == Reference(power.name)
+                and _is_zero_guard(guard, [(factor, 1)])
+                and _normalize_attribute(constant) == (None, -1.0)
+            ):
+                return Operation("boxcox", (Operation("log", (power.base,)), divisor))
+        case Operation("multiply", operands):
+            for index, operand in enumerate(operands):
+                if box_cox := _substitute_box_cox(operand, divisor):
+                    others = operands[:index] + operands[index + 1 :]
+                    return Operation("multiply", (*others, box_cox))
+    return None
 
 
 def _normalize_attribute(expression: Expression) -> tuple[object | None, float]:
