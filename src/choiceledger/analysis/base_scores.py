@@ -1,7 +1,7 @@
 """Measures how far a fit is from the maximum on the trips on which `screening` tests a term.
 
-A score test is valid only near that maximum. The fit misses it if the term has a value on unusual
-trips, or if the diaries have changed since the fit.
+A score test is valid only near that maximum. The fit misses it if the term has a value only on
+unusual trips.
 """
 
 import math
@@ -18,6 +18,8 @@ from choiceledger.queries.radial_code import FloatArray
 SCORE_BLOCK_NAME, NORM_BLOCK_NAME = "base_scores", "base_norms"
 
 _MAX_P_VALUE = 1e-4
+# Scores are skewed, so clipping them at the last detected norm gives a mean even at the maximum.
+_BOUND_FACTOR = 4
 # In standard deviations. A step along a direction that is all noise could be arbitrarily long.
 _MIN_COMPONENT = 2.5
 
@@ -49,10 +51,12 @@ def read_base_score(
     eigenvectors: FloatArray,
 ) -> BaseScore:
     """eigenvalues, which are positive, and eigenvectors are those of the query's Hessian."""
+    if SCORE_BLOCK_NAME not in releases:
+        return BaseScore(np.zeros(len(eigenvalues)))
     release, norms, size = releases[SCORE_BLOCK_NAME], releases[NORM_BLOCK_NAME], len(eigenvalues)
     if not (bound := bounds.choose_bound(norms)):
         return BaseScore(np.zeros(size))
-    score, noise = bounds.sum_to_bound(release, max(bound, release.knots[0]))
+    score, noise = bounds.sum_to_bound(release, max(_BOUND_FACTOR * bound, release.knots[0]))
     scale = bounds.estimate_mean_norm(norms) / math.sqrt(size)
     # The test itself allows for an offset of the size of the sampling error.
     deviation = math.hypot(noise, scale / math.sqrt(cohort_size))

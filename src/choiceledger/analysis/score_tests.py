@@ -77,6 +77,7 @@ class ScoreTests:
 
     The columns of the probes are directions in the parameters of the extended model: first those
     of the fit, and then one for each candidate. A candidate's block is named "PART NAME".
+    Only with omits_trips is the distance from the maximum measured.
     """
 
     def __init__(
@@ -85,7 +86,9 @@ class ScoreTests:
         values: Sequence[float],
         covariance_root: FloatArray,
         names: Sequence[str],
+        omits_trips: bool,
     ) -> None:
+        self._omits_trips = omits_trips
         self._model, self._values = model, np.array(values)
         self._base_score = BaseScore(np.zeros(len(values)))
         self._step_count = 0
@@ -152,13 +155,13 @@ class ScoreTests:
         base_score = _create_hessian_block(
             SCORE_BLOCK_NAME, size, size, MAX_WORD_COUNT // 16, _BASE_SCORE_COST * count**0.5
         )
-        base_blocks = [
-            base,
+        score_blocks = [
             msgspec.structs.replace(
                 base_score, first_knot=base_score.first_knot * self._base_score.scale
             ),
             bounds.create_norm_block(NORM_BLOCK_NAME, cost=_BASE_NORM_COST * count**0.5),
         ]
+        base_blocks = [base, *score_blocks * self._omits_trips]
         spare_count = MAX_WORD_COUNT - count_words([*base_blocks, *squares])
         blocks = [
             _create_hessian_block(f"hessian {name}", size + 1, 1, spare_count // count, 1.0)

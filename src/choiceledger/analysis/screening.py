@@ -97,7 +97,9 @@ class Screening(ModelAnalysis):
         groups += filter(None, [[name for name, share in shares.items() if not share]])
         tested, remaining_count = dict[str, tuple[ResultRow, Answer]](), len(self.term_names)
         for names in groups:
-            tests = ScoreTests(self.model, self.parameter_values, self.covariance_root, names)
+            tests = ScoreTests(
+                self.model, self.parameter_values, self.covariance_root, names, shares[names[0]] > 0
+            )
             sequence = tests.run_queries(context.resident_count)
             indexes = [float(self.term_names.index(name)) for name in names]
             group, answer = yield from _run_group(sequence, indexes, len(names) / remaining_count)
