@@ -208,6 +208,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`pooled` crashed or stayed at its start on valid nonlinear models](bug-pooled-nonlinear-crash.md)
 - [`pooled` reported an unidentified nest parameter as converged at 1](bug-pooled-unidentified-nest-converges.md)
 - [A fit pooled rounds over different populations](bug-population-changes.md)
+- [Powers that the fit did not recognize](bug-power-spellings.md)
 - [One damaged file stopped all of a simulated host's nodes](bug-presence-file-stops-all-nodes.md)
 - [The public host name accepted TLS 1.2](bug-public-name-accepts-tls12.md)
 - [Queries used a diary after its erasure was confirmed](bug-queries-include-erased-diary.md)

@@ -94,6 +94,11 @@ def test_modes_with_one_availability_must_reach_their_targets_together():
     assert count_jointly_calibrated_models("can", 0.06, 2) >= 9
 
 
+@pytest.mark.xfail(strict=False, reason="8 of the 10 jobs can show that the targets are reachable")
+def test_reachable_joint_targets_get_a_model_at_epsilon_1():
+    assert count_jointly_calibrated_models("can", 0.06, 1) >= 9
+
+
 @pytest.mark.xfail(strict=True, reason="the overlap of different availabilities is not measured")
 def test_modes_with_overlapping_availabilities_must_reach_their_targets_together():
     assert count_jointly_calibrated_models("can_walk", 0.13, 0.5) == 0
