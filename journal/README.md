@@ -99,6 +99,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 - [One absent operator blocks recovery after a majority was down](bug-absent-operator-blocks-recovery.md)
 - [Exported random coefficients were correlated in ActivitySim](bug-activitysim-draws-correlated.md)
+- [Stray quotation marks in adjacent rows can lose a trip (open)](bug-adjacent-quotes-in-padded-row-lose-trip.md)
 - [Allowances restarted when a revoked node returned under a new name](bug-allowance-restarts-under-new-name.md)
 - [New attributes did not reach stored trips](bug-attribute-update-not-applied.md)
 - [The audit accepted an export with added fields](bug-audit-accepts-added-fields.md)
@@ -136,6 +137,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Erased diaries returned after a lost disk](bug-erased-diary-returns.md)
 - [An expiry under another name was ignored](bug-expiry-column-ignored.md)
 - [Files were applied in another order than the given one](bug-explicit-file-order-reversed.md)
+- [`b * p * cost ** p` does not converge (open)](bug-exponent-as-factor-never-converges.md)
 - [ActivitySim rejected a nest with the name of a mode](bug-export-duplicate-nest-name.md)
 - [A refused export had already replaced the coefficient file](bug-failed-export-replaces-main-file.md)
 - [`tabulate count` warned that no dictionary applies](bug-false-no-dictionary-warning.md)
@@ -259,6 +261,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Rounded identifiers merged residents](bug-scientific-ids-merge-residents.md)
 - [Screening reported coefficients many times too large](bug-screen-clip-bounds.md)
 - [One screened term's missing values changed the other terms](bug-screen-shared-trips.md)
+- [`screen` found false effects for a small, unusual subgroup at a small epsilon](bug-screen-small-subgroup-false-positive.md)
 - [`screen` found significant effects for an irrelevant term that only some trips have](bug-screen-subset-false-positive.md)
 - [After a vouch, a removal timed out with a false cause](bug-sealed-query-blocks-operator-removal.md)
 - [A weight above the maximum was 0 if the job also read its column](bug-second-table-uncaps-weight.md)
@@ -295,6 +298,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [During an upgrade, `job continue` needs an old operator (open)](bug-upgrade-blocks-job-continue.md)
 - [A cell that was read differently stored its trip twice](bug-upgrade-duplicates-recoded-trips.md)
 - [An upgrade wasted jobs](bug-upgrade-wastes-jobs.md)
+- [A valid note of two lines can stop an import (open)](bug-valid-multiline-note-refused.md)
 - [Vuong's test preferred the worse model](bug-vuong-sign-reversed.md)
 - [`job wait` never ended on a stopped cluster](bug-wait-never-ends.md)
 - [A weekly import returned a node with a lost disk to queries](bug-weekly-import-readmits-lost-store.md)

@@ -45,6 +45,18 @@ def test_term_has_the_refit_coefficient_after_the_diaries_change():
     assert_matches_refit(travel, fit, "drive", "distance")
 
 
+def test_null_term_of_a_small_unusual_subgroup_is_rarely_significant():
+    travel = Travel(trip_count=8)
+    is_member = np.arange(travel.size) < travel.size // 10
+    travel.columns["commute"] = np.where(is_member, travel.columns["distance"], np.nan)
+    travel.draw_choices(transit=2.0 * is_member)
+    task = ScreeningTask((travel.create_fit(),), {"b": {"transit": "commute"}})
+    nodes = InProcessNodes(task, [travel.diaries], 0)
+    estimates = [run_analysis(task, nodes, 0.5, seed) for seed in range(60)]
+    p_values = [row.p_value for each in estimates for table in each.tables for row in table.rows]
+    assert sum(value is not None and value < 0.01 for value in p_values) <= 3
+
+
 def test_term_has_no_result_unless_the_maximum_is_reached(monkeypatch):
     monkeypatch.setattr(score_tests, "_MAX_STEP_COUNT", 0)
     travel, fit = create_commute_survey()

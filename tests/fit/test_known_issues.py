@@ -81,8 +81,9 @@ def test_logistic_function_of_time_converges_from_default_starts():
         ),
         ({"b": -0.6, "v": 4.0, "p": 0.6}, "b * (time_{0} + v * cost_{0}) ** p"),
         ({"b": -0.08, "v": 0.001, "p": 0.5}, "b * (time_{0} + cost_{0} / (v * income ** p))"),
+        ({"b_time": -0.05, "b": -0.6, "p": 0.7}, "b_time * time_{0} + b * p * cost_{0} ** p"),
     ],
-    ids=["varying_exponent", "generalized_time", "product_in_divisor"],
+    ids=["varying_exponent", "generalized_time", "product_in_divisor", "exponent_as_factor"],
 )
 def test_power_with_a_second_inner_parameter_converges(truth, term):
     case = NonlinearCase(truth, term)

@@ -298,3 +298,17 @@ def test_zero_in_the_main_matrix_of_a_sum_is_not_taken_for_a_time(host):
     network = Network(zones_path, host.write_file(text % '["ride", "walk"]', "skims.toml"), None)
     columns = network.look_up_trips(np.zeros(2, int), np.zeros(2, int), np.arange(2))
     assert columns["available_bus"].tolist() == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, reason="the first row's padded cells look like prose")
+def test_ditto_marks_in_adjacent_rows_lose_no_trip(host):
+    text = 'resident_id,choice,note,a,b\nr001,bus,", 9, 9\nr001,bus,",10,10\nr002,car,,11,11\n'
+    with pytest.raises(InputError, match="a quotation mark is not closed"):
+        host.import_files(text, mapping='ignore = ["note"]')
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the second line looks like a row")
+def test_note_of_two_lines_may_have_a_thousands_separator(host):
+    note = "Late.\nPaid 1,200 for bus, tram, train, taxi"
+    text = f'resident_id,choice,a,b,note\nr001,bus,1,1,"{note}"\nr002,car,2,2,\n'
+    assert host.import_files(text, mapping='ignore = ["note"]').trip_count == 2

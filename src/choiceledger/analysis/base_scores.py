@@ -32,12 +32,14 @@ class BaseScore(NamedTuple):
         distance: the length of the undamped step, or 0 if the score may be noise.
         scale: the mean magnitude of a resident's score along one direction.
         noise: the length of the score's noise, which may hide a distance of that size.
+        is_hidden: whether noise hides even the scores' norms, so that nothing bounds the distance.
     """
 
     step: FloatArray
     distance: float = 0.0
     scale: float = 1.0
     noise: float = 0.0
+    is_hidden: bool = False
 
     def compute_bias(self, distance: float) -> float:
         """Return the order of the second-order term that distance leaves in a candidate's score."""
@@ -55,7 +57,7 @@ def read_base_score(
         return BaseScore(np.zeros(len(eigenvalues)))
     release, norms, size = releases[SCORE_BLOCK_NAME], releases[NORM_BLOCK_NAME], len(eigenvalues)
     if not (bound := bounds.choose_bound(norms)):
-        return BaseScore(np.zeros(size))
+        return BaseScore(np.zeros(size), is_hidden=True)
     score, noise = bounds.sum_to_bound(release, max(_BOUND_FACTOR * bound, release.knots[0]))
     scale = bounds.estimate_mean_norm(norms) / math.sqrt(size)
     # The test itself allows for an offset of the size of the sampling error.

@@ -228,9 +228,8 @@ class ScoreTests:
         )
 
     def _estimate_distance(self) -> float:
-        """After a Newton step, the fit's covariance no longer bounds what the noise hides."""
-        base = self._base_score
-        return math.hypot(base.distance, base.noise * (self._step_count > 0))
+        """On a part of the trips, the fit's covariance does not bound what the noise hides."""
+        return math.hypot(self._base_score.distance, self._base_score.noise)
 
     def _create_row(self, index: int, answer: Answer) -> ResultRow:
         name = self._names[index]
@@ -254,6 +253,8 @@ class ScoreTests:
         )
         noise, base = math.hypot(noise, self._direction_errors[index]), self._base_score
         error = math.sqrt(variance / answer.cohort_size + absence_variance + noise**2)
+        if base.is_hidden:
+            return ResultRow(name, (name,), None, note=rows.TOO_NOISY_NOTE)
         if base.compute_bias(base.distance) > _MAX_BIAS * error:
             return ResultRow(name, (name,), None, note=NO_MAXIMUM_NOTE)
         error = math.hypot(error, base.compute_bias(self._estimate_distance()))
