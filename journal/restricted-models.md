@@ -33,11 +33,10 @@ maximum, and how many exceed 1 (`python -m benchmarks.accuracy.restricted_models
 
 ## When the estimates are refused
 
-The error grows with the square root of the Wald statistic. With p at least 0.001, 42 of 44 derived
-models lie within one standard error of the refit and the worst is 1.3. Below it, 49 of 80 lie
-further. So `is_accurate` is false if the joint test or any single restriction has p below 0.001.
+The error grows with the square root of the Wald statistic. `is_accurate` is false if the joint test or any
+single restriction has p below 0.05. The first threshold, 0.001, let [errors of 3 standard errors](bug-restricted-model-accuracy.md) pass.
 Ratios and exports refuse such a model. The test itself needs no approximation, and a modeller has
-little use for the estimates of a model that it rejects so firmly.
+little use for the estimates of a model that it rejects.
 
 ## Standard deviations
 
@@ -45,9 +44,3 @@ The likelihood is even in a standard deviation, so near 0 it is quadratic in the
 statistic on the standard deviation is four times that on the variance, and would reject a true
 `sd = 0` in 16% of samples at the 5% level (the probability that a standard normal exceeds 0.98).
 The test is therefore on the variance, with the chi-squared mixture for a boundary.
-
-## Result
-
-On five public surveys, 42 of the 44 derived models that passed that check were within one standard
-error of a non-private refit, against 31 of the other 80
-(`python -m benchmarks.accuracy.restricted_models`).

@@ -3,7 +3,8 @@
 python -m benchmarks.accuracy.restricted_models
 
 Each parameter of each multinomial specification is dropped in turn. An error is the largest
-distance of an estimate from the refit's, in the refit's standard errors.
+distance of an estimate from the refit's, in the refit's standard errors. With --seed, each survey
+is a random half of its residents.
 """
 
 import click
@@ -19,8 +20,11 @@ from choiceledger.model.specification import parse_model
 T_RATIO_EDGES = [0, 1, 1.96, 2.58, 3.29, 5, 10, np.inf]
 
 
-def measure_errors(survey):
+def measure_errors(survey, seed):
     text, trips = survey.format_model(), survey.trips.sort_values("resident_id")
+    if seed is not None:
+        resident_ids = trips["resident_id"].drop_duplicates().sample(frac=0.5, random_state=seed)
+        trips = trips[trips["resident_id"].isin(resident_ids)]
     model = parse_model(text)
     offsets = np.cumulative_sum(
         trips.groupby("resident_id").size().to_numpy(), include_initial=True
@@ -48,10 +52,14 @@ def count_over_one(errors):
 
 
 @click.command(help=__doc__)
-def main():
+@click.option("--seed", type=int)
+def main(seed):
     surveys = [load_survey() for load_survey in SURVEYS.values()]
     errors = pd.DataFrame(
-        row for survey in surveys if not survey.distributions for row in measure_errors(survey)
+        row
+        for survey in surveys
+        if not survey.distributions
+        for row in measure_errors(survey, seed)
     )
     groups = errors.groupby(pd.cut(errors.pop("t_ratio"), T_RATIO_EDGES))
     print(groups.agg(["count", "median", "max", count_over_one]).round(2).to_string())

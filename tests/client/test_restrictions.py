@@ -150,7 +150,6 @@ def fit_grouped_logit(design, success_counts, trial_counts):
     return values, covariance
 
 
-@pytest.mark.xfail(strict=True, reason="a Wald test understates the distance to a rare outcome")
 def test_accurate_restricted_model_is_within_one_standard_error_of_a_refit():
     """Three groups of trips. In the first, which alone has the dropped term, one is by bus."""
     design = np.array([[1.0, 1, 0], [0, 1, 0], [0, 0, 1]])

@@ -147,7 +147,8 @@ def test_ratio_and_report_commands(shared_cluster, result, tmp_path):
 
 
 def test_restrict_table_and_export_spend_nothing(shared_cluster, client, result, tmp_path):
-    arguments = ("job", "restrict", result.job_id, "--equate", "b_cost = -0.6")
+    equation = f"b_cost = {result.estimates['b_cost'] + result.standard_errors['b_cost']:.6f}"
+    arguments = ("job", "restrict", result.job_id, "--equate", equation)
     shared_cluster.run_json(*arguments, "--output", tmp_path / "restricted.toml")
     refit = client.fit(tmp_path / "restricted.toml", **BUDGET)
     spent = shared_cluster.get_consent("r0")["epsilon_spent"]
@@ -160,7 +161,7 @@ def test_restrict_table_and_export_spend_nothing(shared_cluster, client, result,
     dropped = shared_cluster.run_command("job", "restrict", result.job_id, "--drop", "b_time")
     assert "INACCURATE" in dropped.stdout
 
-    reference = f"{result.job_id}: b_cost = -0.6"
+    reference = f"{result.job_id}: {equation}"
     table = shared_cluster.run_command("job", "table", refit.job_id, reference, "--format", "csv")
     assert table.stdout == client.create_table([refit, reference]).to_csv() + "\n"
     mislabelled = shared_cluster.run_command(

@@ -21,7 +21,7 @@ from choiceledger.model.structure import Model
 
 # If the restrictions hold, the derived estimates are as good as a refit's. If they do not, the two
 # differ by a multiple of the square root of the Wald statistic (journal/restricted-models.md).
-MIN_ACCURATE_P_VALUE = 0.001
+MIN_ACCURATE_P_VALUE = 0.05
 
 _PARAMETER_NAME = re.compile(r"[A-Za-z_]\w*(?:\.[A-Za-z_]\w*)+")
 
