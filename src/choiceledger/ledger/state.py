@@ -13,6 +13,7 @@ from typing import assert_never
 from choiceledger.consensus.entries import LogEntry, Membership
 from choiceledger.consensus.vouching import is_restored_term
 from choiceledger.dictionary.records import Dictionary
+from choiceledger.dictionary.unit_history import UnitHistory
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
 from choiceledger.ledger.case_folding import fold_name
@@ -73,6 +74,7 @@ class LedgerState:
     requests: RequestTable = field(default_factory=RequestTable)
     decision_digest: bytes = b""
     skipped_vouch_number_count: int = 0
+    unit_history: UnitHistory = field(default_factory=UnitHistory)
 
     def __post_init__(self) -> None:
         self._set_format_version(self.format_version)
@@ -272,6 +274,7 @@ class LedgerState:
             _require_version("dictionary", entry.replaces_version, self.dictionary_version)
             self.dictionary = entry.dictionary
             self.dictionary_version += 1
+            self.unit_history.record_dictionary(entry.dictionary, self.applied_index)
 
     def _publish_consent_form(self, entry: entries.ConsentFormPublished) -> None:
         self.require_valid_credential(entry.administrator)

@@ -8,6 +8,7 @@ from choiceledger.analysis.table_syntax import parse_segmentation, parse_table
 from choiceledger.api import jobs as api
 from choiceledger.api import tasks
 from choiceledger.api.protocol import HttpErrorCode
+from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.dictionary.tasks import check_units
 from choiceledger.ledger.jobs import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
@@ -124,7 +125,10 @@ def _get_fitted_model(call: Call, job_id: str) -> records.FittedModel:
     job, model_text, estimate = _get_finished_fit(call, job_id)
     if not estimate.converged or None in estimate.standard_errors:
         raise HttpError(HttpErrorCode.BAD_REQUEST, f"job {job_id!r} has not converged")
-    check_units(job_id, job.submission.constraints, call.service.state.dictionary)
+    state, submission = call.service.state, job.submission
+    columns = submission.constraints or map(ColumnDefinition, submission.column_names)
+    columns = state.unit_history.add_units(columns, job.submitted_index)
+    check_units(job_id, columns, state.dictionary)
     shortfall = estimate.statistics.get("log_likelihood_shortfall", (0.0, 0.0))
     values = tuple(get_parameters(job))
     return records.FittedModel(
