@@ -1,10 +1,9 @@
 """The coverage of intervals that clipping or the sampling of trips could make too narrow."""
 
+import msgspec
 import numpy as np
-import pytest
 from scipy import special
 
-from choiceledger.analysis import predicted_sums
 from choiceledger.analysis.table_syntax import parse_table
 from choiceledger.queries.records import PredictionTask, TabulationTask
 from tests.analysis.support import (
@@ -26,12 +25,9 @@ def test_mean_with_a_hundred_outliers_has_the_nominal_coverage():
     assert coverage >= MIN_COVERAGE
 
 
-@pytest.mark.xfail(strict=True, reason="the error of sampling long diaries is not measured")
-def test_prediction_allows_for_the_sampling_of_long_diaries(monkeypatch):
-    # The limit that a cohort of 262,144 residents would reach.
-    monkeypatch.setattr(predicted_sums, "_COHORT_TRIP_COUNT", 16 * 600)
+def test_prediction_allows_for_the_sampling_of_long_diaries():
     diaries = create_diaries(np.full(600, 160))
     expected = special.expit(1 - diaries.columns["fare"] / 2).mean()
-    task = PredictionTask((UNRESTRICTED_FIT,), {})
+    task = PredictionTask((msgspec.structs.replace(UNRESTRICTED_FIT, cohort_size=262_144),), {})
     estimates = [run_analysis(task, diaries, seed=seed) for seed in range(10)]
     assert compute_coverage(estimates, "share.bus", expected) >= 0.8

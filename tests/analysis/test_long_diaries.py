@@ -40,11 +40,7 @@ def test_interval_of_a_total_covers_any_number_of_long_diaries(long_diary_count,
     [
         (TABULATION, "share.choice.under 0.5"),
         (PredictionTask((UNRESTRICTED_FIT,), {}), "share.bus"),
-        pytest.param(
-            PredictionTask((FIT,), {}),
-            "share.bus",
-            marks=pytest.mark.xfail(strict=False, reason="noise gives one seed a false warning"),
-        ),
+        (PredictionTask((FIT,), {}), "share.bus"),
     ],
 )
 def test_detected_long_diaries_give_a_warning_and_widen_a_shares_interval(task, name):

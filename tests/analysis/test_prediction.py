@@ -13,6 +13,7 @@ from choiceledger.queries.records import (
     ComparisonTask,
     ElasticityTask,
     FittedModel,
+    JobStoppedError,
     PredictionTask,
     Weight,
 )
@@ -20,7 +21,6 @@ from tests.analysis.support import (
     FIT,
     MODEL_TEXT,
     UNRESTRICTED_FIT,
-    UNRESTRICTED_TEXT,
     compute_rows,
     create_diaries,
     create_fit,
@@ -51,16 +51,16 @@ def test_swissmetro_shares_and_elasticities_match_the_reference():
 
 
 def test_lognormal_shares_match_quadrature():
-    text = UNRESTRICTED_TEXT.replace(
-        "b_fare = {}", 'b_fare = { distribution = "negative_lognormal" }'
-    )
-    diaries = create_diaries(np.tile([0, 1, 9], 200))
+    text = MODEL_TEXT.replace("b_fare = {}", 'b_fare = { distribution = "negative_lognormal" }')
+    diaries = create_diaries(np.tile([0, 1, 9], 400))
+    has_car = diaries.columns["has_car"] = 1.0 * (diaries.columns["row"] % 5 > 0)
+    diaries.columns["choice"][has_car == 0] = 1
     task = PredictionTask((FittedModel(text, (1.0, -0.5, 0.8)),), {"fare": "fare / 2"})
     rows = compute_rows(task, diaries)
     nodes, weights = np.polynomial.hermite_e.hermegauss(60)
     for name, factor in ("share.bus", 1), ("scenario_share.bus", 0.5):
         utilities = 1 - np.outer(factor * diaries.columns["fare"], np.exp(-0.5 + 0.8 * nodes))
-        expected = np.average(special.expit(utilities), 1, weights).mean()
+        expected = np.where(has_car, np.average(special.expit(utilities), 1, weights), 1).mean()
         assert rows[name].value == pytest.approx(expected, abs=5e-4)
 
 
@@ -86,14 +86,13 @@ def test_mixed_shares_and_elasticities_match_quadrature():
         assert elasticity == pytest.approx(derivatives[index] / shares[index], abs=2e-3)
 
 
-def test_large_cohort_is_predicted_from_weighted_samples_of_its_trips():
+def test_large_cohort_is_predicted_from_all_of_its_trips():
     diaries = create_diaries(np.tile([0, 3, 40, 900], 300))
     fit = msgspec.structs.replace(FIT, cohort_size=400_000)
     rows = compute_rows(PredictionTask((fit,), {"fare": "0.8 * fare"}), diaries)
     before, after = (special.expit(1 - k * diaries.columns["fare"]).mean() for k in (0.5, 0.4))
-    # 300 samples of 16 trips have a standard error of 0.001 in the share.
-    assert 1e-5 < abs(rows["share.bus"].value - before) < 0.003
-    assert rows["change.bus"].value == pytest.approx(after - before, rel=0.01)
+    assert rows["share.bus"].value == pytest.approx(before, abs=1e-5)
+    assert rows["change.bus"].value == pytest.approx(after - before, rel=1e-3)
 
 
 def test_scenario_changes_availability_and_reports_undefined_trips():
@@ -126,6 +125,12 @@ def test_tiny_budget_gives_a_warning_and_no_numbers(epsilon):
     estimate = run_analysis(task, create_diaries(np.full(600, 5)), epsilon)
     assert (estimate.converged, estimate.tables) == (False, ())
     assert "too noisy" in estimate.warnings[0]
+
+
+@pytest.mark.parametrize("epsilon", [1e-4, 0.05])
+def test_tiny_budget_stops_at_the_count_of_a_model_with_an_availability(epsilon):
+    with pytest.raises(JobStoppedError, match="raise epsilon"):
+        run_analysis(PredictionTask((FIT,), {}), create_diaries(np.full(600, 5)), epsilon)
 
 
 def test_elasticity_is_a_derivative_at_values_that_equal_a_threshold():

@@ -208,7 +208,6 @@ class Calibration(ModelAnalysis):
             {"share": mode_count, _AVAILABILITY_NAME: mode_count},
             diaries,
             generator,
-            should_sample=self._targets is not None,
             directions=np.hstack([self._directions, self.covariance_root]),
         )
         [sums] = summer.compute_sums([Segmentation(())])

@@ -28,8 +28,8 @@ _NONEMPTY_COST_FRACTION = 0.2
 # The magnitude of the excess word of a diary within the bound. That of the longest is 1.
 _EXCESS_AMPLITUDE = 0.25
 _EXCESS_RANGE = 1 + 1 / _EXCESS_AMPLITUDE
-# In standard deviations of the noise.
-_DETECTION_THRESHOLD = 3
+# In standard deviations of the noise, which alone reaches it in 1 job of 4,300.
+_DETECTION_THRESHOLD = 3.5
 
 
 @dataclass(frozen=True)

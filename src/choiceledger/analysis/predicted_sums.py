@@ -18,7 +18,6 @@ from choiceledger.queries.radial_code import FloatArray
 
 # Simulation errors average out over the cohort, so these are totals for the cohort.
 _COHORT_DRAW_COUNT, _MIN_DRAW_COUNT, _MAX_DRAW_COUNT = 2**18, 2, 512
-_COHORT_TRIP_COUNT, _MIN_TRIP_COUNT = 2**22, 16
 _COHORT_GRADIENT_TRIP_COUNT = 2**17
 # In standard errors of the parameters.
 _GRADIENT_STEP = 1e-3
@@ -55,9 +54,6 @@ class PredictionSummer:
 
     The columns of directions, by default the analysis's covariance root, are those of the
     gradients.
-
-    With should_sample, a large cohort's long diaries are represented by samples of their trips.
-    That suits sums over all trips, but would add noise to those of small segments.
     """
 
     def __init__(
@@ -69,7 +65,6 @@ class PredictionSummer:
         diaries: Diaries,
         generator: np.random.Generator,
         *,
-        should_sample: bool = True,
         directions: FloatArray | None = None,
     ) -> None:
         self._analysis, self._predictor, self._generator = analysis, predictor, generator
@@ -81,14 +76,6 @@ class PredictionSummer:
         )
         self._trip_counts = 1.0 * (self._weights > 0)
         self._diaries = select_columns(diaries, analysis.column_names)
-        if should_sample:
-            sample_size = max(_COHORT_TRIP_COUNT // self._cohort_size, _MIN_TRIP_COUNT)
-            sample, offsets, factors = _sample_trips(diaries.offsets, sample_size, generator)
-            columns = {name: values[sample] for name, values in self._diaries.columns.items()}
-            self._diaries = Diaries(offsets, columns, diaries.labels)
-            factors = np.repeat(factors, np.diff(offsets))
-            self._weights = self._weights[sample] * factors
-            self._trip_counts = self._trip_counts[sample] * factors
 
     def compute_sums(self, segmentations: Sequence[Segmentation]) -> list[PredictedSums]:
         """Sum over the trips that the fit would use."""
@@ -145,7 +132,7 @@ class PredictionSummer:
         parameters = np.array(self._analysis.parameter_values) + steps
         offsets = self._diaries.offsets
         sample_size = math.ceil(_COHORT_GRADIENT_TRIP_COUNT / self._cohort_size)
-        sample, _, factors = _sample_trips(offsets, sample_size, self._generator)
+        sample, factors = _sample_trips(offsets, sample_size, self._generator)
         factors = np.repeat(factors / _GRADIENT_STEP, np.diff(offsets)) * is_counted * self._weights
 
         def iterate_chunks() -> Iterator[tuple[Rows, FloatArray]]:
@@ -192,12 +179,11 @@ class PredictionSummer:
 
 def _sample_trips(
     offsets: Rows, sample_size: int, generator: np.random.Generator
-) -> tuple[Rows, Rows, FloatArray]:
+) -> tuple[Rows, FloatArray]:
     """Sample up to sample_size trips of each diary, evenly spaced from a random start.
 
     Returns:
-        The sampled trips' indexes, the diaries' offsets among them, and for each diary the
-        reciprocal of a trip's probability.
+        The sampled trips' indexes, and for each diary the reciprocal of a trip's probability.
     """
     lengths = np.diff(offsets)
     counts = np.minimum(lengths, sample_size)
@@ -207,4 +193,4 @@ def _sample_trips(
     positions = np.arange(len(owners)) - sample_offsets[owners]
     starts = generator.integers(np.maximum(lengths, 1))
     indexes = (positions * lengths[owners] + starts[owners]) // counts[owners]
-    return offsets[owners] + indexes, sample_offsets, intervals
+    return offsets[owners] + indexes, intervals

@@ -121,7 +121,6 @@ class Prediction(ModelAnalysis):
             {output.name: output.category_count for output in self._outputs},
             diaries,
             generator,
-            should_sample=len(self._output_ratios) == 1,
         )
         all_sums = summer.compute_sums(list(self._output_ratios))
         result = ResidentSums({_UNDEFINED_RATIO.name: all_sums[0].undefined_trips})

@@ -59,7 +59,6 @@ class Validation(ModelAnalysis):
             {"share": len(self.alternative_names)},
             diaries,
             generator,
-            should_sample=False,
         )
         all_sums = summer.compute_sums(self._segmentations)
         result = ResidentSums(
