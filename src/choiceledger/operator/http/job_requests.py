@@ -126,8 +126,8 @@ def _get_fitted_model(call: Call, job_id: str) -> records.FittedModel:
     if not estimate.converged or None in estimate.standard_errors:
         raise HttpError(HttpErrorCode.BAD_REQUEST, f"job {job_id!r} has not converged")
     state, submission = call.service.state, job.submission
-    columns = submission.constraints or map(ColumnDefinition, submission.column_names)
-    columns = state.unit_history.add_units(columns, job.submitted_index)
+    recorded = submission.constraints or map(ColumnDefinition, submission.column_names)
+    columns = state.unit_history.add_units(recorded, job.submitted_index)
     check_units(job_id, columns, state.dictionary)
     shortfall = estimate.statistics.get("log_likelihood_shortfall", (0.0, 0.0))
     values = tuple(get_parameters(job))
