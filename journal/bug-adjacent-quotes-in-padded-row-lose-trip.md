@@ -1,4 +1,4 @@
-# Stray quotation marks in adjacent rows can lose a trip (open)
+# Stray quotation marks in adjacent rows lost a trip
 
 Found by an independent model tester, who was trying to break a fix.
 
@@ -7,8 +7,13 @@ without a warning.
 
 **Cause.** The first line of the merged value has a space after every comma, and so looks like prose.
 
-**Fix.** None yet. The same text is a valid note, so a rule on commas cannot settle both this and [the refusal of a
-valid note](bug-valid-multiline-note-refused.md). Refusing every line break in a value unless the mapping permits it
-would.
+**Fix.** No rule on commas can settle both this and [the refusal of a valid note](bug-valid-multiline-note-refused.md),
+so the three rules on prose and the one on a file's last cell are gone. A record is refused if two of its lines are
+rows: they have the header's number of fields, and in the identifier's position a text that has digits, letters and
+spaces as one of the file's identifiers has.
 
-**Test.** `test_ditto_marks_in_adjacent_rows_lose_no_trip`, which is expected to fail.
+**Rejected.** Refusing every line break unless the mapping permits it would stop ordinary addresses and notes.
+
+**Cost.** A note is still refused if its lines have a row's separators and a word like an identifier in that position.
+
+**Tests.** `test_ditto_marks_in_adjacent_rows_lose_no_trip` and `test_stray_quote_loses_no_row_in_any_layout`.

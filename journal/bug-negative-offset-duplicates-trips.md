@@ -1,13 +1,18 @@
-# Two spellings of a negative offset store a trip twice (open)
+# Two spellings of a negative offset stored a trip twice
 
 Found by an independent model tester, who was trying to break a fix.
 
 **How it showed.** `2026-03-02 08:15:00-07`, imported again as `2026-03-02T08:15:00-07:00`, gave 120 trips for 60.
 
-**Cause.** Those forms are hashed as spelled, because reading them as timestamps [merged other
+**Cause.** Those forms were hashed as spelled, because reading them as timestamps [merged other
 trips](bug-trip-id-suffix-read-as-offset.md).
 
-**Fix.** None yet. Their reading as a timestamp could be kept as a variant, as for letter case, so that a match stops
-the import. That covers only one order of the two files. The guide names the two forms.
+**Fix.** Such an identifier has the hash of its instant, with the offset mixed into the lowest five bits. Two hashes
+that differ only there may be one trip, in either order of the files. They are one if their values are equal, two if
+one source has both, and otherwise the import stops until the mapping says which.
 
-**Test.** `test_timestamp_with_a_short_negative_offset_identifies_one_trip`, which is expected to fail.
+**Rejected.** Keeping the reading as a timestamp as a variant, as for letter case, covers only one order of the files.
+
+**Cost.** Two unrelated identifiers among one resident's 5,000 agree in the other bits with probability 4e-8.
+
+**Tests.** `test_short_offset_may_be_respelled_in_either_order` and the two tests after it.

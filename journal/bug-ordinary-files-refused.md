@@ -6,8 +6,9 @@ Found by the project's developers.
 
 **Cause.** The row's trip would have remained with one mode fewer, and Arrow reads neither compression.
 
-**Fix.** A row without its `trip_id` skips those trips of its resident that lack its mode. A blank `resident_id` still
-stops the import, since it would let one diary remove another's trips. The standard library opens both compressions.
+**Fix.** A row without its `trip_id` skips those trips of its resident that lack its mode. A row without its
+`resident_id` skips the one trip that has its identifier and lacks its mode. If there are several the import stops, since
+one diary would remove another's trips (`test_long_row_that_several_trips_may_own_is_refused`). The standard library opens both compressions.
 
 **Cost.** Isolated outliers and a differing median still need `verified`.
 

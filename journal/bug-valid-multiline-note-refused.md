@@ -1,4 +1,4 @@
-# A valid note of two lines can stop an import (open)
+# A valid note of two lines stopped an import
 
 Found by an independent model tester, who was trying to break a fix.
 
@@ -8,6 +8,6 @@ The previous release imported it.
 **Cause.** Since [the fix for padded cells](bug-padded-cell-hides-stray-quote.md), one comma without a space makes all
 of its line's commas count.
 
-**Fix.** None yet. That fix stays, because the bug that it ended lost trips, and this one only refuses a file.
+**Fix.** A line is a row only if it also [has an identifier](bug-adjacent-quotes-in-padded-row-lose-trip.md).
 
-**Test.** `test_note_of_two_lines_may_have_a_thousands_separator`, which is expected to fail.
+**Tests.** `test_note_of_two_lines_may_have_a_thousands_separator` and `test_last_row_may_have_a_note_with_lines_and_commas`.

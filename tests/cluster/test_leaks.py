@@ -19,6 +19,7 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.audit import Replay
 from choiceledger.ledger.cohorts import CHECK_WORD_COUNT
 from choiceledger.node.importer import import_diaries
+from choiceledger.node.inputs.mapping import DiaryMapping
 from choiceledger.operator.http import status_routes
 from choiceledger.operator.queries.rounds import derive_word_format
 from choiceledger.operator.storage.files import KeyFile
@@ -68,7 +69,8 @@ def plant_unknown_modes(cluster, population):
     """Add a trip that the dictionary excludes, as a store from before its publication may hold."""
     for path in (population / "diaries").iterdir():
         pd.read_csv(path)[:1].assign(choice=SENTINEL_LABEL).to_csv(path, index=False)
-        import_diaries(cluster.layout.get_data_directory(path.stem), [path], [])
+        mapping = DiaryMapping(unknown_modes="keep", verified=[path.name])
+        import_diaries(cluster.layout.get_data_directory(path.stem), [path], [], mapping=mapping)
 
 
 def contains_sentinel(data):

@@ -183,7 +183,8 @@ def test_declaring_a_code_later_stores_no_trip_twice(host, trips):
 def test_float32_parquet_equals_its_csv(host):
     trips = pd.DataFrame({"resident_id": "r001", "choice": "walk", "cost": [2.1, -9.9, 1 / 3]})
     mapping = 'missing_values = [-9.9]\noptional = ["cost"]'
-    host.import_files(write_parquet(host, trips.astype({"cost": "float32"})), mapping=mapping)
+    path = write_parquet(host, trips.astype({"cost": "float32"}))
+    host.import_files(path.rename(path.with_stem("diary0")), mapping=mapping)
     assert host.read_column("cost") == [2.1, None, 0.33333334]
     assert import_trips(host, trips, mapping, None).new_trip_count == 0
 

@@ -115,7 +115,11 @@ def test_skipped_trips_are_counted_and_unread_columns_are_not_checked(tmp_path, 
 def test_files_that_share_residents_count_each_trip_once(tmp_path, trips):
     trips[:10].to_csv(tmp_path / "repeated.csv", index=False)
     (tmp_path / "empty.csv").touch()
-    diaries = read_pooled_inputs(MODEL_TEXT, write_files(tmp_path, trips[2:])).diaries
+    paths, mapping_path = write_files(tmp_path, trips[2:]), tmp_path / "mapping.toml"
+    with pytest.raises(ChoiceLedgerError, match="repeats or the same trips in another week"):
+        read_pooled_inputs(MODEL_TEXT, paths)
+    mapping_path.write_text('verified = ["repeated.csv"]')
+    diaries = read_pooled_inputs(MODEL_TEXT, paths, mapping_path).diaries
     assert (diaries.resident_count, diaries.trip_count) == (1500, len(trips))
 
 

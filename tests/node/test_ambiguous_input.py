@@ -1,6 +1,7 @@
 """Every row and column is stored as written, counted as skipped, or stops the import."""
 
 import datetime
+import itertools
 import json
 import lzma
 import os
@@ -72,6 +73,23 @@ def test_stray_quote_in_a_row_with_a_right_aligned_number_is_refused(host, heade
     lines = [header, *(",".join(map(row.get, header.split(","))) for row in rows), ""]
     with pytest.raises(InputError, match="row 6, column note: a quotation mark is not closed"):
         host.import_files("\n".join(lines), mapping='ignore = ["note"]')
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+@pytest.mark.parametrize("separator", [",", ", ", ";", "\t"])
+@pytest.mark.parametrize("names", itertools.permutations(["resident_id", "choice", "note"]))
+def test_stray_quote_loses_no_row_in_any_layout(host, names, separator, is_closed):
+    notes = ["", '"late, wet', "x", 'wheel 26"' if is_closed else "y", ""]
+    rows = [{"resident_id": "r001", "choice": "bus", "note": note} for note in notes]
+    lines = [separator.join(names), *(separator.join(map(row.get, names)) for row in rows)]
+    text = "\n".join(lines).replace(' "late', '"late')
+    with pytest.raises(InputError, match="row 3"):
+        host.import_files(text, mapping='ignore = ["note"]')
+
+
+def test_last_row_may_have_a_note_with_lines_and_commas(host):
+    text = 'resident_id,choice,note\nr001,bus,"Late\nwet, cold"\n'
+    assert host.import_files(text, mapping='ignore = ["note"]').trip_count == 1
 
 
 def test_ignored_address_may_span_lines(host):
@@ -300,14 +318,12 @@ def test_zero_in_the_main_matrix_of_a_sum_is_not_taken_for_a_time(host):
     assert columns["available_bus"].tolist() == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, reason="the first row's padded cells look like prose")
 def test_ditto_marks_in_adjacent_rows_lose_no_trip(host):
     text = 'resident_id,choice,note,a,b\nr001,bus,", 9, 9\nr001,bus,",10,10\nr002,car,,11,11\n'
     with pytest.raises(InputError, match="a quotation mark is not closed"):
         host.import_files(text, mapping='ignore = ["note"]')
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the second line looks like a row")
 def test_note_of_two_lines_may_have_a_thousands_separator(host):
     note = "Late.\nPaid 1,200 for bus, tram, train, taxi"
     text = f'resident_id,choice,a,b,note\nr001,bus,1,1,"{note}"\nr002,car,2,2,\n'

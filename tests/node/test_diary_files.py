@@ -172,7 +172,7 @@ def test_store_with_a_numeric_date_column_accepts_serial_dates(host):
 
 def test_unclosed_quote_in_an_ignored_column_is_an_error(host):
     content = 'resident_id,choice,note\nr001,bus,"late\nr002,bus,\nr003,bus,\n'
-    with pytest.raises(InputError, match="row 2: a quotation mark is not closed"):
+    with pytest.raises(InputError, match="row 2, column note: a quotation mark is not closed"):
         host.import_files(content, mapping='ignore = ["note"]')
 
 

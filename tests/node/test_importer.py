@@ -50,7 +50,8 @@ def read_stored_keys(host):
 def test_equal_trips_are_kept_once_per_occurrence_in_a_file(host):
     first = HEADER + "r001,bus,10\n" * 2 + "r002,bus,10\n"
     assert host.import_files(first).trip_count == 3
-    assert host.import_files(first, first).trip_count == 3
+    assert host.import_files(first).trip_count == 3
+    assert host.import_files(first, first, mapping='verified = ["diary1.csv"]').trip_count == 3
     summary = host.import_files(first + "r001,Bus,10.0\nr001,walk,20\n")
     assert (summary.new_trip_count, summary.duplicate_trip_count) == (2, 3)
     assert host.read_column("time") == [10, 10, 10, 20, 10]
@@ -112,21 +113,19 @@ def test_appends_match_a_multiset_union(host, seed):
 @pytest.mark.usefixtures("small_buffers")
 @pytest.mark.parametrize("seed", range(3))
 def test_unverified_appends_match_a_multiset_union_or_change_nothing(host, seed):
-    """Each file repeats and extends a diary, has an excerpt of it, or has only new trips."""
+    """Each file repeats and extends its residents' diaries, or has only new trips."""
     generator = random.Random(seed)
     residents = [ResidentRow(f"r{index}", (), 1.0) for index in range(30)]
     diaries = {each.resident_id: [] for each in residents}
 
     def write_export(time_offset):
-        rows = []
-        for resident_id, diary in diaries.items():
+        rows, is_cumulative = [], generator.random() < 0.5
+        for resident_id, diary in generator.sample(list(diaries.items()), 20):
             added = [
                 (resident_id, generator.choice("abc"), time_offset + generator.randrange(3))
                 for _ in range(generator.randrange(12))
             ]
-            excerpt = generator.sample(diary, len(diary) // 2)
-            repeated, added = generator.choice([(diary, added), (excerpt, []), ([], added)])
-            rows += repeated + added
+            rows += diary * is_cumulative + added
             diary += added
         generator.shuffle(rows)
         return HEADER + "".join("{},{},{}\n".format(*row) for row in rows)

@@ -60,7 +60,7 @@ def test_long_file_drops_repeated_rows_and_trips_without_a_choice(host):
 
 
 def test_long_file_lists_a_missing_identifier_with_its_other_problems(host):
-    text = "resident_id,trip_id,mode,chosen,cost\n,1,b,0,6\nr001,1,a,1,$5\n"
+    text = "resident_id,trip_id,mode,chosen,cost\n,,b,0,6\nr001,1,a,1,$5\n"
     mapping = 'modes = {a = [], b = []}\nlong = {mode = "mode", chosen = "chosen"}'
     with pytest.raises(InputError, match=r"row 2, column resident_id: .*\n.*row 3, column cost"):
         host.import_files(text, mapping=mapping)

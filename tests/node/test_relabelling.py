@@ -43,6 +43,10 @@ def test_relabelled_trip_is_removed_or_reported(
         with pytest.raises(InputError, match="does not repeat that whole diary"):
             host.import_files(*exports, mapping=mapping)
         mapping += '\nverified = ["trip_id"]'
+    if is_one_import and later == ["not_a_trip,,1", "car,,1"] and len(earlier) == 1:
+        with pytest.raises(InputError, match="repeats or the same trips in another week"):
+            host.import_files(*exports, mapping=mapping)
+        mapping += '\nverified = ["diary1.csv"]'
     if not is_one_import:
         host.import_files(exports.pop(0), mapping=mapping)
     summary = host.import_files(*exports, mapping=mapping)

@@ -66,7 +66,6 @@ def test_store_with_hashes_of_spellings_gains_no_duplicate(host, monkeypatch, fi
         ("a,2026-03-02_17-15", "a,2026-03-03_08-00"),
         ("a,2026-03-02_01-02", "a,2026-03-02_02-01"),
         ("a,2026-03-02 08:15-09:00", "a,2026-03-02 08:30-08:45"),
-        ("a,2026-03-02T08:15:00-02", "a,2026-03-02T09:15:00-01"),
     ],
 )
 def test_different_identifiers_are_different_trips(host, first, second):
@@ -145,13 +144,6 @@ def test_week_without_identifiers_that_partly_equals_another_is_refused(host):
         host.import_files(header + "r001,car,7\n")
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells the second week from a repeated file")
-def test_week_without_identifiers_that_wholly_equals_another_is_added(host):
-    for name in ("week1.csv", "week2.csv"):
-        summary = host.import_files(host.write_file("resident_id,choice\nr001,bus\n", name))
-    assert summary.trip_count == 2
-
-
 @pytest.mark.parametrize("changed_row", ["car,2026-03-02,10", "bus,2026-03-02,11"])
 def test_changed_dated_trip_without_an_identifier_is_refused(host, changed_row):
     text = "resident_id,choice,date,time\nr001,{}\nr001,car,2026-03-03,10\n"
@@ -168,15 +160,8 @@ def test_return_trips_in_another_file_are_kept(host):
             + "".join(f"r001,{mode},2026-03-0{day + 1},10\n" for day in range(day_count))
             for mode in ("bus", "car")
         ]
-        host.import_files(*files)
+        host.import_files(*files, mapping='verified = ["diary1.csv"]')
         assert sorted(host.read_column("choice")) == ["bus"] * day_count + ["car"] * day_count
-
-
-@pytest.mark.xfail(strict=True, reason="nothing tells a corrected mode from a return trip")
-def test_excerpt_without_identifiers_corrects_a_mode(host):
-    header = "resident_id,choice,date,time\n"
-    host.import_files(header + "r001,bus,2026-03-02,10\nr001,bus,2026-03-03,10\n")
-    assert host.import_files(header + "r001,car,2026-03-02,10\n").trip_count == 2
 
 
 def test_repeated_import_of_weekly_files_reports_no_ambiguity(host):
@@ -308,7 +293,6 @@ def test_verified_file_leaves_the_checks_of_other_files(host):
         host.import_files(format_trips([1, 2], 2), mapping=mapping)
 
 
-@pytest.mark.xfail(strict=True, reason="two renumbered trips without dates look like corrections")
 def test_few_renumbered_trips_without_dates_are_not_overwritten(host):
     host.import_files(format_trips([1, 2], resident_ids=["r001"]))
     with contextlib.suppress(InputError):
@@ -316,7 +300,6 @@ def test_few_renumbered_trips_without_dates_are_not_overwritten(host):
     assert host.read_column("a")[:2] == [10, 10]
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the row may belong to anyone's trip")
 def test_long_row_without_its_resident_id_skips_only_its_trip(host):
     rows = "r001,1,car,1,5\nr001,1,bus,0,6\nr002,2,car,1,7\n,2,bus,0,8\n"
     host.import_files("resident_id,trip_id,mode,chosen,time\n" + rows, mapping=LONG_MAPPING)
@@ -353,17 +336,61 @@ def test_cell_that_is_read_differently_later_adds_no_trip(
     assert host.store.load_snapshot().diary_counter == summary.import_counter
 
 
-@pytest.mark.xfail(strict=True, reason="-07 and -07:00 could also be a suffix and a range")
 @pytest.mark.parametrize("spelling", ["2026-03-02 08:15:00-07", "2026-03-02 08:15-07:00"])
 def test_timestamp_with_a_short_negative_offset_identifies_one_trip(host, spelling):
     expected = host.import_files(format_trips([spelling])).trip_count
     assert host.import_files(format_trips(["2026-03-02T08:15:00-07:00"])).trip_count == expected
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the store does not know a trip's file")
 def test_two_growing_exports_may_be_imported_one_at_a_time(host):
     for day_count in (2, 4):
         for time in (10, 20):
             rows = "".join(f"r001,bus,2026-03-0{day + 1},{time}\n" for day in range(day_count))
-            summary = host.import_files(f"resident_id,choice,date,time\n{rows}")
+            path = host.write_file(f"resident_id,choice,date,time\n{rows}", f"purpose{time}.csv")
+            summary = host.import_files(path)
     assert summary.trip_count == 8
+
+
+SHORT_OFFSET = "2026-03-02 08:15:00-07"
+
+
+@pytest.mark.parametrize("is_one_import", [False, True])
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize(
+    "other", ["2026-03-02T15:15:00Z", "2026-03-02 10:15:00-05", "2026-03-02 08:15-07:00"]
+)
+def test_short_offset_may_be_respelled_in_either_order(host, is_one_import, order, other):
+    files = [format_trips([each]) for each in [SHORT_OFFSET, other][::order]]
+    for arguments in [files] if is_one_import else [[each] for each in files * 2]:
+        assert host.import_files(*arguments).trip_count == 3
+
+
+def test_identifiers_that_may_be_one_time_but_have_other_values_are_refused(host):
+    host.import_files(format_trips([SHORT_OFFSET]))
+    assert host.import_files(format_trips([SHORT_OFFSET], 1)).corrected_trip_count == 3
+    text = format_trips(["2026-03-02 09:15:00-06"], 2)
+    with pytest.raises(InputError, match="if a suffix such as -07 is an offset"):
+        host.import_files(text)
+    assert host.import_files(text, mapping='text = ["trip_id"]').trip_count == 6
+    assert host.import_files(text).trip_count == 6
+
+
+def test_verified_file_corrects_a_trip_under_another_offset(host):
+    host.import_files(format_trips([SHORT_OFFSET]))
+    text = format_trips(["2026-03-02T15:15:00Z"], 1)
+    host.import_files(text, mapping='verified = ["diary0.csv"]')
+    assert host.read_column("a") == [11] * 3
+
+
+@pytest.mark.parametrize("earlier_trip_count", [1, 9])
+def test_one_renumbered_trip_is_refused(host, earlier_trip_count):
+    host.import_files(format_trips(range(1, earlier_trip_count + 1), resident_ids=["r001"]))
+    with pytest.raises(InputError, match="1 of 1 repeated identifiers"):
+        host.import_files(format_trips([1], 1, resident_ids=["r001"]))
+
+
+@pytest.mark.parametrize("other_rows", ["r001,2,car,1,5\n", ",2,car,1,5\n"])
+def test_long_row_that_several_trips_may_own_is_refused(host, other_rows):
+    text = f"resident_id,trip_id,mode,chosen,time\nr002,2,car,1,7\n,2,bus,0,8\n{other_rows}"
+    with pytest.raises(InputError, match=r"row 3: .* several trips may own the row"):
+        host.import_files(text + "r003,1,car,1,5\n", mapping=LONG_MAPPING)

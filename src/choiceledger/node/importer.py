@@ -223,7 +223,7 @@ def _write_store(
     writer.write_manifest(
         residents,
         trip_counts.tolist(),
-        merger.describe_columns(),
+        merger.describe_stored_columns(),
         merger.list_ambiguous_id_parts(),
         not replace_trips and _keeps_diaries(writer, merger, residents, trip_counts.tolist()),
     )

@@ -30,6 +30,9 @@ from choiceledger.transport.files import create_directory, lock_directory, open_
 
 # Holds the trip's identifier or a hash of it. Only imports read it.
 TRIP_ID_COLUMN = "trip_id"
+# Without identifiers, holds a hash of the name of the file that first had the trip. Only imports
+# read it. No column of a file has a name with a space.
+FILE_HASH_COLUMN = "file hash"
 
 _Value = TypeVar("_Value")
 
@@ -66,7 +69,7 @@ def create_diaries(
             {
                 column.name: functools.partial(load_column, index)
                 for index, column in enumerate(columns)
-                if column.name != TRIP_ID_COLUMN
+                if column.name not in (TRIP_ID_COLUMN, FILE_HASH_COLUMN)
             }
         ),
         labels=_ColumnLookup(

@@ -147,6 +147,7 @@ class DiaryFile:
         case_variant_ids: arrays of shape (3, count): a resident row, the hash of an identifier in
             another letter case, and its own hash. Empty if the mapping lists a part under text.
         has_reusable_ids: whether a hashed identifier lacks a date and a generated code.
+        has_verbatim_ids: whether the mapping lists a part of the identifier under text.
         problems: the errors after which reading went on. The blocks are invalid if there are any.
     """
 
@@ -180,6 +181,7 @@ class DiaryFile:
         self.trip_id_keys = self.find_keys(
             list_names(mapping.trip_id or ([TRIP_ID_COLUMN] if has_trip_ids else []))
         )
+        self.has_verbatim_ids = not set(self.trip_id_keys).isdisjoint(self._text_keys)
 
         new_names: dict[str, list[str]] = {}
         for source_key, name in zip(
@@ -277,9 +279,6 @@ class DiaryFile:
                     self.skipped_counts[cause] += self.skip_unidentified_rows(skipped, key)
                     example = f"{cells.locate_cell(is_missing.argmax())}: the value is missing"
                     self._incomplete_examples.setdefault(cause, example)
-                    # Anyone's trip may be the row's, and would remain with one mode fewer.
-                    if self.mapping.long and key in self._resident_keys:
-                        self.problems.setdefault(cause, example)
                     batch = batch.select_rows(~is_missing)
             yield batch, self.find_resident_rows(batch)
 
@@ -299,14 +298,12 @@ class DiaryFile:
             part = parse_identifier(text)
             return part, normalize_trip_id_part(part)
 
-        is_case_sensitive = not set(self.trip_id_keys).isdisjoint(self._text_keys)
-
         @functools.cache
         def encode_parts(*parts: tuple[str, str]) -> tuple[float, ...]:
             """Return the hash as spelled, the stored hash, and then those of the case variants."""
             spelled_parts, normalized_parts = zip(*parts, strict=True)
             self.has_reusable_ids = self.has_reusable_ids or is_reusable(normalized_parts)
-            variants = [] if is_case_sensitive else list_case_variants(normalized_parts)
+            variants = [] if self.has_verbatim_ids else list_case_variants(normalized_parts)
             return tuple(map(encode_trip_id, (spelled_parts, normalized_parts, *variants)))
 
         hashes = list(map(encode_parts, *(cells.parse_values(parse_part) for cells in columns)))

@@ -7,6 +7,9 @@ import itertools
 import re
 from collections.abc import Sequence
 
+import numpy as np
+from numpy.typing import NDArray
+
 from choiceledger.node.inputs.values import parse_time, parse_time_of_day
 
 SERIAL_NUMBER = re.compile("0|[1-9][0-9]{0,14}")
@@ -23,6 +26,16 @@ _DATE_OR_TIMESTAMP = re.compile(
     rf"|(?:T\d\d:\d\d|[T _]\d\d?:\d\d:[\d.,]+) ?{_NEGATIVE_OFFSET})?",
     re.IGNORECASE,
 )
+# A timestamp whose offset could also be a counter, or the end of a range of times.
+_DOUBTFUL_TIMESTAMP = re.compile(
+    r"(?:\w+[-/. ]\w+(?:[-/. ]|, )[^\W_]{1,4})"
+    rf"[T _]\d\d?:\d\d(?::[\d.,]+)? ?(?:{_NEGATIVE_OFFSET}|-(?:0\d|1[0-2]))",
+    re.IGNORECASE,
+)
+# Follows the normalized time of such a part, before the offset's half hours. No cell holds it.
+_OFFSET_MARK = "\0"
+_OFFSET_CODE = re.compile(rf"{_OFFSET_MARK}(\d+)")
+_OFFSET_CODE_COUNT = 32
 # A date, a timestamp or a generated code, none of which starts again in another file.
 _UNIQUE_PART = re.compile(
     r"\d{4}\W+\d\d\W+\d\d|20\d\d[01]\d[0-3]\d|^1\d{9}|(?:-[0-9a-f]{12}|[^\W_]{16}(?<!0{4}....))$"
@@ -49,8 +62,14 @@ def normalize_trip_id_part(part: str) -> str:
     """
     if _DATE_OR_TIMESTAMP.fullmatch(part):
         with contextlib.suppress(ValueError, OverflowError):
-            time = parse_time(part).astimezone(datetime.UTC).replace(tzinfo=None)
-            return time.isoformat().removesuffix("T00:00:00")
+            return _format_time(parse_time(part))
+    if _DOUBTFUL_TIMESTAMP.fullmatch(part):
+        with contextlib.suppress(ValueError, OverflowError):
+            time = parse_time(part)
+            half_hours = -(time.utcoffset() or datetime.timedelta()) // datetime.timedelta(
+                minutes=30
+            )
+            return f"{_format_time(time)}{_OFFSET_MARK}{half_hours}"
     if ":" in part:
         with contextlib.suppress(ValueError):
             time_of_day = parse_time_of_day(part)
@@ -59,6 +78,10 @@ def normalize_trip_id_part(part: str) -> str:
     if _HEXADECIMAL_CODE.fullmatch(part):
         part = part.lower()
     return part.replace("\\", "\\\\").replace("-", "\\-")
+
+
+def _format_time(time: datetime.datetime) -> str:
+    return time.astimezone(datetime.UTC).replace(tzinfo=None).isoformat().removesuffix("T00:00:00")
 
 
 def is_reusable(parts: Sequence[str]) -> bool:
@@ -70,7 +93,8 @@ def list_case_variants(parts: tuple[str, ...]) -> list[tuple[str, ...]]:
     """Return the other spellings of normalized parts in lower, upper and title case."""
 
     def list_spellings(part: str) -> set[str]:
-        if _DATE_OR_TIMESTAMP.fullmatch(part) or _HEXADECIMAL_CODE.match(part.replace("\\", "")):
+        is_time = _OFFSET_MARK in part or _DATE_OR_TIMESTAMP.fullmatch(part)
+        if is_time or _HEXADECIMAL_CODE.match(part.replace("\\", "")):
             return {part}
         spellings = {part.lower(), part.upper(), part.title(), part.capitalize()}
         return spellings if part in spellings else {part}
@@ -81,9 +105,20 @@ def list_case_variants(parts: tuple[str, ...]) -> list[tuple[str, ...]]:
 def encode_trip_id(parts: Sequence[str]) -> float:
     """Return a serial number as it is, and any other identifier as a negative 53-bit hash.
 
-    Two of one resident's 5,000 trips share a hash with probability 1e-9.
+    Two of one resident's 5,000 trips share a hash with probability 1e-9. A doubtful offset changes
+    only the hash's lowest bits, so that the store shows which identifiers may be one time.
     """
     trip_id = "-".join(parts)
     if SERIAL_NUMBER.fullmatch(trip_id):
         return float(trip_id)
-    return ~(int.from_bytes(hashlib.blake2b(trip_id.encode(), digest_size=8).digest()) >> 11)
+    offset_code = 0
+    if _OFFSET_MARK in trip_id:
+        offset_code = sum(map(int, _OFFSET_CODE.findall(trip_id))) % (_OFFSET_CODE_COUNT - 1)
+        trip_id = _OFFSET_CODE.sub("", trip_id)
+    digest = hashlib.blake2b(trip_id.encode(), digest_size=8).digest()
+    return ~((int.from_bytes(digest) >> 11) ^ offset_code)
+
+
+def strip_offset_codes(hashes: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return negative numbers that are equal for hashes that differ only by a doubtful offset."""
+    return hashes // _OFFSET_CODE_COUNT

@@ -1,7 +1,7 @@
 """Reads a diary file with one row per trip and mode, in any order, as wide trips."""
 
 import collections
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -27,6 +27,7 @@ from choiceledger.node.store import TRIP_ID_COLUMN
 # Keys of a long block's own columns. No column of a file has a key with a space.
 _MODE_INDEX, _IS_CHOSEN, _IS_AVAILABLE = "mode index", "is chosen", "is available"
 _ONE_CHOICE_RULE = "exactly one of this trip's rows must be chosen"
+_OWNERLESS_CAUSE = "a row without resident_id"
 _MISSING_VALUE = "a value of this trip is missing"
 
 
@@ -46,6 +47,10 @@ class LongDiaryFile(DiaryFile):
         self._modes = list(self.mapping.modes)
         # By mode index, the residents who have such a row without a trip identifier.
         self._unidentified_rows: dict[int, set[int]] = collections.defaultdict(set)
+        # By mode index, the rows without a resident: their trip identifier -> a row number.
+        self._ownerless_rows: dict[int, dict[float, int]] = collections.defaultdict(dict)
+        # By trip identifier, the trips that may own such a row. A chosen row has its own trip.
+        self._owner_counts = collections.Counter[float]()
         trip_source_keys = self.find_keys(layout.trip_columns)
         attribute_names = {
             key: self.column_names.pop(key)
@@ -93,15 +98,57 @@ class LongDiaryFile(DiaryFile):
                 yield self._pivot_group(group)
 
     def skip_unidentified_rows(self, batch: Batch, source_key: str) -> int:
-        if source_key not in self.trip_id_keys:
-            return super().skip_unidentified_rows(batch, source_key)
         mode_indices = batch.get_cells(compute_column_key(self._layout.mode)).parse_numbers(
             self._find_mode_index
         )
-        for resident_row, index in zip(self.find_resident_rows(batch), mode_indices, strict=True):
+        is_chosen = self._parse_flags(batch, self._layout.chosen) == 1
+        is_ownerless = source_key not in self.trip_id_keys
+        if is_ownerless:
+            for key in self.trip_id_keys:
+                is_missing = batch.get_cells(key).find_missing_cells()
+                name, problem = self.table.column_names[source_key], "both identifiers are missing"
+                self._check_rows(batch.row_numbers[is_missing], name, problem)
+                batch, is_chosen = batch.select_rows(~is_missing), is_chosen[~is_missing]
+                mode_indices = mode_indices[~is_missing]
+            owners = self.encode_trip_ids(batch, np.full(len(mode_indices), ERASED_ROW))
+            self._owner_counts.update(owners[is_chosen].tolist())
+        else:
+            owners = self.find_resident_rows(batch).astype(np.float64)
+        for owner, index, row_number in zip(owners, mode_indices, batch.row_numbers, strict=True):
             for mode_index in range(len(self._modes)) if np.isnan(index) else [int(index)]:
-                self._unidentified_rows[mode_index].add(int(resident_row))
-        return int(np.nansum(self._parse_flags(batch, self._layout.chosen)))
+                if is_ownerless:
+                    self._ownerless_rows[mode_index].setdefault(float(owner), int(row_number))
+                else:
+                    self._unidentified_rows[mode_index].add(int(owner))
+        return int(is_chosen.sum())
+
+    def _skip_possible_owners(
+        self,
+        trips: TripBlock,
+        is_complete: NDArray[np.bool_],
+        find_mode: Callable[[int], NDArray[np.bool_]],
+    ) -> NDArray[np.bool_]:
+        """Skip a trip that lacks the mode of a row with its identifier and without a resident.
+
+        If two trips may own that row, one resident's row would remove another's trip, so that is a
+        problem. Return the mask of the trips that remain complete.
+        """
+        trip_ids, row_numbers = trips.columns[TRIP_ID_COLUMN], np.zeros(len(trips), np.int64)
+        for mode_index, rows in self._ownerless_rows.items():
+            is_owner = is_complete & ~find_mode(mode_index) & np.isin(trip_ids, list(rows))
+            if mode_index >= 0:
+                row_numbers[is_owner] = [rows[each] for each in trip_ids[is_owner].tolist()]
+        is_owner = row_numbers > 0
+        self._owner_counts.update(trip_ids[is_owner].tolist())
+        for trip_id, row_number in zip(trip_ids[is_owner], row_numbers[is_owner], strict=True):
+            example = f"{self.table.path}, row {row_number}: the resident's identifier is missing"
+            if self._owner_counts[trip_id] > 1:
+                self.problems.setdefault(
+                    _OWNERLESS_CAUSE, f"{example}, and several trips may own the row; fill it in"
+                )
+        if is_owner.any():
+            self.skip_trips(trips, is_owner, _OWNERLESS_CAUSE, example)
+        return is_complete & ~is_owner
 
     def _encode_batch(self, batch: Batch, resident_rows: NDArray[np.int64]) -> TripBlock:
         is_chosen = np.nan_to_num(self._parse_flags(batch, self._layout.chosen))
@@ -251,6 +298,9 @@ class LongDiaryFile(DiaryFile):
                 )
                 self.skip_trips(trips, is_partial, "a row without trip_id", example)
             is_complete &= ~is_partial
+        is_complete = self._skip_possible_owners(
+            trips, is_complete, lambda mode_index: find_trips(columns[_MODE_INDEX] == mode_index)
+        )
         is_usable = is_complete[trip_indices]
         mode_indices = np.nan_to_num(columns[_MODE_INDEX]).astype(np.intp)
         cells = trip_indices * (len(self._modes) + 1) + mode_indices + 1

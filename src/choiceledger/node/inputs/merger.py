@@ -3,7 +3,8 @@
 With trip identifiers, a trip is its (resident, identifier), and its latest version wins: if a
 later file's version is skipped, the trip is removed. Without, a trip is its resident, its values
 and its ordinal among the equal rows of its source: two equal rows in one file are two trips, and
-importing that file again adds none. `relabelling` decides which of them a later file removes.
+importing that file again adds none. `relabelling` decides which of them a later file removes, and
+`overlaps` whether a file can be read in only one way.
 
 Where either rule may merge different trips, or keep a trip in two versions, the merge stops, unless
 the mapping file lists that file's name, or trip_id for all files, under verified.
@@ -14,9 +15,9 @@ import functools
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
 from numpy.typing import NDArray
 
 from choiceledger.dictionary.constraints import compute_label_key, match_codes
@@ -28,6 +29,13 @@ from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.inspection import FileInspector
 from choiceledger.node.inputs.long_format import LongDiaryFile
 from choiceledger.node.inputs.mapping import CHOICE_COLUMN
+from choiceledger.node.inputs.overlaps import (
+    OVERLAP_REMEDY,
+    UNKNOWN_FILE_HASH,
+    OverlapEvidence,
+    find_similar_rows,
+    hash_file_name,
+)
 from choiceledger.node.inputs.phone_files import PhoneDiaryFile
 from choiceledger.node.inputs.profiles import FileProfile
 from choiceledger.node.inputs.relabelling import (
@@ -41,14 +49,16 @@ from choiceledger.node.inputs.reused_ids import (
     compare_dates,
     count_changed_columns,
     find_case_conflicts,
+    find_offset_conflicts,
     find_restarted_diaries,
+    find_rewritten_trips,
     is_renumbered,
 )
 from choiceledger.node.inputs.settings import ImportSettings, holds_text
 from choiceledger.node.inputs.sorter import ResidentSorter, TripBlock
 from choiceledger.node.inputs.values import ColumnEncoder
 from choiceledger.node.inputs.wide_format import WideDiaryFile
-from choiceledger.node.store import TRIP_ID_COLUMN, StoredColumn, StoreSnapshot
+from choiceledger.node.store import FILE_HASH_COLUMN, TRIP_ID_COLUMN, StoredColumn, StoreSnapshot
 
 # No column of a file has a key with a space.
 _SOURCE_INDEX = "source index"
@@ -59,10 +69,34 @@ _REUSE_REMEDY = (
     "trip_id in the mapping file, and import every file with --replace; if the rows are "
     "corrections"
 )
-_OVERLAP_REMEDY = (
-    "give the files a trip_id or a date, or import only the current files with --replace; to take "
-    "equal rows as repeats and keep all others"
-)
+
+
+class _RowCodes(NamedTuple):
+    """For each row, integers that identify its resident together with some of its values."""
+
+    attributes: NDArray[np.int64]
+    dates: NDArray[np.int64]
+    dated_modes: NDArray[np.int64]
+
+
+class _FileRows(NamedTuple):
+    """The rows of a group by their relation to one file without identifiers.
+
+    Attributes:
+        repeated: the file's rows that equal an earlier trip.
+        overlapping: those of them that are not merely the file's own stored trips.
+        added: its other usable rows.
+        skipped: its skipped rows that may have an earlier version.
+        changed: added, and the skipped rows that equal a kept trip but for the mode.
+        kept: the earlier trips that it neither repeats nor removes.
+    """
+
+    repeated: NDArray[np.intp]
+    overlapping: NDArray[np.intp]
+    added: NDArray[np.intp]
+    skipped: NDArray[np.intp]
+    changed: NDArray[np.intp]
+    kept: NDArray[np.intp]
 
 
 class TripMerger(ResidentSorter):
@@ -104,6 +138,7 @@ class TripMerger(ResidentSorter):
         self._latest_file: DiaryFile | None = None
         self._verified_sources: set[str] = set()
         self._reusable_id_sources: set[str] = set()
+        self._verbatim_id_sources: list[int] = []
         self._case_variant_ids = [np.zeros((3, 0))]
         self._attributes: AttributeTable | None = None
         self._attribute_updates: TripBlock | None = None
@@ -112,6 +147,7 @@ class TripMerger(ResidentSorter):
         # Both by source index. The second holds, by row number, what a row changes.
         self._repeated_counts = collections.Counter[int]()
         self._changes = collections.defaultdict[int, dict[int, TripChange]](dict)
+        self._overlaps = collections.defaultdict[int, OverlapEvidence](OverlapEvidence)
 
     def add_snapshot(
         self,
@@ -134,6 +170,7 @@ class TripMerger(ResidentSorter):
                 }
                 resident_rows = resident_rows[is_included]
                 columns[_SOURCE_INDEX] = np.zeros(len(resident_rows))
+                columns.setdefault(FILE_HASH_COLUMN, np.full(len(resident_rows), UNKNOWN_FILE_HASH))
                 arrays.clear()
                 yield TripBlock(resident_rows, np.zeros_like(resident_rows), columns)
 
@@ -141,16 +178,17 @@ class TripMerger(ResidentSorter):
         trip_counts = np.zeros(len(snapshot.residents), np.int64)
         for block in read_blocks():
             trip_counts += np.bincount(block.resident_rows, minlength=len(trip_counts))
-        self._column_names, self._column_source = names, _STORE_SOURCE
+        self._column_names = {key: names[key] for key in names if key != FILE_HASH_COLUMN}
+        self._column_source = _STORE_SOURCE
         self._resident_id_parts = {"-".join(parts): parts for parts in snapshot.resident_id_parts}
         self._sources.append(_STORE_SOURCE)
         self.input_trip_count = int(trip_counts.sum())
         if not self.input_trip_count:
             return
         blocks = map(self._update_stored_trips, read_blocks())
-        self.set_sorted_blocks(blocks, [*names, _SOURCE_INDEX], trip_counts)
+        self.set_sorted_blocks(blocks, [*self._list_stored_keys(), _SOURCE_INDEX], trip_counts)
         if settings and (table := self._load_attributes(settings)):
-            self._check_columns(str(table.path), names | table.column_names)
+            self._check_columns(str(table.path), self._column_names | table.column_names)
             resident_ids = {
                 row: snapshot.residents[row].resident_id
                 for row in np.flatnonzero(trip_counts).tolist()
@@ -212,6 +250,8 @@ class TripMerger(ResidentSorter):
             self._latest_file = file
         if file.has_reusable_ids:
             self._reusable_id_sources.add(str(path))
+        if file.has_verbatim_ids:
+            self._verbatim_id_sources.append(skipped_source_index + 1)
         if earlier_trip_count:
             self._case_variant_ids += file.case_variant_ids
         self.erased_trip_count += file.erased_trip_count
@@ -227,8 +267,13 @@ class TripMerger(ResidentSorter):
             self._encoders[key].describe_column(name) for key, name in self._column_names.items()
         ]
 
+    def describe_stored_columns(self) -> list[StoredColumn]:
+        """Return describe_columns and, for trips without identifiers, the column of file hashes."""
+        keys = self._list_stored_keys()[len(self._column_names) :]
+        return self.describe_columns() + [StoredColumn(key, "number") for key in keys]
+
     def read_groups(self) -> Iterator[TripBlock]:
-        """Yield the distinct trips by resident, with columns in the order of describe_columns."""
+        """Yield the distinct trips by resident, with the columns of describe_stored_columns."""
         self._case_variant_ids = [np.hstack(self._case_variant_ids)]
         self._missing_label_indices = self._index_missing_labels()
         for group in super().read_groups():
@@ -239,7 +284,11 @@ class TripMerger(ResidentSorter):
             group = group.select_rows(~is_duplicate) if is_duplicate.any() else group
             for key in sorted(self._per_resident_columns.keys() & self._column_names.keys()):
                 self._check_resident_values(group, key)
-            yield replace(group, columns={key: group.columns[key] for key in self._column_names})
+            keys = self._list_stored_keys()
+            yield replace(group, columns={key: group.columns[key] for key in keys})
+        for index, evidence in self._overlaps.items():
+            if ambiguity := evidence.find_ambiguity():
+                self._refuse_ambiguity(index, *ambiguity)
         for index, changes in self._changes.items():
             if is_renumbered(changes.values(), self._repeated_counts[index]):
                 self._refuse_ambiguity(
@@ -249,6 +298,10 @@ class TripMerger(ResidentSorter):
                     f"{len(changes):,} of {self._repeated_counts[index]:,} repeated identifiers; "
                     + _REUSE_REMEDY,
                 )
+
+    def _list_stored_keys(self) -> list[str]:
+        has_file_hashes = self._column_names and TRIP_ID_COLUMN not in self._column_names
+        return [*self._column_names, *([FILE_HASH_COLUMN] if has_file_hashes else [])]
 
     def _locate_row(self, group: TripBlock, sources: NDArray[np.intp], row: int) -> str:
         return f"{self._sources[sources[row]]}, row {abs(group.row_numbers[row])}"
@@ -316,7 +369,7 @@ class TripMerger(ResidentSorter):
 
     def _add_skipped_block(self, block: TripBlock, source_index: int) -> None:
         unknown = np.full(len(block), np.inf)  # It equals no stored value.
-        columns = {key: block.columns.get(key, unknown) for key in self._column_names}
+        columns = {key: block.columns.get(key, unknown) for key in self._list_stored_keys()}
         columns[_SOURCE_INDEX] = np.full(len(block), source_index, np.float64)
         self.add_block(replace(block, columns=columns))
 
@@ -366,8 +419,11 @@ class TripMerger(ResidentSorter):
         for block in filter(len, blocks):
             self._check_columns(source, column_names)
             block.columns[_SOURCE_INDEX] = np.full(len(block), len(self._sources), np.float64)
+            if TRIP_ID_COLUMN not in column_names:
+                block.columns[FILE_HASH_COLUMN] = np.full(len(block), hash_file_name(Path(source)))
             self.add_block(block)
             self.input_trip_count += len(block)
+            self._overlaps[len(self._sources)].row_count += len(block)
         self._sources.append(source)
 
     def _check_columns(self, source: str, column_names: dict[str, str]) -> None:
@@ -419,12 +475,11 @@ class TripMerger(ResidentSorter):
 
     def _find_superseded_trips(self, original: TripBlock) -> NDArray[np.bool_]:
         group = self._create_comparable_block(original)
-        trip_ids, sources = (
-            group.columns[TRIP_ID_COLUMN],
-            group.columns[_SOURCE_INDEX].astype(np.intp),
-        )
+        sources = group.columns[_SOURCE_INDEX].astype(np.intp)
         is_skipped = (np.array(self._sources) == _SKIPPED_SOURCE)[sources]
         sources += is_skipped
+        trip_ids = self._unify_respelled_ids(group, sources)
+        group.columns[TRIP_ID_COLUMN] = original.columns[TRIP_ID_COLUMN] = trip_ids
         order = np.lexsort((group.row_numbers, sources, trip_ids, group.resident_rows))
         is_same = (np.diff(trip_ids[order]) == 0) & (np.diff(group.resident_rows[order]) == 0)
         earlier, later = order[:-1][is_same], order[1:][is_same]
@@ -451,6 +506,27 @@ class TripMerger(ResidentSorter):
         is_superseded: NDArray[np.bool_] = is_skipped.copy()
         is_superseded[earlier] = True
         return is_superseded
+
+    def _unify_respelled_ids(
+        self, group: TripBlock, sources: NDArray[np.intp]
+    ) -> NDArray[np.float64]:
+        """Return the identifiers, with one for each trip that returns with another UTC offset."""
+        trip_ids = group.columns[TRIP_ID_COLUMN].copy()
+        earlier, later = find_offset_conflicts(group, sources)
+        is_compared = ~np.isin(sources[later], self._verbatim_id_sources)
+        earlier, later = earlier[is_compared], later[is_compared]
+        keys = [*self._list_trip_keys(), *self._list_mode_keys()]
+        is_equal = count_changed_columns(group, earlier, later, keys) == 0
+        for row in later[~(is_equal & bool(self._list_trip_keys()))].tolist():
+            self._refuse_ambiguity(
+                sources[row],
+                abs(group.row_numbers[row]),
+                "this trip_id and an earlier one are the same time if a suffix such as -07 is an "
+                "offset; if they are two trips, list the identifier's column under text in the "
+                "mapping file; if they are one",
+            )
+        trip_ids[later] = trip_ids[earlier]
+        return trip_ids
 
     def _check_versions(
         self,
@@ -498,7 +574,15 @@ class TripMerger(ResidentSorter):
         is_doubtful = ((trip_ids >= 0) | is_reusable) & ~is_same_day & ~is_verified
         if len(rows := later[is_doubtful]):
             is_restarted = find_restarted_diaries(group, sources, first_rows, rows)
-            changes = map(TripChange, changed_counts[is_doubtful].tolist(), is_restarted.tolist())
+            counts = changed_counts[is_doubtful]
+            is_rewritten = find_rewritten_trips(
+                group.resident_rows[rows] * len(self._sources) + sources[rows],
+                counts,
+                count_changed_columns(group, earlier[is_doubtful], rows, self._list_mode_keys())
+                > 0,
+                len(self._list_trip_keys()),
+            )
+            changes = map(TripChange, counts.tolist(), is_restarted.tolist(), is_rewritten.tolist())
             for row, change in zip(rows.tolist(), changes, strict=True):
                 self._changes[sources[row]][group.row_numbers[row]] = change
         self.corrected_trip_count += len(later)
@@ -533,7 +617,7 @@ class TripMerger(ResidentSorter):
         shared_rows = group.resident_rows[1:][changes_source & (np.diff(group.resident_rows) == 0)]
         indices = np.flatnonzero(np.isin(group.resident_rows, shared_rows))
         shared = self._create_comparable_block(group.select_rows(indices))
-        contents = _encode_rows(shared, self._column_names)
+        contents = shared.encode_rows(self._column_names)
         sources = shared.columns[_SOURCE_INDEX].astype(np.int64)
         ordinals = count_earlier_occurrences(contents * len(self._sources) + sources)
         _, trips = np.unique(contents * len(shared) + ordinals, return_inverse=True)
@@ -543,6 +627,7 @@ class TripMerger(ResidentSorter):
         np.maximum.at(last_rows, trips, indices)
         earlier, later = indices[current], last_rows[trips[current]]
         self._record_recoding(group, earlier, later)
+        group.columns[FILE_HASH_COLUMN][earlier] = shared.columns[FILE_HASH_COLUMN][current]
         for key in self._list_recoded_keys():
             is_missing = np.isnan(shared.columns[key][current])
             group.columns[key][earlier[is_missing]] = group.columns[key][later[is_missing]]
@@ -551,11 +636,9 @@ class TripMerger(ResidentSorter):
     def _select_current_rows(self, group: TripBlock, trips: NDArray[np.intp]) -> NDArray[np.intp]:
         """Return the first row of each of trips, unless a later file relabels that trip."""
         date_keys = self._list_date_keys()
-        mode_keys = self._column_names.keys() & {CHOICE_COLUMN}
-        attributes, dates, dated_modes = (
-            _encode_rows(group, keys)
-            for keys in (self._list_trip_keys(), date_keys, [*date_keys, *mode_keys])
-        )
+        attributes, dates = map(group.encode_rows, (self._list_trip_keys(), date_keys))
+        dated_modes = group.encode_rows([*date_keys, *self._list_mode_keys()])
+        codes = _RowCodes(attributes, dates, dated_modes)
         sources, residents = group.columns[_SOURCE_INDEX].astype(np.intp), group.resident_rows
         is_dated = find_dated_rows(group, self._list_date_keys())
         # The first file that holds each trip, or -1. A stored trip that one holds is up to date.
@@ -590,26 +673,12 @@ class TripMerger(ResidentSorter):
                 changed = np.append(
                     added, ambiguous[np.isin(attributes[ambiguous], attributes[kept])]
                 )
-                is_partial = np.isin(residents, np.intersect1d(residents[kept], residents[changed]))
-                for row in repeated[(is_partial & ~is_dated)[repeated]][:1]:
-                    self._refuse_ambiguity(
-                        source_index,
-                        group.row_numbers[row],
-                        "the row equals an earlier trip, but the file does not repeat that whole "
-                        "diary, so its rows may be repeats, corrections or new trips; "
-                        + _OVERLAP_REMEDY,
-                    )
-                is_similar = np.isin(attributes[added], attributes[kept])
-                is_similar |= np.isin(dated_modes[added], dated_modes[kept])
-                is_similar &= is_dated[added] & np.isin(residents[added], residents[overlapping])
-                for row in added[is_similar][:1]:
-                    self._refuse_ambiguity(
-                        source_index,
-                        group.row_numbers[row],
-                        "the file repeats trips of this resident, but omits one of this row's "
-                        "date, so the row may be a correction or a new trip; "
-                        + _OVERLAP_REMEDY.replace(" or a date", ""),
-                    )
+                rows_by_role = _FileRows(repeated, overlapping, added, skipped, changed, kept)
+                originals = current[np.isin(trips[current], trips[repeated])]
+                self._overlaps[source_index].has_relabellings |= bool(
+                    len(removed) or len(ambiguous)
+                )
+                self._check_overlap(group, source_index, rows_by_role, originals, is_dated, codes)
                 self.removed_trip_count += int((group.row_numbers[removed] == 0).sum())
                 self.ambiguous_trip_count += len(ambiguous)
                 earlier_indices = file_indices[trips[removed]]
@@ -618,13 +687,83 @@ class TripMerger(ResidentSorter):
                 current = np.append(current[~np.isin(current, removed)], added)
         return current
 
+    def _check_overlap(
+        self,
+        group: TripBlock,
+        source_index: int,
+        rows: _FileRows,
+        originals: NDArray[np.intp],
+        is_dated: NDArray[np.bool_],
+        codes: _RowCodes,
+    ) -> None:
+        """Add to a file's evidence, and raise InputError for a diary that is ambiguous by itself.
 
-def _encode_rows(block: TripBlock, keys: Iterable[str]) -> NDArray[np.int64]:
-    """Return integers that are equal for rows with the same resident and values at keys."""
-    packed = block.pack_rows(keys)
-    buffers = [None, pa.py_buffer(packed)]
-    rows = pa.Array.from_buffers(pa.binary(packed.itemsize), len(packed), buffers)
-    return np.array(rows.dictionary_encode().indices, np.int64)
+        originals are the earlier rows that the file repeats. Those of an unknown file get its hash.
+        """
+        evidence, path = self._overlaps[source_index], Path(self._sources[source_index])
+        residents, hashes, added = group.resident_rows, group.columns[FILE_HASH_COLUMN], rows.added
+        own_hash, repeated_files = hash_file_name(path), np.unique(hashes[originals])
+        # The trips of a file that this one does not overlap are another week's or another export's.
+        omitted = rows.kept[np.isin(hashes[rows.kept], [own_hash, *repeated_files])]
+        hashes[originals[hashes[originals] == UNKNOWN_FILE_HASH]] = own_hash
+        own_sources = group.columns[_SOURCE_INDEX][originals[hashes[originals] == own_hash]]
+        evidence.is_known |= any(
+            source == _STORE_SOURCE or Path(source).parent == path.parent
+            for source in (self._sources[int(index)] for index in np.unique(own_sources))
+        )
+        evidence.repeated_count += len(rows.repeated)
+        evidence.repeated_files.update(repeated_files.tolist())
+        if len(rows.repeated) and not (evidence.repeated_row_number or is_dated.any()):
+            evidence.repeated_row_number = int(group.row_numbers[rows.repeated].min())
+        unexplained = np.setdiff1d(residents[omitted], residents[rows.skipped])
+        evidence.has_omissions |= bool(np.isin(residents[rows.repeated], unexplained).any())
+        evidence.has_new_period |= bool(np.isin(residents[added], residents[omitted]).any())
+
+        is_partial = np.isin(residents, np.intersect1d(residents[omitted], residents[rows.changed]))
+        for row in rows.repeated[(is_partial & ~is_dated)[rows.repeated]][:1]:
+            self._refuse_ambiguity(
+                source_index,
+                group.row_numbers[row],
+                "the row equals an earlier trip, but the file does not repeat that whole diary, so "
+                f"its rows may be repeats, corrections or new trips; {OVERLAP_REMEDY}",
+            )
+        is_similar = self._find_similar_rows(group, added, rows.kept, is_dated, codes)
+        evidence.similar_row_numbers += group.row_numbers[added[is_similar]].tolist()
+        is_doubtful = np.isin(codes.attributes[added], codes.attributes[omitted])
+        is_doubtful |= np.isin(codes.dated_modes[added], codes.dated_modes[omitted])
+        is_doubtful |= is_similar & (not evidence.is_known)
+        is_doubtful &= is_dated[added] & np.isin(residents[added], residents[rows.overlapping])
+        for row in added[is_doubtful][:1]:
+            self._refuse_ambiguity(
+                source_index,
+                group.row_numbers[row],
+                "the file repeats trips of this resident, but omits one of this row's date, so the "
+                "row may be a correction or a new trip; "
+                + OVERLAP_REMEDY.replace(" or a date", ""),
+            )
+
+    def _find_similar_rows(
+        self,
+        group: TripBlock,
+        rows: NDArray[np.intp],
+        earlier: NDArray[np.intp],
+        is_dated: NDArray[np.bool_],
+        codes: _RowCodes,
+    ) -> NDArray[np.bool_]:
+        """Return which of rows nearly equal one of earlier."""
+        date_keys = self._list_date_keys()
+        value_keys = [key for key in self._list_trip_keys() if key not in date_keys]
+        is_similar = np.isin(codes.attributes[rows], codes.attributes[earlier]) & bool(value_keys)
+        is_compared = is_dated[rows] & np.isin(codes.dates[rows], codes.dates[earlier])
+        if is_compared.any():
+            earlier = earlier[np.isin(codes.dates[earlier], codes.dates[rows])]
+            is_similar[is_compared] |= find_similar_rows(
+                group, rows[is_compared], earlier, date_keys, value_keys, self._list_mode_keys()
+            )
+        return is_similar
+
+    def _list_mode_keys(self) -> list[str]:
+        return [CHOICE_COLUMN] if CHOICE_COLUMN in self._column_names else []
 
 
 def _open_diary_file(path: Path, context: ImportContext) -> DiaryFile:

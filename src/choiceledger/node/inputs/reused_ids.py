@@ -9,14 +9,16 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.node.inputs.identifiers import strip_offset_codes
+from choiceledger.node.inputs.overlaps import MIN_COMPARED_COLUMN_COUNT
 from choiceledger.node.inputs.relabelling import count_earlier_occurrences, find_dated_rows
 from choiceledger.node.inputs.sorter import TripBlock
 from choiceledger.node.store import TRIP_ID_COLUMN
 
 # A corrected time or time zone moves a trip by less.
 _MIN_OTHER_DAY_SECONDS = 15 * 3600
-# Changed columns of a trip -> the number of such trips that is too many for corrections by hand.
-_MIN_REWRITTEN_TRIP_COUNTS = {1: 11, 2: 3}
+# A file may correct one cell of this many diaries whose numbering seems to restart.
+_MAX_SINGLE_CELL_CORRECTION_COUNT = 10
 # A file may correct this many trips in any way, in diaries whose numbering does not restart.
 _MAX_SCATTERED_CORRECTION_COUNT = 20
 
@@ -27,10 +29,12 @@ class TripChange(NamedTuple):
     Attributes:
         column_count: the columns in which the two differ, other than the mode.
         is_restarted: whether the file appears to number this resident's trips anew.
+        is_rewritten: whether it differs in more than a correction by hand would.
     """
 
     column_count: int
     is_restarted: bool
+    is_rewritten: bool
 
 
 def compare_dates(
@@ -57,6 +61,26 @@ def count_changed_columns(
     return changed_counts
 
 
+def find_rewritten_trips(
+    diaries: NDArray[np.int64],
+    changed_counts: NDArray[np.int64],
+    is_relabelled: NDArray[np.bool_],
+    column_count: int,
+) -> NDArray[np.bool_]:
+    """Return which changed rows differ in several cells, or with others of a narrow table's diary.
+
+    Args:
+        diaries: for each row, an integer that identifies its resident and its source.
+        changed_counts: how many of the column_count columns other than the mode each row changes.
+        is_relabelled: whether it changes the mode.
+    """
+    is_rewritten = changed_counts + is_relabelled > 1
+    if column_count < MIN_COMPARED_COLUMN_COUNT:
+        indices = np.unique(diaries, return_inverse=True)[1]
+        is_rewritten |= np.bincount(indices, changed_counts)[indices] > 1
+    return is_rewritten
+
+
 def find_restarted_diaries(
     group: TripBlock,
     sources: NDArray[np.intp],
@@ -65,8 +89,8 @@ def find_restarted_diaries(
 ) -> NDArray[np.bool_]:
     """Return which of rows belong to a resident whose numbering restarts in the row's source.
 
-    It restarts if the source changes half of the resident's earlier trips or the first two, or adds
-    a serial number below an earlier one.
+    It restarts if the source changes half of the resident's earlier trips or the first two, has
+    only a changed first trip, or adds a serial number below an earlier one.
 
     Args:
         first_rows: the first row of each resident and identifier.
@@ -84,17 +108,22 @@ def find_restarted_diaries(
         highest_ids = np.full(resident_count, -np.inf)
         np.maximum.at(highest_ids, residents[earlier], trip_ids[earlier])
         added = first_rows[(sources[first_rows] == source) & (trip_ids[first_rows] >= 0)]
-        changed_counts, earlier_counts, leading_counts, inserted_counts = (
+        first = earlier[count_earlier_occurrences(residents[earlier]) == 0]
+        changed_counts, earlier_counts, leading_counts, inserted_counts, row_counts = (
             np.bincount(residents[each], minlength=resident_count)[residents[changed]]
             for each in (
                 changed,
                 earlier,
                 leading[np.isin(keys[leading], keys[changed])],
                 added[trip_ids[added] < highest_ids[residents[added]]],
+                np.flatnonzero(sources == source),
             )
         )
         is_restarted[is_selected] = (
-            (2 * changed_counts >= earlier_counts) | (leading_counts == 2) | (inserted_counts > 0)
+            (2 * changed_counts >= earlier_counts)
+            | (leading_counts == 2)
+            | (np.isin(keys[changed], keys[first]) & (row_counts == 1))
+            | (inserted_counts > 0)
         )
     return is_restarted
 
@@ -124,17 +153,38 @@ def find_case_conflicts(
     return np.array(conflicts, np.intp)
 
 
+def find_offset_conflicts(
+    group: TripBlock, sources: NDArray[np.intp]
+) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return earlier and later rows whose identifiers differ only in how they write one time.
+
+    The earlier row is the latest that has the first spelling. A source that has two spellings shows
+    that they are two trips.
+    """
+    trip_ids = group.columns[TRIP_ID_COLUMN]
+    rows = np.flatnonzero(trip_ids < 0)
+    instants = strip_offset_codes(trip_ids[rows])
+    order = np.lexsort((sources[rows], instants, group.resident_rows[rows]))
+    rows, instants = rows[order], instants[order]
+    is_first = (np.diff(instants, prepend=0) != 0) | (
+        np.diff(group.resident_rows[rows], prepend=-1) != 0
+    )
+    clusters = np.cumsum(is_first) - 1
+    is_shared = ~is_first[1:] & (np.diff(sources[rows]) == 0) & (np.diff(trip_ids[rows]) != 0)
+    is_respelled = trip_ids[rows] != trip_ids[rows[is_first]][clusters]
+    originals = np.maximum.accumulate(np.where(is_respelled, 0, np.arange(len(rows))))
+    is_respelled &= ~np.isin(clusters, clusters[1:][is_shared])
+    return rows[originals[is_respelled]], rows[is_respelled]
+
+
 def is_renumbered(changes: Collection[TripChange], repeated_count: int) -> bool:
     """Return whether a file rewrites too many of the repeated_count identifiers that it repeats."""
     is_small = sum(each.column_count > 0 for each in changes) <= _MAX_SCATTERED_CORRECTION_COUNT
-    # Another mode alone counts as one column, and only where the numbering restarts.
-    changed_counts = [
-        max(each.column_count, each.is_restarted)
-        for each in changes
-        if each.is_restarted or not is_small
+    # Another mode alone counts only where the numbering restarts.
+    suspects = [
+        each for each in changes if each.is_restarted or (each.column_count and not is_small)
     ]
-    return any(
-        sum(count >= column_count for count in changed_counts)
-        >= max(trip_count, repeated_count // 2 + 1)
-        for column_count, trip_count in _MIN_REWRITTEN_TRIP_COUNTS.items()
+    rewritten_count = sum(each.is_rewritten for each in suspects)
+    return 2 * len(suspects) > repeated_count and (
+        len(suspects) > _MAX_SINGLE_CELL_CORRECTION_COUNT or 2 * rewritten_count > len(suspects)
     )

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Self
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 BUFFER_BYTES = 2**25
@@ -55,6 +56,13 @@ class TripBlock:
             np.copyto(matrix, matrix.astype(np.float32), where=np.abs(matrix) < 2**24)
         packed: NDArray[np.void] = matrix.view(f"V{matrix.shape[1] * matrix.itemsize}")
         return packed.reshape(-1)
+
+    def encode_rows(self, keys: Iterable[str]) -> NDArray[np.int64]:
+        """Return integers that are equal for rows with the same resident and values at keys."""
+        packed = self.pack_rows(keys)
+        buffers = [None, pa.py_buffer(packed)]
+        rows = pa.Array.from_buffers(pa.binary(packed.itemsize), len(packed), buffers)
+        return np.array(rows.dictionary_encode().indices, np.int64)
 
 
 def _transpose_matrix(matrix: NDArray[np.float64]) -> NDArray[np.float64]:

@@ -44,6 +44,7 @@ _READ_ERRORS = (
     zlib.error,
 )
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
+_LINE_BREAK = re.compile("[\r\n]+")
 _MAX_HEADER_ROW = 100
 _IDENTIFIER_REMEDY = '; for a diary, name another with resident_id = "COLUMN" in the mapping file'
 _CSV_BLOCK_BYTES = 2**21
@@ -159,6 +160,12 @@ def _format_cell(value: object) -> str:
         raise ValueError(f"the value is longer than {MAX_TEXT_LENGTH} characters")
     # Splitting also removes no-break spaces.
     return " ".join(text.split())
+
+
+def _classify_identifier(text: str) -> tuple[bool, ...]:
+    """Return whether text has a digit, a letter and a space, which tells most codes from prose."""
+    text = text.strip(' "')
+    return tuple(any(map(test, text)) for test in (str.isdigit, str.isalpha, str.isspace))
 
 
 def _measure_longest_text(records: pa.RecordBatch) -> int:
@@ -348,7 +355,6 @@ class TableFile:
             ) as reader,
         ):
             next_row = self._header_row + 1
-            last_value = None
             for records in reader:
                 self._check_field_counts(irregular_rows)
                 if not len(records):
@@ -359,46 +365,46 @@ class TableFile:
                 next_row = int(row_numbers[-1]) + 1
                 for row_number in [number for number in irregular_rows if number < next_row]:
                     del irregular_rows[row_number]
-                last_value = records.column(names[-1])[-1].as_py()
                 self._check_quotes(records, row_numbers)
                 yield self._drop_blank_rows(Batch(self, records, row_numbers))
         self._check_field_counts(irregular_rows)
-        # The parser accepts a quote that is never closed, and takes the rest of the file as text.
-        if last_value and any(self.delimiter in line for line in last_value.splitlines()[1:]):
-            raise InputError(f"{self.path}, row {next_row - 1}: a quotation mark is not closed")
 
     def _check_quotes(self, records: pa.RecordBatch, row_numbers: NDArray[np.int64]) -> None:
-        """Raise InputError for a quoted value whose lines complete rows of the table.
+        """Raise InputError for a record that spans lines of which two are rows by themselves.
 
-        A stray quotation mark makes one value of everything up to the next such mark.
+        A stray quotation mark makes one value of everything up to the next mark or the file's end.
+        A line is a row if it has the header's number of fields, and an identifier like the file's.
         """
-        delimiter, delimiter_count = str(self.delimiter), len(self._header) - 1
+        delimiter, field_count = str(self.delimiter), len(self._header)
+        columns_by_row: dict[int, int] = {}
         for index, values in enumerate(records.columns):
             has_break = pc.or_(pc.match_substring(values, "\n"), pc.match_substring(values, "\r"))
             for row in pc.indices_nonzero(has_break).to_pylist():
-                lines = re.split("[\r\n]+", values[row].as_py())
-                counts = [line.count(delimiter) for line in lines]
-                # Prose has a space after every comma. A row has not, unless this row's cells do.
-                cells = (column[row].as_py() or "" for column in records.columns)
-                may_be_prose = delimiter in ",;" and not any(cell.startswith(" ") for cell in cells)
-                first_count, *middle_counts, last_count = (
-                    0 if may_be_prose and line.count(f"{delimiter} ") == count else count
-                    for line, count in zip(lines, counts, strict=True)
+                columns_by_row.setdefault(row, index)
+        if not columns_by_row:
+            return
+        id_index = self.column_indices[self._identifier_key]
+        identifiers = records.column(id_index).drop_null().unique().to_pylist()
+        # A value that spans lines is an identifier only up to its first delimiter.
+        classes = {_classify_identifier(each.partition(delimiter)[0]) for each in identifiers}
+
+        def is_row(line: str, note_index: int) -> bool:
+            fields = line.split(delimiter)
+            # A note's own delimiters shift the fields after it.
+            index = id_index - field_count if id_index > note_index else id_index
+            return len(fields) >= field_count and _classify_identifier(fields[index]) in classes
+
+        for row, note_index in sorted(columns_by_row.items()):
+            cells = (column[row].as_py() or "" for column in records.columns)
+            text = delimiter.join(
+                cell if _LINE_BREAK.search(cell) else cell.replace(delimiter, " ") for cell in cells
+            )
+            if sum(is_row(line, note_index) for line in _LINE_BREAK.split(text)) > 1:
+                location = format_location(self.path, row_numbers[row], self._header[note_index])
+                raise InputError(
+                    f"{location}: a quotation mark is not closed in its row, so the value includes "
+                    "further rows; remove the mark, or the value's line breaks"
                 )
-                if max(middle_counts, default=-1) >= delimiter_count:
-                    has_rows = counts[0] >= delimiter_count - index and counts[-1] >= index
-                else:
-                    has_rows = (
-                        first_count >= delimiter_count - index
-                        and last_count == index
-                        and not "".join(lines[1:-1]).strip()
-                    )
-                if has_rows:
-                    raise InputError(
-                        f"{format_location(self.path, row_numbers[row], self._header[index])}: a "
-                        "quotation mark is not closed in its row, so the value includes further "
-                        "rows; remove the mark, or the value's line breaks"
-                    )
 
     def _check_field_counts(self, irregular_rows: dict[int, int]) -> None:
         for row_number, field_count in list(irregular_rows.items()):

@@ -1,0 +1,20 @@
+# A week that equalled another was taken for a repeat
+
+Found by the project's developers.
+
+**How it showed.** Without identifiers or dates, `week2.csv` added nothing for a commuter whose rows equalled those of
+`week1.csv`, even if all other residents' rows were new.
+
+**Cause.** Each diary was judged alone, and [the store knew no file names](bug-two-growing-exports-refused.md).
+
+**Fix.** The whole file is the evidence. Equal undated rows are repeats only if the file is a longer export (it has
+every trip that the overlapped files have for its residents, and more), or if it returns under its name and starts no
+new period for anyone. Otherwise the import stops.
+
+**Rejected.** Adding the rows would double a renamed copy. Refusing every new name would stop cumulative exports.
+Accepting excerpts with distinctive values would lose a shorter week, since skims repeat their values exactly.
+
+**Cost.** A renamed copy or an excerpt needs `verified`. A file that is overwritten with the same rows is the same
+input as a repeated command, and stays a repeat. So does a week that has all of another week's rows and more.
+
+**Test.** `test_week_that_may_equal_another_is_refused` in `tests/node/test_overlapping_files.py`.

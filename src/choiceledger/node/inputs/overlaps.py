@@ -1,0 +1,115 @@
+"""Decides whether a file without trip identifiers can be read in only one way.
+
+A row that equals an earlier trip may be its repeat or the same commute in another week. A row that
+nearly equals one may be its correction or the return trip. One row cannot tell, so the evidence is
+collected for the whole file. A finding only ever stops an import, so all residents contribute.
+"""
+
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from choiceledger.node.inputs.identifiers import encode_trip_id
+from choiceledger.node.inputs.sorter import TripBlock
+
+# The file hash of a trip that an earlier release stored.
+UNKNOWN_FILE_HASH = 0.0
+OVERLAP_REMEDY = (
+    "give the files a trip_id or a date, or import only the current files with --replace; to take "
+    "equal rows as repeats and keep all others"
+)
+
+_FORMAT_SUFFIXES = re.compile(r"(?:\.[a-z][a-z0-9]{1,6}){1,2}$")
+# With fewer columns beside the mode and the dates, any two trips differ in only a few.
+MIN_COMPARED_COLUMN_COUNT = 3
+# Every time zone's midnight, except Nepal's and two others', is a multiple of this.
+_TIME_ZONE_STEP_SECONDS = 1800
+
+
+def hash_file_name(path: Path) -> float:
+    """Return a negative number that is the same for a file's copies in other formats."""
+    name = path.name.encode(errors="replace").decode().casefold()
+    return encode_trip_id(["file", _FORMAT_SUFFIXES.sub("", name)])
+
+
+@dataclass
+class OverlapEvidence:
+    """How the rows of one file relate to earlier trips.
+
+    Attributes:
+        row_count: the file's usable rows.
+        repeated_count: those that equal an earlier trip.
+        repeated_row_number: the first of them, if the trips have no dates, and otherwise 0.
+        repeated_files: the hashes of the files that first held those trips.
+        is_known: whether an earlier version of this file may be among those files.
+        has_omissions: whether it lacks trips that those files have for one of its residents.
+        has_new_period: whether it also adds trips for that resident.
+        has_relabellings: whether one of its skipped rows may change an earlier trip.
+        similar_row_numbers: its rows that nearly equal a trip that it does not repeat.
+    """
+
+    row_count: int = 0
+    repeated_count: int = 0
+    repeated_row_number: int = 0
+    repeated_files: set[float] = field(default_factory=set)
+    is_known: bool = False
+    has_omissions: bool = False
+    has_new_period: bool = False
+    has_relabellings: bool = False
+    similar_row_numbers: list[int] = field(default_factory=list)
+
+    def find_ambiguity(self) -> tuple[int, str] | None:
+        """Return a row number and a message that ends with when to verify the file."""
+        is_longer_export = not self.has_omissions and (
+            self.row_count > self.repeated_count
+            or self.has_relabellings
+            or len(self.repeated_files) > 1
+        )
+        if self.repeated_row_number and (
+            self.has_new_period or not (self.is_known or is_longer_export)
+        ):
+            return self.repeated_row_number, (
+                f"the row equals an earlier trip, as do {self.repeated_count:,} of the file's "
+                f"{self.row_count:,}, but the file is not a longer export of the earlier one, so "
+                f"they may be repeats or the same trips in another week; {OVERLAP_REMEDY}"
+            )
+        if 2 * len(self.similar_row_numbers) > self.row_count:
+            return min(self.similar_row_numbers), (
+                f"the row nearly equals an earlier trip, as do {len(self.similar_row_numbers):,} "
+                f"of the file's {self.row_count:,}, so they may be corrections or other trips; "
+                "without a trip_id, make corrections in the earlier files and import all files "
+                "with --replace; if the rows are other trips"
+            )
+        return None
+
+
+def find_similar_rows(
+    group: TripBlock,
+    rows: NDArray[np.intp],
+    earlier: NDArray[np.intp],
+    date_keys: Sequence[str],
+    value_keys: Sequence[str],
+    mode_keys: Sequence[str],
+) -> NDArray[np.bool_]:
+    """Return which of rows, all dated, share a time with an earlier row, or all but one value."""
+
+    def match_rows(keys: Sequence[str]) -> NDArray[np.bool_]:
+        codes = block.encode_rows([*date_keys, *keys])
+        return np.isin(codes[: len(rows)], codes[len(rows) :])
+
+    block = group.select_rows(np.append(rows, earlier))
+    if any((block.columns[key] % _TIME_ZONE_STEP_SECONDS > 0).any() for key in date_keys):
+        return match_rows([])
+    is_similar = np.zeros(len(rows), np.bool_)
+    if len(value_keys) >= MIN_COMPARED_COLUMN_COUNT:
+        # A row that differs in one column agrees in one half of the columns.
+        halves = value_keys[::2], value_keys[1::2]
+        for half, other in (halves, halves[::-1]):
+            if match_rows([*mode_keys, *other]).any():
+                for key in half:
+                    is_similar |= match_rows([*mode_keys, *(k for k in value_keys if k != key)])
+    return is_similar

@@ -1,0 +1,112 @@
+"""Files without trip identifiers are read in the only possible way, or change nothing."""
+
+import pytest
+
+from choiceledger.node.importer import erase_diary
+from choiceledger.node.inputs import merger
+from choiceledger.node.inputs.errors import InputError
+from tests.node.hosts import Host
+
+UNDATED, DATED = "resident_id,choice,time", "resident_id,choice,date,time,cost,distance"
+WEEK = ["r001,bus,10", "r001,bus,10", "r002,car,20"]
+OTHER_WEEK = "repeats or the same trips in another week"
+
+
+@pytest.fixture
+def host(tmp_path):
+    return Host(tmp_path)
+
+
+def write_rows(host, name, rows, header=UNDATED):
+    return host.write_file("\n".join([header, *rows]), name)
+
+
+def import_rows(host, name, rows, header=UNDATED, **options):
+    return host.import_files(write_rows(host, name, rows, header), **options).trip_count
+
+
+def list_days(day_count, mode="bus", time=10, clock=""):
+    return [f"r001,{mode},2026-03-{day + 1:02}{clock},{time},2,3" for day in range(day_count)]
+
+
+@pytest.mark.parametrize("is_one_import", [False, True])
+@pytest.mark.parametrize(
+    "rows", [WEEK, WEEK[1:], [*WEEK[:2], "r002,car,21"], [*WEEK[1:], "r003,car,5"]]
+)
+def test_week_that_may_equal_another_is_refused(host, is_one_import, rows):
+    paths = [write_rows(host, "week1.csv", WEEK), write_rows(host, "week2.csv", rows)]
+    if not is_one_import:
+        host.import_files(paths.pop(0))
+    with pytest.raises(InputError, match=rf"week2\.csv, row 2: .*{OTHER_WEEK}"):
+        host.import_files(*paths)
+    host.import_files(*paths, mapping='verified = ["week2.csv"]')
+    assert host.read_column("time")[:3] == [10, 10, 20]
+
+
+def test_equal_weeks_of_one_name_in_two_directories_are_refused(host, tmp_path):
+    paths = [write_rows(Host(tmp_path / week), "diary.csv", WEEK) for week in "12"]
+    with pytest.raises(InputError, match=OTHER_WEEK):
+        host.import_files(*paths)
+
+
+def test_overwritten_weekly_file_with_one_unchanged_diary_is_refused(host):
+    import_rows(host, "week.csv", WEEK)
+    with pytest.raises(InputError, match=OTHER_WEEK):
+        import_rows(host, "week.csv", [*WEEK[:2], "r002,car,21"])
+
+
+def test_repeats_and_longer_exports_need_no_confirmation(host):
+    exports = [WEEK, [*WEEK, "r001,bus,10"], [*WEEK, "r001,bus,10", "r003,car,5"]]
+    paths = [write_rows(host, f"export.{index}.csv", rows) for index, rows in enumerate(exports)]
+    assert [host.import_files(path).trip_count for path in paths] == [3, 4, 5]
+    assert host.import_files(*paths).trip_count == 5
+    assert import_rows(host, "Export.0.tsv", WEEK) == import_rows(host, "all.csv", exports[2]) == 5
+    erase_diary(host.directory, "r002")
+    assert host.import_files(*paths).trip_count == 4
+    assert host.store.load_snapshot().column_names == ("choice", "time")
+
+
+def test_store_of_an_earlier_release_learns_its_files(host, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(merger.TripMerger, "_list_stored_keys", lambda self: list(self._column_names))
+        patch.setattr(merger.TripMerger, "_merge_repeated_trips", lambda _, g: g.row_numbers < 0)
+        import_rows(host, "week1.csv", WEEK)
+    assert import_rows(host, "week1.csv", WEEK) == 3
+    with pytest.raises(InputError, match=OTHER_WEEK):
+        import_rows(host, "week2.csv", WEEK)
+
+
+@pytest.mark.parametrize(
+    ("header", "rows", "correction"),
+    [
+        (UNDATED, WEEK, "r002,bus,20"),
+        (DATED, list_days(3), "r001,car,2026-03-02,10,2,3"),
+        (DATED, list_days(3), "r001,bus,2026-03-02,10,9,3"),
+        (DATED, list_days(3, clock="T08:15"), "r001,car,2026-03-02T08:15,7,8,9"),
+    ],
+)
+def test_file_of_only_corrected_rows_is_refused(host, header, rows, correction):
+    import_rows(host, "diary.csv", rows, header)
+    with pytest.raises(InputError, match=r"fixes\.csv, row 2: the row nearly equals .*--replace"):
+        import_rows(host, "fixes.csv", [correction], header)
+    assert (
+        import_rows(host, "more.csv", [correction], header, mapping='verified = ["more.csv"]') == 4
+    )
+
+
+def test_file_with_a_few_return_trips_needs_no_confirmation(host):
+    import_rows(host, "bus.csv", list_days(3), DATED)
+    assert import_rows(host, "car.csv", [*list_days(1, "car"), *list_days(3, "car", 7)], DATED) == 7
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+@pytest.mark.parametrize("is_dated", [False, True])
+def test_growing_exports_are_compared_with_their_own_earlier_versions(host, is_renamed, is_dated):
+    header = UNDATED + ",date" * is_dated
+    for day_count in (2, 4, 6):
+        for time in (10, 20):
+            rows = [
+                f"r001,bus,{time}" + f",2026-03-0{day + 1}" * is_dated for day in range(day_count)
+            ]
+            trip_count = import_rows(host, f"{time}-{day_count * is_renamed}.csv", rows, header)
+    assert trip_count == 12
