@@ -17,14 +17,29 @@ have forgotten can redial.
 answer, or a power cut during the addition blocks recovery. Recognizing a copied file by its inode or change time:
 `chown` and a move to another disk look the same, and a block-level snapshot does not.
 
-**Still open.** Unmarked images of a whole earlier membership, cut off from every present operator. Those disks,
-started after a power cut at the time of the images, must recover without a vouch. Started later behind a partition,
-they have the same bytes and get the same messages, so they do the same. Only a vouch after every power cut, or
-refusing growth that makes an earlier membership a minority, would prevent it. Both break ordinary use.
+**Second fix: leases.** That left unmarked images of a whole earlier membership, cut off from every present operator.
+They have the same bytes and get the same messages as after a power cut, and the first attempt concluded that nothing
+tells the two apart. The time does. A disk now records its last contact with a leader, and recovery from all the others
+needs a majority of contacts within 24 hours. A change that makes a membership a minority waits until 25 hours after
+that membership ended, or needs `--vouch`. Even after `--vouch`, only images of that one day can fork. `operator replace`
+checks its addition before its removal. `local start` discards expired leases, since one person owns all its disks.
 
-**Cost.** A power cut takes 3 s longer to recover from. If a majority restarts before a restored operator has caught
+**Rejected on paper, the second time.** A vouch after every power cut, or after every one of three or fewer operators:
+that is the default size. A permanent bound on growth: two replacements among three already exceed it. Nodes as
+witnesses: a partition can separate the images together with nodes that know nothing later, and a revocation after a
+power cut would depend on nodes. Judging every removal as a replacement: it refuses moving all operators to new addresses.
+
+**Still open.** An image without a lease. One from before the first start is a first start, which can come weeks after
+`consortium create`. One from an earlier release is an upgrade of a stopped consortium. A vouch for those would make
+every such ledger report that entries may have been lost. A membership that was appended but never committed is not
+in the leader's log, so its leases are not waited for.
+
+**Cost.** An outage of a majority for over 24 hours needs a vouch, and so does a power cut after most clocks were over a
+day behind. The simulation's administrator now gives that vouch once the faults have ended. Growth from 1 to 3 or 3 to 7,
+and a second replacement among three, wait 25 hours or need `--vouch`. An idle operator writes once in 10 minutes.
+A power cut takes 3 s longer to recover from. If a majority restarts before a restored operator has caught
 up, recovery needs a vouch, or that operator's disk must be emptied.
 
-**Test.** `tests/consensus/test_restored_disks.py`, with one expected failure for the open case, and the `restore`
+**Test.** `tests/consensus/test_restored_disks.py`, `tests/consensus/test_leases.py` with one expected failure for the open case, and the `restore`
 seeds of the simulation.
 On 840798c, 76, 70 and 85 of their first 100 fail with 3, 5 and 7 operators.

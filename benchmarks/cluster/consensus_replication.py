@@ -39,7 +39,9 @@ class InProcessCluster:
 
     def start_replica(self, name: str, path: Path) -> None:
         storage = SqliteLogStorage(path)
-        self.replicas[name] = Replica(name, GENESIS.hash, MEMBERS, storage, Random(), self._now_ms)
+        self.replicas[name] = Replica(
+            name, GENESIS.hash, MEMBERS, storage, Random(), self._now_ms, lambda: 0
+        )
 
     def tick_until(self, condition: Callable[[], bool]) -> None:
         while not condition():

@@ -10,12 +10,11 @@ from benchmarks.cluster.local_clusters import RESIDENTS_PER_NODE
 from choiceledger.consensus.entries import GENESIS_INDEX, create_entry
 from choiceledger.consensus.sqlite_storage import SqliteLogStorage
 from choiceledger.consensus.storage import DurableState
-from choiceledger.consortium import Consortium
+from choiceledger.consortium import LEDGER_FILE_NAME, Consortium
 from choiceledger.ledger import entries
 from choiceledger.ledger.cohorts import compute_session_digest, encode_indices
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.storage.caches import CacheFiles
-from choiceledger.operator.storage.files import LEDGER_FILE_NAME
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.queries.records import CANDIDATE_COUNT, Estimate, FitTask, QueryPlan
 from choiceledger.simulation.cluster import INSTITUTION

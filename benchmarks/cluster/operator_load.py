@@ -23,10 +23,10 @@ from benchmarks.cluster.latencies import summarize_milliseconds
 from benchmarks.cluster.relay_topology import start_revocations, wait_for_step
 from benchmarks.cluster.scripted_nodes import COLUMN_NAMES
 from choiceledger.client.client import Client
+from choiceledger.consortium import LEDGER_FILE_NAME
 from choiceledger.ledger.snapshot import encode_snapshot
 from choiceledger.model.specification import parse_model
 from choiceledger.operator.storage.caches import ARCHIVE_FILE_NAME, SNAPSHOT_FILE_NAME
-from choiceledger.operator.storage.files import LEDGER_FILE_NAME
 from choiceledger.simulation.cluster import Cluster
 from choiceledger.simulation.populations import DEMO_PURPOSE, PRESETS
 from choiceledger.simulation.workspace import open_workspace

@@ -45,6 +45,7 @@ from choiceledger.transport.identity import (
 )
 
 DEFAULT_LIFETIME_DAYS = 365
+LEDGER_FILE_NAME = "ledger.sqlite"
 CLIENT_ROLES = (Role.RESEARCHER, Role.AUDITOR, Role.ADMINISTRATOR)
 
 _AUTHORITY_KEY_FILE_NAME = "authority-key.pem"
@@ -190,7 +191,7 @@ def create_consortium(
     for member in operators:
         operator_directory = consortium.get_operator_directory(member.name)
         consortium.issue_credentials(Role.OPERATOR, member.name, operator_directory)
-        create_ledger(operator_directory / "ledger.sqlite", genesis_entry)
+        create_ledger(operator_directory / LEDGER_FILE_NAME, genesis_entry)
         sync_directory(operator_directory)
     consortium.set_addresses(operators, relay_addresses, public_addresses)
     write_file_atomically(key_path, authority.encode_pem())

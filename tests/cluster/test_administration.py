@@ -5,11 +5,14 @@ import shutil
 import subprocess
 
 import pytest
+from msgspec.structs import replace
 
 from choiceledger.client.administration import Administrator
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
 from choiceledger.client.errors import ApiError
+from choiceledger.consensus.sqlite_storage import SqliteLogStorage
+from choiceledger.consortium import LEDGER_FILE_NAME
 from choiceledger.operator.http import admin_routes, audit_routes
 from choiceledger.simulation.cluster import reserve_addresses
 from choiceledger.simulation.processes import format_command
@@ -179,3 +182,29 @@ def test_renewed_node_and_operator_keep_their_identities(start_cluster):
     report = cluster.run_json("audit", "verify", cluster.export_ledger())
     assert report["node_count"] == NODE_COUNT
     assert report["effective_entry_counts"]["NodeRegistered"] > NODE_COUNT
+
+
+def test_second_replacement_of_a_day_needs_a_vouch(start_cluster):
+    cluster = start_cluster()
+    with run_new_operator(cluster, "east") as addresses:
+        cluster.run_json("operator", "replace", "operator-0", "east", *addresses)
+        wait_until(lambda: cluster.run_command("job", "list", "--operator", "east").returncode == 0)
+        with run_new_operator(cluster, "west") as addresses:
+            command = "operator", "replace", "operator-1", "west", *addresses
+            assert "in 25 h, or pass --vouch" in get_error(cluster, *command)
+            membership = cluster.run_json(*command, "--vouch")
+    assert get_operator_names(membership) == ["east", "operator-2", "west"]
+    assert (membership["epoch"], membership["vouch_count"]) == (5, 0)
+
+
+def test_local_cluster_resumes_after_its_leases_have_ended(start_cluster):
+    cluster = start_cluster()
+    names = "operator-0", "operator-1", "operator-2"
+    cluster.kill_processes(*names)
+    for name in names:
+        path = cluster.layout.get_data_directory(name) / LEDGER_FILE_NAME
+        with contextlib.closing(SqliteLogStorage(path)) as storage:
+            state = storage.read_state()
+            storage.write(replace(state, lease_time_ms=state.lease_time_ms - 10**9), [])
+    cluster.start_processes(*names)
+    cluster.wait_for_leader()

@@ -1,3 +1,5 @@
+from choiceledger.consensus.leases import MINORITY_DELAY_MS
+from choiceledger.consensus.membership import MembershipError
 from choiceledger.consensus.messages import Message
 from choiceledger.consensus.timing import HEARTBEAT_INTERVAL_MS
 from tests.deterministic.cluster import Cluster, ReplicaProcess, create_member
@@ -28,7 +30,13 @@ def change_members(cluster: Cluster, operators: list[ReplicaProcess]) -> None:
     # The leader refuses a change until it has heard from the operator that joined last.
     cluster.run_for(2 * HEARTBEAT_INTERVAL_MS)
     members = [create_member(operator.name) for operator in operators]
-    entry = cluster.wait_for_leader().replica.propose_membership(members)
+    try:
+        entry = cluster.wait_for_leader().replica.propose_membership(members)
+    except MembershipError as error:
+        if "would become a minority" not in str(error):
+            raise
+        cluster.skipped_ms += MINORITY_DELAY_MS
+        entry = cluster.wait_for_leader().replica.propose_membership(members)
     cluster.wait_until(lambda: cluster.is_committed(entry), "membership change")
 
 

@@ -57,20 +57,7 @@ def test_restored_minority_does_not_recover_from_a_retired_operator(is_backup):
     check_restored_minority_waits(cluster, [a, b], image)
 
 
-@pytest.mark.parametrize(
-    "is_backup",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=InvariantError,
-                reason="disk images of a whole earlier membership look exactly like a power cut",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_backup", [True, False])
 def test_restored_founders_of_seven_do_not_recover_from_one_another(is_backup):
     cluster, leader, _ = start_cluster(3)
     founders, image = cluster.members, create_backup(leader) if is_backup else leader.disk.image

@@ -51,6 +51,7 @@ class ReplicaProcess(Process):
             self.storage,
             self.scheduler.create_random(),
             self.now_ms,
+            self.read_wall_clock_ms,
             self.contact_timeout_ms,
         )
         self.attach_replica(replica)
@@ -78,6 +79,9 @@ class ReplicaProcess(Process):
 
         replica.flush = flush_and_check
         self.replica = replica
+
+    def read_wall_clock_ms(self) -> int:
+        return int(self.scheduler.now_ms + self.cluster.skipped_ms + self.clock_offset_ms)
 
     def tick(self) -> None:
         self.replica.tick(self.now_ms)
@@ -111,7 +115,7 @@ class ReplicaProcess(Process):
         return request_id
 
     def propose_membership(self, members: Sequence[Member]) -> None:
-        self.replica.propose_membership(members)
+        self.replica.propose_membership(members, is_vouched=True)
 
     def disconnect_operator(self, name: str) -> None:
         self.replica.handle_disconnect(name, self.now_ms)
@@ -138,6 +142,8 @@ class Cluster:
         self.wait_until = self.scheduler.wait_until
         # A directed test replaces this to observe, hold or drop messages.
         self.filter_message: Callable[[str, str, object], bool] = lambda *_: True
+        # Time that has passed on every wall clock without being simulated.
+        self.skipped_ms = 0
         self.operators: dict[str, ReplicaProcess] = {}
         names = [get_operator_name(index) for index in range(operator_count)]
         self.genesis_entry = create_genesis_entry(map(create_member, names), genesis_payload)

@@ -14,6 +14,7 @@ from tests.deterministic.disk import EMPTY_IMAGE, PowerLossError
 from tests.deterministic.network import NetworkConditions
 from tests.deterministic.process import Process
 
+_LEASE_CHECK_DELAY_MS = 1000
 _MAX_OPERATOR_COUNT = 12
 
 
@@ -78,6 +79,16 @@ class FaultInjector:
             process.resume()
             self._start_process(process)
         cluster.crash(filter(self._is_retired, cluster.processes))
+        cluster.scheduler.schedule(_LEASE_CHECK_DELAY_MS, self._vouch_for_expired_leases)
+
+    def _vouch_for_expired_leases(self) -> None:
+        """A majority was down at once, after its clocks had been more than a day behind."""
+        members = [operator for operator in self._cluster.members if operator.is_running]
+        names = [operator.name for operator in members if operator.disk.image.entries]
+        if any("had no leader" in o.replica.get_status().recovery_detail for o in members):
+            for operator in members:
+                with contextlib.suppress(MembershipError):
+                    operator.vouch(names)
 
     def crash_process(self) -> None:
         self._restart_process(self._choose_process())

@@ -94,7 +94,7 @@ class OperatorProcess(ReplicaProcess):
         require(False, f"progress: {self.name} flushes without end")
 
     def read_wall_clock_ms(self) -> int:
-        return fixtures.START_TIME_MS + int(self.scheduler.now_ms + self.clock_offset_ms)
+        return fixtures.START_TIME_MS + super().read_wall_clock_ms()
 
     def load_key(self) -> EpochKey | None:
         return self.key
@@ -118,7 +118,7 @@ class OperatorProcess(ReplicaProcess):
             self.archive = JobArchive()
 
     def propose_membership(self, members: Sequence[Member]) -> None:
-        change = MembershipChange(self.replica.membership.epoch, tuple(members))
+        change = MembershipChange(self.replica.membership.epoch, tuple(members), is_vouched=True)
         self.handle_event(self.core.submit, change, lambda _: None, self.now_ms)
 
     def disconnect_operator(self, name: str) -> None:

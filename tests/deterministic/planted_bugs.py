@@ -203,6 +203,14 @@ def keep_queries_after_rejected_move(patch: MonkeyPatch) -> None:
     patch.setattr(query_table, "_starts_at_incumbent", lambda _plan, _job: True)
 
 
+def ignore_expired_leases(patch: MonkeyPatch) -> None:
+    patch.setattr("choiceledger.consensus.recovery.has_lease_expired", lambda *_: False)
+
+
+def outgrow_leased_membership(patch: MonkeyPatch) -> None:
+    patch.setattr("choiceledger.consensus.leases.Lease.require_overlap", lambda *_: None)
+
+
 def omit_minimum_charge(patch: MonkeyPatch) -> None:
     patch.setattr(funding, "_compute_charge", lambda _job, rho_units, *_: rho_units)
 

@@ -4,7 +4,6 @@ Retired operators keep running. Only a vouch for backups may lose entries, and t
 starts again from the vouched log, so it holds every operator to all that is committed afterwards.
 """
 
-import contextlib
 from collections import Counter
 
 import msgspec
@@ -21,6 +20,7 @@ from tests.deterministic.scheduler import require
 
 _INCIDENT_COUNT = 6
 _FAULT_DURATION_MS = 1500
+_LEASE_WAIT_STEP_MS = 5 * 3_600_000
 
 
 def create_backup(operator: ReplicaProcess) -> DiskImage:
@@ -84,11 +84,14 @@ class _RestoreRun:
         self._operator_count = operator_count
         self._random = self.cluster.scheduler.random
         self._backups = [create_backup(self.cluster.members[0])]
+        # Each has the disks of a whole membership.
+        self._image_sets: list[dict[ReplicaProcess, DiskImage]] = []
 
     def run(self) -> None:
         incidents = [
             self._inject_ordinary_faults,
             self._restore_minority,
+            self._start_images_of_minority,
             self._vouch_for_intact_disks,
             self._vouch_for_backups,
         ]
@@ -108,8 +111,11 @@ class _RestoreRun:
         cluster.wait_for_convergence()
         cluster.wait_until(lambda: not any(o.is_abandoned for o in cluster.members), "catch-up")
         self._backups.append(create_backup(self._random.choice(cluster.members)))
+        images = {operator: operator.disk.image for operator in cluster.members}
+        if all(image.state.lease_time_ms is not None for image in images.values()):
+            self._image_sets.append(images)
         for operator in cluster.operators.values():
-            # A disk image, unlike a backup, is not marked. See docs/consensus.md for its limit.
+            # An image without a lease is not recognized. See docs/consensus.md for that limit.
             operator.disk.history = [operator.disk.image]
             if operator.is_abandoned:
                 operator.restore_disk(EMPTY_IMAGE)
@@ -142,9 +148,12 @@ class _RestoreRun:
         cluster = self.cluster
 
         def try_change() -> bool:
-            with contextlib.suppress(MembershipError):
+            try:
                 replica = cluster.wait_for_leader().replica
                 replica.propose_membership([create_member(each.name) for each in operators])
+            except MembershipError as error:
+                if "would become a minority" in str(error):
+                    cluster.skipped_ms += _LEASE_WAIT_STEP_MS
             cluster.run_for(150)
             return cluster.members == operators
 
@@ -174,6 +183,26 @@ class _RestoreRun:
             cluster.run_for(500)
             self._vouch(intact)
 
+    def _start_images_of_minority(self) -> None:
+        """A whole earlier membership, retired operators included, starts apart from the others."""
+        cluster, members = self.cluster, set(self.cluster.members)
+        image_sets = [
+            each for each in self._image_sets if 2 * len(members & {*each}) < len(members)
+        ]
+        if not image_sets:
+            return
+        images = self._random.choice(image_sets)
+        cluster.partition(images, [o for o in cluster.operators.values() if o not in images])
+        for operator, image in images.items():
+            operator.restore_disk(image)
+            operator.start()
+        cluster.run_for(2500)
+        require(
+            not any(operator.replica.is_recovered for operator in images),
+            "P1: disk images of a minority recovered without a vouch",
+        )
+        self.counts["started_image_sets"] += 1
+
     def _vouch_for_intact_disks(self) -> None:
         cluster, members = self.cluster, self.cluster.members
         survivors = self._random.sample(members, len(members) // 2 + 1)
@@ -195,7 +224,7 @@ class _RestoreRun:
         cluster.crash(each for each in cluster.processes if each not in isolated)
         cluster.partition(survivors, isolated)
         cluster.forget_commits()
-        cluster.vouched_entry = None
+        cluster.vouched_entry, self._image_sets = None, []
         for operator in absent:
             operator.is_abandoned = True
         for operator in survivors:

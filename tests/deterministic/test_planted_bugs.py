@@ -48,6 +48,8 @@ def test_planted_bug_is_caught(monkeypatch, plant_bug, run_seed, expected_messag
     ("plant_bug", "expected_message"),
     [
         (bugs.trust_restored_backups, "P1"),
+        (bugs.ignore_expired_leases, "P1"),
+        (bugs.outgrow_leased_membership, "P1"),
         (bugs.number_vouch_by_restored_log, "P1|progress"),
         (bugs.forget_recovery_at_new_incarnation, "progress"),
     ],

@@ -29,6 +29,18 @@ class MembershipChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     operators: tuple[Member, ...]
 
 
+class MembershipQuery(msgspec.Struct, frozen=True):
+    """Operators of earlier releases ignore the query string.
+
+    Attributes:
+        vouch: the change may make a recent membership a minority.
+        successor: the operator that will be added next. The change is refused if that would be.
+    """
+
+    vouch: bool = False
+    successor: str = ""
+
+
 class CredentialRevocation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     name: str
 

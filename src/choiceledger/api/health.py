@@ -170,7 +170,7 @@ def _find_outage(observation: Observation) -> Problem | None:
             "recovering",
             f"Recovery is in progress on {recovering}.",
             "Wait. If their details say that a majority of disks is lost, restore backups. If they "
-            "say that ledgers are backups, run `choiceledger operator vouch`.",
+            "ask for a vouch, run `choiceledger operator vouch`.",
         )
     if observation.list_operators(OperatorState.READY) and not observation.is_leader_lost:
         return None

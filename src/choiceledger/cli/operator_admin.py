@@ -32,27 +32,44 @@ def pass_administrator(command: Command) -> Command:
     return run_command
 
 
+_vouch_option = click.option(
+    "--vouch",
+    "is_vouched",
+    is_flag=True,
+    help="Vouch that no disk image of an operator will be started in the next 25 hours.",
+)
+
+
 @click.command("add")
 @click.argument("name")
 @click.argument("peer_address")
 @click.argument("http_address")
+@_vouch_option
 @pass_administrator
 def add_command(
-    administrator: "Administrator", name: str, peer_address: str, http_address: str, as_json: bool
+    administrator: "Administrator",
+    name: str,
+    peer_address: str,
+    http_address: str,
+    is_vouched: bool,
+    as_json: bool,
 ) -> None:
     """Add an operator. Issue its credentials and start it first."""
     from choiceledger.consensus.entries import Member
 
-    membership = administrator.add_operator(Member(name, peer_address, http_address))
+    membership = administrator.add_operator(Member(name, peer_address, http_address), is_vouched)
     _print_membership(membership, as_json)
 
 
 @click.command("remove")
 @click.argument("name")
+@_vouch_option
 @pass_administrator
-def remove_command(administrator: "Administrator", name: str, as_json: bool) -> None:
+def remove_command(
+    administrator: "Administrator", name: str, is_vouched: bool, as_json: bool
+) -> None:
     """Remove an operator and revoke its credential, for ever."""
-    membership = administrator.remove_operator(name)
+    membership = administrator.remove_operator(name, is_vouched)
     _print_membership(membership, as_json)
 
 
@@ -61,6 +78,7 @@ def remove_command(administrator: "Administrator", name: str, as_json: bool) -> 
 @click.argument("new_name")
 @click.argument("peer_address")
 @click.argument("http_address")
+@_vouch_option
 @pass_administrator
 def replace_command(
     administrator: "Administrator",
@@ -68,13 +86,14 @@ def replace_command(
     new_name: str,
     peer_address: str,
     http_address: str,
+    is_vouched: bool,
     as_json: bool,
 ) -> None:
     """Remove OLD_NAME and add NEW_NAME. With equal names, only the addresses change."""
     from choiceledger.consensus.entries import Member
 
     member = Member(new_name, peer_address, http_address)
-    membership = administrator.replace_operator(old_name, member)
+    membership = administrator.replace_operator(old_name, member, is_vouched)
     _print_membership(membership, as_json)
 
 

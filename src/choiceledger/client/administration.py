@@ -63,22 +63,25 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         cancellation = api.JobCancellation(job_id, reason)
         return self._request("POST", api.CANCELLATIONS_PATH, api.CancellationResult, cancellation)
 
-    def add_operator(self, member: Member) -> api.MembershipDocument:
+    def add_operator(self, member: Member, is_vouched: bool = False) -> api.MembershipDocument:
+        """is_vouched, here and in the other changes, lets a recent membership become a minority."""
         membership = self.get_membership()
         if member in membership.operators:
             return membership
         _validate_addition(membership, membership.operators, member)
-        return self._change_membership(membership, [*membership.operators, member])
+        return self._change_membership(membership, [*membership.operators, member], is_vouched)
 
-    def remove_operator(self, name: str) -> api.MembershipDocument:
+    def remove_operator(self, name: str, is_vouched: bool = False) -> api.MembershipDocument:
         """Remove an operator and revoke its credential, which could otherwise copy the log."""
         membership = self.get_membership()
-        self._change_membership(membership, _exclude_operator(membership, name))
+        self._change_membership(membership, _exclude_operator(membership, name), is_vouched)
         with _report_partial_removal(name, f"`consortium revoke {name}`"):
             self.revoke_credential(name)
             return self.get_membership()
 
-    def replace_operator(self, name: str, member: Member) -> api.MembershipDocument:
+    def replace_operator(
+        self, name: str, member: Member, is_vouched: bool = False
+    ) -> api.MembershipDocument:
         """Replace the operator called name, or change its addresses if member has that name.
 
         Removal comes first: adding first would raise the majority while a dead operator counts.
@@ -88,12 +91,13 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         _validate_addition(membership, remaining, member)
         if member in membership.operators:
             return membership
-        membership = self._change_membership(membership, remaining)
-        commands = f"`operator add {member.name} {member.peer_address} {member.http_address}`"
+        membership = self._change_membership(membership, remaining, is_vouched, member.name)
+        commands = f"`operator add {member.name} {member.peer_address} {member.http_address}"
+        commands += " --vouch`" if is_vouched else "`"
         if member.name != name:
             commands += f" and `consortium revoke {name}`"
         with _report_partial_removal(name, commands):
-            self._change_membership(membership, [*remaining, member])
+            self._change_membership(membership, [*remaining, member], is_vouched)
             if member.name != name:
                 self.revoke_credential(name)
             return self.get_membership()
@@ -145,10 +149,21 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         return set(names) - set(report.reachable_operators)
 
     def _change_membership(
-        self, membership: api.MembershipDocument, operators: Sequence[Member]
+        self,
+        membership: api.MembershipDocument,
+        operators: Sequence[Member],
+        is_vouched: bool,
+        successor_name: str = "",
     ) -> api.MembershipDocument:
         change = api.MembershipChange(membership.epoch, tuple(operators))
-        return self._request("POST", api.MEMBERSHIP_PATH, api.MembershipDocument, change)
+        return self._connection.request_document(
+            "POST",
+            api.MEMBERSHIP_PATH,
+            api.MembershipDocument,
+            change,
+            query={"vouch": int(is_vouched), "successor": successor_name},
+            retry_seconds=_RETRY_SECONDS,
+        )
 
     def _request(
         self, method: str, path: str, document_type: type[_Document], body: object = None

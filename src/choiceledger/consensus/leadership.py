@@ -95,7 +95,9 @@ class Leadership:
             self._next_heartbeat_ms = now_ms + HEARTBEAT_INTERVAL_MS
             self._schedule_broadcast()
 
-    def propose_membership(self, members: Sequence[Member]) -> LogEntry:
+    def propose_membership(
+        self, members: Sequence[Member], is_vouched: bool, successor_name: str
+    ) -> LogEntry:
         state = self._state
         if not self._has_committed_in_term or state.log.membership_index > state.log.commit_index:
             raise MembershipError("an election or membership change is in progress; retry shortly")
@@ -106,6 +108,11 @@ class Leadership:
             and state.clock.elapsed_ms - follower.last_contact_ms < MIN_ELECTION_TIMEOUT_MS
         ]
         membership = create_next_membership(self._membership, members, reachable_names)
+        if not is_vouched:
+            changes = [membership.names]
+            if successor_name:
+                changes.append((*membership.names, successor_name))
+            state.lease.require_overlap(state.log, changes, state.read_wall_clock_ms())
         entry = state.log.append(state.term, b"", membership)
         self._update_followers()
         return entry

@@ -68,6 +68,9 @@ class Log:
     def membership_index(self) -> int:
         return self._memberships[-1][0] if self._memberships else 0
 
+    def list_memberships(self) -> list[Membership]:
+        return [membership for _, membership in self._memberships]
+
     def get_active_memberships(self) -> list[Membership]:
         """Return the last committed membership and every later one, in log order."""
         first = len(self._memberships) - 1

@@ -87,6 +87,7 @@ class RecoveryReport(_Body, frozen=True):
     survey_round: int = 0
     is_stale: bool = False
     commit_index: int = 0
+    has_lease_expired: bool = False
 
 
 class FetchRequest(_Body, frozen=True):

@@ -8,7 +8,8 @@
    that an administrator vouched for. Reports from all the others count only in a second round,
    begun after the first was complete, with no new incarnation since: otherwise an entry could
    move to an operator that has reported, and be lost by one that has yet to report. They do not
-   count if a disk is known to be stale, because its membership may now be a minority.
+   count if a disk is known to be stale, or without a majority of leases (see `leases`), because
+   their membership may now be a minority.
 3. Fetch. The replica copies the most advanced log. On a timeout it surveys again.
 
 The quorum intersects every majority that counted a vote or acknowledgement of an earlier
@@ -21,6 +22,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from choiceledger.consensus.entries import GENESIS_INDEX, Member, Membership
+from choiceledger.consensus.leases import LEASE_DURATION_HOURS, has_lease_expired
 from choiceledger.consensus.membership import (
     MembershipError,
     check_vouched_names,
@@ -187,6 +189,13 @@ class Recovery:
                 f"needs {get_majority_size(membership)} other recovered operators, unless an "
                 "administrator vouches for a majority of disks"
             )
+        if not _has_leased_majority(reports, membership):
+            expired_names = tuple(n for n in membership.names if reports[n].has_lease_expired)
+            return expired_names, (
+                f"{', '.join(expired_names)} had no leader for over {LEASE_DURATION_HOURS} h by "
+                "their clocks, so their disks may be old images: recovery needs an administrator "
+                "to vouch for a majority of disks"
+            )
         if empty_names := tuple(n for n in membership.names if reports[n].membership is None):
             return empty_names, (
                 f"the ledgers of {', '.join(empty_names)} are empty: a majority of disks is lost"
@@ -261,6 +270,7 @@ class Recovery:
             has_every_report
             and not is_majority(empty_names, membership)
             and not self._list_stale_operators(reports, membership)
+            and _has_leased_majority(reports, membership)
         )
 
     def _list_stale_operators(
@@ -322,7 +332,13 @@ def create_report(state: ReplicaState, is_recovered: bool, survey_round: int = 0
         survey_round,
         state.is_stale,
         log.commit_index,
+        has_lease_expired(state.lease.time_ms, state.read_wall_clock_ms()),
     )
+
+
+def _has_leased_majority(reports: dict[str, RecoveryReport], membership: Membership) -> bool:
+    leased_names = [name for name, report in reports.items() if not report.has_lease_expired]
+    return is_majority(leased_names, membership)
 
 
 def answer_fetch_request(state: ReplicaState, sender_name: str, request: FetchRequest) -> None:

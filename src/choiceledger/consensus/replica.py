@@ -14,7 +14,7 @@ Invariants, provided that at any time only a minority has lost data and not yet 
 - no vote, acknowledgement or report leaves before the state that it describes is durable.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from enum import StrEnum
 from random import Random
 
@@ -88,13 +88,14 @@ class Replica:
         storage: LogStorage,
         random: Random,
         now_ms: float,
+        read_wall_clock_ms: Callable[[], int],
         contact_timeout_ms: float = 0,
     ) -> None:
         self.name = name
         self.leader_name: str | None = None
         self.is_lagging = False
         self._bootstrap_members = bootstrap_members
-        self._state = ReplicaState(name, genesis_hash, storage, random, now_ms)
+        self._state = ReplicaState(name, genesis_hash, storage, random, now_ms, read_wall_clock_ms)
         self._reads = ReadQueue(random)
         self._leader_contact_ms = 0.0
         self._election_deadline_ms = 0.0
@@ -167,9 +168,15 @@ class Replica:
         self._get_leadership()
         return self._state.log.append(self.term, payload, None)
 
-    def propose_membership(self, members: Sequence[Member]) -> LogEntry:
-        """Append the addition or removal of one operator, or raise MembershipError."""
-        return self._get_leadership().propose_membership(members)
+    def propose_membership(
+        self, members: Sequence[Member], is_vouched: bool = False, successor_name: str = ""
+    ) -> LogEntry:
+        """Append the addition or removal of one operator, or raise MembershipError.
+
+        is_vouched lets the change make a recent membership a minority. Without it, a removal is
+        also refused if adding successor_name next would do so.
+        """
+        return self._get_leadership().propose_membership(members, is_vouched, successor_name)
 
     def step_down(self) -> None:
         """Stop leading, so that another operator can be elected."""
@@ -219,6 +226,7 @@ class Replica:
         elif self._leadership:
             if self._leadership.has_quorum():
                 self._leadership.tick()
+                self._state.renew_lease()
             else:
                 self._become_follower()
         elif self._state.clock.elapsed_ms >= self._election_deadline_ms + delay_ms:
@@ -322,6 +330,8 @@ class Replica:
         log, previous_index = self._state.log, request.previous_index
         if log.merge(previous_index, request.previous_hash, request.entries, request.commit_index):
             self._state.is_stale = False
+            if log.commit_index >= request.commit_index:
+                self._state.renew_lease()
             return AppendAccepted(previous_index + len(request.entries), request.read_round)
         retry_index = log.get_retry_index(previous_index)
         return AppendRejected(previous_index, retry_index, request.read_round)
@@ -378,6 +388,7 @@ class Replica:
             self._campaign = None
             self._leadership = Leadership(self._state)
             self.leader_name = self.name
+            self._state.renew_lease()
 
     def _reset_election_deadline(self) -> None:
         timeout_ms = self._state.random.uniform(MIN_ELECTION_TIMEOUT_MS, MAX_ELECTION_TIMEOUT_MS)

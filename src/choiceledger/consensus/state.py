@@ -4,6 +4,7 @@ from collections.abc import Callable
 from random import Random
 
 from choiceledger.consensus.entries import GENESIS_INDEX
+from choiceledger.consensus.leases import Lease
 from choiceledger.consensus.log import Log
 from choiceledger.consensus.messages import Body, Message
 from choiceledger.consensus.storage import DurableState, LogStorage, StorageError
@@ -18,13 +19,21 @@ class ReplicaState:
     """Term, vote, incarnation vector and log. Queued messages leave only once these are durable."""
 
     def __init__(
-        self, name: str, genesis_hash: bytes, storage: LogStorage, random: Random, now_ms: float
+        self,
+        name: str,
+        genesis_hash: bytes,
+        storage: LogStorage,
+        random: Random,
+        now_ms: float,
+        read_wall_clock_ms: Callable[[], int],
     ) -> None:
         self.name = name
         self.genesis_hash = genesis_hash
         self.random = random
         self.clock = RunningClock(now_ms)
+        self.read_wall_clock_ms = read_wall_clock_ms
         self._stored = storage.read_state()
+        self.lease = Lease(self._stored)
         self.term = self._stored.term
         self.voted_for = self._stored.voted_for
         # Replaced on change, never mutated: queued messages refer to it.
@@ -68,6 +77,9 @@ class ReplicaState:
             self.incarnations = self.incarnations | increased
         return list(increased)
 
+    def renew_lease(self) -> None:
+        self.lease.renew(self.log, self.read_wall_clock_ms())
+
     def create_message(self, body: Body) -> Message:
         return Message(self.genesis_hash, self.term, self.incarnations, body)
 
@@ -78,7 +90,13 @@ class ReplicaState:
         """Make every change durable, then send the queued messages."""
         if self._needs_write():
             state = DurableState(
-                self.term, self.voted_for, self.incarnations, self.log.commit_index, self.is_stale
+                self.term,
+                self.voted_for,
+                self.incarnations,
+                self.log.commit_index,
+                self.is_stale,
+                self.lease.time_ms,
+                self.lease.epoch_times_ms,
             )
             self.log.write(state)
             self._stored, self._written_ms = state, self.clock.elapsed_ms
@@ -96,7 +114,9 @@ class ReplicaState:
             log.durable_index < log.last_index
             or not self.is_term_durable
             or self.is_stale != self._stored.is_stale
+            or self.lease.time_ms != self._stored.lease_time_ms
             or self.incarnations is not self._stored.incarnations
             or self._stored.commit_index < log.membership_index <= log.commit_index
             or (is_idle and self._stored.commit_index < log.commit_index)
+            or (is_idle and self._stored.epoch_times_ms is not self.lease.epoch_times_ms)
         )

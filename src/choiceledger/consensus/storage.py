@@ -19,7 +19,11 @@ class StorageError(ChoiceLedgerError):
 class DurableState(msgspec.Struct, frozen=True):
     """A replica's state apart from its entries. commit_index is a lower bound.
 
-    is_stale means that the log is known to be behind: it is a backup, or its operator is revoked.
+    Attributes:
+        is_stale: the log is known to be behind: it is a backup, or its operator is revoked.
+        lease_time_ms: when the log was last known to be current (see `leases`). It is None before
+            the first leader, and after a write by an earlier release.
+        epoch_times_ms: by membership epoch, when this operator first knew it to be committed.
     """
 
     term: int = 0
@@ -27,6 +31,8 @@ class DurableState(msgspec.Struct, frozen=True):
     incarnations: dict[str, int] = {}
     commit_index: int = 0
     is_stale: bool = False
+    lease_time_ms: int | None = None
+    epoch_times_ms: dict[int, int] = {}
 
 
 class LogStorage(Protocol):

@@ -239,7 +239,9 @@ class CommandRouter:
                     require_connected_majority(
                         members, peers.list_reachable_peers(), peers.get_links()
                     )
-                log_entry = ledger.replica.propose_membership(members)
+                log_entry = ledger.replica.propose_membership(
+                    members, pending.change.is_vouched, pending.change.successor_name
+                )
                 ledger.watch_entry(log_entry, pending.callback)
             except MembershipError as error:
                 pending.callback(Outcome(0, ErrorCode.MEMBERSHIP, str(error)))

@@ -121,6 +121,7 @@ class OperatorCore:
             environment.storage,
             random,
             now_ms,
+            environment.read_wall_clock_ms,
             environment.contact_timeout_ms,
         )
         self.ledger = LocalLedger(self.replica, environment.archive, now_ms, snapshot)

@@ -58,10 +58,15 @@ class RevocationNotice(WireMessage, frozen=True):
 
 
 class MembershipChange(WireMessage, frozen=True):
-    """Replaces the membership of epoch, so that a delayed repeat cannot undo a later change."""
+    """Replaces the membership of epoch, so that a delayed repeat cannot undo a later change.
+
+    Replica.propose_membership explains is_vouched and successor_name.
+    """
 
     epoch: int
     members: tuple[Member, ...]
+    is_vouched: bool = False
+    successor_name: str = ""
 
 
 # The commands that operators of format version 1 can decode.

@@ -10,6 +10,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from choiceledger.consensus.sqlite_storage import SqliteLogStorage
+from choiceledger.consortium import LEDGER_FILE_NAME
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.operator.consensus_interface import HttpSupervisor
 from choiceledger.operator.core import TICK_INTERVAL_MS
@@ -17,7 +18,6 @@ from choiceledger.operator.http.certificates import ContextTable
 from choiceledger.operator.http.messages import HttpSettings
 from choiceledger.operator.service import OperatorService
 from choiceledger.operator.storage.backup import remove_partial_copies
-from choiceledger.operator.storage.files import LEDGER_FILE_NAME
 from choiceledger.operator.storage.prepared_caches import adopt_prepared_caches
 from choiceledger.operator.tasks import run_until_first_exit
 from choiceledger.operator.workers.messages import WorkerKind

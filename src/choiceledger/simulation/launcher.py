@@ -10,10 +10,16 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 import psutil
+from msgspec.structs import replace
 
+from choiceledger.api.times import read_wall_clock_ms
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
 from choiceledger.client.dictionary import fetch_dictionary, publish_dictionary
+from choiceledger.consensus.leases import has_lease_expired
+from choiceledger.consensus.sqlite_storage import SqliteLogStorage
+from choiceledger.consensus.storage import StorageError
+from choiceledger.consortium import LEDGER_FILE_NAME
 from choiceledger.dictionary.files import read_dictionary
 from choiceledger.simulation.cluster import (
     AGENT_NAME,
@@ -130,6 +136,8 @@ def start_processes(
             cluster.restore_credentials(process.name)
         servers = [process for process in stopped if process.role != Role.NODE]
         for server in servers:
+            if server.role == Role.OPERATOR:
+                _discard_expired_lease(cluster.get_data_directory(server.name) / LEDGER_FILE_NAME)
             _spawn_process(cluster, server.name, _format_server_command(cluster, server))
         for relay in map(cluster.processes.__getitem__, names):
             if relay.proxy_addresses:
@@ -167,6 +175,16 @@ def publish_first_dictionary(cluster: Cluster) -> None:
     with Connection.from_config(load_config(cluster.config_path), Role.ADMINISTRATOR) as connection:
         if not fetch_dictionary(connection).version:
             publish_dictionary(connection, read_dictionary(cluster.dictionary_path))
+
+
+def _discard_expired_lease(ledger_path: Path) -> None:
+    """Spare a cluster the vouch after a long stop. The operator reports a damaged ledger."""
+    with contextlib.suppress(StorageError):
+        with contextlib.closing(SqliteLogStorage(ledger_path, is_read_only=True)) as storage:
+            state = storage.read_state()
+        if has_lease_expired(state.lease_time_ms, read_wall_clock_ms()):
+            with contextlib.closing(SqliteLogStorage(ledger_path)) as storage:
+                storage.write(replace(state, lease_time_ms=None), [])
 
 
 def _find_processes(cluster: Cluster, names: Iterable[str]) -> list[psutil.Process]:

@@ -31,6 +31,7 @@ async def get_membership(call: Call) -> api.MembershipDocument:
 async def change_membership(call: Call) -> api.MembershipDocument:
     service = call.service
     change = call.decode_body(api.MembershipChange)
+    options = call.decode_query(api.MembershipQuery)
     validate_addresses(change.operators, ())
 
     def is_applied() -> bool:
@@ -47,7 +48,7 @@ async def change_membership(call: Call) -> api.MembershipDocument:
             service.state.require_valid_credential(member.name)
         _logger.info("%s changes the operators to %s", call.caller, change.operators)
         try:
-            await service.change_membership(change.operators)
+            await service.change_membership(change.operators, options.vouch, options.successor)
         except ChoiceLedgerError:
             # A client repeats a slow request at other operators, and one of those may have won.
             if not is_applied():

@@ -16,6 +16,7 @@ from choiceledger.consensus.entries import Member
 from choiceledger.consensus.membership import MembershipError
 from choiceledger.consensus.sqlite_storage import SqliteLogStorage
 from choiceledger.consensus.storage import StorageError
+from choiceledger.consortium import LEDGER_FILE_NAME
 from choiceledger.ledger.archive import ArchiveError, JobArchive
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.consent import DataUse
@@ -30,7 +31,6 @@ from choiceledger.operator.http.read_rounds import ReadCallback, ReadRounds
 from choiceledger.operator.messages import Command, MembershipChange
 from choiceledger.operator.queries.node_presence import NodePresence
 from choiceledger.operator.storage.caches import ARCHIVE_FILE_NAME, read_snapshot_file
-from choiceledger.operator.storage.files import LEDGER_FILE_NAME
 from choiceledger.runtime import raise_task_exception, read_monotonic_ms
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
@@ -105,9 +105,13 @@ class HttpService:
             raise RejectedError(outcome.error, outcome.message)
         return int(outcome.index)
 
-    async def change_membership(self, members: Sequence[Member]) -> int:
+    async def change_membership(
+        self, members: Sequence[Member], is_vouched: bool, successor_name: str
+    ) -> int:
         """Replace the membership of state, which the caller has confirmed and just read."""
-        return await self.submit(MembershipChange(self.state.membership.epoch, tuple(members)))
+        epoch = self.state.membership.epoch
+        change = MembershipChange(epoch, tuple(members), is_vouched, successor_name)
+        return await self.submit(change)
 
     async def vouch(self, names: Collection[str], minimum_number: int) -> None:
         async with self._limit_time(code=ErrorCode.UNCONFIRMED):

@@ -17,8 +17,8 @@ from choiceledger.consensus.entries import GENESIS_INDEX, is_successor
 from choiceledger.consensus.log import Log
 from choiceledger.consensus.sqlite_storage import SqliteLogStorage, connect_database
 from choiceledger.consensus.storage import StorageError
+from choiceledger.consortium import LEDGER_FILE_NAME
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.operator.storage.files import LEDGER_FILE_NAME
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.files import (
     DirectoryLockedError,

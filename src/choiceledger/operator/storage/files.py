@@ -1,4 +1,4 @@
-"""The name of an operator's log file, and the file that holds its epoch key."""
+"""The file that holds an operator's epoch key."""
 
 import hashlib
 import logging
@@ -14,7 +14,6 @@ from choiceledger.transport.files import sync_directory, write_file_atomically
 
 logger = logging.getLogger(__name__)
 
-LEDGER_FILE_NAME = "ledger.sqlite"
 _KEY_FILE_NAME = "epoch-key.json"
 
 

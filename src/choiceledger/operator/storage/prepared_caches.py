@@ -11,11 +11,11 @@ from pathlib import Path
 
 from choiceledger.consensus.sqlite_storage import SqliteLogStorage
 from choiceledger.consensus.storage import LogStorage
+from choiceledger.consortium import LEDGER_FILE_NAME
 from choiceledger.ledger.encoding import CACHE_FORMAT_VERSION
 from choiceledger.ledger.snapshot import encode_snapshot
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.storage.caches import ARCHIVE_FILE_NAME, SNAPSHOT_FILE_NAME, CacheFiles
-from choiceledger.operator.storage.files import LEDGER_FILE_NAME
 from choiceledger.transport.files import (
     DirectoryLockedError,
     create_directory,

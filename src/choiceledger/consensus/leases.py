@@ -1,0 +1,76 @@
+"""Keeps the disk images of an earlier membership from passing for a power cut.
+
+No message tells those images from the disks that they were copied from, but the time does. A disk
+holds a lease, which its operator renews while it has all that a leader has committed. Operators
+recover from one another without a vouch only while a majority of their leases last. In turn, no
+change makes an earlier membership a minority until all its leases have ended.
+
+So a membership that can recover without a vouch overlaps every present majority. If all its disks
+are old, at least half of the present operators have lost data, which is outside the fault model.
+"""
+
+import itertools
+from collections.abc import Collection, Sequence
+
+from choiceledger.consensus.log import Log
+from choiceledger.consensus.membership import MembershipError
+from choiceledger.consensus.storage import DurableState
+
+_HOUR_MS = 3_600_000
+LEASE_DURATION_HOURS = 24
+# The extra hour covers the errors of clocks, and an operator that learns of a change late.
+MINORITY_DELAY_MS = (LEASE_DURATION_HOURS + 1) * _HOUR_MS
+_RENEWAL_INTERVAL_MS = 600_000
+
+
+def has_lease_expired(lease_time_ms: int | None, time_ms: int) -> bool:
+    return lease_time_ms is not None and time_ms > lease_time_ms + LEASE_DURATION_HOURS * _HOUR_MS
+
+
+class Lease:
+    """All times are on this operator's wall clock. See DurableState for the attributes."""
+
+    def __init__(self, stored: DurableState) -> None:
+        self.time_ms = stored.lease_time_ms
+        self.epoch_times_ms = stored.epoch_times_ms
+
+    def renew(self, log: Log, time_ms: int) -> None:
+        """Call this only while log has every entry that a leader has committed."""
+        if self.time_ms is None or abs(time_ms - self.time_ms) >= _RENEWAL_INTERVAL_MS:
+            self.time_ms = time_ms
+        epoch = log.get_active_memberships()[0].epoch
+        if epoch not in self.epoch_times_ms:
+            self.epoch_times_ms = self.epoch_times_ms | {epoch: time_ms}
+
+    def require_overlap(self, log: Log, changes: Sequence[Collection[str]], time_ms: int) -> None:
+        """Raise MembershipError if changes make a minority of a membership that may hold leases.
+
+        Each of changes has the operators' names after one more addition or removal.
+        """
+        assert log.membership is not None, "a leader's log is never empty"
+        sequence = [log.membership.names, *changes]
+        # The latest comes first, because its leases end last.
+        recent = [(names, time_ms) for names in reversed(sequence[:-1])] + [
+            (membership.names, self._get_end_time_ms(membership.epoch, time_ms))
+            for membership in reversed(log.list_memberships())
+        ]
+        for names, end_time_ms in recent:
+            remaining_ms = end_time_ms + MINORITY_DELAY_MS - time_ms
+            if remaining_ms > 0 and any(
+                _is_minority(names, after) and not _is_minority(names, before)
+                for before, after in itertools.pairwise(sequence)
+            ):
+                raise MembershipError(
+                    f"the earlier membership {', '.join(names)} would become a minority, so disk "
+                    "images of those operators could form a second ledger; repeat the command in "
+                    f"{-(-remaining_ms // _HOUR_MS)} h, or pass --vouch if no such image will be "
+                    "started in that time; nothing changed"
+                )
+
+    def _get_end_time_ms(self, epoch: int, time_ms: int) -> int:
+        later_times_ms = (each for key, each in self.epoch_times_ms.items() if key > epoch)
+        return min(later_times_ms, default=time_ms)
+
+
+def _is_minority(earlier_names: Collection[str], names: Collection[str]) -> bool:
+    return 2 * len(set(earlier_names) & set(names)) < len(names)

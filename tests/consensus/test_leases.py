@@ -1,0 +1,122 @@
+"""Leases tell old disk images from a power cut, and delay the changes that would outrun them."""
+
+import msgspec
+import pytest
+
+from choiceledger.consensus.leases import LEASE_DURATION_HOURS, MINORITY_DELAY_MS
+from choiceledger.consensus.membership import MembershipError
+from tests.consensus.helpers import change_members, replace_operator, start_cluster
+from tests.consensus.test_restored_disks import (
+    check_restored_minority_waits,
+    grow_cluster,
+    vouch_for,
+)
+from tests.deterministic.cluster import create_member
+from tests.deterministic.disk import DiskImage
+from tests.deterministic.scheduler import InvariantError
+
+HOUR_MS = 3_600_000
+
+
+def start_leased_cluster(operator_count):
+    cluster, _, _ = start_cluster(operator_count)
+    cluster.run_for(1000)
+    return cluster
+
+
+def propose_names(cluster, names, **options):
+    cluster.run_for(200)
+    members = [create_member(name) for name in names]
+    return cluster.wait_for_leader().replica.propose_membership(members, **options)
+
+
+def cut_power(cluster, duration_ms):
+    cluster.crash(cluster.members)
+    cluster.skipped_ms += duration_ms
+    cluster.start(cluster.members)
+
+
+@pytest.mark.parametrize(("founder_count", "operator_count"), [(1, 2), (2, 4), (3, 6)])
+def test_founders_become_a_minority_only_after_their_leases(founder_count, operator_count):
+    cluster = start_leased_cluster(founder_count)
+    grow_cluster(cluster, operator_count)
+    assert cluster.skipped_ms == 0
+    names = [*cluster.log.memberships[-1].names, "Z"]
+    with pytest.raises(MembershipError, match="in 25 h, or pass --vouch"):
+        propose_names(cluster, names)
+    cluster.skipped_ms += LEASE_DURATION_HOURS * HOUR_MS
+    cluster.run_for(1000)
+    cut_power(cluster, 0)
+    with pytest.raises(MembershipError, match="in 1 h"):
+        propose_names(cluster, names)
+    cluster.skipped_ms += HOUR_MS
+    assert propose_names(cluster, names).membership.names == tuple(names)
+
+
+def test_vouch_lets_the_founders_become_a_minority_at_once():
+    cluster = start_leased_cluster(1)
+    grow_cluster(cluster, 2)
+    assert propose_names(cluster, "ABZ", is_vouched=True)
+
+
+def test_second_replacement_of_a_day_is_refused_before_its_removal():
+    cluster = start_leased_cluster(3)
+    replace_operator(cluster, cluster.members[2])
+    with pytest.raises(MembershipError, match="earlier membership A, B would become a minority"):
+        propose_names(cluster, "AD", successor_name="E")
+    assert cluster.wait_for_leader().replica.membership.names == tuple("ABD")
+
+
+def test_every_operator_may_change_its_address_on_one_day():
+    cluster = start_leased_cluster(3)
+    for operator in cluster.members:
+        others = [each for each in cluster.members if each is not operator]
+        entry = propose_names(cluster, [each.name for each in others], successor_name=operator.name)
+        cluster.wait_until(lambda entry=entry: cluster.is_committed(entry), "removal")
+        change_members(cluster, [*others, operator])
+        cluster.wait_for_convergence()
+    assert cluster.skipped_ms == 0
+
+
+@pytest.mark.parametrize("operator_count", [1, 2, 3, 5])
+def test_power_cut_needs_a_vouch_only_after_the_leases(operator_count):
+    cluster = start_leased_cluster(operator_count)
+    for _ in range(3):
+        cluster.skipped_ms += 30 * HOUR_MS
+        cluster.run_for(1000)
+        cut_power(cluster, 23 * HOUR_MS)
+        entry = cluster.commit_payload(b"without a vouch")
+    cluster.run_for(1000)
+    cut_power(cluster, MINORITY_DELAY_MS)
+    cluster.run_for(5000)
+    for operator in cluster.members:
+        assert "no leader for over 24 h" in operator.replica.get_status().recovery_detail
+    vouch_for(cluster.members, 77)
+    cluster.commit_payload(b"after the vouch")
+    assert cluster.is_committed(entry)
+    cluster.run_for(1000)
+    cut_power(cluster, HOUR_MS)
+    cluster.commit_payload(b"without a second vouch")
+
+
+@pytest.mark.parametrize("has_wrong_clock", [False, True])
+def test_one_expired_lease_does_not_block_the_recovery_from_a_power_cut(has_wrong_clock):
+    cluster = start_leased_cluster(3)
+    cluster.members[0].crash()
+    if has_wrong_clock:
+        cluster.members[0].clock_offset_ms = 10**10
+    else:
+        cluster.skipped_ms += 10**10
+    cluster.run_for(5000)
+    cut_power(cluster, HOUR_MS)
+    cluster.commit_payload(b"without a vouch")
+
+
+@pytest.mark.xfail(strict=True, raises=InvariantError, reason="it looks like a first start")
+def test_images_without_a_lease_do_not_recover_from_one_another():
+    """They are from before the first start, or from an earlier release."""
+    cluster = start_leased_cluster(3)
+    founders, (state, entries) = cluster.members, cluster.members[0].disk.image
+    grow_cluster(cluster, 7)
+    image = DiskImage(msgspec.structs.replace(state, lease_time_ms=None), entries)
+    check_restored_minority_waits(cluster, founders, image)
