@@ -23,8 +23,21 @@ With 600 of a district's 1,300 residents missing from 30,000, in one process (on
 
 **Cost.** Those intervals are 5 to 10 times wider than before. An evenly spread filter or segment pays the same in an outage.
 
-**What remains.** A single node that is often absent is no outage. If it holds half of a district, the replicates do not show that: at the optimum
-the other node's scores add up to zero. Counting every absent node as an outage of a small f would, by arithmetic, widen an evenly spread filter's
-intervals thirtyfold under ordinary churn. Not tried: replicates of the flag for usable trips, which would tell the two cases apart.
+**Ordinary absence.** A single node that is often absent is no outage. If it holds half of a district, the replicates do not show that: at the optimum
+the other node's scores add up to zero. Counting every absent node as an outage would, by arithmetic, widen an evenly spread filter's
+intervals thirtyfold under ordinary churn. Instead one absent node, of share s, may hold h = s / f of a value's residents. It counts as an outage in
+full from h = 1/2, and in proportion to h below that. The first attempt, 0.6 standard deviations in full from h = 1/4, missed two of the tests' eight cases.
+
+In one process, a filter selected m of 50 nodes of 1,200 residents, whose means differ by 0.55 of the residents' standard deviation. One of those m
+and one other node were absent. Cells show the misses of a share's interval in 40 seeds from 70000 at epsilon 1, and the largest error in standard errors.
+
+| m | Before | After | Median width, after over before | The same for an evenly spread filter |
+|---|---|---|---|---|
+| 2 | 18, 8.0 | 0, 1.3 | 3.2 | 7.6 |
+| 5 | 18, 7.3 | 3, 2.5 | 3.2 | 3.2 |
+| 10 | 13, 4.6 | 7, 3.4 | 1.3 | 1.2 at m = 15 |
+
+One of ten nodes is absent a quarter of the time, so the last row's misses are about 5% of such jobs. Fits (12 seeds) missed 2, 6 and 3 times before, and never after.
+An evenly spread filter's fit was 10, 7 and 1.2 times wider at m = 2, 5 and 15 (worst 19). With 8 of 300 nodes of 200, the median was at most 1.2 (worst 2.9).
 
 **Tests.** `test_fit_covers_a_district_that_has_lost_half_of_its_residents` and the table's beside it.

@@ -75,6 +75,22 @@ class OutageNodes(InProcessNodes):
         return rows[rows >= self._missing_count], 0
 
 
+class OrdinaryAbsenceNodes(OutageNodes):
+    """One node is absent, of a fleet in which each is absent 3% of the time."""
+
+    def __init__(self, task, diaries, missing_count):
+        super().__init__(task, diaries, missing_count)
+        node_count = RESIDENT_COUNT // missing_count
+        counts, percents = np.full(node_count, missing_count), np.full(node_count, 3.0)
+        has_answered = np.arange(node_count) > 0
+        calibration = calibrate_weights(counts, percents, has_answered)
+        self.imbalance = measure_imbalance(counts, percents, has_answered, calibration, 5)
+        assert not self.imbalance.outage_share
+
+
+with_either_absence = pytest.mark.parametrize("create_nodes", [OutageNodes, OrdinaryAbsenceNodes])
+
+
 @functools.cache
 def run_fit(departed_count=0, departure_index=0):
     task = FitTask(MODEL_TEXT)
@@ -124,45 +140,37 @@ def test_a_few_revocations_cost_almost_nothing():
     ],
     ids=["filter", "weight", "regional parameter"],
 )
-def test_fit_covers_a_district_that_has_lost_half_of_its_residents(model_text):
+@with_either_absence
+def test_fit_covers_a_district_that_has_lost_half_of_its_residents(model_text, create_nodes):
     task, diaries = FitTask(model_text), create_diaries(600, district_count=1300)
-    result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
+    result = run_job(task, create_nodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
     assert result.estimate.converged
-    assert (compute_z_scores(result, model_text, diaries) < 1.96).all()
-
-
-@pytest.mark.xfail(strict=True, reason="ordinary absence is measured against all residents")
-def test_filtered_fit_covers_a_district_with_one_of_two_nodes_in_ordinary_absence():
-    model_text = 'filter = "district == 1"\n' + MODEL_TEXT
-    task, diaries = FitTask(model_text), create_diaries(600, district_count=1300)
-    nodes = OutageNodes(task, diaries, 600)
-    counts, percents = np.full(50, 600), np.full(50, 3.0)
-    has_answered = np.arange(50) > 0
-    calibration = calibrate_weights(counts, percents, has_answered)
-    nodes.imbalance = measure_imbalance(counts, percents, has_answered, calibration, 5)
-    result = run_job(task, nodes, 10.0, 0, offline_fraction=0)
     assert (compute_z_scores(result, model_text, diaries) < 1.96).all()
 
 
 @pytest.mark.parametrize("statistic", ["share", "count"])
 @pytest.mark.parametrize("is_filtered", [True, False])
-def test_table_covers_a_district_that_has_lost_half_of_its_residents(statistic, is_filtered):
+@with_either_absence
+def test_table_covers_a_district_that_has_lost_half_of_its_residents(
+    statistic, is_filtered, create_nodes
+):
     variable = Classification("choice", ("drive", "transit")) if statistic == "share" else None
     segmentation = () if is_filtered else (Classification("district", edges=(0.5,)),)
     table = TableDefinition(statistic, variable, segmentation)
     task = TabulationTask((table,), "district == 1" if is_filtered else None)
     diaries = create_diaries(600, district_count=1300)
-    result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
+    result = run_job(task, create_nodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
     choices = diaries.columns["choice"][: 1300 * TRIP_COUNT]
     expected = [1 - choices.mean(), choices.mean()] if variable else [1300, len(choices)]
     for row, value in zip(result.estimate.tables[0].rows[-2:], expected, strict=True):
         assert row.lower < value < row.upper
 
 
-def test_share_covers_a_rare_class_that_the_outage_has_taken_half_of():
+@with_either_absence
+def test_share_covers_a_rare_class_that_the_outage_has_taken_half_of(create_nodes):
     variable = Classification("district", edges=(0.5,))
     task = TabulationTask((TableDefinition("share", variable),))
-    nodes = OutageNodes(task, create_diaries(600, district_count=1300), 600)
+    nodes = create_nodes(task, create_diaries(600, district_count=1300), 600)
     row = run_job(task, nodes, 10.0, 0, offline_fraction=0).estimate.tables[0].rows[-1]
     assert row.lower < 1300 / RESIDENT_COUNT < row.upper
 

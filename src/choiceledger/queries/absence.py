@@ -34,6 +34,9 @@ _POSTERIOR_QUANTILE = 0.8
 # An outage's region has no replicates. A 95% interval covers one that differs by twice this many
 # standard deviations between residents.
 OUTAGE_DEVIATION_RATIO = 1.0
+# If an absent node may hold this share of a value's residents, too few similar nodes remain for
+# the replicates, and it counts as an outage. A smaller one counts in proportion to its share.
+_UNREPLICATED_SHARE = 0.5
 
 
 @dataclass(frozen=True)
@@ -85,11 +88,16 @@ class Replicates:
 
 @dataclass(frozen=True)
 class NodeAbsence:
-    """What absent nodes do to a weighted mean. `NodeImbalance` defines the two scales."""
+    """What absent nodes do to a weighted mean. `NodeImbalance` defines the two scales.
+
+    Attributes:
+        node_share: the share of the eligible residents on one typical absent node.
+    """
 
     node_scale: float = 0.0
     outage_share: float = 0.0
     replicates: Replicates | None = None
+    node_share: float = 0.0
 
     def compute_variances(
         self, resident_variances: FloatArray, active_fractions: FloatArray | float = 1.0
@@ -132,9 +140,16 @@ class NodeAbsence:
 
         A value is zero outside its active fraction f of the residents. The outage may hold
         outage_share / f of the active ones, whose standard deviation is that of all over sqrt(f).
+        If they could all live on a few nodes, one absent node is like an outage of theirs.
         """
         fractions = np.clip(active_fractions, min(max(self.outage_share, 1e-9), 1), 1)
         ratios: FloatArray = OUTAGE_DEVIATION_RATIO * self.outage_share / np.sqrt(fractions)
+        fractions = np.clip(active_fractions, min(max(self.node_share, 1e-9), 1), 1)
+        held_shares = self.node_share / fractions
+        held_shares *= np.minimum(held_shares / _UNREPLICATED_SHARE, 1)
+        # For an active fraction of 1, node_scale allows for the node.
+        node_ratios = OUTAGE_DEVIATION_RATIO * held_shares * np.sqrt(fractions * (1 - fractions))
+        ratios = np.maximum(ratios, node_ratios)
         return ratios
 
 
@@ -149,6 +164,7 @@ def average_absences(absences: Sequence[NodeAbsence], weights: FloatArray) -> No
         float(np.average([each.node_scale for each in absences], weights=weights)),
         float(np.average([each.outage_share for each in absences], weights=weights)),
         next((each.replicates for each in absences if each.replicates), None),
+        float(np.average([each.node_share for each in absences], weights=weights)),
     )
 
 

@@ -219,7 +219,10 @@ def _decode_absence(
             factors * result.noise_stddev,
             block.replicate_knot * block.replicate_code.knots,
         )
-    return NodeAbsence(imbalance.node_scale, imbalance.outage_share, replicates)
+    # node_scale is about the L2 norm of the absent nodes' shares, and missing_share their sum.
+    missing_share = result.missing_count / result.eligible_count
+    node_share = missing_share and min(imbalance.node_scale**2 / missing_share, missing_share)
+    return NodeAbsence(imbalance.node_scale, imbalance.outage_share, replicates, node_share)
 
 
 def _locate_blocks(blocks: Sequence[Block]) -> list[tuple[Block, slice, float]]:
