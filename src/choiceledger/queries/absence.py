@@ -143,14 +143,14 @@ class NodeAbsence:
         If they could all live on a few nodes, one absent node is like an outage of theirs.
         """
         fractions = np.clip(active_fractions, min(max(self.outage_share, 1e-9), 1), 1)
-        ratios: FloatArray = OUTAGE_DEVIATION_RATIO * self.outage_share / np.sqrt(fractions)
+        ratios = OUTAGE_DEVIATION_RATIO * self.outage_share / np.sqrt(fractions)
         fractions = np.clip(active_fractions, min(max(self.node_share, 1e-9), 1), 1)
         held_shares = self.node_share / fractions
         held_shares *= np.minimum(held_shares / _UNREPLICATED_SHARE, 1)
         # For an active fraction of 1, node_scale allows for the node.
         node_ratios = OUTAGE_DEVIATION_RATIO * held_shares * np.sqrt(fractions * (1 - fractions))
-        ratios = np.maximum(ratios, node_ratios)
-        return ratios
+        larger_ratios: FloatArray = np.maximum(ratios, node_ratios)
+        return larger_ratios
 
 
 def estimate_active_fraction(mean_magnitude: float, mean_square: float) -> float:
