@@ -16,8 +16,8 @@ query's clip bounds hid the score.
 
 Taking steps for every term also repaired a fit whose diaries had changed, but cut the coverage of ordinary terms on two
 real surveys from 95% and 97% to 89% and 88%. Clipped at the last detected norm, skewed scores have a mean even at the
-maximum, so every job stepped away from it. The bound is now four times that norm, and terms without omissions take no
-steps. A fit whose diaries have changed is therefore still taken for the maximum.
+maximum, so every job stepped away from it. The bound is now four times that norm, and
+[every term takes steps](bug-screen-changed-diaries.md).
 
 **Cost.** For a term that omits trips, the new blocks take about 11% of each Hessian query. Each step is one more query, for which nodes recompute
 the Hessians.

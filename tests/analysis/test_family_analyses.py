@@ -1,5 +1,7 @@
 """Screening and comparison of models with nests, nonlinear terms or correlations."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -24,6 +26,28 @@ def test_screened_term_matches_the_refitted_model(name):
     larger = text.replace("asc_bus + ", "asc_bus + extra * cost_bus + ") + "[parameters.extra]"
     expected, _ = fit_text(larger, diaries)
     assert row.value == pytest.approx(expected.estimates[-1], abs=0.2 * row.standard_error)
+    assert row.standard_error == pytest.approx(expected.standard_errors[-1], rel=0.1)
+
+
+@pytest.mark.parametrize(
+    ("name", "changes"),
+    [
+        ("box_cox", {}),
+        ("nested_mixed", {}),
+        # A refit has this parameter at its bound of 1.
+        ("nested", {"theta": 1.6}),
+    ],
+)
+def test_screened_term_matches_the_refitted_model_after_the_diaries_change(name, changes):
+    family, trip_counts = FAMILIES[name], [6] * 3000
+    text = family.model_text
+    _, fit = fit_text(text, family.generate_diaries(trip_counts))
+    values = family.generating_values | {"asc_bus": 0.7, "asc_walk": -1.5} | changes
+    diaries = replace(family, generating_values=values).generate_diaries(trip_counts, 1)
+    row = compute_rows(ScreeningTask((fit,), {"extra": {"bus": "cost_bus"}}), diaries, 300)["extra"]
+    larger = text.replace("asc_bus + ", "asc_bus + extra * cost_bus + ") + "[parameters.extra]"
+    expected, _ = fit_text(larger, diaries)
+    assert row.value == pytest.approx(expected.estimates[-1], abs=0.3 * row.standard_error)
     assert row.standard_error == pytest.approx(expected.standard_errors[-1], rel=0.1)
 
 

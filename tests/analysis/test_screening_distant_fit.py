@@ -36,7 +36,6 @@ def test_term_of_unusual_trips_has_the_refit_coefficient(mode):
     assert_matches_refit(*create_commute_survey(), mode, "commute")
 
 
-@pytest.mark.xfail(strict=True, reason="a fit is taken for the maximum on all of its trips")
 def test_term_has_the_refit_coefficient_after_the_diaries_change():
     travel = Travel(trip_count=6)
     travel.draw_choices()

@@ -1,18 +1,17 @@
 """Measures how far a fit is from the maximum on the trips on which `screening` tests a term.
 
 A score test is valid only near that maximum. The fit misses it if the term has a value only on
-unusual trips.
+unusual trips, or if the diaries or the residents have changed since.
 """
 
 import math
-from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
 import scipy
 
 from choiceledger.analysis import bounds
-from choiceledger.queries.blocks import Release
+from choiceledger.analysis.handlers import Answer
 from choiceledger.queries.radial_code import FloatArray
 
 SCORE_BLOCK_NAME, NORM_BLOCK_NAME = "base_scores", "base_norms"
@@ -22,6 +21,9 @@ _MAX_P_VALUE = 1e-4
 _BOUND_FACTOR = 4
 # In standard deviations. A step along a direction that is all noise could be arbitrarily long.
 _MIN_COMPONENT = 2.5
+# Of Levenberg's damping, per length of the score. Far from the maximum, a plain step along a flat
+# direction throws a standard deviation or a nest's parameter to its bound.
+_RIDGE_FACTOR = 0.5
 
 
 class BaseScore(NamedTuple):
@@ -46,26 +48,24 @@ class BaseScore(NamedTuple):
         return distance**2 / (2 * self.scale)
 
 
-def read_base_score(
-    releases: Mapping[str, Release],
-    cohort_size: int,
-    eigenvalues: FloatArray,
-    eigenvectors: FloatArray,
-) -> BaseScore:
-    """eigenvalues, which are positive, and eigenvectors are those of the query's Hessian."""
-    if SCORE_BLOCK_NAME not in releases:
-        return BaseScore(np.zeros(len(eigenvalues)))
-    release, norms, size = releases[SCORE_BLOCK_NAME], releases[NORM_BLOCK_NAME], len(eigenvalues)
+def read_base_score(answer: Answer, hessian: FloatArray, basis: FloatArray) -> BaseScore:
+    """hessian is the query's, and positive definite. The step is within the orthonormal basis."""
+    release, norms = answer.releases[SCORE_BLOCK_NAME], answer.releases[NORM_BLOCK_NAME]
+    no_step, size = np.zeros(len(hessian)), basis.shape[1]
     if not (bound := bounds.choose_bound(norms)):
-        return BaseScore(np.zeros(size), is_hidden=True)
+        return BaseScore(no_step, is_hidden=True)
     score, noise = bounds.sum_to_bound(release, max(_BOUND_FACTOR * bound, release.knots[0]))
-    scale = bounds.estimate_mean_norm(norms) / math.sqrt(size)
+    scale = bounds.estimate_mean_norm(norms) / math.sqrt(len(hessian))
     # The test itself allows for an offset of the size of the sampling error.
-    deviation = math.hypot(noise, scale / math.sqrt(cohort_size))
+    deviation = math.hypot(noise, scale / math.sqrt(answer.cohort_size))
+    eigenvalues, eigenvectors = np.linalg.eigh(basis.T @ hessian @ basis)
+    eigenvectors = basis @ eigenvectors
     components = score @ eigenvectors
     if np.square(components / deviation).sum() < scipy.special.chdtri(size, _MAX_P_VALUE):
-        return BaseScore(np.zeros(size), 0.0, scale, noise * math.sqrt(size))
+        return BaseScore(no_step, 0.0, scale, noise * math.sqrt(size))
     components *= np.abs(components) > _MIN_COMPONENT * deviation
     distance = float(np.linalg.norm(components / np.sqrt(eigenvalues)))
-    step = eigenvectors @ (components / eigenvalues) * scale / max(distance, scale)
+    ridge = _RIDGE_FACTOR * np.linalg.norm(components) / scale
+    step = eigenvectors @ (components / (eigenvalues + ridge))
+    step *= scale / max(math.sqrt(step @ hessian @ step), scale)
     return BaseScore(step, distance, scale, noise * math.sqrt(size))

@@ -24,7 +24,7 @@ from choiceledger.analysis.base_scores import (
     BaseScore,
     read_base_score,
 )
-from choiceledger.analysis.handlers import Answer, Query, QuerySequence
+from choiceledger.analysis.handlers import Answer, Flags, Query, QuerySequence
 from choiceledger.model.structure import Model
 from choiceledger.queries.absence import estimate_active_fraction
 from choiceledger.queries.blocks import Block, count_words
@@ -33,10 +33,10 @@ from choiceledger.queries.records import MAX_WORD_COUNT
 from choiceledger.queries.results import ResultRow
 
 SCALE_STAGE, HESSIAN_STAGE, SCORE_STAGE = "scales", "hessian", "scores"
-NO_MAXIMUM_NOTE = "the fit is too far from the maximum on this term's trips"
+NO_MAXIMUM_NOTE = "the fit is too far from the maximum on this term's present trips"
 
 # Shares of the remaining budget (journal/analysis-jobs.md).
-_SCALE_SHARE, _HESSIAN_SHARES = 0.12, (0.08, 0.12, 0.22)
+_SCALE_SHARE, _HESSIAN_SHARES = 0.12, (0.08, 0.12, 0.3)
 _SCORE_COSTS = {
     "scores": 0.55,
     "score_norms": 0.06,
@@ -46,7 +46,10 @@ _SCORE_COSTS = {
 }
 # Relative to a candidate's row of the Hessian, and to the costs above.
 _BASE_COST, _LOADING_COST = 3.0, 0.08
-_BASE_SCORE_COST, _BASE_NORM_COST = 0.4, 0.1
+_BASE_NORM_COST = 0.1
+# Relative to the whole Hessian, in the earlier queries and in the last. The last one's noise may
+# hide a distance from the maximum, which widens every interval.
+_BASE_SCORE_COSTS = 0.1, 0.5
 _MAX_STEP_COUNT = 6
 # Of a candidate's score, relative to its error: the bias that needs a Newton step, and the bias
 # that leaves the candidate without a result.
@@ -76,8 +79,8 @@ class ScoreTests:
     """model, values and covariance_root are those of the fit, and names are the candidates'.
 
     The columns of the probes are directions in the parameters of the extended model: first those
-    of the fit, and then one for each candidate. A candidate's block is named "PART NAME".
-    Only with omits_trips is the distance from the maximum measured.
+    of the fit that no bound holds, and then one for each candidate. A candidate's block is named
+    "PART NAME".
     """
 
     def __init__(
@@ -86,9 +89,7 @@ class ScoreTests:
         values: Sequence[float],
         covariance_root: FloatArray,
         names: Sequence[str],
-        omits_trips: bool,
     ) -> None:
-        self._omits_trips = omits_trips
         self._model, self._values = model, np.array(values)
         self._base_score = BaseScore(np.zeros(len(values)))
         self._step_count = 0
@@ -152,16 +153,15 @@ class ScoreTests:
         base = _create_hessian_block(
             "hessian", entry_count, size, MAX_WORD_COUNT // 2, _BASE_COST * count**0.5
         )
-        base_score = _create_hessian_block(
-            SCORE_BLOCK_NAME, size, size, MAX_WORD_COUNT // 16, _BASE_SCORE_COST * count**0.5
-        )
+        cost = _BASE_SCORE_COSTS[measures_scores] * (base.cost + count)
+        base_score = _create_hessian_block(SCORE_BLOCK_NAME, size, size, MAX_WORD_COUNT // 16, cost)
         score_blocks = [
             msgspec.structs.replace(
                 base_score, first_knot=base_score.first_knot * self._base_score.scale
             ),
             bounds.create_norm_block(NORM_BLOCK_NAME, cost=_BASE_NORM_COST * count**0.5),
         ]
-        base_blocks = [base, *score_blocks * self._omits_trips]
+        base_blocks = [base, *score_blocks]
         spare_count = MAX_WORD_COUNT - count_words([*base_blocks, *squares])
         blocks = [
             _create_hessian_block(f"hessian {name}", size + 1, 1, spare_count // count, 1.0)
@@ -194,20 +194,11 @@ class ScoreTests:
         floors = 2 * noises * math.sqrt(size)
         information = np.maximum(diagonal - np.square(loadings).sum(axis=1), floors)
         adjustments = -whitening @ loadings.T
-        fit_root = np.linalg.solve(self._probes[:size, :size], self._covariance_root)
+        fit_root = self._compute_fit_root()
         noises = np.hypot(noises, base_noise * np.linalg.norm(adjustments, axis=0))
         # A floored eigenvalue leaves a part of the loading in place.
         residuals = entries[:, :size] @ eigenvectors * (1 - eigenvalues / floored) @ eigenvectors.T
-        self._base_score = base = read_base_score(
-            releases, answer.cohort_size, floored, eigenvectors
-        )
-        needs_step = base.compute_bias(base.distance) > _STEP_BIAS * base.scale / math.sqrt(
-            answer.cohort_size
-        )
-        if needs_step and self._step_count < _MAX_STEP_COUNT:
-            self._step_count += 1
-            values = self._values + self._probes[:size, :size] @ base.step
-            self._values = values.clip(self._model.lower_bounds, self._model.upper_bounds)
+        is_held = self._take_step(answer, eigenvectors * floored @ eigenvectors.T)
         self._direction_errors = np.hypot(
             noises * math.hypot(np.linalg.norm(fit_root), self._estimate_distance()),
             np.linalg.norm(residuals @ fit_root, axis=1),
@@ -223,12 +214,49 @@ class ScoreTests:
         self._score_scales = np.sqrt(squares / np.maximum(diagonal, floors))
         self._score_scales[self._score_scales == 0] = 1
         self._base_error = min(floor / floored.mean(), 1.0)
+        if is_held.any():
+            self._hold_parameters(is_held)
         return bool(
             eigenvalues[0] > floor and (information > np.maximum(floors, diagonal / 2)).all()
         )
 
+    def _compute_fit_root(self) -> FloatArray:
+        """Return the root of the fit's covariance in the basis of the probes."""
+        # The parameters' units differ by many orders of magnitude.
+        errors = np.linalg.norm(self._covariance_root, axis=1, keepdims=True)
+        probes = self._probes[: len(errors), : self._size]
+        return np.asarray(np.linalg.pinv(probes / errors) @ (self._covariance_root / errors))
+
+    def _take_step(self, answer: Answer, hessian: FloatArray) -> Flags:
+        """Step toward the maximum if it is far, or flag the parameters whose bounds exclude it."""
+        values, probes = self._values, self._probes[: len(self._values), : self._size]
+        lower, upper = self._model.lower_bounds, self._model.upper_bounds
+        self._base_score = base = read_base_score(answer, hessian, np.eye(self._size))
+        max_bias = _STEP_BIAS * base.scale / math.sqrt(answer.cohort_size)
+        is_held = np.zeros(len(values), np.bool)
+        if base.compute_bias(base.distance) <= max_bias or self._step_count == _MAX_STEP_COUNT:
+            return is_held
+        self._step_count += 1
+        is_blocked = np.where(probes @ base.step < 0, values <= lower, values >= upper)
+        is_blocked &= probes.any(axis=1)
+        if 0 < is_blocked.sum() < self._size:
+            base = read_base_score(answer, hessian, _find_free_basis(probes[is_blocked]))
+            if base.compute_bias(base.distance) <= max_bias:
+                return is_blocked
+        self._values = np.where(is_blocked, values, values + probes @ base.step).clip(lower, upper)
+        return is_held
+
+    def _hold_parameters(self, is_held: Flags) -> None:
+        """Keep the flagged parameters out of all probes, as a refit would keep them at bounds."""
+        base, candidates = np.split(self._probes, [self._size], axis=1)
+        indexes = np.flatnonzero(is_held)
+        basis = _find_free_basis(base[indexes])
+        candidates = candidates - base @ np.linalg.pinv(base[indexes]) @ candidates[indexes]
+        self._probes, self._size = np.hstack([base @ basis, candidates]), basis.shape[1]
+        self._probes[indexes] = 0
+
     def _estimate_distance(self) -> float:
-        """On a part of the trips, the fit's covariance does not bound what the noise hides."""
+        """The diaries may have changed, so the fit's covariance does not bound what noise hides."""
         return math.hypot(self._base_score.distance, self._base_score.noise)
 
     def _create_row(self, index: int, answer: Answer) -> ResultRow:
@@ -259,7 +287,7 @@ class ScoreTests:
             return ResultRow(name, (name,), None, note=NO_MAXIMUM_NOTE)
         error = math.hypot(error, base.compute_bias(self._estimate_distance()))
         # The change of the candidate's coefficient along its probe.
-        step = self._probes[self._size :, self._size + index].sum()
+        step = self._probes[len(self._values) :, self._size + index].sum()
         rounding = _ROUNDING_ERROR + _CANCELLATION_ERROR * (step / self._first_steps[index]) ** 2
         row = ResultRow(name, (name,), None, note=rows.TOO_NOISY_NOTE)
         is_saturated = any(
@@ -282,6 +310,11 @@ class ScoreTests:
             deviations = np.hypot([noise, error], score * information_noise / information)
             row = rows.create_row(name, [name], factor * score, *factor * deviations)
         return msgspec.structs.replace(row, p_value=rows.compute_p_value(score / error))
+
+
+def _find_free_basis(rows: FloatArray) -> FloatArray:
+    """Return orthonormal columns that are orthogonal to rows, which are independent."""
+    return np.asarray(np.linalg.qr(rows.T, "complete").Q[:, len(rows) :])
 
 
 def _create_hessian_block(

@@ -97,9 +97,7 @@ class Screening(ModelAnalysis):
         groups += filter(None, [[name for name, share in shares.items() if not share]])
         tested, remaining_count = dict[str, tuple[ResultRow, Answer]](), len(self.term_names)
         for names in groups:
-            tests = ScoreTests(
-                self.model, self.parameter_values, self.covariance_root, names, shares[names[0]] > 0
-            )
+            tests = ScoreTests(self.model, self.parameter_values, self.covariance_root, names)
             sequence = tests.run_queries(context.resident_count)
             indexes = [float(self.term_names.index(name)) for name in names]
             group, answer = yield from _run_group(sequence, indexes, len(names) / remaining_count)
@@ -181,7 +179,6 @@ class _ScreeningSource:
         self._model = model = analysis.extend_model(term_names)
         self._diaries, self._generator = diaries, generator
         self._evaluator = create_likelihood(model, diaries, generator)
-        self._size = len(analysis.parameter_values)
         self._values = np.pad(values, (0, len(term_names)))
         design, terms = build_design(model, diaries, np.float32), build_terms(model)
         variances = design.compute_attribute_variances(terms)
@@ -194,13 +191,15 @@ class _ScreeningSource:
         self._cache = self._expand_log_likelihoods(all_rows) if is_cached else None
 
     def __call__(self, query: Query, rows: Rows) -> dict[str, FloatArray]:
-        probes, size = np.reshape(query.arguments["probes"], (len(self._values), -1)).T, self._size
+        probes = np.reshape(query.arguments["probes"], (len(self._values), -1)).T
         scores, hessians = self._differentiate(probes, rows)
         diagonals = np.diagonal(hessians, axis1=1, axis2=2)
         if query.stage == SCALE_STAGE:
             variances = self._evaluator.weights[rows, np.newaxis] * self._variances[rows]
             columns = np.abs(diagonals.mean(axis=1)), *variances.T
             return {block.name: item for block, item in zip(query.blocks, columns, strict=True)}
+        names = dict.fromkeys(filter(None, (item.name.partition(" ")[2] for item in query.blocks)))
+        size = len(probes) - len(names)
         base_scores, scores, information = scores[:, :size], scores[:, size:], diagonals[:, size:]
         parts = {
             "squares": np.square(scores),
@@ -215,8 +214,7 @@ class _ScreeningSource:
             cubes = self._select_trips(rows).sum_cubes(_DIFFERENCE_STEP * probes[size:])
             parts |= {"scores": scores, "score_norms": np.abs(scores), "information": information}
             parts["cubes"] = cubes / _DIFFERENCE_STEP**3
-        names = dict.fromkeys(block.name.partition(" ")[2] for block in query.blocks)
-        for index, name in enumerate(filter(None, names)):
+        for index, name in enumerate(names):
             blocks |= {f"{part} {name}": values[:, index] for part, values in parts.items()}
         return blocks
 
