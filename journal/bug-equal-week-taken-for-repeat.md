@@ -9,12 +9,13 @@ Found by the project's developers.
 
 **Fix.** The whole file is the evidence. Equal undated rows are repeats only if the file is a longer export (it has
 every trip that the overlapped files have for its residents, and more), or if it returns under its name and starts no
-new period for anyone. Otherwise the import stops.
+new period for anyone. A copy or excerpt also passes if over 200 of its trips differ from all others of their diaries, which a
+week of habits does not. Otherwise the import stops.
 
 **Rejected.** Adding the rows would double a renamed copy. Refusing every new name would stop cumulative exports.
-Accepting excerpts with distinctive values would lose a shorter week, since skims repeat their values exactly.
+Refusing every renamed copy stopped an ordinary second import of 2,000 distinct trips.
 
-**Cost.** A renamed copy or an excerpt needs `verified`. A file that is overwritten with the same rows is the same
+**Cost.** A small or habitual file's renamed copy or excerpt needs `verified`. A file that is overwritten with the same rows is the same
 input as a repeated command, and stays a repeat. So does a week that has all of another week's rows and more.
 
 **Test.** `test_week_that_may_equal_another_is_refused` in `tests/node/test_overlapping_files.py`.

@@ -11,6 +11,9 @@ trips](bug-trip-id-suffix-read-as-offset.md).
 that differ only there may be one trip, in either order of the files. They are one if their values are equal, two if
 one source has both, and otherwise the import stops until the mapping says which.
 
+Another tester's trip numbers `001` to `010`, saved again by a spreadsheet as `1` to `10`, gave 1,100 trips for 600.
+Leading zeros now go into the same bits (`test_trip_numbers_may_gain_or_lose_leading_zeros`).
+
 **Rejected.** Keeping the reading as a timestamp as a variant, as for letter case, covers only one order of the files.
 
 **Cost.** Two unrelated identifiers among one resident's 5,000 agree in the other bits with probability 4e-8.

@@ -171,6 +171,7 @@ class NodeRecord(msgspec.Struct, frozen=True, array_like=True):
         dictionary: the data dictionary, or None if the request named dictionary_version.
         erased_indices: a bitmap of the residents whose diaries are erased, or None if the ledger's
             format does not record erasures.
+        revoked_node_count: when it grows, an enrolment that the ledger skipped may move residents.
     """
 
     genesis_hash: bytes
@@ -188,6 +189,7 @@ class NodeRecord(msgspec.Struct, frozen=True, array_like=True):
     dictionary: Dictionary | None = None
     roster_size: int = 0
     erased_indices: bytes | None = None
+    revoked_node_count: int = 0
 
 
 class SyncReply(WireMessage, frozen=True):

@@ -39,13 +39,24 @@ def test_snapshot_keeps_the_order_of_a_roster_with_moved_residents():
     assert [list(ledger.state.consent.get_roster(index).items()) for index in range(3)] == expected
 
 
-def test_only_a_revoked_nodes_resident_with_the_same_identifier_and_a_diary_moves():
+def test_only_a_revoked_nodes_resident_with_the_same_identifier_moves():
     ledger = Ledger()
-    ledger.apply_statement(0, entries.DiariesErased(("r1",)))
     replace_first_node(ledger)
-    ledger.enrol_residents(2, [1, NODE_SIZE])
+    ledger.enrol_residents(2, [NODE_SIZE])
     ledger.enrol_residents(2, [0], id_prefix="other")
     assert not ledger.state.consent.get_roster(2)
+
+
+def test_erasures_and_the_import_counter_follow_the_residents():
+    ledger = Ledger()
+    ledger.apply_statement(0, entries.DiariesImported(7, ("choice", "cost")))
+    ledger.apply_statement(0, entries.DiariesErased(("r1", "r2")))
+    replace_first_node(ledger)
+    ledger.enrol_residents(2, [0, 1])
+    ledger.restore_from_snapshot()
+    registry = ledger.state.registry
+    assert (registry.nodes[2].import_counter, registry.nodes[2].erased_indices) == (7, (1,))
+    assert sorted(registry.get_erased_rows()) == [1, 2]
 
 
 def test_move_waits_for_the_queries_that_may_include_the_resident():

@@ -66,6 +66,13 @@ def test_repeats_and_longer_exports_need_no_confirmation(host):
     assert host.store.load_snapshot().column_names == ("choice", "time")
 
 
+@pytest.mark.parametrize("row_count", [250, 300])
+def test_copy_of_many_distinct_trips_needs_no_confirmation(host, row_count):
+    rows = [f"r00{1 + index % 3},bus,{100 + index}" for index in range(300)]
+    import_rows(host, "diary.csv", rows)
+    assert import_rows(host, "copy.csv", rows[:row_count]) == 300
+
+
 def test_store_of_an_earlier_release_learns_its_files(host, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(merger.TripMerger, "_list_stored_keys", lambda self: list(self._column_names))
@@ -110,3 +117,11 @@ def test_growing_exports_are_compared_with_their_own_earlier_versions(host, is_r
             ]
             trip_count = import_rows(host, f"{time}-{day_count * is_renamed}.csv", rows, header)
     assert trip_count == 12
+
+
+@pytest.mark.parametrize("row", ["r003,not_a_trip,1,1", "r003,bus,,1"])
+def test_skipped_row_of_a_resident_without_trips_is_not_stored(host, row):
+    mapping = 'unknown_modes = "skip"\nmodes = {car = [], bus = []}'
+    header = "resident_id,choice,available_bus,available_car"
+    import_rows(host, "week1.csv", ["r001,bus,1,1"], header, mapping=mapping)
+    assert import_rows(host, "week2.csv", ["r001,bus,1,0", row], header, mapping=mapping) == 2

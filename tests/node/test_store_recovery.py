@@ -234,6 +234,22 @@ def test_replacement_does_not_trust_the_times_of_copies(host, tmp_path, has_back
         host.import_files(april, march, mapping=MAPPING, replace_trips=True)
 
 
+@pytest.mark.parametrize(
+    ("header", "later_trips"), [("trip_id", [2]), ("date", [1, 2, 3]), ("date", [2])]
+)
+def test_recovery_in_alphabetical_order_returns_no_removed_trip(host, header, later_trips):
+    def write_trips(name, trips, removed_trip):
+        rows = [f"r001,2026-03-0{n},{'not_a_trip' if n == removed_trip else 'bus'}" for n in trips]
+        return host.write_file("\n".join([f"resident_id,{header},choice", *rows]), name)
+
+    march, april = write_trips("march.csv", [1, 2], 0), write_trips("april.csv", later_trips, 2)
+    os.utime(march, (time.time() - 30 * 86_400,) * 2)
+    with pytest.raises(InputError, match="may be the older file"):
+        host.import_files(april, march, mapping=MAPPING, replace_trips=True)
+    summary = host.import_files(march, april, mapping=MAPPING, replace_trips=True)
+    assert summary.trip_count == len({1, *later_trips} - {2})
+
+
 def test_weekly_import_with_saved_residents_is_no_recovery(host, tmp_path):
     ledger_counter = Host(tmp_path / "lost").import_files(MARCH).import_counter
     residents = [msgspec.structs.replace(RESIDENTS[0], public_key=bytes(32))]

@@ -365,6 +365,30 @@ def test_short_offset_may_be_respelled_in_either_order(host, is_one_import, orde
         assert host.import_files(*arguments).trip_count == 3
 
 
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("day", ["", "2026-03-02"])
+@pytest.mark.parametrize("patterns", [("{:03}", "{}"), ("{:03}", "{:04}")])
+def test_trip_numbers_may_gain_or_lose_leading_zeros(host, patterns, day, order):
+    def import_trips(pattern, trip_count, offset=0):
+        rows = (
+            f"r001,{day},{pattern.format(trip)},bus,{trip + offset}\n" for trip in range(trip_count)
+        )
+        mapping = 'trip_id = ["day", "number"]' if day else 'trip_id = "number"\nignore = ["day"]'
+        return host.import_files(
+            "resident_id,day,number,choice,time\n" + "".join(rows), mapping=mapping
+        ).trip_count
+
+    first, second = patterns[::order]
+    assert [import_trips(first, 10), import_trips(second, 12)] == [10, 12]
+    with pytest.raises(InputError, match="but for leading zeros"):
+        import_trips(second, 12, 1)
+
+
+def test_file_with_a_number_in_two_paddings_has_two_trips(host):
+    for _ in range(2):
+        assert host.import_files(format_trips(["1", "01"])).trip_count == 6
+
+
 def test_identifiers_that_may_be_one_time_but_have_other_values_are_refused(host):
     host.import_files(format_trips([SHORT_OFFSET]))
     assert host.import_files(format_trips([SHORT_OFFSET], 1)).corrected_trip_count == 3

@@ -115,6 +115,10 @@ class NodeRegistry:
         return np.array([node.diary_index > index for node in self.nodes])
 
     @property
+    def revoked_node_count(self) -> int:
+        return self._revoked_node_count
+
+    @property
     def counted_node_count(self) -> int:
         """The nodes in service. A revoked node has no session, so it adds no noise to reveal."""
         return len(self.nodes) - (0 if self.counts_revoked_nodes else self._revoked_node_count)
@@ -202,6 +206,17 @@ class NodeRegistry:
     def record_erasures(self, node: Node, rows: Iterable[int]) -> None:
         node.erased_indices = tuple(sorted({*node.erased_indices, *rows}))
         self._erased_rows = None
+
+    def record_move(self, node: Node, rows_by_node: dict[int, set[int]]) -> None:
+        """Give node the erasures and the import counter of its residents' earlier nodes.
+
+        Its store must then descend from theirs, as after a lost disk under one name.
+        """
+        for index, rows in rows_by_node.items():
+            earlier = self.nodes[index]
+            self.record_erasures(node, rows.intersection(earlier.erased_indices))
+            earlier.erased_indices = tuple(row for row in earlier.erased_indices if row not in rows)
+        node.import_counter = max(self.nodes[index].import_counter for index in rows_by_node)
 
     def record_import(self, node: Node, statement: DiariesImported, index: int) -> None:
         require(

@@ -126,15 +126,12 @@ class LedgerState:
         self.consent.require_replaced_version(public_key, grant)
 
     def list_movable_rows(self, batch: entries.ResidentsEnrolled) -> list[int]:
-        """Return the residents of revoked nodes whom batch enrols again, unless they are erased."""
+        """Return the residents of revoked nodes whom batch enrols again."""
         nodes, node_indices = self.registry.nodes, self.consent["node_index"]
         if not (get_format_rules(self.format_version).moves_residents and self.revoked_names):
             return []
         rows = self.consent.list_enrolled_rows(batch)
-        erased_rows = {row for node in nodes if node.is_revoked for row in node.erased_indices}
-        return [
-            row for row in rows if nodes[node_indices[row]].is_revoked and row not in erased_rows
-        ]
+        return [row for row in rows if nodes[node_indices[row]].is_revoked]
 
     def get_node(self, node_name: str) -> Node:
         """Return a registered node whose credential is not revoked."""
@@ -343,6 +340,16 @@ class LedgerState:
             self.request_indices[entry.public_key] = indices
         return indices[request_key]
 
+    def _move_residents(self, node: Node, rows: list[int]) -> None:
+        node_indices, moved_rows = self.consent["node_index"], dict[int, set[int]]()
+        for row in rows:
+            earlier_index = int(node_indices[row])
+            self.consent.move_resident(row, node.index)
+            if node_indices[row] == node.index != earlier_index:
+                moved_rows.setdefault(earlier_index, set()).add(row)
+        if moved_rows:
+            self.registry.record_move(node, moved_rows)
+
     def _apply_node_statement(self, entry: entries.NodeSigned) -> None:
         node = self.get_node(entry.node_name)
         match statement := entries.decode_node_statement(entry.message):
@@ -350,8 +357,7 @@ class LedgerState:
                 self.registry.start_session(node, statement, self.applied_index)
             case entries.ResidentsEnrolled():
                 validate_enrolment(statement)
-                for row in self.list_movable_rows(statement):
-                    self.consent.move_resident(row, node.index)
+                self._move_residents(node, self.list_movable_rows(statement))
                 self.consent.enrol_residents(node.index, statement)
                 for rule in statement.rules:
                     _record_names(self.known_purposes, rule.purposes)

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
@@ -96,6 +97,8 @@ class LedgerSync:
         readiness: None until the ledger and this process agree.
         dictionary: the published data dictionary. It is for the host; a job carries its own.
         erased_ids: residents whose diaries are erased, even if store still has them.
+        enrolled_keys: by identifier, the key under which this node, under any name, has enrolled a
+            resident. A store that was rebuilt from the original residents file has other keys.
         missing_import_counter: the ledger's counter if store does not descend from that import,
             and otherwise 0; None before the first reply.
     """
@@ -113,6 +116,7 @@ class LedgerSync:
         self.checkpoint = checkpoint
         self.dictionary: Dictionary | None = None
         self.erased_ids = frozenset[str]()
+        self.enrolled_keys: dict[str, bytes] = {}
         self.missing_import_counter: int | None = None
         self._dictionary_version = 0
         self._name = name
@@ -128,6 +132,7 @@ class LedgerSync:
         # Residents that an enrolment has covered. The ledger skips one whose key it knows already.
         self._submitted_ids: set[str] = set()
         self._batch_ids: tuple[str, ...] = ()
+        self._revoked_node_count = 0
         self._last_warning = ""
 
     def set_view(self, view_id: bytes, now_ms: float) -> None:
@@ -172,7 +177,10 @@ class LedgerSync:
         elif self._session and record.sealed_keys == self._session.statement.sealed_keys:
             self.readiness = self._create_readiness(record.last_session_index, self._session)
             jitter = 1 + self._random_bytes(1)[0] / 256
-            self._due_ms = now_ms + _REFRESH_INTERVAL_MS * jitter
+            # A skipped resident can move here as soon as the node that has them is revoked.
+            has_skipped = self._submitted_ids.difference(name for name, _, _ in self._roster)
+            interval_ms = _BLOCKED_INTERVAL_MS if has_skipped else _REFRESH_INTERVAL_MS
+            self._due_ms = now_ms + interval_ms * jitter
         else:
             self.readiness, self._due_ms = None, now_ms + _RETRY_INTERVAL_MS
 
@@ -205,8 +213,11 @@ class LedgerSync:
         self.record_commit(record.checkpoint.index, record.checkpoint.hash)
         if outcome.error is None:
             self._submitted_ids.update(self._batch_ids)
+        if record.revoked_node_count != self._revoked_node_count:
+            self._revoked_node_count, self._submitted_ids = record.revoked_node_count, set()
         self._batch_ids = ()
         self._roster[record.roster_start :] = record.roster
+        self.enrolled_keys.update((name, key) for name, _, key in record.roster)
         return record
 
     def _create_missing_entry(
@@ -259,7 +270,10 @@ class LedgerSync:
             self.erased_ids, (name for name, _, _ in self._roster)
         )
         unenrolled = (
-            resident
+            replace(
+                resident,
+                public_key=self.enrolled_keys.get(resident.resident_id, resident.public_key),
+            )
             for resident in self.store.residents
             if resident.resident_id not in known_ids and not resident.is_erased
         )
@@ -290,14 +304,19 @@ class LedgerSync:
             if not resident.is_erased and resident.resident_id not in self.erased_ids
         }
         rows = [rows_by_id.get(resident_id, -1) for resident_id, _, _ in self._roster]
-        matching_count = sum(
-            row >= 0 and residents[row].public_key == public_key
+        rekeyed_count = sum(
+            row >= 0 and residents[row].public_key != public_key
             for row, (_, _, public_key) in zip(rows, self._roster, strict=True)
         )
-        if matching_count < len(rows_by_id):
+        if skipped_count := len(rows_by_id) - sum(row >= 0 for row in rows):
             self._warn(
-                f"{len(rows_by_id) - matching_count} residents or their keys were enrolled before; "
-                "their original links and rules stay valid, and links from this store do not work"
+                f"{skipped_count} residents are left out, because their keys were enrolled before; "
+                "those of another node move to this one once an administrator revokes that node"
+            )
+        elif rekeyed_count:
+            self._warn(
+                f"{rekeyed_count} residents were enrolled before with other keys; their original "
+                "links and rules stay valid, and links from this store do not work"
             )
         return Readiness(
             self._view_id,

@@ -32,10 +32,11 @@ _DOUBTFUL_TIMESTAMP = re.compile(
     rf"[T _]\d\d?:\d\d(?::[\d.,]+)? ?(?:{_NEGATIVE_OFFSET}|-(?:0\d|1[0-2]))",
     re.IGNORECASE,
 )
-# Follows the normalized time of such a part, before the offset's half hours. No cell holds it.
-_OFFSET_MARK = "\0"
-_OFFSET_CODE = re.compile(rf"{_OFFSET_MARK}(\d+)")
-_OFFSET_CODE_COUNT = 32
+_PADDED_NUMBER = re.compile("(0+)([0-9]+)")
+# Precedes the code of a doubtful spelling in a normalized part. No cell holds it.
+_SPELLING_MARK = "\0"
+_SPELLING_CODE = re.compile(rf"{_SPELLING_MARK}(\d+)")
+_SPELLING_CODE_COUNT = 32
 # A date, a timestamp or a generated code, none of which starts again in another file.
 _UNIQUE_PART = re.compile(
     r"\d{4}\W+\d\d\W+\d\d|20\d\d[01]\d[0-3]\d|^1\d{9}|(?:-[0-9a-f]{12}|[^\W_]{16}(?<!0{4}....))$"
@@ -69,7 +70,9 @@ def normalize_trip_id_part(part: str) -> str:
             half_hours = -(time.utcoffset() or datetime.timedelta()) // datetime.timedelta(
                 minutes=30
             )
-            return f"{_format_time(time)}{_OFFSET_MARK}{half_hours}"
+            return f"{_format_time(time)}{_SPELLING_MARK}{half_hours}"
+    if match := _PADDED_NUMBER.fullmatch(part):
+        return f"{match[2]}{_SPELLING_MARK}{len(match[1])}"
     if ":" in part:
         with contextlib.suppress(ValueError):
             time_of_day = parse_time_of_day(part)
@@ -93,7 +96,7 @@ def list_case_variants(parts: tuple[str, ...]) -> list[tuple[str, ...]]:
     """Return the other spellings of normalized parts in lower, upper and title case."""
 
     def list_spellings(part: str) -> set[str]:
-        is_time = _OFFSET_MARK in part or _DATE_OR_TIMESTAMP.fullmatch(part)
+        is_time = _SPELLING_MARK in part or _DATE_OR_TIMESTAMP.fullmatch(part)
         if is_time or _HEXADECIMAL_CODE.match(part.replace("\\", "")):
             return {part}
         spellings = {part.lower(), part.upper(), part.title(), part.capitalize()}
@@ -105,20 +108,31 @@ def list_case_variants(parts: tuple[str, ...]) -> list[tuple[str, ...]]:
 def encode_trip_id(parts: Sequence[str]) -> float:
     """Return a serial number as it is, and any other identifier as a negative 53-bit hash.
 
-    Two of one resident's 5,000 trips share a hash with probability 1e-9. A doubtful offset changes
-    only the hash's lowest bits, so that the store shows which identifiers may be one time.
+    Two of one resident's 5,000 trips share a hash with probability 1e-9. A doubtful offset or
+    leading zeros change only its lowest bits, so that a store shows which identifiers may be one.
     """
     trip_id = "-".join(parts)
     if SERIAL_NUMBER.fullmatch(trip_id):
         return float(trip_id)
-    offset_code = 0
-    if _OFFSET_MARK in trip_id:
-        offset_code = sum(map(int, _OFFSET_CODE.findall(trip_id))) % (_OFFSET_CODE_COUNT - 1)
-        trip_id = _OFFSET_CODE.sub("", trip_id)
-    digest = hashlib.blake2b(trip_id.encode(), digest_size=8).digest()
-    return ~((int.from_bytes(digest) >> 11) ^ offset_code)
+    if _SPELLING_MARK not in trip_id:
+        return _hash_text(trip_id)
+    codes = (
+        int(code) * 3**index
+        for index, part in enumerate(parts)
+        for code in _SPELLING_CODE.findall(part)
+    )
+    return _hash_text(_SPELLING_CODE.sub("", trip_id)) ^ (
+        1 + sum(codes) % (_SPELLING_CODE_COUNT - 1)
+    )
 
 
-def strip_offset_codes(hashes: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Return negative numbers that are equal for hashes that differ only by a doubtful offset."""
-    return hashes // _OFFSET_CODE_COUNT
+def strip_spelling_codes(trip_ids: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return negative numbers that are equal for identifiers that differ by a doubtful spelling."""
+    is_serial, hashes = trip_ids >= 0, trip_ids.copy()
+    numbers, indices = np.unique(trip_ids[is_serial], return_inverse=True)
+    hashes[is_serial] = np.array([_hash_text(f"{each:.0f}") for each in numbers.tolist()])[indices]
+    return hashes // _SPELLING_CODE_COUNT
+
+
+def _hash_text(text: str) -> int:
+    return ~(int.from_bytes(hashlib.blake2b(text.encode(), digest_size=8).digest()) >> 11)

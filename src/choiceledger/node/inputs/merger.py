@@ -49,9 +49,9 @@ from choiceledger.node.inputs.reused_ids import (
     compare_dates,
     count_changed_columns,
     find_case_conflicts,
-    find_offset_conflicts,
     find_restarted_diaries,
     find_rewritten_trips,
+    find_spelling_conflicts,
     is_renumbered,
 )
 from choiceledger.node.inputs.settings import ImportSettings, holds_text
@@ -74,6 +74,7 @@ _REUSE_REMEDY = (
 class _RowCodes(NamedTuple):
     """For each row, integers that identify its resident together with some of its values."""
 
+    contents: NDArray[np.int64]
     attributes: NDArray[np.int64]
     dates: NDArray[np.int64]
     dated_modes: NDArray[np.int64]
@@ -138,6 +139,8 @@ class TripMerger(ResidentSorter):
         self._latest_file: DiaryFile | None = None
         self._verified_sources: set[str] = set()
         self._reusable_id_sources: set[str] = set()
+        # Skipped trips with their source index, while there is no other source to compare with.
+        self._pending_blocks: list[tuple[TripBlock, int]] = []
         self._verbatim_id_sources: list[int] = []
         self._case_variant_ids = [np.zeros((3, 0))]
         self._attributes: AttributeTable | None = None
@@ -237,13 +240,17 @@ class TripMerger(ResidentSorter):
             file.check_incomplete_trips(self.input_trip_count - earlier_trip_count)
             check_profile(inspector.create_profile())
         file.problems.raise_errors()
-        compared_trip_count = self.input_trip_count if file.trip_id_keys else earlier_trip_count
-        for block in file.skipped_blocks if compared_trip_count else ():
+        for block in file.skipped_blocks:
             # Only a withdrawal outranks a usable row of its own file, so only it keeps its number.
-            row_numbers = -block.row_numbers
-            self._add_skipped_block(replace(block, row_numbers=row_numbers), skipped_source_index)
-        for block in file.withdrawn_blocks if compared_trip_count else ():
-            self._add_skipped_block(block, skipped_source_index)
+            block = replace(block, row_numbers=-block.row_numbers)
+            self._pending_blocks.append((block, skipped_source_index))
+        self._pending_blocks += [(block, skipped_source_index) for block in file.withdrawn_blocks]
+        # Until a source has trips, the columns are unknown.
+        if self.input_trip_count and (file.trip_id_keys or skipped_source_index):
+            for block, source_index in self._pending_blocks:
+                if (TRIP_ID_COLUMN in block.columns) == (TRIP_ID_COLUMN in self._column_names):
+                    self._add_skipped_block(block, source_index)
+            self._pending_blocks = []
         if self._column_source == _STORE_SOURCE and TRIP_ID_COLUMN in self._column_names:
             self._former_trip_ids += file.former_trip_ids
         if file.table.column_names:
@@ -510,9 +517,9 @@ class TripMerger(ResidentSorter):
     def _unify_respelled_ids(
         self, group: TripBlock, sources: NDArray[np.intp]
     ) -> NDArray[np.float64]:
-        """Return the identifiers, with one for each trip that returns with another UTC offset."""
+        """Return the identifiers, with one for each trip that returns in another spelling."""
         trip_ids = group.columns[TRIP_ID_COLUMN].copy()
-        earlier, later = find_offset_conflicts(group, sources)
+        earlier, later = find_spelling_conflicts(group, sources)
         is_compared = ~np.isin(sources[later], self._verbatim_id_sources)
         earlier, later = earlier[is_compared], later[is_compared]
         keys = [*self._list_trip_keys(), *self._list_mode_keys()]
@@ -521,9 +528,9 @@ class TripMerger(ResidentSorter):
             self._refuse_ambiguity(
                 sources[row],
                 abs(group.row_numbers[row]),
-                "this trip_id and an earlier one are the same time if a suffix such as -07 is an "
-                "offset; if they are two trips, list the identifier's column under text in the "
-                "mapping file; if they are one",
+                "an earlier trip has this trip_id but for leading zeros, or if a suffix such as "
+                "-07 is an offset; if they are two trips, list the identifier's column under text "
+                "in the mapping file; if they are one",
             )
         trip_ids[later] = trip_ids[earlier]
         return trip_ids
@@ -611,7 +618,8 @@ class TripMerger(ResidentSorter):
 
     def _merge_repeated_trips(self, group: TripBlock) -> NDArray[np.bool_]:
         """Return the rows to leave out, and give a repeated trip the values of its last row."""
-        is_repeated = np.zeros(len(group), bool)
+        is_skipped = np.array(self._sources) == _SKIPPED_SOURCE
+        is_repeated: NDArray[np.bool_] = is_skipped[group.columns[_SOURCE_INDEX].astype(np.intp)]
         # Only a resident who appears in several sources can have duplicates.
         changes_source = np.diff(group.columns[_SOURCE_INDEX]) != 0
         shared_rows = group.resident_rows[1:][changes_source & (np.diff(group.resident_rows) == 0)]
@@ -621,7 +629,7 @@ class TripMerger(ResidentSorter):
         sources = shared.columns[_SOURCE_INDEX].astype(np.int64)
         ordinals = count_earlier_occurrences(contents * len(self._sources) + sources)
         _, trips = np.unique(contents * len(shared) + ordinals, return_inverse=True)
-        current = self._select_current_rows(shared, trips)
+        current = self._select_current_rows(shared, trips, contents)
         is_repeated[np.delete(indices, current)] = True
         last_rows = np.zeros(len(shared), np.intp)
         np.maximum.at(last_rows, trips, indices)
@@ -633,19 +641,21 @@ class TripMerger(ResidentSorter):
             group.columns[key][earlier[is_missing]] = group.columns[key][later[is_missing]]
         return is_repeated
 
-    def _select_current_rows(self, group: TripBlock, trips: NDArray[np.intp]) -> NDArray[np.intp]:
+    def _select_current_rows(
+        self, group: TripBlock, trips: NDArray[np.intp], contents: NDArray[np.int64]
+    ) -> NDArray[np.intp]:
         """Return the first row of each of trips, unless a later file relabels that trip."""
         date_keys = self._list_date_keys()
         attributes, dates = map(group.encode_rows, (self._list_trip_keys(), date_keys))
         dated_modes = group.encode_rows([*date_keys, *self._list_mode_keys()])
-        codes = _RowCodes(attributes, dates, dated_modes)
+        codes = _RowCodes(contents, attributes, dates, dated_modes)
         sources, residents = group.columns[_SOURCE_INDEX].astype(np.intp), group.resident_rows
         is_dated = find_dated_rows(group, self._list_date_keys())
         # The first file that holds each trip, or -1. A stored trip that one holds is up to date.
         file_indices = np.full(len(group), -1)
         file_rows = np.flatnonzero(group.row_numbers > 0)[::-1]
         file_indices[trips[file_rows]] = sources[file_rows]
-        current = skipped = np.zeros(0, np.intp)
+        current = skipped = earlier_skipped = np.zeros(0, np.intp)
         for source_index, source in enumerate(self._sources):
             rows = np.flatnonzero(sources == source_index)
             if source == _SKIPPED_SOURCE:
@@ -661,6 +671,8 @@ class TripMerger(ResidentSorter):
                     (file_indices[trips[repeated]] < source_index)
                     | np.isin(residents[repeated], unconfirmed_residents)
                 ]
+                self._record_restored_trips(group, earlier_skipped, added, overlapping, is_dated)
+                earlier_skipped = np.append(earlier_skipped, skipped)
                 # Any other skipped row shows no sign of an earlier version.
                 skipped = skipped[
                     np.isin(attributes[skipped], attributes[omitted])
@@ -687,6 +699,32 @@ class TripMerger(ResidentSorter):
                 current = np.append(current[~np.isin(current, removed)], added)
         return current
 
+    def _record_restored_trips(
+        self,
+        group: TripBlock,
+        skipped: NDArray[np.intp],
+        added: NDArray[np.intp],
+        overlapping: NDArray[np.intp],
+        is_dated: NDArray[np.bool_],
+    ) -> None:
+        """Record earlier files whose skipped rows would, in the other order, remove added."""
+        residents, date_keys = group.resident_rows, self._list_date_keys()
+        skipped = skipped[np.isin(residents[skipped], residents[added])]
+        # A value that no earlier trip had is infinite in a skipped row, and may equal any.
+        keys = [
+            key for key in self._list_trip_keys() if not np.isinf(group.columns[key][skipped]).any()
+        ]
+        if not date_keys or set(date_keys) <= set(keys):
+            skipped = skipped[
+                is_dated[skipped] | np.isin(residents[skipped], residents[overlapping])
+            ]
+        if len(skipped):
+            rows = np.append(skipped, added)
+            codes = group.select_rows(rows).encode_rows(keys)
+            restored = skipped[np.isin(codes[: len(skipped)], codes[len(skipped) :])]
+            sources = group.columns[_SOURCE_INDEX][np.append(restored, added[0])].astype(np.intp)
+            self._record_overrides(sources[:-1] + 1, np.full_like(restored, sources[-1]))
+
     def _check_overlap(
         self,
         group: TripBlock,
@@ -712,6 +750,10 @@ class TripMerger(ResidentSorter):
             for source in (self._sources[int(index)] for index in np.unique(own_sources))
         )
         evidence.repeated_count += len(rows.repeated)
+        evidence.distinct_count += len(rows.repeated) - len(np.unique(residents[rows.repeated]))
+        evidence.has_equal_rows |= len(np.unique(codes.contents[rows.repeated])) < len(
+            rows.repeated
+        )
         evidence.repeated_files.update(repeated_files.tolist())
         if len(rows.repeated) and not (evidence.repeated_row_number or is_dated.any()):
             evidence.repeated_row_number = int(group.row_numbers[rows.repeated].min())

@@ -26,6 +26,8 @@ OVERLAP_REMEDY = (
 _FORMAT_SUFFIXES = re.compile(r"(?:\.[a-z][a-z0-9]{1,6}){1,2}$")
 # With fewer columns beside the mode and the dates, any two trips differ in only a few.
 MIN_COMPARED_COLUMN_COUNT = 3
+# If this many trips differ from all others of their diaries, equal values identify a trip.
+_MIN_DISTINCT_TRIP_COUNT = 200
 # Every time zone's midnight, except Nepal's and two others', is a multiple of this.
 _TIME_ZONE_STEP_SECONDS = 1800
 
@@ -45,6 +47,8 @@ class OverlapEvidence:
         repeated_count: those that equal an earlier trip.
         repeated_row_number: the first of them, if the trips have no dates, and otherwise 0.
         repeated_files: the hashes of the files that first held those trips.
+        distinct_count: the repeated rows that follow another of their resident.
+        has_equal_rows: whether two of the repeated rows equal each other.
         is_known: whether an earlier version of this file may be among those files.
         has_omissions: whether it lacks trips that those files have for one of its residents.
         has_new_period: whether it also adds trips for that resident.
@@ -56,6 +60,8 @@ class OverlapEvidence:
     repeated_count: int = 0
     repeated_row_number: int = 0
     repeated_files: set[float] = field(default_factory=set)
+    distinct_count: int = 0
+    has_equal_rows: bool = False
     is_known: bool = False
     has_omissions: bool = False
     has_new_period: bool = False
@@ -69,8 +75,9 @@ class OverlapEvidence:
             or self.has_relabellings
             or len(self.repeated_files) > 1
         )
+        is_copy = self.distinct_count >= _MIN_DISTINCT_TRIP_COUNT and not self.has_equal_rows
         if self.repeated_row_number and (
-            self.has_new_period or not (self.is_known or is_longer_export)
+            self.has_new_period or not (self.is_known or is_longer_export or is_copy)
         ):
             return self.repeated_row_number, (
                 f"the row equals an earlier trip, as do {self.repeated_count:,} of the file's "

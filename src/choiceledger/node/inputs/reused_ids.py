@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.node.inputs.identifiers import strip_offset_codes
+from choiceledger.node.inputs.identifiers import strip_spelling_codes
 from choiceledger.node.inputs.overlaps import MIN_COMPARED_COLUMN_COUNT
 from choiceledger.node.inputs.relabelling import count_earlier_occurrences, find_dated_rows
 from choiceledger.node.inputs.sorter import TripBlock
@@ -153,20 +153,20 @@ def find_case_conflicts(
     return np.array(conflicts, np.intp)
 
 
-def find_offset_conflicts(
+def find_spelling_conflicts(
     group: TripBlock, sources: NDArray[np.intp]
 ) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
-    """Return earlier and later rows whose identifiers differ only in how they write one time.
+    """Return earlier and later rows whose identifiers differ only in an offset or leading zeros.
 
     The earlier row is the latest that has the first spelling. A source that has two spellings shows
     that they are two trips.
     """
     trip_ids = group.columns[TRIP_ID_COLUMN]
-    rows = np.flatnonzero(trip_ids < 0)
-    instants = strip_offset_codes(trip_ids[rows])
-    order = np.lexsort((sources[rows], instants, group.resident_rows[rows]))
-    rows, instants = rows[order], instants[order]
-    is_first = (np.diff(instants, prepend=0) != 0) | (
+    rows = np.flatnonzero(np.isin(group.resident_rows, group.resident_rows[trip_ids < 0]))
+    hashes = strip_spelling_codes(trip_ids[rows])
+    order = np.lexsort((sources[rows], hashes, group.resident_rows[rows]))
+    rows, hashes = rows[order], hashes[order]
+    is_first = (np.diff(hashes, prepend=0) != 0) | (
         np.diff(group.resident_rows[rows], prepend=-1) != 0
     )
     clusters = np.cumsum(is_first) - 1

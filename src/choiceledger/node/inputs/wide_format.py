@@ -51,7 +51,7 @@ class WideDiaryFile(DiaryFile):
             is_included = resident_rows != ERASED_ROW
             self.erased_trip_count += int((~is_included).sum())
             batch, resident_rows = batch.select_rows(is_included), resident_rows[is_included]
-            columns = {}
+            columns, skipped_batch = {}, None
             if self.trip_id_keys:
                 columns[TRIP_ID_COLUMN] = self.encode_trip_ids(batch, resident_rows)
             block = TripBlock(resident_rows, batch.row_numbers, columns)
@@ -63,15 +63,14 @@ class WideDiaryFile(DiaryFile):
                 columns[CHOICE_COLUMN] = encoder.encode_values(cells, modes, mode_indices)
                 is_included = ~np.isnan(columns[CHOICE_COLUMN])
                 if not (self.trip_id_keys or is_included.all()):
-                    skipped = block.select_rows(~is_included)
-                    skipped.columns.update(
-                        self.encode_skipped_rows(batch.select_rows(~is_included))
-                    )
-                    self.skipped_blocks[earlier_block_count:] = [skipped]
+                    skipped_batch = batch.select_rows(~is_included)
+                    self.skipped_blocks[earlier_block_count:] = [block.select_rows(~is_included)]
                 batch, block = batch.select_rows(is_included), block.select_rows(is_included)
             for key in self.source_keys:
                 if key != CHOICE_COLUMN:
                     block.columns[key] = self.encode_column(batch, key, self.context.encoders[key])
+            if skipped_batch:  # Only now do the encoders know a first file's kinds and labels.
+                self.skipped_blocks[-1].columns.update(self.encode_skipped_rows(skipped_batch))
             if CHOICE_COLUMN in self.source_keys and len(block):
                 self._check_availability(batch, block.columns, modes, mode_indices[is_included])
             is_complete = self.skip_incomplete_trips(block, self._find_missing_cells(block))

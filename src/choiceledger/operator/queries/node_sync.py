@@ -163,6 +163,7 @@ class NodeSyncServer:
             None if request.dictionary_version == state.dictionary_version else state.dictionary,
             len(roster),
             BitMap(node.erased_indices).serialize() if records_erasures else None,
+            registry.revoked_node_count,
         )
         self._send_reply(queued, outcome, record)
 

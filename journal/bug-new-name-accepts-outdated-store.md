@@ -1,0 +1,18 @@
+# A node under a new name answered from an outdated store, or without its residents
+
+Found by an independent model tester.
+
+**How it showed.** A backup under a new name gave a mean of 3.36 for 2.76, and kept an erased diary. If the old name was
+revoked only after the new one had started, its 700 residents stayed out of every job.
+
+**Cause.** [A move](bug-allowance-restarts-under-new-name.md) left the import counter and the erasures with the revoked
+node. A node never repeated an enrolment that the ledger had skipped.
+
+**Fix.** Erased residents move too, with their erasure, and each move sets the node's import counter to the earlier
+node's. The store must then descend from that one. A node's record has the number of revoked nodes, and a node repeats
+skipped enrolments when it changes. Repeating them periodically would have filled the log.
+
+**Cost.** A node that takes over another's residents by an import must use `--replace`. A node with skipped residents reads
+its record every 5 to 10 seconds.
+
+**Tests.** `tests/deterministic/test_renamed_node.py` and `test_erasures_and_the_import_counter_follow_the_residents`.

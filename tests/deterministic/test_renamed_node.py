@@ -1,0 +1,58 @@
+"""A host returns under a new name, which the node without residents stands for."""
+
+import msgspec
+import pytest
+
+from choiceledger.ledger import entries
+from tests.deterministic import fixtures
+from tests.deterministic.test_scenarios import start_system
+
+RESIDENTS = fixtures.get_residents(4)
+
+
+@pytest.fixture
+def system():
+    return start_system()
+
+
+def revoke_earlier_name(system):
+    system.nodes[4].crash()
+    system.commit_command(entries.CredentialRevoked(system.nodes[4].name, "administrator"))
+
+
+def count_moved_residents(system):
+    system.run_for(12_000)
+    assert len(system.promises.reference.consent) == sum(fixtures.NODE_SIZES)
+    readiness = system.nodes[5].core.sync.readiness
+    return readiness and int((readiness.rows >= 0).sum())
+
+
+def test_residents_move_if_the_earlier_name_is_revoked_last(system):
+    system.nodes[5].import_store(fixtures.Store(2, RESIDENTS))
+    assert count_moved_residents(system) == 0
+    revoke_earlier_name(system)
+    assert count_moved_residents(system) == len(RESIDENTS)
+
+
+def test_outdated_store_stays_out_and_learns_its_erasures(system):
+    erased = msgspec.structs.replace(RESIDENTS[0], is_erased=True)
+    system.nodes[4].import_store(fixtures.Store(5, (erased, *RESIDENTS[1:])))
+    system.run_for(3000)
+    revoke_earlier_name(system)
+    system.nodes[5].import_store(fixtures.Store(2, RESIDENTS))
+    assert count_moved_residents(system) is None
+    assert system.nodes[5].core.sync.erased_ids == {erased.resident_id}
+    system.nodes[5].import_store(fixtures.Store(6, RESIDENTS))
+    assert count_moved_residents(system) == len(RESIDENTS) - 1
+
+
+def test_store_with_new_keys_enrols_nobody_twice(system):
+    rekeyed = [
+        msgspec.structs.replace(each, public_key=each.public_key[::-1]) for each in RESIDENTS
+    ]
+    system.nodes[4].import_store(fixtures.Store(2, tuple(rekeyed)))
+    system.run_for(3000)
+    system.nodes[5].core.sync.enrolled_keys = system.nodes[4].core.sync.enrolled_keys
+    revoke_earlier_name(system)
+    system.nodes[5].import_store(fixtures.Store(3, tuple(rekeyed)))
+    assert count_moved_residents(system) == len(RESIDENTS)
