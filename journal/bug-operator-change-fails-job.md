@@ -18,7 +18,15 @@ the vouched log lacks. So the leader unmasks once the nodes with a matching chec
 **Rejected.** An entry that confirms each seal costs a commit per step, and misses the common case of a seal that was still uncommitted
 when the majority was lost.
 
-**What remains.** The query is void if its nodes have restarted too, because a stored checkpoint may be outdated, and after a restore,
-which has no keys. Other jobs wait up to 60 s for the decision.
+**Restarted nodes.** At first only nodes that had kept running counted, because a checkpoint was stored once or twice a minute. A
+node now stores it for each new leader, before it answers. Its disk may be old too, so the leader waits for a majority of the nodes,
+or for 60 s after the last arrival, and one node that has seen more voids the query. The ledger records that, so a second leader after
+the vouch, which used to find no witness, can count the nodes that the first has answered.
+
+**What remains.** A query that is sealed in a backup is void. The backup must not hold the keys, since their erasure is what protects
+old sums. The charge cannot be returned, since the lost entries may have released the result. A backup cannot wait for a moment
+without a seal either: a fit's step can share its batch with the next seal.
+
+**Cost.** One more write on each node per election. Other jobs wait for the decision.
 
 **Tests.** `tests/deterministic/test_voids.py`.

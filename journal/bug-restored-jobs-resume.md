@@ -13,8 +13,12 @@ release cannot decode.
 **Rejected.** Failing the jobs, which loses what they have spent.
 
 **What remains.** The entries after the backup are lost if every disk that held them is. No protocol can recover bytes
-that exist nowhere. An operator that still has them [keeps them](bug-fork-error-misses-last-commit.md). A vouch for
-unmarked disk images holds no job.
+that exist nowhere. An operator that still has them [keeps them](bug-fork-error-misses-last-commit.md).
+
+**Disk images.** They have no mark, so their jobs still resumed. The leader now compares each node's checkpoint with the
+vouched log. If the log lacks it, the leader commits `RollbackDetected`, which holds the active jobs, before it answers
+that node. A node's checkpoint advances with every query and at least every two minutes, so only a loss that no node has
+seen goes unnoticed. Holding the jobs after every vouch was rejected: most vouches are for intact disks.
 
 **Test.** `test_restored_job_waits_for_its_researcher` in `tests/deterministic/test_restores_and_revocations.py`, and
 `tests/cluster/test_backup.py`.

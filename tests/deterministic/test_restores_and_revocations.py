@@ -1,5 +1,7 @@
 """Whole operators after a restore, a restart without a snapshot, or a removal."""
 
+import pytest
+
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import JobState
 from choiceledger.ledger.outcomes import ErrorCode
@@ -21,12 +23,14 @@ def retire_operator(system, operator):
     system.commit_command(entries.CredentialRevoked(operator.name, "administrator"))
 
 
-def test_restored_job_waits_for_its_researcher():
+@pytest.mark.parametrize("is_backup", [True, False])
+def test_restored_job_waits_for_its_researcher(is_backup):
     system = start_system()
     job = submit_job(system)
     system.wait_until(lambda: job.query, "query")
     *survivors, _ = system.members
-    backup = create_backup(system.find_leader())
+    leader = system.find_leader()
+    backup = create_backup(leader) if is_backup else leader.disk.image
     wait_until_finished(system, job)
 
     system.crash(system.members)
@@ -42,6 +46,7 @@ def test_restored_job_waits_for_its_researcher():
     assert (job.state, job.spent_rho_units) == (JobState.PAUSED, spent_rho_units)
     assert f"job continue {job.job_id}" in job.reason
     assert system.promises.reference.vouch_count == 1
+    assert len(system.list_entries(entries.RollbackDetected)) == (not is_backup)
 
     limits = job.outage_limits
     system.commit_command(entries.OutageLimitsSet(job.job_id, "researcher", limits, limits, b""))

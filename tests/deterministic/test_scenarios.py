@@ -117,6 +117,7 @@ def test_vouching_without_witnesses_ends_all_sessions_and_queries(system):
     *survivors, _ = system.members
     system.crash([*system.members, *system.nodes])
     for node in system.nodes:
+        node.checkpoint = None
         node.start()
     system.filter_message = lambda *_: True
     for operator in survivors:
@@ -146,6 +147,9 @@ def test_vouching_for_disks_that_lack_a_released_seal_reuses_no_mask(system):
         operator.start()
         operator.vouch([survivor.name for survivor in survivors])
     job = system.wait_until(lambda: system.get_job(job.job_id), "replayed job")
+    system.wait_until(lambda: job.is_held, "hold")
+    limits = job.outage_limits
+    system.commit_command(entries.OutageLimitsSet(job.job_id, "researcher", limits, limits, b""))
     wait_until_finished(system, job)
     assert query.index not in [
         seal.query_index for seal in system.list_entries(entries.CohortSealed)

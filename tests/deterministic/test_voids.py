@@ -5,6 +5,7 @@ import pytest
 from choiceledger.consensus.messages import Message
 from choiceledger.ledger import entries
 from choiceledger.operator.messages import MembershipChange, ShareRequest
+from tests.deterministic.restore_run import create_backup
 from tests.deterministic.test_scenarios import (
     start_system,
     submit_job,
@@ -113,15 +114,26 @@ def test_vouch_for_intact_disks_voids_nothing(system, is_committed):
     assert query.vouch_index and leader.key.private_key != old_key.private_key
 
 
-def test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_query(system):
+@pytest.mark.parametrize("restarts_nodes", [False, True])
+def test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_query(
+    system, restarts_nodes
+):
     job = submit_job(system)
     leader, query = wait_for_uncommitted_seal(system, job), job.query
     follower = system.get_followers(leader)[0]
     images = {operator: operator.disk.image for operator in (leader, follower)}
+    old_checkpoint = system.nodes[0].checkpoint
     leader.crash()
     wait_until_finished(system, job)
     assert job.steps[0].opened_index == query.index
 
+    if restarts_nodes:
+        system.run_for(1000)
+        system.crash(system.nodes)
+        # The first node to return has an old disk too.
+        system.nodes[0].checkpoint = old_checkpoint
+        system.nodes[0].start()
+        system.scheduler.schedule(12_000, system.start, system.nodes)
     system.crash(system.members)
     system.forget_commits()
     for operator, image in images.items():
@@ -147,7 +159,6 @@ def test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_que
     assert query.hash not in released
 
 
-@pytest.mark.xfail(strict=True, reason="a restarted node cannot show that no other seal exists")
 def test_vouch_for_intact_disks_voids_nothing_although_the_nodes_have_restarted(system):
     job = submit_job(system)
     query = wait_for_seal_without_shares(system, job)
@@ -155,3 +166,38 @@ def test_vouch_for_intact_disks_voids_nothing_although_the_nodes_have_restarted(
     system.start(system.nodes)
     vouch_for_operators(system, system.members[:2])
     assert_finishes_without_a_void(system, job, query)
+
+
+def test_witnesses_count_again_for_the_next_leader_after_a_vouch(system):
+    job = submit_job(system)
+    query = wait_for_seal_without_shares(system, job)
+    system.crash(system.members)
+    vouch_for_operators(system, system.members[:2])
+    system.filter_message = lambda _, __, message: not isinstance(message, ShareRequest)
+    system.run_for(10_000)
+    assert all(node.checkpoint.vouch_count for node in system.nodes) and not job.steps
+    system.find_leader().replica.step_down()
+    assert_finishes_without_a_void(system, job, query)
+    assert not system.list_entries(entries.RollbackDetected)
+
+
+def test_vouch_voids_nothing_if_most_nodes_stay_away(system):
+    job = submit_job(system)
+    query = wait_for_seal_without_shares(system, job)
+    system.crash([*system.members, *system.nodes[2:]])
+    vouch_for_operators(system, system.members[:2])
+    system.run_for(80_000)
+    assert [step.opened_index for step in job.steps] == [query.index]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup has no key to the masks")
+def test_query_that_is_sealed_in_a_backup_gives_its_step(system):
+    job = submit_job(system)
+    query = wait_for_seal_without_shares(system, job)
+    backup = create_backup(system.find_leader())
+    for operator in system.members:
+        operator.restore_disk(backup)
+        operator.key = None
+    vouch_for_operators(system, system.members)
+    system.run_for(10_000)
+    assert [step.opened_index for step in job.steps] == [query.index]

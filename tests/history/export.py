@@ -30,6 +30,7 @@ _FIELD_NAMES = {
     "request_hash",
     "OutageLimitsSet": "job_id researcher replaces limits excluded_node_indices request_id "
     "read_index",
+    "RollbackDetected": "node_name checkpoint_index",
     "AbsentNodesListed": "node_indices time_ms",
     "DictionaryPublished": "replaces_version dictionary administrator request_id",
     "ConsentFormPublished": "replaces_version content administrator request_id",

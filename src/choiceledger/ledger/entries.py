@@ -204,6 +204,13 @@ class NodeSigned(_Record, frozen=True):
     signature: bytes
 
 
+class RollbackDetected(_Record, frozen=True):
+    """A node holds a checkpoint that a vouch has lost. The active jobs are held."""
+
+    node_name: str
+    checkpoint_index: int
+
+
 class AbsentNodesListed(_Record, frozen=True):
     """Replaces the list of absent nodes, a Roaring bitmap. Jobs do not expect one after a week."""
 
@@ -436,6 +443,7 @@ Entry = (
     | ConsentFormPublished
     | NodeRegistered
     | NodeSigned
+    | RollbackDetected
     | AbsentNodesListed
     | JobLimitsSet
     | JobSubmitted

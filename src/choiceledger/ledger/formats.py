@@ -36,6 +36,7 @@ class FormatRules:
         records_erasures: nodes report the diaries that they have erased.
         moves_residents: enrolling a revoked node's resident again moves the resident's record.
         keeps_seals_at_vouch: a vouch for disks that were not restored ends no sealed query.
+        records_rollbacks: the leader records a node's proof that a vouch has lost entries.
         has_decision_digest: the state has a digest of its decisions, which operators compare.
         requeues_displaced_jobs: a displaced job waits, even if it was submitted not to queue.
         outage_deviation_count: intervals cover an outage's region that differs from the others by
@@ -62,6 +63,7 @@ class FormatRules:
     records_erasures: bool = True
     moves_residents: bool = True
     keeps_seals_at_vouch: bool = True
+    records_rollbacks: bool = True
     has_decision_digest: bool = True
     requeues_displaced_jobs: bool = True
     outage_deviation_count: int = 2
@@ -79,6 +81,7 @@ _FORMAT_3 = replace(
     records_erasures=False,
     moves_residents=False,
     keeps_seals_at_vouch=False,
+    records_rollbacks=False,
     has_decision_digest=False,
     requeues_displaced_jobs=False,
     outage_deviation_count=1,

@@ -51,6 +51,7 @@ class LedgerState:
         known_purposes, known_institutions: those of enrolments and jobs, by case-folded name.
         decision_digest: covers each rejection, count of eligible residents and total of charges.
         skipped_vouch_number_count: the numbers below the latest vouch's that no vouch here has.
+        rollback_vouch_number: that of the latest vouch when the jobs were last held, or 0.
     """
 
     applied_index: int = 0
@@ -74,6 +75,7 @@ class LedgerState:
     requests: RequestTable = field(default_factory=RequestTable)
     decision_digest: bytes = b""
     skipped_vouch_number_count: int = 0
+    rollback_vouch_number: int = 0
     unit_history: UnitHistory = field(default_factory=UnitHistory)
 
     def __post_init__(self) -> None:
@@ -209,6 +211,8 @@ class LedgerState:
                 self.jobs.set_outage_limits(entry, change_index)
             case entries.AbsentNodesListed():
                 self.registry.record_absences(entry)
+            case entries.RollbackDetected():
+                self._hold_jobs(self.membership.vouch_count)
             case entries.JobPaused():
                 self.jobs.pause_job(entry, change_index)
             case entries.JobFailed():
@@ -290,8 +294,12 @@ class LedgerState:
     def _record_vouch(self, number: int, term: int) -> None:
         self.skipped_vouch_number_count += number - self.membership.vouch_count - 1
         if is_restored_term(term):
-            for job in self.jobs.active.values():
-                job.is_held = True
+            self._hold_jobs(number)
+
+    def _hold_jobs(self, vouch_number: int) -> None:
+        self.rollback_vouch_number = vouch_number
+        for job in self.jobs.active.values():
+            job.is_held = True
 
     def _change_membership(self, membership: Membership, is_vouch: bool) -> None:
         """End all operator keys, sessions and queries. A sealed query keeps its charge.

@@ -97,7 +97,6 @@ class _LeaderTasks:
     fleet: Fleet
     node_sync: NodeSyncServer
     coordinator: Coordinator
-    witnesses: SealWitnesses
 
 
 class OperatorCore:
@@ -250,7 +249,6 @@ class OperatorCore:
             case RelayStatus():
                 self._tasks.fleet.record_status(relay_name, message)
             case RelayedSyncRequest():
-                self._tasks.witnesses.record_request(message.node_name, message.request)
                 self._tasks.node_sync.enqueue_request(relay_name, message)
 
     def receive_from_worker(self, result: WorkerResult) -> None:
@@ -384,7 +382,5 @@ class OperatorCore:
             self._recovered_index,
             SealWitnesses(ledger),
         )
-        node_sync = NodeSyncServer(ledger, fleet, send_to_relay)
-        return _LeaderTasks(
-            self.replica.term, fleet, node_sync, Coordinator(context), context.witnesses
-        )
+        node_sync = NodeSyncServer(ledger, fleet, context.witnesses, send_to_relay)
+        return _LeaderTasks(self.replica.term, fleet, node_sync, Coordinator(context))

@@ -175,16 +175,20 @@ def create_checkpoint(state: LedgerState) -> Checkpoint:
     return Checkpoint(state.applied_index, state.applied_hash, state.membership.vouch_count)
 
 
+def has_checkpoint(
+    state: LedgerState, get_hash: Callable[[int], bytes | None], checkpoint: Checkpoint
+) -> bool:
+    index = checkpoint.index
+    return 0 < index <= state.applied_index and get_hash(index) == checkpoint.hash
+
+
 def require_checkpoint(
     state: LedgerState, get_hash: Callable[[int], bytes | None], checkpoint: Checkpoint
 ) -> None:
     """Raise RejectedError unless the ledger of state extends checkpoint. Confirm a read first."""
     require(
         checkpoint.vouch_count < state.membership.vouch_count
-        or (
-            0 < checkpoint.index <= state.applied_index
-            and get_hash(checkpoint.index) == checkpoint.hash
-        ),
+        or has_checkpoint(state, get_hash, checkpoint),
         ErrorCode.DIVERGED,
         f"the ledger lacks entry {checkpoint.index} with hash {checkpoint.hash.hex()[:16]}, "
         "which was committed: it has been rolled back or replaced",

@@ -75,12 +75,13 @@ class Coordinator:
             if job.format_version < entries.FORMAT_VERSION:
                 self._pause_earlier_job(job, run, time_ms)
                 continue
-            if job.is_held:
+            if job.is_held and not job.query:
                 self._pause_held_job(job, run, time_ms)
                 continue
             try:
                 if not (reason := self._find_failure(job, run)):
-                    run.pipeline.advance(job, time_ms, may_open_queries, may_seal)
+                    may_open = may_open_queries and not job.is_held
+                    run.pipeline.advance(job, time_ms, may_open, may_seal)
             except PlannerError as error:
                 reason = str(error) or "the search failed"
             except RejectedError as error:
@@ -93,8 +94,8 @@ class Coordinator:
         """A held job does not expire, because its researcher may not know of the restore."""
         run.unpaused_ms = self._ledger.now_ms
         reason = (
-            "the ledger was restored from a backup, which may lack later revocations and charges; "
-            f"once the administrator has checked that, run "
+            "the ledger was restored from a backup or an old disk, which may lack later "
+            "revocations and charges; once the administrator has checked that, run "
             f"`choiceledger job continue {get_chosen_id(job.job_id)}`"
         )
         if not job.is_queued and job.reason != reason:

@@ -18,6 +18,7 @@ from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, requ
 from choiceledger.ledger.verification import validate_node_statement, verify_entry
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.queries.fleet import Fleet
+from choiceledger.operator.queries.witnesses import SealWitnesses
 from choiceledger.protocol import (
     MAX_STATEMENT_BYTES,
     ROSTER_PAGE_SIZE,
@@ -48,10 +49,15 @@ class NodeSyncServer:
     """Exists for one term of leadership."""
 
     def __init__(
-        self, ledger: LocalLedger, fleet: Fleet, send: Callable[[str, OperatorToRelay], None]
+        self,
+        ledger: LocalLedger,
+        fleet: Fleet,
+        witnesses: SealWitnesses,
+        send: Callable[[str, OperatorToRelay], None],
     ) -> None:
         self._ledger = ledger
         self._fleet = fleet
+        self._witnesses = witnesses
         self._send = send
         self._term = ledger.replica.term
         self._queue: dict[str, _Queued] = {}
@@ -93,7 +99,9 @@ class NodeSyncServer:
             return
         for queued in batch:
             try:
-                self._admit_request(queued)
+                if not self._admit_node(queued):
+                    continue
+                self._validate_statement(queued)
             except RejectedError as error:
                 outcome = Outcome(0, error.code, str(error))
                 if error.code is ErrorCode.STALE:
@@ -107,11 +115,16 @@ class NodeSyncServer:
                 callback = functools.partial(self._send_record, queued)
                 self._last_proposed_index = ledger.propose(queued.request.entry, callback)
 
-    def _admit_request(self, queued: _Queued) -> None:
+    def _admit_node(self, queued: _Queued) -> bool:
+        """Return False if the request gets no reply yet. The node repeats it."""
+        checkpoint = queued.request.checkpoint
+        self._ledger.state.require_valid_credential(queued.node_name)
+        if checkpoint:
+            self._ledger.require_checkpoint(checkpoint)
+        return self._witnesses.admit_node(queued.node_name, checkpoint)
+
+    def _validate_statement(self, queued: _Queued) -> None:
         ledger, entry = self._ledger, queued.request.entry
-        ledger.state.require_valid_credential(queued.node_name)
-        if queued.request.checkpoint:
-            ledger.require_checkpoint(queued.request.checkpoint)
         if entry is None:
             return
         require(

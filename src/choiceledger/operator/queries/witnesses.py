@@ -1,19 +1,25 @@
-"""Decides whether a query that was sealed before a vouch may still be unmasked.
+"""Learns from the nodes' checkpoints whether a vouch was for old disks.
 
-If the vouched disks are old, an abandoned history may have released the query for another cohort,
-and shares for two cohorts would unmask their difference. Only a later leader could have sealed that
-cohort, and each of its nodes would have synced with that leader first. So a node is a *witness* if
-it has kept running, and this log extends its checkpoint from before the vouch. No other seal exists
-once the query's remaining nodes are too few for one.
+A checkpoint that the log lacks proves that committed entries were lost. The leader records that
+before it answers the node, and the ledger then holds its active jobs. Any other node that has a
+checkpoint is a *witness* to intact disks, even if an earlier leader has replaced that checkpoint.
+
+A query that was sealed before the vouch needs witnesses. An abandoned history may have released it
+for another cohort, and shares for two cohorts would unmask their difference. Only a later leader
+could have sealed that cohort, and each of its nodes would have stored a checkpoint from that leader
+first. So no other seal exists once the query's remaining nodes are too few for one. A node's disk
+can be old too, so the leader waits for a majority of witnesses while more nodes arrive.
 """
 
 from enum import Enum, auto
 
+from choiceledger.ledger.checkpoints import Checkpoint
+from choiceledger.ledger.entries import RollbackDetected
+from choiceledger.ledger.formats import get_format_rules
 from choiceledger.ledger.jobs import Query
-from choiceledger.operator.local_ledger import LocalLedger
-from choiceledger.protocol import SyncRequest
+from choiceledger.operator.local_ledger import LocalLedger, has_checkpoint
 
-# From the first node's sync. No other job runs meanwhile, because the operators keep their keys.
+# From the latest node's first sync. No other job runs meanwhile: the operators keep their keys.
 _WITNESS_TIMEOUT_MS = 60_000
 
 
@@ -29,33 +35,36 @@ class SealWitnesses:
     def __init__(self, ledger: LocalLedger) -> None:
         self._ledger = ledger
         self._deadline_ms = float("inf")
-        # By node index: that of its first checkpoint in this term, or None if it proves nothing.
-        self._checkpoint_indices: dict[int, int | None] = {}
+        self._has_detected_rollback = False
+        # By node index, as of its first request in this term.
+        self._is_witness: dict[int, bool] = {}
 
-    def record_request(self, node_name: str, request: SyncRequest) -> None:
-        ledger, checkpoint = self._ledger, request.checkpoint
-        node = ledger.state.registry.nodes_by_name.get(node_name)
-        if node is None or node.index in self._checkpoint_indices:
-            return
-        self._deadline_ms = min(self._deadline_ms, ledger.now_ms + _WITNESS_TIMEOUT_MS)
-        self._checkpoint_indices[node.index] = None
-        # A process without a roster has just started, and its stored checkpoint may be outdated.
-        if (
-            checkpoint
-            and request.roster_size > 0
-            and checkpoint.vouch_count < ledger.state.membership.vouch_count
-            and 0 < checkpoint.index <= ledger.state.applied_index
-            and ledger.replica.get_hash(checkpoint.index) == checkpoint.hash
-        ):
-            self._checkpoint_indices[node.index] = checkpoint.index
+    def admit_node(self, node_name: str, checkpoint: Checkpoint | None) -> bool:
+        """Return whether the node may be answered. Confirm a read and require checkpoint first."""
+        ledger, state = self._ledger, self._ledger.state
+        if not (state.vouch_count and get_format_rules(state.format_version).records_rollbacks):
+            return True
+        is_witness = bool(checkpoint and has_checkpoint(state, ledger.replica.get_hash, checkpoint))
+        if checkpoint and not is_witness and checkpoint.vouch_count >= state.rollback_vouch_number:
+            if not self._has_detected_rollback:
+                self._has_detected_rollback = True
+                ledger.propose(RollbackDetected(node_name, checkpoint.index))
+            return False
+        node = state.registry.nodes_by_name.get(node_name)
+        if node and node.index not in self._is_witness:
+            self._is_witness[node.index] = is_witness
+            self._deadline_ms = ledger.now_ms + _WITNESS_TIMEOUT_MS
+        return True
 
     def assess_seal(self, query: Query) -> SealStatus:
-        heard = [
-            self._checkpoint_indices[i] for i in query.sessions if i in self._checkpoint_indices
-        ]
-        witness_count = sum(index is not None and index < query.vouch_index for index in heard)
-        if len(query.sessions) - witness_count < query.entry.minimum_node_count:
-            return SealStatus.UNIQUE
-        is_disproven = len(heard) - witness_count >= query.entry.minimum_node_count
-        has_timed_out = self._ledger.now_ms >= self._deadline_ms
-        return SealStatus.UNPROVEN if is_disproven or has_timed_out else SealStatus.UNDECIDED
+        state = self._ledger.state
+        is_rolled_back = state.rollback_vouch_number == state.membership.vouch_count
+        if is_rolled_back or self._has_detected_rollback:
+            return SealStatus.UNPROVEN
+        witness_count = sum(self._is_witness.get(index, False) for index in query.sessions)
+        is_complete = all(index in self._is_witness for index in query.sessions)
+        is_final = is_complete or self._ledger.now_ms >= self._deadline_ms
+        if len(query.sessions) - witness_count >= query.entry.minimum_node_count:
+            return SealStatus.UNPROVEN if is_final else SealStatus.UNDECIDED
+        has_majority = 2 * witness_count > len(query.sessions)
+        return SealStatus.UNIQUE if has_majority or is_final else SealStatus.UNDECIDED
