@@ -1,4 +1,4 @@
-# Whether a node declines a job depends on one diary (open)
+# Whether a node declines a job depended on one diary
 
 Found by an independent model tester.
 
@@ -7,10 +7,16 @@ was declined afterwards.
 
 **Cause.** Time is padded to the capacity, but memory follows the stored trips.
 
-**Fix.** None yet. The limits on expanded size refuse that model and bound the memory for each trip, but a smaller
-model can still meet a tight limit. The node should decline from public values alone: the sum of its jobs' needs at
-its capacity, against its limit. Three ways to get that need were considered, and none was built. A probe allocation
-still depends on what other jobs hold. A bound from the model's size would refuse ordinary jobs. Tracing the
-calibration sample is exact, but filtered jobs build their arrays in a later query, so every query would be traced.
+**Fix.** The node traces the allocations of its calibration sample, for the build and for the first query of each size, and scales them to
+its capacity. It declines unless that fits beside what its other jobs would retain at the capacity. The limit is the least of the address
+space limit, the cgroup's limit and three quarters of the machine's memory, less what the process used before it loaded the store.
+The sample's own run stops at half of the free memory. Scaling overstates temporary arrays of a bounded size, as in predictions, so a
+refused build is traced again on a sample four times as large.
 
-**Test.** `test_running_out_of_memory_does_not_depend_on_one_diary`, which is expected to fail.
+**Rejected.** A probe allocation depends on what other jobs really hold. A bound from the model's size would refuse ordinary jobs.
+
+**Cost and limits.** Tracing adds 0.05 to 0.07 s of CPU time to a `metro` fit on a node of the minimum capacity, which is 3% to 7% of a simulated node's.
+That fit needs about 130 MiB beyond the idle node, although it uses a fraction of it. The estimate of the build was 105 MiB for a full node
+that used 104. Memory that other programs take, and the kernels' scratch arrays beyond a fixed 48 MiB, are not counted.
+
+**Tests.** `test_running_out_of_memory_does_not_depend_on_one_diary`, under a real limit, and its neighbours.

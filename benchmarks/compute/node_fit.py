@@ -26,7 +26,7 @@ from choiceledger.fit.statistics import decode_statistic
 from choiceledger.model.diaries import Diaries
 from choiceledger.node.capacity import compute_trip_capacity
 from choiceledger.node.host import retain_freed_memory
-from choiceledger.node.padding import PaddedSource
+from choiceledger.node.padding import PaddedSource, PaddingContext
 from choiceledger.privacy.noise import sample_noise
 from choiceledger.queries.records import FitTask, QueryPlan
 from choiceledger.simulation.populations import concatenate_diaries, generate_node
@@ -54,6 +54,7 @@ def answer_queries(task: FitTask, plans: list[QueryPlan], diaries: Diaries) -> d
             lambda item: create_vector_source(task, item, generator),
             diaries,
             compute_trip_capacity(diaries.offsets, dither=0.5),
+            context=PaddingContext(consumes_cpu=False),
         )
     for plan in plans:
         with add_cpu_time(seconds, classify_query(plan)):

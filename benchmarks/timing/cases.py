@@ -11,10 +11,11 @@ import pandas as pd
 
 OTHER_RESIDENT_COUNT = 780
 # Diaries of 32 trips cost the kernel most, relative to the calibration sample of such a node. With
-# 96, the node has two shards, whose capacities can be above the minimum.
+# 96, the node has the default capacity, and two shards if it has two cores.
 OTHER_TRIP_COUNTS = {"single": 32, "sharded": 96}
+NODE_OPTIONS = {"single": ["--trip-capacity", 2**16], "sharded": []}
 BASELINE = "baseline"
-TARGET_TRIP_COUNTS = {BASELINE: 2000, "values": 2000, "length": 10, "overlong": 20_000}
+TARGET_TRIP_COUNTS = {BASELINE: 2000, "values": 2000, "length": 10, "longest": 8192}
 
 DICTIONARY = """
 [modes]
@@ -42,7 +43,7 @@ def create_trips(diary_name, node_kind):
     if diary_name == "values":
         stops = [f"private stop {index}" for index in target.index]
         target = target.assign(flag=1, stop=stops, aid="wheelchair")
-    elif diary_name != "overlong":
+    elif diary_name != "longest":
         target = target.assign(flag=0, wait=1.5, stop="stop 0", choice="a")
     return pd.concat([target, others])
 

@@ -13,6 +13,7 @@ import argparse
 import contextlib
 import csv
 import itertools
+import json
 import random
 import secrets
 import subprocess
@@ -20,6 +21,7 @@ import sys
 import time
 
 import pandas as pd
+import psutil
 
 from benchmarks.timing import cases as timing_cases
 from choiceledger import Client
@@ -40,6 +42,7 @@ def run_command(workspace, *arguments):
     result = subprocess.run(command, capture_output=True, text=True, check=False, **options)
     if result.returncode:
         raise RuntimeError(f"{arguments=} failed: {result.stderr}")
+    return result.stdout
 
 
 def start_consortium(workspace, node_kind):
@@ -57,6 +60,27 @@ def start_consortium(workspace, node_kind):
     residents = residents.assign(node=_NODE_NAME, purposes=_PURPOSE, epsilon_allowance=1e6)
     residents.to_csv(population / "residents.csv", index=False)
     run_command(workspace, "local", "up", "cluster", "--population", population, "--operators", 1)
+
+
+@contextlib.contextmanager
+def run_standalone_node(workspace, node_kind):
+    """Replace the cluster's node, which pads as a simulated one, by that of `node run`."""
+    [node] = [
+        each
+        for each in json.loads(run_command(workspace, "local", "status", "cluster", "--json"))[
+            "processes"
+        ]
+        if each["name"] == _NODE_NAME
+    ]
+    psutil.Process(node["pid"]).terminate()
+    time.sleep(_IMPORT_DELAY_SECONDS)
+    options = timing_cases.NODE_OPTIONS[node_kind]
+    command = format_command("choiceledger", "node", "run", node["directory"], *options)
+    with subprocess.Popen(command, env=workspace.environment, stdout=sys.stderr) as process:
+        try:
+            yield
+        finally:
+            process.terminate()
 
 
 def import_diary(workspace, diary_name):
@@ -104,7 +128,10 @@ def main():
     writer.writerow(["round", "diary", "case", "step", "duration_ms"])
     with open_workspace() as workspace:
         start_consortium(workspace, arguments.node)
-        with Client(workspace.directory / "cluster" / "client.toml", progress=False) as client:
+        with (
+            run_standalone_node(workspace, arguments.node),
+            Client(workspace.directory / "cluster" / "client.toml", progress=False) as client,
+        ):
             model, job_id = timing_cases.BASE_MODEL, timing_cases.BASE_FIT_ID
             client.fit(model, job_id=job_id, purpose=_PURPOSE, epsilon=50)
             while time.monotonic() < deadline:

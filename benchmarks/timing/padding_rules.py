@@ -59,7 +59,7 @@ def serve_queries(connection, task, diaries, capacity):
     """Answer each plan with the (budget, cpu, wall) seconds of its slices."""
     slices, rows = [], np.arange(diaries.resident_count)
 
-    def record_slice(budget, compute):
+    def record_slice(budget, compute, *_):
         start, start_cpu = time.monotonic(), time.thread_time()
         result = compute()
         slices.append((budget, time.thread_time() - start_cpu, time.monotonic() - start))

@@ -1,14 +1,16 @@
-"""A node with --trip-capacity never pads to any other capacity."""
+"""No diary changes the capacity to which a node pads, with or without --trip-capacity."""
 
 import asyncio
 
+import numpy as np
 import pytest
 
 from choiceledger.consensus.entries import Member
 from choiceledger.consortium import create_consortium
 from choiceledger.node import process
-from choiceledger.node.capacity import MAX_DIARY_TRIP_COUNT, CapacityError
+from choiceledger.node.capacity import MAX_DIARY_TRIP_COUNT, CapacityError, FixedCapacity
 from choiceledger.node.importer import erase_diary
+from choiceledger.node.residents import ResidentRow
 from choiceledger.transport.identity import Role
 from tests.node.hosts import Host
 
@@ -17,9 +19,9 @@ class NodeStartedError(Exception):
     pass
 
 
-def start_node(host, trip_capacity):
+def start_node(host, trip_capacity, **options):
     with pytest.raises(NodeStartedError):
-        asyncio.run(process.run_node(host.directory, trip_capacity=trip_capacity))
+        asyncio.run(process.run_node(host.directory, trip_capacity=trip_capacity, **options))
 
 
 def import_trip(host, resident_id):
@@ -67,3 +69,56 @@ def test_import_refuses_a_diary_that_queries_could_not_use_whole(host):
     with pytest.raises(CapacityError, match=r"'r001' would have 8,193 trips.*--replace"):
         import_trip(host, "r001")
     assert host.store.load_snapshot().diaries.trip_count == MAX_DIARY_TRIP_COUNT
+
+
+def import_diaries(host, trip_counts):
+    rows = (
+        f"r{row:03d},bus,{trip}\n" for row, count in enumerate(trip_counts) for trip in range(count)
+    )
+    residents = [ResidentRow(f"r{row:03d}", ("planning",), 3.0) for row in range(len(trip_counts))]
+    text = "resident_id,choice,x\n" + "".join(rows)
+    return host.import_files(text, residents=residents, replace_trips=True).trip_count
+
+
+def test_default_capacity_does_not_depend_on_one_diary(host, monkeypatch):
+    capacities = []
+
+    def record_capacity(_create_source, _diaries, trip_capacity, *_):
+        capacities.append(trip_capacity)
+        raise NodeStartedError
+
+    def create_summer(_credentials, driver):
+        driver._create_summer(None, driver._store.load_snapshot().diaries)
+
+    monkeypatch.setattr(process, "PaddedSource", record_capacity)
+    monkeypatch.setattr(process, "MirrorClient", create_summer)
+    for trip_count in (1, 8000):
+        import_diaries(host, [*[120] * 300, 8000, trip_count])
+        for dither in (0, 0.25, 0.5, 0.75):
+            monkeypatch.setattr(process, "_derive_capacity_dither", lambda _, value=dither: value)
+            start_node(host, None, core_share=0)
+    assert capacities == [14_336 + 200 * 302] * 8
+
+
+def test_diaries_above_the_default_capacity_need_the_hosts_declaration(host):
+    start_node(host, None)
+    assert import_diaries(host, [2048] * 32) == 2**16
+    message = r"capacity of 65537 trips, above this node's default of 65536.*--trip-capacity"
+    with pytest.raises(CapacityError, match=message):
+        import_diaries(host, [*[2048] * 32, 1])
+    start_node(host, 10**5)
+    assert import_diaries(host, [*[2048] * 32, 1]) == 2**16 + 1
+    with pytest.raises(CapacityError, match=message):
+        start_node(host, None)
+    start_node(host, None, is_simulated=True)
+    assert import_diaries(host, [2048] * 50) == 2048 * 50
+
+
+@pytest.mark.parametrize("trip_capacity", [None, 200_000])
+def test_every_shard_must_fit_its_own_capacity(trip_capacity):
+    capacity = FixedCapacity(trip_capacity, shard_count=2)
+    capacity.check_diaries(np.cumsum([0, *[200] * 1000]))
+    uneven_offsets = np.cumsum([0, *[300, 1] * 500])
+    with pytest.raises(CapacityError, match="capacity of 300000 trips"):
+        capacity.check_diaries(uneven_offsets)
+    FixedCapacity(300_000, shard_count=2).check_diaries(uneven_offsets)

@@ -9,7 +9,7 @@ from benchmarks.cases.oracle import Problem, Taste
 from choiceledger import fixed_costs
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.likelihood import LikelihoodEvaluator
-from choiceledger.node import padding
+from choiceledger.node import cancellation, padding
 from choiceledger.node.capacity import (
     MAX_DIARY_TRIP_COUNT,
     MINIMUM_TRIP_CAPACITY,
@@ -26,6 +26,11 @@ SECONDS_PER_TRIP = 2.0**-20
 class Clock:
     def __init__(self):
         self.cpu_seconds = self.wall_seconds = 0.0
+        self.slowdown = 1
+        self._timer = None
+
+    def set_timer(self, wall_seconds, callback):
+        self._timer = wall_seconds, callback
 
     def thread_time(self):
         return self.cpu_seconds
@@ -34,17 +39,23 @@ class Clock:
         return self.wall_seconds
 
     def sleep(self, seconds):
-        self.wall_seconds += seconds
+        stop_seconds = self.wall_seconds + seconds
+        if self._timer and self._timer[0] <= stop_seconds:
+            (self.wall_seconds, callback), self._timer = self._timer, None
+            callback()
+        self.wall_seconds = stop_seconds
 
     def compute(self, seconds):
         self.cpu_seconds += seconds
-        self.sleep(seconds)
+        self.sleep(self.slowdown * seconds)
 
 
 @pytest.fixture
 def clock(monkeypatch):
     monkeypatch.setattr(padding, "time", clock := Clock())
     monkeypatch.setattr(fixed_costs, "time", clock)
+    monkeypatch.setattr(cancellation, "time", clock)
+    monkeypatch.setattr(padding, "_consume_cpu", lambda: clock.compute(SECONDS_PER_TRIP))
     return clock
 
 
@@ -87,7 +98,7 @@ def test_times_show_neither_values_nor_length_nor_presence(clock, resident_count
     capacity = compute_trip_capacity(baseline.offsets, 0.0)
     expected = pytest.approx(time_query(clock, baseline, rows, capacity), rel=1e-12)
     assert len(expected.expected) == capacity // MINIMUM_TRIP_CAPACITY
-    for trip_count, first_value in [(1, -1.0), (5000, 1.0), (10**6, 1.0)]:
+    for trip_count, first_value in [(1, -1.0), (5000, 1.0), (MAX_DIARY_TRIP_COUNT, 1.0)]:
         diaries = create_diaries([trip_count, *others], first_value)
         assert time_query(clock, diaries, rows, capacity) == expected
         assert time_query(clock, diaries, rows[1:], capacity) == expected
@@ -110,7 +121,7 @@ def list_capacities(trip_counts):
 def test_diary_of_any_length_decides_the_capacity_as_rarely_as_an_ordinary_one(other_count):
     others = [160] * other_count
     expected = list_capacities([0, *others])
-    for trip_count in (160, 2000, 8000, 10**6):
+    for trip_count in (160, 2000, 8000, MAX_DIARY_TRIP_COUNT):
         capacities = list_capacities([trip_count, *others])
         assert np.mean(capacities != expected) <= (
             160 / 17_000 + 0.001 if sum(others) > 32_000 else 0
@@ -120,22 +131,29 @@ def test_diary_of_any_length_decides_the_capacity_as_rarely_as_an_ordinary_one(o
         assert capacities.max() <= MINIMUM_TRIP_CAPACITY + 1.42 * sum(others)
 
 
-def test_only_the_last_trips_of_an_overlong_diary_count(clock):
+def test_sum_includes_the_first_trips_of_an_overlong_diary(clock):
     def create_source(diaries):
         totals = diaries.sum_by_resident(diaries.columns["x"])
         return SimpleNamespace(compute_vectors=lambda _, rows: totals[rows, None])
 
     diaries, plan = create_diaries([MAX_DIARY_TRIP_COUNT + 1, 0, 7], 1000.0), create_plan(1)
     source = PaddedSource(create_source, diaries, MINIMUM_TRIP_CAPACITY)
-    expected = sum_clipped_vectors([[MAX_DIARY_TRIP_COUNT], [7]], plan.clip_norm)
+    expected = sum_clipped_vectors([[MAX_DIARY_TRIP_COUNT + 1000], [7]], plan.clip_norm)
     assert sum(source.sum_slices(plan, np.arange(3))) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="queries truncate a long diary of an earlier release")
 def test_every_trip_of_an_overlong_stored_diary_counts(clock):
     diaries, lengths = create_diaries([MAX_DIARY_TRIP_COUNT + 1], 1.0), []
     PaddedSource(lambda each: lengths.append(each.trip_count), diaries, MINIMUM_TRIP_CAPACITY)
     assert lengths[-1] == diaries.trip_count
+
+
+def test_overlong_diary_within_the_capacity_does_not_change_a_querys_duration(clock):
+    def measure_seconds(trip_count):
+        diaries = create_diaries([trip_count, *[100] * 511])
+        return time_query(clock, diaries, range(512), 8 * MINIMUM_TRIP_CAPACITY)[-1]
+
+    assert measure_seconds(200_000) == pytest.approx(measure_seconds(1))
 
 
 def test_fixed_cost_is_padded_but_not_scaled_to_the_capacity(clock):
@@ -146,7 +164,7 @@ def test_fixed_cost_is_padded_but_not_scaled_to_the_capacity(clock):
             clock.compute(1)
 
     PaddedSource(create_source, create_diaries([5]), MINIMUM_TRIP_CAPACITY)
-    assert clock.wall_seconds == pytest.approx(2 + 2 * 1.5)
+    assert clock.wall_seconds == pytest.approx(2 + 2 + 2 * 1.5 * 1.25)
 
 
 def test_slices_and_batches_add_up_to_the_whole_sum_in_bounded_memory(clock):

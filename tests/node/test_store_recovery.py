@@ -11,7 +11,7 @@ import msgspec
 import pytest
 
 from choiceledger.node import erasure
-from choiceledger.node.capacity import save_fixed_capacity
+from choiceledger.node.capacity import FixedCapacity, save_fixed_capacity
 from choiceledger.node.importer import erase_diary
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.residents import ResidentRow
@@ -325,9 +325,9 @@ def test_erasure_that_stops_inside_a_character_harms_no_other_diary(host, monkey
 
 
 def test_unchanged_capacity_is_not_written_again(host):
-    save_fixed_capacity(host.directory, 70_000)
+    save_fixed_capacity(host.directory, FixedCapacity(70_000))
     with kill_at_sync(1):
-        save_fixed_capacity(host.directory, 70_000)
+        save_fixed_capacity(host.directory, FixedCapacity(70_000))
         return
     pytest.fail("the capacity was written")
 

@@ -2,13 +2,16 @@
 
 import asyncio
 import itertools
+import threading
 from collections import Counter
 from types import SimpleNamespace
 
 import pytest
 
+from choiceledger.node.cancellation import Cancellation, JobCancelledError
 from choiceledger.node.fair_queue import FairQueue
 from choiceledger.node.worker import ScoringWorker
+from tests.cluster.harness import wait_until
 
 DURATIONS_MS = {"large": 100, "small": 1}
 
@@ -97,3 +100,35 @@ def test_job_keeps_its_turn_between_its_queries(monkeypatch):
         return counts
 
     assert len(asyncio.run(count_large_steps())) == 1
+
+
+def test_end_of_a_job_interrupts_its_step_and_no_other():
+    cancellation, is_running, request_times = Cancellation(), threading.Event(), []
+
+    def iterate_steps_until_cancelled():
+        is_running.set()
+        wait_until(lambda: cancellation.time_seconds)
+        raise JobCancelledError
+        yield
+
+    def iterate_other_steps():
+        request_times.append(cancellation.time_seconds)
+        yield 5
+
+    async def get_result():
+        node = Node()
+        node.worker = ScoringWorker(node, node, cancellation)
+        running = asyncio.create_task(node.worker.run())
+        node.add_query("large", iterate_steps_until_cancelled())
+        await asyncio.to_thread(is_running.wait)
+        node.add_query("small", iterate_other_steps())
+        assert not cancellation.time_seconds
+        node.active_job_ids = ("small",)
+        del node._latest["large"]
+        node.worker.notify_change()
+        result = await asyncio.wait_for(node.results.get(), 60)
+        running.cancel()
+        return result
+
+    assert asyncio.run(get_result()) == ("small", 5)
+    assert request_times == [0]

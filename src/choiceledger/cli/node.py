@@ -23,15 +23,12 @@ def node_command() -> None:
     metavar="HOST:PORT",
     help="A relay to use instead of those in the credentials. Repeat it; the first is preferred.",
 )
-# Off by default because only the host knows a bound. With one, the padded time is independent even
-# of the rounded trip count; a bound far above that count slows every fit. See
-# journal/answer-padding.md.
 @click.option(
     "--trip-capacity",
-    type=click.IntRange(1, 10**7),
+    type=click.IntRange(1, 10**9),
     metavar="TRIPS",
-    help="Make every answer take as long as this many trips would.  "
-    "[default: the stored trips, rounded up]",
+    help="The most trips that the node may hold. Every answer takes as long as this many would.  "
+    "[default: 200 for each resident, and at least 65,536]",
 )
 def run_node_command(
     directory: Path, relay_addresses: tuple[str, ...], trip_capacity: int | None

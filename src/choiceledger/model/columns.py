@@ -30,6 +30,7 @@ from choiceledger.model.expressions import (
     match_number_comparison,
     match_service_test,
 )
+from choiceledger.model.interruptions import allow_interruption
 from choiceledger.model.labels import LabelTable, get_label_table
 from choiceledger.model.structure import normalize_label
 
@@ -101,6 +102,7 @@ class ColumnReader:
         return self._get_label_table(name).decode_values(values, label_values)
 
     def _evaluate_node(self, expression: Expression) -> NDArray[np.float64]:
+        allow_interruption()
         match expression:
             case Number(value):
                 return limit_magnitudes(np.array([value]))

@@ -18,6 +18,7 @@ from choiceledger.model.columns import ColumnReader
 from choiceledger.model.diaries import Diaries, reduce_by_resident
 from choiceledger.model.expressions import ONE, Expression
 from choiceledger.model.families.nonlinear import iterate_features
+from choiceledger.model.interruptions import allow_interruption
 from choiceledger.model.structure import Model, normalize_label
 from choiceledger.model.weights import average_by_resident, compute_trip_weights
 
@@ -208,7 +209,10 @@ def build_design(model: Model, diaries: Diaries, dtype: type[np.floating] = np.f
     chosen, available = builder.evaluate_choices()
     features = builder.evaluate_features(chosen, available, dtype)
     is_usable = builder.is_usable
-    features *= is_usable.astype(dtype)
+    factors = is_usable.astype(dtype)
+    for values in features:
+        allow_interruption()
+        values *= factors
     available &= is_usable
     available[0] |= ~is_usable
     usable_trip_counts = np.diff(diaries.select_offsets(is_usable))
@@ -298,6 +302,7 @@ class _DesignBuilder:
                 continue
             levels = sum(pending[member][0] * (chosen == j) for j, member in enumerate(group))
             for member in {index, *group}:
+                allow_interruption()
                 values, is_used = pending.pop(member)
                 features[member] = flush_to_zero(
                     (values - levels) * is_used, _MIN_FEATURE_MAGNITUDE

@@ -1,31 +1,33 @@
 """The number of trips to which a node pads its work: all that answer times show of the diaries.
 
-The capacity always reserves the work of one diary of the maximum length, and so leaves the node's
-longest diary out. Replacing one diary by any other then changes the remaining total by at most the
-length of the longest other diary. That total is rounded up at boundaries that a secret moves.
+The capacity is the host's --trip-capacity, or else follows from the number of residents, which is
+public. No diary changes it: an import or a start is refused if the diaries would exceed it.
+
+The nodes of a local cluster have no host who could declare one, so theirs follows the store.
 """
 
 import math
 from collections.abc import Sequence
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.transport.files import write_file_atomically
 
-# An import refuses a longer diary, and a query uses no more of an older store's:
-# over 5 years of 4 trips a day.
+# An import refuses a longer diary: over 5 years of 4 trips a day.
 MAX_DIARY_TRIP_COUNT = 2**13
 # A longer diary's arrays can exceed the CPU cache, so each further trip counts twice.
 _CACHED_TRIP_COUNT = 2**11
 RESERVED_TRIP_COUNT = 2 * MAX_DIARY_TRIP_COUNT - _CACHED_TRIP_COUNT
 MINIMUM_TRIP_CAPACITY = 2**16
+DEFAULT_TRIPS_PER_RESIDENT = 200
 _CAPACITIES_PER_DOUBLING = 4
 # The grid is geometric in the total plus this, so its boundaries are over 17,000 trips apart.
 _GRID_OFFSET = 2**16 - RESERVED_TRIP_COUNT
-# Tells imports the --trip-capacity of the node's latest start.
+# Tells imports the `FixedCapacity` of the node's latest start.
 _FIXED_CAPACITY_FILE_NAME = "trip-capacity"
 
 
@@ -35,32 +37,60 @@ class CapacityError(ChoiceLedgerError):
 
 def weigh_diaries(offsets: ArrayLike) -> NDArray[np.int64]:
     """Return the capacity that each diary takes, given `Diaries.offsets`."""
-    trip_counts = np.minimum(np.diff(offsets), MAX_DIARY_TRIP_COUNT)
+    trip_counts = np.diff(offsets)
     weights: NDArray[np.int64] = trip_counts + np.maximum(trip_counts - _CACHED_TRIP_COUNT, 0)
     return weights
 
 
 def compute_trip_capacity(offsets: NDArray[np.int64], dither: float) -> int:
-    """Return a capacity for the diaries with these offsets. dither is a secret in [0, 1)."""
+    """Return a simulated node's capacity for these offsets. dither is a secret in [0, 1).
+
+    It reserves one diary of the maximum length in place of the longest, and rounds the total up
+    at boundaries that dither moves.
+    """
     weights = weigh_diaries(offsets)
-    total = weights.sum() - weights.max(initial=0) + RESERVED_TRIP_COUNT
+    total = weights.sum() + max(RESERVED_TRIP_COUNT - weights.max(initial=0), 0)
     origin = MINIMUM_TRIP_CAPACITY + _GRID_OFFSET
     doubling_count = math.log2((total + _GRID_OFFSET) / origin)
     level = max(0, math.ceil(_CAPACITIES_PER_DOUBLING * doubling_count + dither))
     return math.ceil(origin * math.exp2(level / _CAPACITIES_PER_DOUBLING)) - _GRID_OFFSET
 
 
-def check_fixed_capacity(offsets: ArrayLike, trip_capacity: int | None) -> None:
-    """Raise CapacityError if the diaries with these offsets need more than trip_capacity."""
-    if trip_capacity is not None and (total := weigh_diaries(offsets).sum()) > trip_capacity:
+class FixedCapacity(msgspec.Struct, frozen=True):
+    """A capacity that no diary changes. trip_capacity is the host's, or None for the default."""
+
+    trip_capacity: int | None = None
+    shard_count: int = 1
+
+    def compute_node_capacity(self, resident_count: int) -> int:
+        default = RESERVED_TRIP_COUNT + DEFAULT_TRIPS_PER_RESIDENT * resident_count
+        return self.trip_capacity or max(default, MINIMUM_TRIP_CAPACITY)
+
+    def compute_shard_capacity(self, resident_count: int) -> int:
+        """resident_count is the shard's. Each shard has its own reserve for one long diary."""
+        if self.shard_count == 1 or self.trip_capacity is None:
+            return self.compute_node_capacity(resident_count)
+        return math.ceil(self.trip_capacity / self.shard_count) + RESERVED_TRIP_COUNT
+
+    def check_diaries(self, offsets: ArrayLike) -> None:
+        """Raise CapacityError if the diaries with these offsets, or one shard's, do not fit."""
+        weights = weigh_diaries(offsets)
+        shards = [weights[index :: self.shard_count] for index in range(self.shard_count)]
+        capacity, total = self.compute_node_capacity(len(weights)), weights.sum()
+        if any(shard.sum() > self.compute_shard_capacity(len(shard)) for shard in shards):
+            total = self.shard_count * max(shard.sum() for shard in shards)
+        elif total <= capacity:
+            return
+        limit = "--trip-capacity" if self.trip_capacity else "this node's default of"
         raise CapacityError(
-            f"the diaries need a capacity of {total} trips, above --trip-capacity {trip_capacity}; "
-            "start the node with a larger value, or without the option"
+            f"the diaries need a capacity of {total} trips, above {limit} {capacity}; start the "
+            "node with `node run --trip-capacity TRIPS`, and a round number that will suffice "
+            "until the study ends"
         )
 
 
 def check_diary_lengths(resident_ids: Sequence[str], trip_counts: NDArray[np.int64]) -> None:
-    """Raise CapacityError if a query could not use all of a diary."""
+    """Raise CapacityError if a diary exceeds the work that a query reserves for one."""
     if len(rows := np.flatnonzero(trip_counts > MAX_DIARY_TRIP_COUNT)):
         raise CapacityError(
             f"resident {resident_ids[rows[0]]!r} would have {trip_counts[rows[0]]:,} trips, and "
@@ -69,19 +99,20 @@ def check_diary_lengths(resident_ids: Sequence[str], trip_counts: NDArray[np.int
         )
 
 
-def save_fixed_capacity(directory: Path, trip_capacity: int | None) -> None:
-    path = directory / _FIXED_CAPACITY_FILE_NAME
-    if trip_capacity is None:
+def save_fixed_capacity(directory: Path, capacity: FixedCapacity | None) -> None:
+    path, content = directory / _FIXED_CAPACITY_FILE_NAME, msgspec.json.encode(capacity)
+    if capacity is None:
         path.unlink(missing_ok=True)
-    elif not path.exists() or path.read_bytes() != b"%d\n" % trip_capacity:
-        write_file_atomically(path, b"%d\n" % trip_capacity)
+    elif not path.exists() or path.read_bytes() != content:
+        write_file_atomically(path, content)
 
 
-def load_fixed_capacity(directory: Path) -> int | None:
+def load_fixed_capacity(directory: Path) -> FixedCapacity | None:
+    """Return None for a node that has never started, or is simulated."""
     path = directory / _FIXED_CAPACITY_FILE_NAME
     try:
-        return int(path.read_bytes())
+        return msgspec.json.decode(path.read_bytes(), type=FixedCapacity)
     except FileNotFoundError:
         return None
-    except ValueError:
+    except msgspec.DecodeError:
         raise CapacityError(f"{path} is corrupt; start the node again to rewrite it") from None

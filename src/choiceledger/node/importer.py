@@ -10,8 +10,8 @@ from numpy.typing import NDArray
 
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.node.capacity import (
+    FixedCapacity,
     check_diary_lengths,
-    check_fixed_capacity,
     load_fixed_capacity,
 )
 from choiceledger.node.enrolment import LinkFile, count_changed_rules, merge_residents
@@ -211,7 +211,7 @@ def _write_store(
     writer: StoreWriter,
     merger: TripMerger,
     residents: Sequence[StoredResident],
-    trip_capacity: int | None = None,
+    trip_capacity: FixedCapacity | None = None,
     replace_trips: bool = False,
 ) -> NDArray[np.int64]:
     """Return each resident's number of trips."""
@@ -219,7 +219,8 @@ def _write_store(
     for group in merger.read_groups():
         writer.write_row_group(len(group), group.columns.values())
         trip_counts += np.bincount(group.resident_rows, minlength=len(residents))
-    check_fixed_capacity(np.cumulative_sum(trip_counts, include_initial=True), trip_capacity)
+    if trip_capacity:
+        trip_capacity.check_diaries(np.cumulative_sum(trip_counts, include_initial=True))
     writer.write_manifest(
         residents,
         trip_counts.tolist(),

@@ -2,18 +2,22 @@
 
 Before each piece of work, the node runs the same code on a calibration sample: synthetic diaries
 whose size is a fraction of the node's capacity. That run's CPU time, scaled up, is the budget
-of the real work, and the node sleeps through what the real work leaves of it. The budget therefore
-follows the model, the query, the kernels and the processor, and no diary. journal/answer-padding.md
-compares other rules and gives the measurements behind the constants.
+of the real work. The budget therefore follows the model, the query, the kernels and the processor,
+and no diary. The node consumes the CPU time that the real work leaves of it, so a crowded core
+delays all diaries equally. journal/answer-padding.md compares other rules and gives the
+measurements behind the constants.
 
 Caller's obligation: one thread does all of a node's work on diaries. Work that ran during another
 job's padding would reveal when that padding began.
 """
 
+import contextlib
 import functools
+import hashlib
 import math
 import time
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, TypeVar
 
 import numpy as np
@@ -21,13 +25,16 @@ from numpy.typing import NDArray
 
 from choiceledger.fixed_costs import read_fixed_cost_seconds
 from choiceledger.model.diaries import Diaries
+from choiceledger.model.interruptions import check_interruptions
+from choiceledger.node.cancellation import Cancellation, JobCancelledError
 from choiceledger.node.capacity import (
     MAX_DIARY_TRIP_COUNT,
     MINIMUM_TRIP_CAPACITY,
     RESERVED_TRIP_COUNT,
 )
 from choiceledger.node.host import release_freed_memory
-from choiceledger.node.store import StoredColumn, create_diaries, select_trips
+from choiceledger.node.memory import MemoryBudget, MemoryLimitError, MemoryNeed
+from choiceledger.node.store import StoredColumn, create_diaries
 from choiceledger.privacy.clipping import FactoredVectors, sum_clipped_vectors
 from choiceledger.queries.absence import Weighting, create_unit_weighting
 from choiceledger.queries.blocks import apply_weighting
@@ -40,17 +47,37 @@ if TYPE_CHECKING:
 # The capacity over the sample's size. The sample's residents must fill the kernels' vector lanes.
 _MAX_SAMPLE_DIVISOR = 16
 _SAMPLE_RESIDENT_MULTIPLE = 32
+_LARGE_SAMPLE_FACTOR = 4
 # The kernels' cost per trip is highest up to this length, so half of the sample's diaries have it.
 _SHORT_DIARY_TRIP_COUNT = 16
 _BUDGET_MARGIN = 1.5
 # A further margin for large design arrays, which exceed the CPU cache unlike the sample's.
 _MAX_DESIGN_MARGIN = 2
+# Elapsed time over CPU time. It hides waits that follow the diaries, such as reading the store.
+_ELAPSED_MARGIN = 1.25
+_CANCELLATION_POLL_SECONDS = 0.05
+# hashlib releases the interpreter lock for this much, as the real work mostly does.
+_FILLER_BYTES = bytes(2**15)
 # Bounds the memory for residents' vectors.
 _BATCH_WORD_COUNT = 2**18
 
 _CPU_CLOCK_RESOLUTION_SECONDS = time.get_clock_info("thread_time").resolution
 
 _Result = TypeVar("_Result")
+
+
+@dataclass(frozen=True)
+class PaddingContext:
+    """What all jobs of a process share.
+
+    Without consumes_cpu, padding only sleeps. That saves three quarters of the CPU time, which
+    thousands of simulated nodes on one machine need, but a crowded core then shows the number of
+    trips. See journal/bug-crowded-core-shows-trip-total.md.
+    """
+
+    consumes_cpu: bool = True
+    cancellation: Cancellation = field(default_factory=Cancellation)
+    memory: MemoryBudget = field(default_factory=MemoryBudget)
 
 
 def _divide_rows(
@@ -109,31 +136,59 @@ class PaddedSource:
         diaries: Diaries,
         trip_capacity: int,
         shard_count: int = 1,
+        context: PaddingContext | None = None,
     ) -> None:
+        self._context = context = context or PaddingContext()
         multiple_count = diaries.resident_count / (_MAX_SAMPLE_DIVISOR * _SAMPLE_RESIDENT_MULTIPLE)
         multiple_count = max(multiple_count, 1)
         self._sample_divisor = _MAX_SAMPLE_DIVISOR * multiple_count / math.ceil(multiple_count)
-        sample = _create_sample(
-            diaries,
-            math.ceil(multiple_count) * _SAMPLE_RESIDENT_MULTIPLE,
-            math.ceil(trip_capacity / self._sample_divisor),
-            shard_count,
-        )
+
+        def create_sample(factor: int) -> Diaries:
+            resident_count = factor * math.ceil(multiple_count) * _SAMPLE_RESIDENT_MULTIPLE
+            trip_count = math.ceil(factor * trip_capacity / self._sample_divisor)
+            return _create_sample(diaries, resident_count, trip_count, shard_count)
+
+        sample = create_sample(1)
         self._sample_rows = np.arange(sample.resident_count)
-        self._slice_count = max(1, trip_capacity // MINIMUM_TRIP_CAPACITY)
-        self._reserved_fraction = RESERVED_TRIP_COUNT / trip_capacity
         self._trip_counts = np.diff(diaries.offsets)
-        self._sample_source, budget_seconds = self._measure_budget(
-            lambda: create_source(_truncate_diaries(sample))
-        )
+        # Only an earlier release stored such a diary. It could outlast the budget of one slice.
+        has_overlong_diary = self._trip_counts.max(initial=0) > MAX_DIARY_TRIP_COUNT
+        slice_count = max(1, trip_capacity // MINIMUM_TRIP_CAPACITY)
+        self._slice_count = 1 if has_overlong_diary else slice_count
+        self._reserved_fraction = RESERVED_TRIP_COUNT / trip_capacity
+        self._query_needs: dict[tuple[int, int], MemoryNeed] = {}
+
+        def reserve_memory(factor: int) -> None:
+            with check_interruptions(_IntervalTimer(context.cancellation).record_interval):
+                need = context.memory.measure_need(
+                    lambda: create_source(create_sample(factor)), self._sample_divisor / factor
+                )
+            context.memory.reserve_memory(self, need)
+
+        with contextlib.suppress(MemoryLimitError):
+            reserve_memory(1)
+        if not context.memory.has_reservation(self):
+            # Scaling overstates temporary arrays of a bounded size, less so from a larger sample.
+            reserve_memory(_LARGE_SAMPLE_FACTOR)
+        release_freed_memory()  # The real work takes page faults, so the sample must too.
+
+        timer = _IntervalTimer(context.cancellation)
+        with check_interruptions(timer.record_interval):
+            self._sample_source, budget_seconds = self._measure_budget(
+                lambda: create_source(sample)
+            )
+        timer.record_interval()
         margin = np.clip(math.sqrt(trip_capacity / MINIMUM_TRIP_CAPACITY), 1, _MAX_DESIGN_MARGIN)
+        stop_seconds = timer.max_seconds * self._sample_divisor * _BUDGET_MARGIN
 
         def create_real_source() -> "VectorSource":
-            source = create_source(_truncate_diaries(diaries))
+            source = create_source(diaries)
             release_freed_memory()  # Building the design takes more than any query.
             return source
 
-        self._source = run_padded(budget_seconds * margin, create_real_source)
+        self._source = run_padded(
+            budget_seconds * margin, create_real_source, context, stop_seconds * margin
+        )
 
     def sum_slices(
         self, plan: QueryPlan, rows: NDArray[np.int64], weighting: Weighting | None = None
@@ -148,6 +203,7 @@ class PaddedSource:
             _, budget_seconds = self._measure_budget(
                 lambda: summer.sum_vectors(self._sample_source, self._sample_rows, sample_weighting)
             )
+        self._check_query_memory(plan, sample_weighting)
         slices: list[NDArray[np.int64]] = []
         slice_count = min(self._slice_count, len(rows))
 
@@ -163,7 +219,20 @@ class PaddedSource:
         for index in range(slice_count):
             fraction = (1 - self._reserved_fraction) / slice_count
             fraction += 0 if index else self._reserved_fraction
-            yield run_padded(budget_seconds * fraction, functools.partial(sum_slice, index))
+            compute = functools.partial(sum_slice, index)
+            yield run_padded(budget_seconds * fraction, compute, self._context)
+
+    def _check_query_memory(self, plan: QueryPlan, weighting: Weighting | None) -> None:
+        """Trace the first query of each size, in a transaction that is never committed."""
+        key = plan.word_count.bit_length(), len(plan.candidates).bit_length()
+        memory = self._context.memory
+        if key not in self._query_needs:
+            with Transaction().collect_updates():
+                self._query_needs[key] = memory.measure_need(
+                    lambda: sum_vectors(self._sample_source, plan, self._sample_rows, weighting),
+                    self._sample_divisor,
+                )
+        memory.check_need(self._query_needs[key])
 
     def _measure_budget(self, calibrate: Callable[[], _Result]) -> tuple[_Result, float]:
         start_seconds, fixed_start_seconds = time.thread_time(), read_fixed_cost_seconds()
@@ -174,9 +243,20 @@ class PaddedSource:
         return result, (fixed_seconds + sample_seconds * self._sample_divisor) * _BUDGET_MARGIN
 
 
-def _truncate_diaries(diaries: Diaries) -> Diaries:
-    starts, stops = diaries.offsets[:-1], diaries.offsets[1:]
-    return select_trips(diaries, np.maximum(starts, stops - MAX_DIARY_TRIP_COUNT), stops)
+class _IntervalTimer:
+    """Finds the longest CPU time between two interruption points of the sample's work."""
+
+    def __init__(self, cancellation: Cancellation) -> None:
+        self._cancellation = cancellation
+        self._previous_seconds = time.thread_time() - read_fixed_cost_seconds()
+        self.max_seconds = 0.0
+
+    def record_interval(self) -> None:
+        if self._cancellation.time_seconds:
+            raise JobCancelledError("the job has ended")
+        seconds = time.thread_time() - read_fixed_cost_seconds()
+        self.max_seconds = max(self.max_seconds, seconds - self._previous_seconds)
+        self._previous_seconds = seconds
 
 
 def _create_sample(
@@ -198,10 +278,52 @@ def _create_sample(
     return create_diaries(sorted(trip_counts), columns, load_column)
 
 
-def run_padded(budget_seconds: float, compute: Callable[[], _Result]) -> _Result:
-    """Call compute, and return or raise no sooner than budget_seconds after the start."""
-    deadline_seconds = time.monotonic() + budget_seconds
+def run_padded(
+    budget_seconds: float,
+    compute: Callable[[], _Result],
+    context: PaddingContext,
+    stop_seconds: float = math.inf,
+) -> _Result:
+    """Call compute, and return or raise only once budget_seconds are used up.
+
+    A cancellation reduces the remaining budget to stop_seconds, within which compute must reach an
+    interruption point. Stopping any sooner would show whether the real work had ended.
+    """
+    start_seconds, start_cpu_seconds = time.monotonic(), time.thread_time()
+    elapsed_margin = _ELAPSED_MARGIN if context.consumes_cpu else 1
+    deadline_seconds = start_seconds + budget_seconds * elapsed_margin
+    is_cancelled = False
+
+    def poll_cancellation() -> None:
+        nonlocal budget_seconds, deadline_seconds, is_cancelled
+        if is_cancelled or not (request_seconds := context.cancellation.time_seconds):
+            return
+        is_cancelled, cpu_seconds = True, time.thread_time() - start_cpu_seconds
+        # The CPU time at the request, if this thread had a constant share of its core.
+        elapsed_seconds = max(time.monotonic() - start_seconds, _CPU_CLOCK_RESOLUTION_SECONDS)
+        cpu_seconds *= max(request_seconds - start_seconds, 0) / elapsed_seconds
+        budget_seconds = min(budget_seconds, cpu_seconds + stop_seconds)
+        stop_seconds_elapsed = stop_seconds * elapsed_margin + _CANCELLATION_POLL_SECONDS
+        deadline_seconds = min(deadline_seconds, request_seconds + stop_seconds_elapsed)
+
+    def stop_if_cancelled() -> None:
+        poll_cancellation()
+        if is_cancelled:
+            raise JobCancelledError("the job has ended")
+
     try:
-        return compute()
+        with check_interruptions(stop_if_cancelled):
+            result = compute()
     finally:
-        time.sleep(max(0, deadline_seconds - time.monotonic()))
+        while context.consumes_cpu and time.thread_time() - start_cpu_seconds < budget_seconds:
+            _consume_cpu()
+            poll_cancellation()
+        while (remaining_seconds := deadline_seconds - time.monotonic()) > 0:
+            time.sleep(min(remaining_seconds, _CANCELLATION_POLL_SECONDS))
+            poll_cancellation()
+    stop_if_cancelled()
+    return result
+
+
+def _consume_cpu() -> None:
+    hashlib.sha256(_FILLER_BYTES)

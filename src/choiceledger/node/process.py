@@ -23,7 +23,7 @@ from choiceledger.ledger.entries import JobSubmitted
 from choiceledger.model.diaries import Diaries
 from choiceledger.node.capacity import (
     MAX_DIARY_TRIP_COUNT,
-    check_fixed_capacity,
+    FixedCapacity,
     compute_trip_capacity,
     save_fixed_capacity,
 )
@@ -31,7 +31,7 @@ from choiceledger.node.core import TICK_INTERVAL_MS, NodeCore, Presence
 from choiceledger.node.dictionary_monitor import DictionaryMonitor
 from choiceledger.node.erasure import erase_in_place
 from choiceledger.node.host import retain_freed_memory
-from choiceledger.node.padding import PaddedSource
+from choiceledger.node.padding import PaddedSource, PaddingContext
 from choiceledger.node.presence import PRESENCE_FILE_NAME, read_presence, write_presence
 from choiceledger.node.scoring import Scorer, SliceSummer
 from choiceledger.node.shards import ShardPool, compute_shard_count
@@ -75,7 +75,9 @@ class _NodeDriver:
         presence: Presence | None,
         trip_capacity: int | None,
         core_share: float,
+        is_simulated: bool,
     ) -> None:
+        self._padding_context = PaddingContext(consumes_cpu=not is_simulated)
         self._presence_path = directory / PRESENCE_FILE_NAME
         self._store = DiaryStore(directory)
         self._records = StoreRecords(directory)
@@ -87,7 +89,7 @@ class _NodeDriver:
         self._checkpoint_due_ms = self._poll_due_ms = 0.0
         self._link: Link | None = None
         self._dictionary_monitor = DictionaryMonitor(directory)
-        self._trip_capacity = trip_capacity
+        self._fixed_capacity = None if is_simulated else FixedCapacity(trip_capacity)
         self._capacity_dither = _derive_capacity_dither(credentials)
         self.shards = shards = self._start_shards(core_share)
         self._core = NodeCore(
@@ -101,11 +103,12 @@ class _NodeDriver:
             read_presence(self._presence_path),
         )
         try:
-            save_fixed_capacity(directory, trip_capacity)
+            save_fixed_capacity(directory, self._fixed_capacity)
         except OSError as error:
-            logger.error("Cannot record --trip-capacity, so imports do not check it: %s", error)
+            logger.error("Cannot record the trip capacity, so imports do not check it: %s", error)
         self._note_recorded_erasures()
-        self.worker = ScoringWorker(self._core, Scorer(self._create_summer, sample_noise, shards))
+        scorer = Scorer(self._create_summer, sample_noise, shards)
+        self.worker = ScoringWorker(self._core, scorer, self._padding_context.cancellation)
 
     def tick(self) -> None:
         now_ms = read_monotonic_ms()
@@ -204,12 +207,13 @@ class _NodeDriver:
             self._link.send(encode_message(message))
 
     def _start_shards(self, core_share: float) -> ShardPool | None:
-        """A host that fixes the trip capacity gets no shards, whose capacities follow the store."""
-        if self._trip_capacity is not None:
-            return None
         diaries = self._store.load_snapshot().diaries
-        trip_capacity = compute_trip_capacity(diaries.offsets, self._capacity_dither)
+        trip_capacity = self._compute_capacity(diaries)
         shard_count = compute_shard_count(diaries.resident_count, trip_capacity, core_share)
+        self._padding_context.memory.process_count = shard_count
+        if self._fixed_capacity:
+            self._fixed_capacity = FixedCapacity(self._fixed_capacity.trip_capacity, shard_count)
+            self._fixed_capacity.check_diaries(diaries.offsets)
         del diaries  # A shard would keep its copy even after an erasure.
         if shard_count == 1:
             return None
@@ -219,25 +223,30 @@ class _NodeDriver:
     def _load_snapshot(self) -> StoreSnapshot:
         snapshot = self._store.load_snapshot()
         snapshot.verify_checksums()
-        check_fixed_capacity(snapshot.diaries.offsets, self._trip_capacity)
+        if self._fixed_capacity:
+            self._fixed_capacity.check_diaries(snapshot.diaries.offsets)
         list(snapshot.diaries.labels.values())  # Builds the label tables, which no query may do.
         if long_count := np.count_nonzero(np.diff(snapshot.diaries.offsets) > MAX_DIARY_TRIP_COUNT):
             logger.warning(
-                "Queries use only the last %d trips of %d diaries; import a shorter period "
-                "with --replace",
-                MAX_DIARY_TRIP_COUNT,
+                "%d diaries have over %d trips, so this node cannot divide a query into slices, "
+                "which concurrent jobs can notice; import a shorter period with --replace",
                 long_count,
+                MAX_DIARY_TRIP_COUNT,
             )
         return snapshot
 
     def _create_summer(
         self, job: JobSubmitted, diaries: Diaries, shard_count: int = 1
     ) -> SliceSummer:
-        trip_capacity = self._trip_capacity or compute_trip_capacity(
-            diaries.offsets, self._capacity_dither
-        )
         create_source = functools.partial(_create_source, job)
-        return PaddedSource(create_source, diaries, trip_capacity, shard_count).sum_slices
+        trip_capacity, context = self._compute_capacity(diaries), self._padding_context
+        return PaddedSource(create_source, diaries, trip_capacity, shard_count, context).sum_slices
+
+    def _compute_capacity(self, diaries: Diaries) -> int:
+        """diaries are those of one shard, once the node has shards."""
+        if self._fixed_capacity:
+            return self._fixed_capacity.compute_shard_capacity(diaries.resident_count)
+        return compute_trip_capacity(diaries.offsets, self._capacity_dither)
 
 
 def _create_source(job: JobSubmitted, diaries: Diaries) -> VectorSource:
@@ -268,12 +277,14 @@ async def run_node(
     presence: Presence | None = None,
     trip_capacity: int | None = None,
     core_share: float = 1.0,
+    is_simulated: bool = False,
 ) -> None:
     """Run until cancelled.
 
     The node starts at the first of relay_addresses, or at a random relay of its credentials.
-    Its answers take as long as trip_capacity trips would; by default, its trip count rounded up.
-    Its shards use at most core_share of the machine's cores.
+    Its answers take as long as trip_capacity trips would; see `FixedCapacity` for the default.
+    Its shards use at most core_share of the machine's cores. If is_simulated, whoever can time the
+    node also holds its diaries, so its capacity follows the store and its padding only sleeps.
     """
     credentials = Credentials.load(directory, Role.NODE)
     addresses = list(relay_addresses or credentials.relay_addresses)
@@ -285,7 +296,9 @@ async def run_node(
         preload_node()
         retain_freed_memory()
         sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
-        driver = _NodeDriver(directory, credentials, presence, trip_capacity, core_share)
+        driver = _NodeDriver(
+            directory, credentials, presence, trip_capacity, core_share, is_simulated
+        )
         if not driver.shards:
             await driver.worker.call_in_thread(warm_up_thread)
         logger.info("Node %s is running", credentials.identity.name)

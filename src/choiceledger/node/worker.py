@@ -10,8 +10,10 @@ from typing import NamedTuple, NoReturn, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.node.cancellation import Cancellation, JobCancelledError
 from choiceledger.node.core import NodeCore
 from choiceledger.node.fair_queue import FairQueue
+from choiceledger.node.memory import MemoryLimitError
 from choiceledger.node.scoring import Scorer, ScoringTask
 from choiceledger.node.shards import ShardExitedError
 from choiceledger.node.store_file import StoreChangedError, StoreError
@@ -35,7 +37,11 @@ class _Computation(NamedTuple):
 class ScoringWorker:
     """Computes one step at a time. Between two, it drops superseded queries and selects a job."""
 
-    def __init__(self, core: NodeCore, scorer: Scorer) -> None:
+    def __init__(
+        self, core: NodeCore, scorer: Scorer, cancellation: Cancellation | None = None
+    ) -> None:
+        self._cancellation = cancellation or Cancellation()
+        self._running_task: ScoringTask | None = None
         self._core = core
         self._scorer = scorer
         self._executor = ThreadPoolExecutor(1)
@@ -47,6 +53,9 @@ class ScoringWorker:
     def notify_change(self) -> None:
         """Report that the core may have new queries, jobs or diaries."""
         self._core_changed.set()
+        task, core = self._running_task, self._core
+        if task and task.entry.job_id not in core.active_job_ids and not core.needs_result(task):
+            self._cancellation.set_request()
 
     async def run(self) -> NoReturn:
         while True:
@@ -94,16 +103,23 @@ class ScoringWorker:
 
     async def _run_step(self, computation: _Computation) -> None:
         task, steps = computation
+        self._running_task = task
+        self._cancellation.clear_request()
         try:
             noised_sum = await self.call_in_thread(lambda: next(steps, None))
         except StoreError:
             raise
+        except JobCancelledError:
+            return
         except Exception as error:
             # The cause stays in this node's log. The relay learns only that the node declined.
-            is_unexpected = not isinstance(error, StoreChangedError | ShardExitedError)
+            expected_types = MemoryLimitError, StoreChangedError, ShardExitedError
+            is_unexpected = not isinstance(error, expected_types)
             logger.error("Declining a query: %s", error, exc_info=is_unexpected)
             self._core.finish_task(task, None)
             return
+        finally:
+            self._running_task = None
         if noised_sum is not None:
             self._core.finish_task(task, noised_sum)
             self._answered_ms[task.entry.job_id] = read_monotonic_ms()

@@ -76,7 +76,10 @@ def _run_forked_node(
         raise model
     os.nice(_NODE_NICENESS)
     directory = cluster.get_data_directory(name)
-    run_process(run_node(directory, relay_addresses, model.sample_presence, core_share=core_share))
+    presence = model.sample_presence
+    run_process(
+        run_node(directory, relay_addresses, presence, core_share=core_share, is_simulated=True)
+    )
 
 
 def _list_relay_addresses(cluster: Cluster, node_index: int) -> list[str]:

@@ -20,6 +20,7 @@ from choiceledger.model.families.graph import Graph, Opcode, Operand, Value
 from choiceledger.model.families.nested import compute_group_terms, list_groups
 from choiceledger.model.families.nonlinear import evaluate_term
 from choiceledger.model.formulas import UNAVAILABLE_UTILITY, Array
+from choiceledger.model.interruptions import iterate_trip_chunks
 from choiceledger.model.structure import Model
 
 
@@ -35,7 +36,8 @@ def stack_features(model: Model, design: Design) -> Array:
     signs[:, -1] = -1
     first_offset, first_weight = len(design.features), len(design.features) + len(indexes)
     rows = np.zeros((len(design.chosen) + 1, first_weight + len(groups)))
-    rows[:-1, :first_offset] = design.features.T
+    for trips in iterate_trip_chunks(len(design.chosen)):
+        rows[trips, :first_offset] = design.features.T[trips]
     rows[:-1, first_offset:first_weight] = (
         ~(design.available & design.is_usable).T * UNAVAILABLE_UTILITY
     )

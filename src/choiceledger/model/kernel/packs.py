@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from choiceledger.model.design import Design, Terms
+from choiceledger.model.interruptions import iterate_trip_chunks
 from choiceledger.model.kernel.arrays import (
     Arena,
     Array,
@@ -91,7 +92,8 @@ def build_trip_table(design: Design, terms: Terms) -> TripTable:
     shape = trip_count + LANE_COUNT, feature_count + terms.alternative_count
     values = np.zeros(shape, np.float32)
     parts = design.features.T, available.T, design.chosen[:, np.newaxis]
-    np.concatenate(parts, axis=1, out=values[:trip_count])
+    for trips in iterate_trip_chunks(trip_count):
+        np.concatenate([part[trips] for part in parts], axis=1, out=values[trips])
     units = np.eye(terms.random_count, terms.coefficient_count)
     return TripTable(
         values,

@@ -1,0 +1,178 @@
+"""A shortage of memory or cores, and a cancellation, show nothing of a node's diaries."""
+
+import resource
+import subprocess
+import sys
+import textwrap
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from benchmarks.cases.populations import CASES
+from choiceledger.analysis.resident_vectors import create_vector_source
+from choiceledger.model.interruptions import check_interruptions, iterate_trip_chunks
+from choiceledger.node import host, memory
+from choiceledger.node.cancellation import JobCancelledError
+from choiceledger.node.capacity import MINIMUM_TRIP_CAPACITY
+from choiceledger.node.host import MemorySizes
+from choiceledger.node.memory import MemoryLimitError
+from choiceledger.node.padding import PaddedSource, PaddingContext, run_padded
+from choiceledger.queries.records import FitTask
+from choiceledger.simulation.populations import generate_node
+from tests.node.test_padding import SECONDS_PER_TRIP, create_diaries, create_plan
+from tests.node.test_padding import clock as clock
+
+SHORT_DIARIES, LONG_DIARIES = [100] * 100 + [1], [100] * 100 + [7000]
+
+
+def list_outcomes(trip_counts, is_in_query):
+    """Limit the address space, and try jobs with more and more bytes for each trip."""
+    context, outcomes = PaddingContext(consumes_cpu=False), []
+    limit_bytes = int(Path("/proc/self/statm").read_text().split()[0]) * 4096 + 256 * 2**20
+    resource.setrlimit(resource.RLIMIT_AS, (limit_bytes, limit_bytes))
+    for trip_bytes in (1000, 2000, 3000, 12_000, 16_000, 20_000, 24_000, 30_000, 100_000):
+
+        def create_source(diaries, size=trip_bytes):
+            def compute_vectors(_plan, rows):
+                np.empty((diaries.trip_count, size * is_in_query), np.uint8)
+                return np.ones((len(rows), 1))
+
+            design = np.empty((diaries.trip_count, size * (not is_in_query)), np.uint8)
+            return SimpleNamespace(compute_vectors=compute_vectors, design=design)
+
+        try:
+            source = PaddedSource(create_source, create_diaries(trip_counts), 2**16, 1, context)
+            outcomes.append(bool(list(source.sum_slices(create_plan(1), np.arange(101)))))
+        except (MemoryError, MemoryLimitError):
+            outcomes.append(False)
+        source = None
+    return outcomes
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="other systems may ignore the limit")
+@pytest.mark.parametrize("is_in_query", [False, True])
+def test_running_out_of_memory_does_not_depend_on_one_diary(is_in_query):
+    for name in ("SHORT_DIARIES", "LONG_DIARIES"):
+        script = "from tests.node.test_side_channels import *\n"
+        script += f"print(list_outcomes({name}, {is_in_query}))"
+        output = subprocess.check_output(
+            [sys.executable, "-c", script], cwd=Path(__file__).parents[2], text=True
+        )
+        assert output.strip() == str([True] * 2 + [False] * 7)
+
+
+@pytest.fixture
+def limited_context(monkeypatch):
+    """Has 256 MiB."""
+    context = PaddingContext(consumes_cpu=False)
+    limits = MemorySizes(np.inf, context.memory._initial_sizes.physical_bytes + 256 * 2**20)
+    monkeypatch.setattr(memory, "read_memory_limits", lambda: limits)
+    return context
+
+
+def test_jobs_count_at_the_capacity_until_they_end(limited_context):
+    def create_job():
+        return PaddedSource(
+            lambda diaries: np.empty((diaries.trip_count, 1000), np.uint8),
+            create_diaries([1]),
+            MINIMUM_TRIP_CAPACITY,
+            context=limited_context,
+        )
+
+    jobs = [create_job(), create_job()]
+    with pytest.raises(MemoryLimitError, match="add memory or lower --trip-capacity"):
+        create_job()
+    jobs.pop()
+    create_job()
+
+
+def test_temporary_array_of_a_fixed_size_does_not_refuse_a_job(limited_context):
+    def create_source(diaries):
+        np.empty(24 * 2**20, np.uint8)
+        trip_counts.append(diaries.trip_count)
+
+    trip_counts = []
+    PaddedSource(create_source, create_diaries([7]), MINIMUM_TRIP_CAPACITY, 1, limited_context)
+    assert trip_counts[-1] == 7
+
+
+def test_limit_of_an_enclosing_cgroup_counts(tmp_path, monkeypatch):
+    if not Path("/proc/self/cgroup").exists():
+        pytest.skip("this system has no cgroups")
+    (tmp_path / "memory").mkdir()
+    for path in (tmp_path / "memory.max", tmp_path / "memory" / "memory.limit_in_bytes"):
+        path.write_text("123456\n")
+    monkeypatch.setattr(host, "_CGROUP_ROOT", tmp_path)
+    assert host.read_memory_limits().physical_bytes == 123456
+
+
+def time_design(clock, trip_counts, trip_capacity, cancellation_seconds=None):
+    """Return the duration of the real design, or the time that it takes after a cancellation."""
+    diaries, context, start_times = create_diaries(trip_counts), PaddingContext(), []
+
+    def create_source(each):
+        if each is diaries:
+            start_times.append(clock.monotonic())
+            if cancellation_seconds is not None:
+                start_times[0] += cancellation_seconds
+                clock.set_timer(start_times[0], context.cancellation.set_request)
+        for trips in iterate_trip_chunks(each.trip_count):
+            clock.compute((trips.stop - trips.start) * SECONDS_PER_TRIP)
+
+    if cancellation_seconds is None:
+        PaddedSource(create_source, diaries, trip_capacity, context=context)
+    else:
+        with pytest.raises(JobCancelledError):
+            PaddedSource(create_source, diaries, trip_capacity, context=context)
+    return clock.monotonic() - start_times[0]
+
+
+def test_time_on_a_crowded_core_does_not_depend_on_one_diary(clock):
+    clock.slowdown = 10
+    short, long = (time_design(clock, each, 2**16) for each in (SHORT_DIARIES, LONG_DIARIES))
+    assert short == pytest.approx(long)
+
+
+def test_padding_consumes_its_budget_on_the_real_clock():
+    start_seconds = time.thread_time()
+    assert run_padded(0.2, lambda: 7, PaddingContext()) == 7
+    assert time.thread_time() - start_seconds >= 0.2
+
+
+def test_longest_wait_after_a_cancellation_does_not_grow_with_the_node(clock):
+    small, large = (
+        time_design(clock, [100] * 100 * k, k * MINIMUM_TRIP_CAPACITY, 0.001) for k in (1, 16)
+    )
+    assert large < 2 * small
+
+
+@pytest.mark.parametrize("slowdown", [1, 10])
+def test_wait_after_a_cancellation_does_not_show_whether_the_work_had_ended(clock, slowdown):
+    clock.slowdown, seconds = slowdown, slowdown * 12_345 * SECONDS_PER_TRIP
+    short, long = (
+        time_design(clock, each, 2**18, seconds) for each in (SHORT_DIARIES, LONG_DIARIES)
+    )
+    assert short == pytest.approx(long, rel=1e-3)
+    assert long < time_design(clock, LONG_DIARIES, 2**18) / 5
+
+
+@pytest.mark.parametrize("is_nonlinear", [False, True])
+def test_real_design_has_an_interruption_point_for_each_term(is_nonlinear):
+    def count_points(term_count):
+        term = "exp(p * (time_walk + {}))" if is_nonlinear else "p * log(time_walk + {})"
+        text = f"""
+            choice = "choice"
+            parameters.p = {{}}
+            alternatives.walk.utility = "{" + ".join(map(term.format, range(1, term_count)))}"
+            alternatives.drive.utility = "0"
+        """
+        points = []
+        with check_interruptions(lambda: points.append(None)):
+            create_vector_source(FitTask(textwrap.dedent(text)), diaries, np.random.default_rng(0))
+        return len(points)
+
+    _, diaries = generate_node(CASES["town"], 1, 0)
+    assert count_points(42) >= count_points(2) + 40
