@@ -82,7 +82,7 @@ Parquet batches four times as large cut the reading of 7.5 million trips on 8 th
 | `unavailable_values` | A code of 999 or more on trips that never choose the column's mode |
 | `missing_values` | Other likely codes, in `dictionary draft` only. `local up` and `pooled` stop and suggest a mapping |
 
-A draft cannot tell miles from kilometres, or notice an error that most files share.
+A draft [often tells miles from kilometres](bug-draft-misses-miles.md), but cannot notice an error that all files share.
 
 Drafts of Optima and Swissmetro had a fourth mode, which was the code for no answer: -1 and 0. A usual code that is negative, or
 twice the other numbers, is now a missing value of the choice column. So is a 0 on under 1% of the trips, beside 1 to N, if the

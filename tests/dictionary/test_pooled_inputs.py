@@ -149,7 +149,6 @@ def test_draft_declares_codes_and_keeps_rare_and_local_labels(tmp_path, trips):
     assert 45 <= find_column("time_drive").maximum <= 90
 
 
-@pytest.mark.xfail(strict=True, reason="a factor of 1.6 is within the variation between nodes")
 def test_draft_notices_one_file_in_miles(tmp_path, trips):
     trips["distance"] = np.random.default_rng(0).lognormal(1, 0.8, len(trips))
     trips.loc[trips.resident_id % FILE_COUNT == 0, "distance"] /= 1.609
@@ -157,11 +156,45 @@ def test_draft_notices_one_file_in_miles(tmp_path, trips):
         read_pooled_inputs(f'filter = "distance < 1e9"{MODEL_TEXT}', write_files(tmp_path, trips))
 
 
-@pytest.mark.xfail(strict=True, reason="a draft holds the diaries' labels without noise")
+@pytest.mark.parametrize("scales", [[1.609, 1, 1, 1, 1], [1, 1.3, 1.609, 2.2, 3]])
+def test_draft_tells_longer_trips_from_another_unit(tmp_path, trips, scales):
+    trips["time_cycle"] *= np.take(scales, trips.resident_id % FILE_COUNT)
+    trips["distance"] = trips.time_cycle / 4
+    model_text = f'filter = "distance < 1e9"{MODEL_TEXT}'
+    assert read_pooled_inputs(model_text, write_files(tmp_path, trips)).diaries.trip_count == 6000
+    trips.loc[trips.resident_id % FILE_COUNT == 2, "distance"] /= 1.609
+    paths = write_files(tmp_path, trips)
+    with pytest.raises(ChoiceLedgerError, match=r"node-2\.csv, column distance: .* as miles do"):
+        read_pooled_inputs(model_text, paths)
+    (tmp_path / "mapping.toml").write_text('verified = ["distance"]')
+    read_pooled_inputs(model_text, paths, tmp_path / "mapping.toml")
+
+
+@pytest.mark.xfail(strict=True, reason="no file shows that the unit is wrong if all files share it")
+def test_draft_notices_a_unit_that_all_files_share(tmp_path, trips):
+    trips["time_cycle"] *= 60
+    with pytest.raises(ChoiceLedgerError, match="time_cycle"):
+        read_pooled_inputs(MODEL_TEXT, write_files(tmp_path, trips))
+
+
+@pytest.mark.xfail(strict=True, reason="a draft's range must include every value, without noise")
+def test_draft_does_not_show_one_residents_extreme_value(tmp_path, trips):
+    def draft_maximum():
+        paths = write_files(tmp_path, trips)
+        profiles = [profile_file(create_settings(None), path) for path in paths]
+        return draft_dictionary(profiles, (), True).find_column("time_cycle").maximum
+
+    expected = draft_maximum()
+    trips.loc[7, "time_cycle"] = 120
+    assert draft_maximum() == expected
+
+
 def test_draft_does_not_show_one_residents_label(tmp_path, trips):
     trips["clinic"] = np.where(trips.resident_id == 7, "dialysis", "none")
     profiles = [profile_file(create_settings(None), path) for path in write_files(tmp_path, trips)]
-    assert "dialysis" not in draft_dictionary(profiles, (), True).find_column("clinic").labels
+    dictionary = draft_dictionary(profiles, (), True)
+    assert "dialysis" not in dictionary.find_column("clinic").labels
+    assert dictionary.find_column("purpose").labels == ("leisure", "work")
 
 
 def test_files_that_reuse_identifiers_are_refused_and_corrections_are_counted(tmp_path, trips):

@@ -1,5 +1,7 @@
 """Files without trip identifiers are read in the only possible way, or change nothing."""
 
+import math
+
 import pytest
 
 from choiceledger.node.importer import erase_diary
@@ -125,3 +127,16 @@ def test_skipped_row_of_a_resident_without_trips_is_not_stored(host, row):
     header = "resident_id,choice,available_bus,available_car"
     import_rows(host, "week1.csv", ["r001,bus,1,1"], header, mapping=mapping)
     assert import_rows(host, "week2.csv", ["r001,bus,1,0", row], header, mapping=mapping) == 2
+
+
+def test_store_with_an_earlier_releases_skipped_row_stays_usable(host):
+    header = "resident_id,choice,purpose"
+    import_rows(host, "week1.csv", ["r001,bus,work", "r002,bus,work"], header)
+    with host.store.open_writer() as writer:
+        [(_, columns)] = writer.previous.read_row_groups()
+        columns[0][1], columns[1][1] = math.nan, math.inf
+        writer.write_row_group(2, columns)
+        writer.write_manifest(writer.previous.residents, [1, 1, 0], writer.previous.columns)
+    assert host.read_column("purpose") == ["work", None]
+    assert import_rows(host, "week2.csv", ["r003,car,shop"], header) == 3
+    assert erase_diary(host.directory, "r001") == 1

@@ -100,13 +100,21 @@ def select_trips(diaries: Diaries, starts: NDArray[np.int64], stops: NDArray[np.
     return Diaries(offsets, _ColumnLookup(loaders), diaries.labels)
 
 
+def _read_values(
+    file: StoreFile, groups: Sequence[RowGroup], columns: Sequence[StoredColumn], index: int
+) -> NDArray[np.float64]:
+    """Earlier releases stored some skipped rows, with infinity for a label that no trip had."""
+    values = file.read_column(groups, index)
+    return values if columns[index].kind == "number" else np.where(np.isinf(values), np.nan, values)
+
+
 def _open_diaries(file: StoreFile, manifest: Manifest, is_retained: NDArray[np.bool_]) -> Diaries:
     """The loader must not refer to the snapshot: a cycle would keep a replaced file on disk."""
     trip_counts = np.array(manifest.trip_counts, np.int64)
     has_blank_trips = trip_counts[~is_retained].any()
 
     def load_column(index: int) -> NDArray[np.float64]:
-        values = file.read_column(manifest.row_groups, index)
+        values = _read_values(file, manifest.row_groups, manifest.columns, index)
         return values[np.repeat(is_retained, trip_counts)] if has_blank_trips else values
 
     return create_diaries((trip_counts * is_retained).tolist(), manifest.columns, load_column)
@@ -143,7 +151,9 @@ class StoreSnapshot:
         for group, rows in self._manifest.locate_row_groups():
             assert self._file
             is_retained = self._is_retained[rows]
-            columns = (self._file.read_column([group], i) for i in range(len(self.columns)))
+            columns = (
+                _read_values(self._file, [group], self.columns, i) for i in range(len(self.columns))
+            )
             yield rows[is_retained], [values[is_retained] for values in columns]
 
 

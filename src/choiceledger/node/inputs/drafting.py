@@ -15,10 +15,17 @@ from choiceledger.dictionary.naming import find_availability_keys, find_column_m
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.dictionary.tables import MAX_INTEGER_RANGE
 from choiceledger.model.errors import ModelError
+from choiceledger.node.inputs.distance_units import check_distance_units
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.mapping import CHOICE_COLUMN
 from choiceledger.node.inputs.plausibility import compute_quantiles, find_codes, is_no_path_code
-from choiceledger.node.inputs.profiles import BIN_RATIO, CANDIDATE_CODES, ColumnProfile, FileProfile
+from choiceledger.node.inputs.profiles import (
+    BIN_RATIO,
+    CANDIDATE_CODES,
+    MAX_CATEGORY_SIZE,
+    ColumnProfile,
+    FileProfile,
+)
 
 # Medians may differ by this factor. The common mix-ups of units are factors of 60 or more.
 _MEDIAN_TOLERANCE = 10
@@ -27,8 +34,8 @@ _MEDIAN_TOLERANCE = 10
 _MAX_DEVIATION_RATIO = 5 / statistics.NormalDist().inv_cdf(0.75)
 # A range extends this far beyond the observed values.
 _RANGE_MARGIN = 1.5
-# A text column with more distinct values is free text.
-_MAX_CATEGORY_SIZE = 64
+# A draft of residents' own diaries is published, so it lists no label that fewer of them have.
+_MIN_LABEL_RESIDENT_COUNT = 5
 # A choice of 0 on a larger share of the trips is a mode.
 _MAX_ZERO_CODE_SHARE = 0.01
 _WEIGHT_NAME = re.compile("weight|wgt|wt|expansion")
@@ -49,6 +56,7 @@ def draft_dictionary(
             column_files.setdefault(key, []).append(profile)
     if not column_files:
         raise InputError("the diary files are empty, so no data dictionary can be drafted")
+    check_distance_units(profiles)
     choice_codes: list[float] = []
     if not mode_names and CHOICE_COLUMN in column_files:
         agreed, disputed = _partition_labels(column_files[CHOICE_COLUMN], CHOICE_COLUMN)
@@ -68,6 +76,9 @@ def draft_dictionary(
     if choice_codes:
         columns[CHOICE_COLUMN] = {"missing_values": choice_codes}
     for key, fields in columns.items():
+        if has_all_diaries and _has_rare_label(column_files[key], key, fields.get("labels", ())):
+            del fields["labels"]
+            fields["type"] = "text"
         if fields.get("minimum") == 0 and (has_all_diaries or _WEIGHT_NAME.search(key)):
             fields["per_resident"] = all(
                 each.columns[key].is_per_resident for each in column_files[key]
@@ -168,7 +179,7 @@ def _draft_column(files: Sequence[FileProfile], key: str) -> dict[str, Any]:
 
 def _draft_text(files: Sequence[FileProfile], key: str) -> dict[str, Any]:
     label_sets = [set(map(compute_label_key, file.columns[key].label_counts)) for file in files]
-    if not 0 < len(set().union(*label_sets)) <= _MAX_CATEGORY_SIZE:
+    if not 0 < len(set().union(*label_sets)) <= MAX_CATEGORY_SIZE:
         return {"type": "text"}
     agreed, disputed = _partition_labels(files, key)
     agreed_keys = set(map(compute_label_key, agreed))
@@ -176,6 +187,14 @@ def _draft_text(files: Sequence[FileProfile], key: str) -> dict[str, Any]:
     has_majority = 2 * sum(labels <= agreed_keys for labels in label_sets) > len(files)
     is_strict = has_majority and not files[0].columns[key].is_verified
     return {"labels": agreed if agreed and is_strict else sorted(agreed + disputed)}
+
+
+def _has_rare_label(files: Sequence[FileProfile], key: str, labels: Collection[str]) -> bool:
+    counts = collections.Counter[str | float]()
+    for file in files:
+        for label, count in file.columns[key].label_resident_counts.items():
+            counts[compute_label_key(label)] += count
+    return any(counts[compute_label_key(label)] < _MIN_LABEL_RESIDENT_COUNT for label in labels)
 
 
 def _draft_number(files: Sequence[FileProfile], key: str) -> dict[str, Any]:

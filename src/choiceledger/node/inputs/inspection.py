@@ -16,7 +16,12 @@ from choiceledger.node.inputs.diary_files import DiaryFile
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.mapping import CHOICE_COLUMN
 from choiceledger.node.inputs.modes import ModeColumns
-from choiceledger.node.inputs.profiles import CANDIDATE_CODES, ColumnProfile, FileProfile
+from choiceledger.node.inputs.profiles import (
+    CANDIDATE_CODES,
+    MAX_CATEGORY_SIZE,
+    ColumnProfile,
+    FileProfile,
+)
 from choiceledger.node.inputs.sorter import TripBlock
 from choiceledger.node.inputs.table_files import format_location
 from choiceledger.node.store import TRIP_ID_COLUMN
@@ -32,6 +37,7 @@ class FileInspector:
         self._value_counts = collections.defaultdict[str, collections.Counter[float]](
             collections.Counter
         )
+        self._label_residents = collections.defaultdict[str, set[complex]](set)
         self._resident_values: dict[str, NDArray[np.float64]] = {}
         verified_keys = set(map(compute_column_key, settings.mapping.verified))
         self._profiles: dict[str, ColumnProfile] = {}
@@ -73,6 +79,12 @@ class FileInspector:
                 self._value_counts[key].update(
                     dict(zip(distinct.tolist(), counts.tolist(), strict=True))
                 )
+                # Each label may have a few spellings.
+                is_category = len(self._value_counts[key]) <= 4 * MAX_CATEGORY_SIZE
+                if is_category and not definition and key != CHOICE_COLUMN:
+                    pairs = values[is_data] + 1j * block.resident_rows[is_data]
+                    pairs = pairs[np.diff(pairs, prepend=-1) != 0]
+                    self._label_residents[key].update(pairs.tolist())
             elif profile.kind == "number":
                 choices = block.columns.get(CHOICE_COLUMN)
                 profile.add_numbers(values, is_data, block.get_row_numbers(key), choices)
@@ -85,6 +97,8 @@ class FileInspector:
         for key, counts in self._value_counts.items():
             labels = dict(zip(counts, self._format_values(key, list(counts)), strict=True))
             self._profiles[key].label_counts.update({labels[at]: counts[at] for at in counts})
+            resident_labels = (labels[pair.real] for pair in self._label_residents[key])
+            self._profiles[key].label_resident_counts.update(resident_labels)
             if key == CHOICE_COLUMN:
                 mode_labels = labels
         file, names = self._file, tuple(self._file.column_names.values())

@@ -12,6 +12,8 @@ from choiceledger.dictionary.constraints import match_codes
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.node.store import ColumnKind
 
+# A text column with more distinct values is free text.
+MAX_CATEGORY_SIZE = 64
 # A histogram bin holds the float32 values that share a sign, an exponent and five more bits.
 BIN_RATIO = 1 + 2**-5
 _BIN_SHIFT = 18
@@ -59,6 +61,7 @@ class ColumnProfile:
         overall_maximum: includes the trips on which the column's mode is unavailable.
         is_per_resident: whether no resident has two different numbers. Only a draft measures it.
         label_counts: the texts of a text column, or the values of the choice column.
+        label_resident_counts: the residents who have each of them. Only a draft measures it.
     """
 
     name: str
@@ -77,6 +80,7 @@ class ColumnProfile:
     bin_counts: collections.Counter[int] = field(default_factory=collections.Counter)
     code_tallies: dict[float, CodeTally] = field(default_factory=dict)
     label_counts: collections.Counter[str] = field(default_factory=collections.Counter)
+    label_resident_counts: collections.Counter[str] = field(default_factory=collections.Counter)
 
     def describe_source(self) -> str:
         return self.source_name + (f" (from {self.source_path})" if self.source_path else "")

@@ -1,0 +1,29 @@
+# A drafted dictionary missed a file in miles
+
+Found by the project's developers.
+
+**How it showed.** `pooled` and `local up` accepted one file in miles among four in kilometres.
+
+**Cause.** Medians may differ tenfold, since real nodes differ by more than 1.6.
+
+**Fix.** A column that is named like a distance is compared, in logarithms of medians, with a constant and with every other
+column. A comparison counts if the other files agree within a fifth of log 1.609. A file is refused if one counts, and all that
+count put it within a quarter of that factor. A node with longer trips passes, because its times are longer too.
+
+**Measured** on 100 draws of files with 200 residents, whose trip lengths and speeds vary between nodes by these standard
+deviations of their logarithms:
+
+| Length, speed | Found, of 5 files | Of 20 | Falsely refused, of 5 | Of 20 |
+|---|---|---|---|---|
+| 0, 0 | 100 | 100 | 0 | 0 |
+| 0.3, 0 | 94 | 100 | 0 | 0 |
+| 0.3, 0.05 | 86 | 94 | 0 | 0 |
+| 0.3, 0.15 | 14 | 3 | 3 | 0 |
+
+**Failed.** A median absolute deviation, with a window that grew with it, falsely refused 11 of 100 in the last row.
+
+**What remains.** Under four files, small files, nodes whose speeds differ much, and an error that all files share. The data
+then hold no evidence, and only a declared unit and `median_range` help.
+
+**Tests.** `test_draft_notices_one_file_in_miles` and `test_draft_tells_longer_trips_from_another_unit`;
+`test_draft_notices_a_unit_that_all_files_share` is expected to fail.
