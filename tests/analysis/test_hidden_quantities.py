@@ -94,14 +94,24 @@ def test_modes_with_one_availability_must_reach_their_targets_together():
     assert count_jointly_calibrated_models("can", 0.06, 2) >= 9
 
 
-@pytest.mark.xfail(strict=False, reason="8 of the 10 jobs can show that the targets are reachable")
 def test_reachable_joint_targets_get_a_model_at_epsilon_1():
     assert count_jointly_calibrated_models("can", 0.06, 1) >= 9
 
 
-@pytest.mark.xfail(strict=True, reason="the overlap of different availabilities is not measured")
 def test_modes_with_overlapping_availabilities_must_reach_their_targets_together():
     assert count_jointly_calibrated_models("can_walk", 0.13, 0.5) == 0
+    assert count_jointly_calibrated_models("can_walk", 0.13, 1) == 0
+
+
+def test_modes_with_disjoint_availabilities_reach_more_than_either_has():
+    travel = Travel(trip_count=3)
+    text = restrict_mode(travel, "bike", 0.2).model_text
+    travel.columns["can_walk"] = (1 - travel.columns["can"]) * (travel.owners % 4 == 0)
+    travel.columns["choice"][:] = 0
+    text = text.replace("walk = { code", 'walk = { available = "can_walk", code')
+    targets = dict(zip(MODES, (0.4, 0.36, 0.12, 0.12), strict=True))
+    task = CalibrationTask((FittedModel(text, TRUE_VALUES),), targets)
+    assert all(item.converged for item in run_seeds(task, travel.diaries, 5))
 
 
 def add_huge_weights(travel):

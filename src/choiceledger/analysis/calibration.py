@@ -3,6 +3,9 @@
 The queries are those of `ratios`, for the predicted shares and their derivatives in the constants.
 The cheap second query is repeated at new constants while it shows a large gap. The main query then
 gives the last step, and the errors from which the new constants' covariance follows.
+
+If availabilities limit given targets, a long last step may be far off. A part of the main query
+then comes first, and also measures the availabilities.
 """
 
 import copy
@@ -21,7 +24,7 @@ from choiceledger.analysis.handlers import (
     QuerySequence,
     Rows,
 )
-from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
+from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME, SizeMeasurement
 from choiceledger.analysis.models import (
     PREDICTED_SHARE_COST,
     ModelAnalysis,
@@ -35,6 +38,7 @@ from choiceledger.analysis.ratio_sums import Ratio, RatioSource, ResidentSums
 from choiceledger.analysis.ratios import RatioEstimate, RatioSurvey
 from choiceledger.analysis.segments import Segmentation
 from choiceledger.analysis.share_equations import ShareEquations
+from choiceledger.analysis.target_reachability import Reachability
 from choiceledger.model.columns import evaluate_constant
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
@@ -49,7 +53,9 @@ _MAX_ROUND_COUNT, _MAX_EXTRA_ROUND_COUNT = 9, 2
 _MIN_STEP, _MAX_STEP, _MAX_EXTRA_STEP = 0.1, 2.0, 0.7
 _SUBSTITUTION_COST = 0.2
 # The share of the trips on which each mode is available, which no target can reach.
-_AVAILABILITY_NAME, _AVAILABILITY_COST = "availability", 0.4
+_AVAILABILITY_NAME, _AVAILABILITY_COST = "availability", 0.6
+# Of the first part of the main query, in a job that measures availabilities.
+_FIRST_PART_SHARE = 0.35
 # Targets may miss their total by this fraction, as rounded percentages do.
 _TOTAL_TOLERANCE = 0.025
 _UNREACHED_ESTIMATE = Estimate(
@@ -80,15 +86,16 @@ class Calibration(ModelAnalysis):
                 "calibration needs a constant that is not fixed in every alternative but one; "
                 f"{', '.join(missing_modes)} have none"
             )
-        self._is_restricted = np.array([bool(item.available) for item in self.model.alternatives])
         share = self.create_ratio("share", SIZE_BLOCK_NAME, total=1.0)
         pair_shape = 1, math.comb(len(modes), 2)
         self._ratios = [Ratio("substitution", SIZE_BLOCK_NAME, pair_shape, cost=_SUBSTITUTION_COST)]
-        if task.targets:
+        self._restricted_indexes = np.zeros(0, np.int64)
+        if self._targets is not None:
             self._ratios.append(share)
-            if self._is_restricted.any():
+            self._restricted_indexes = Reachability(self.model, self._targets).mode_indexes
+            if count := len(self._restricted_indexes):
                 self._ratios.append(
-                    Ratio(_AVAILABILITY_NAME, SIZE_BLOCK_NAME, share.shape, cost=_AVAILABILITY_COST)
+                    Ratio(_AVAILABILITY_NAME, SIZE_BLOCK_NAME, (1, count), cost=_AVAILABILITY_COST)
                 )
         else:
             self._ratios += [
@@ -120,22 +127,22 @@ class Calibration(ModelAnalysis):
             survey.arguments = {"shifts": shifts.tolist()}
         else:
             return _UNREACHED_ESTIMATE
+        reachability = None
+        if self._targets is not None and len(self._restricted_indexes):
+            reachability = Reachability(self.model, self._targets)
+            if failure := (yield from self._approach_targets(survey, sizes, shifts, reachability)):
+                return failure
         yield from survey.measure_sums(sizes)
         if np.isnan(survey.estimates["share"].values).any():
             return TOO_NOISY_ESTIMATE
         equations = self._create_equations(survey.estimates)
         if equations.is_saturated:
             return _UNREACHED_ESTIMATE
-        availability = survey.estimates.get(_AVAILABILITY_NAME)
-        if availability and self._targets is not None:
-            groups = _match_availabilities(self.model)
-            targets, counts = self._targets @ groups, groups.sum(axis=0)
-            limits = availability.values @ groups / counts
-            deviations = np.sqrt(availability.noise_variances @ groups) / counts
-            margins = bounds.NORMAL_QUANTILE_95 * deviations
-            if (targets > limits + margins).any():
+        if reachability and np.isfinite(survey.estimates[_AVAILABILITY_NAME].values).all():
+            reachability.record_availabilities(survey.estimates[_AVAILABILITY_NAME])
+            if reachability.has_excessive_target():
                 return _UNREACHED_ESTIMATE
-            if not ((targets < limits - margins) | ~self._is_restricted).all():
+            if not reachability.is_confirmed(survey.estimates):
                 return _UNCONFIRMED_ESTIMATE
         if np.abs(equations.step).max() > _MAX_STEP:
             return _UNREACHED_ESTIMATE if equations.has_significant_gap else TOO_NOISY_ESTIMATE
@@ -156,6 +163,31 @@ class Calibration(ModelAnalysis):
             return source(query, np.arange(len(rows)))
 
         return compute_blocks
+
+    def _approach_targets(
+        self,
+        survey: RatioSurvey,
+        sizes: SizeMeasurement,
+        shifts: FloatArray,
+        reachability: Reachability,
+    ) -> QuerySequence[Estimate | None]:
+        """Add a step to shifts, and drop the availabilities from survey if they clearly suffice.
+
+        Return the result of a job that cannot succeed, which keeps the rest of its budget.
+        """
+        yield from survey.measure_sums(sizes, _FIRST_PART_SHARE)
+        if any(np.isnan(item.values).any() for item in survey.estimates.values()):
+            return TOO_NOISY_ESTIMATE
+        reachability.record_availabilities(survey.estimates[_AVAILABILITY_NAME])
+        if reachability.has_excessive_target(bounds.MIN_SIGNAL_RATIO):
+            return _UNREACHED_ESTIMATE
+        if reachability.is_confirmed(survey.estimates, bounds.MIN_SIGNAL_RATIO):
+            survey.drop_ratio(_AVAILABILITY_NAME)
+        step = self._create_equations(survey.estimates).step
+        shifts += step * _MAX_STEP / max(np.ptp(step), _MAX_STEP)
+        survey.arguments = {"shifts": shifts.tolist()}
+        survey.estimates["share"].values[:] = self._targets
+        return None
 
     def _shift_constants(self, shifts: FloatArray) -> tuple[float, ...]:
         return tuple((self.parameter_values + self._directions @ shifts).tolist())
@@ -197,15 +229,15 @@ class Calibration(ModelAnalysis):
     def _create_source(
         self, analysis: ModelAnalysis, diaries: Diaries, generator: np.random.Generator
     ) -> RatioSource:
-        mode_count = len(self.alternative_names)
+        mode_count, indexes = len(self.alternative_names), self._restricted_indexes
         summer = PredictionSummer(
             analysis,
             ChoicePredictor(self.model, [{}]),
             lambda predictions: {
                 "share": predictions.probabilities[0],
-                _AVAILABILITY_NAME: np.sign(predictions.probabilities[0]),
+                _AVAILABILITY_NAME: np.sign(predictions.probabilities[0, indexes]),
             },
-            {"share": mode_count, _AVAILABILITY_NAME: mode_count},
+            {"share": mode_count, _AVAILABILITY_NAME: len(indexes)},
             diaries,
             generator,
             directions=np.hstack([self._directions, self.covariance_root]),
@@ -246,14 +278,6 @@ def find_constants(model: Model) -> FloatArray:
             directions[:, index] = 0
             directions[model.parameters.index(coefficient.location), index] = 1 / factors[index]
     return directions
-
-
-def _match_availabilities(model: Model) -> FloatArray:
-    """Return a matrix with 1 for each pair of modes whose targets must fit into the same trips."""
-    conditions = [item.available for item in model.alternatives]
-    is_same = np.array([[first == second for first in conditions] for second in conditions])
-    # A condition that every mode has only selects the trips.
-    return np.eye(len(conditions)) if is_same.all() else is_same.astype(np.float64)
 
 
 def _normalize_targets(model: Model, targets: Mapping[str, float]) -> FloatArray:

@@ -119,16 +119,22 @@ class RatioSurvey:
             self.estimates[ratio.name].values = self._read_pairs(ratio, answer, margin=-2).values
         return {ratio.name: self._read_pairs(ratio, answer, margin=0) for ratio in self._ratios}
 
-    def measure_sums(self, measurement: SizeMeasurement) -> QuerySequence[None]:
+    def measure_sums(self, measurement: SizeMeasurement, share: float = 1.0) -> QuerySequence[None]:
+        """With a share of the budget below 1, this query may be repeated."""
         ranges = self._plan_ranges(measurement)
         blocks = self._planner.create_sum_blocks(measurement, bool(ranges))
         arguments = self._list_centres() | measurement.arguments | ranges | self.arguments
-        answer = yield Query("sums", 1.0, blocks, arguments)
+        answer = yield Query("sums", share, blocks, arguments)
         self.cohort_size, self.eligible_count = answer.cohort_size, answer.eligible_count
         self.sizes = measurement.read_answer(answer)
         for ratio in self._ratios:
             cells = self._find_cells(ratio)
             self._record_variances(ratio, answer, cells, self._record_sums(ratio, answer)[cells])
+
+    def drop_ratio(self, name: str) -> None:
+        """Leave the named ratio out of the later queries."""
+        self.estimates[name].values[:] = np.nan
+        self._keep_measurable_ratios()
 
     def _keep_measurable_ratios(self) -> bool:
         """Drop the ratios that have no cell left, and return whether any remains."""
@@ -149,6 +155,7 @@ class RatioSurvey:
     def _plan_ranges(self, measurement: SizeMeasurement) -> dict[str, list[float]]:
         """Return the arguments of the outliers' word, or none if no ratio can have outliers."""
         mean_size, weighted_size = measurement.unclipped_mean_size, measurement.weighted_size
+        self._ranges = {}
         for ratio in self._ratios:
             if limits := self._planner.get_limits(ratio):
                 bound = self._planner.get_bound(Part.RESIDUALS, ratio)

@@ -1,0 +1,71 @@
+"""Decides from noised sums whether constants exist that give target shares.
+
+They exist if every set of modes, other than all of them, has a joint target below the share of the
+trips on which one of its modes is available (Hall's condition). Two measurements bound that share
+from below. One is the availability of each mode in the set. The other is the set's predicted share
+plus its substitution with the other modes, since p + p * (1 - p) is at most 1.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from choiceledger.analysis.bounds import MIN_SIGNAL_RATIO, NORMAL_QUANTILE_95
+from choiceledger.analysis.ratios import RatioEstimate
+from choiceledger.model.structure import Model
+from choiceledger.queries.radial_code import FloatArray
+
+# In standard deviations of the noise. This bound is a second chance, so it takes more evidence.
+_SUBSTITUTION_THRESHOLD = 2.5
+
+
+class Reachability:
+    """Modes with one availability expression form a group. A set is a union of groups.
+
+    Attributes:
+        mode_indexes: one mode of each group. `record_availabilities` takes their measurements.
+    """
+
+    def __init__(self, model: Model, targets: FloatArray) -> None:
+        conditions = [item.available for item in model.alternatives]
+        distinct = [item for item in dict.fromkeys(conditions) if item]
+        groups = np.array([[item == other for other in conditions] for item in distinct], np.bool)
+        # A condition that every mode has only selects the trips.
+        groups = groups.reshape(-1, len(conditions))[: 0 if groups.all() else None]
+        self.mode_indexes = groups.argmax(axis=1)
+        members = np.arange(1, 2 ** len(groups))[:, np.newaxis] >> np.arange(len(groups)) & 1
+        self._members = members[~(members @ groups).all(axis=1)]
+        self._sets = self._members @ groups
+        self._targets = self._sets @ targets
+        self._precisions, self._weighted_sums = np.zeros((2, len(groups)))
+
+    def record_availabilities(self, estimate: RatioEstimate) -> None:
+        """Add an independent measurement."""
+        self._precisions += 1 / estimate.noise_variances[0]
+        self._weighted_sums += estimate.values[0] / estimate.noise_variances[0]
+
+    def has_excessive_target(self, threshold: float = NORMAL_QUANTILE_95) -> bool:
+        """Return whether a set's target exceeds its groups' availabilities by threshold errors."""
+        limits = self._members @ (self._weighted_sums / self._precisions)
+        deviations = np.sqrt(self._members @ (1 / self._precisions))
+        return bool((self._targets > limits + threshold * deviations).any())
+
+    def is_confirmed(
+        self, estimates: Mapping[str, RatioEstimate], threshold: float = NORMAL_QUANTILE_95
+    ) -> bool:
+        """Return whether every set's target is below its availability by threshold errors."""
+        shares, substitutions = estimates["share"], estimates["substitution"]
+        limits = (self._weighted_sums - threshold * np.sqrt(self._precisions)) / self._precisions
+        is_below = self._targets < (self._members * limits).max(axis=1)
+        first, second = np.triu_indices(self._sets.shape[1], 1)
+        is_cut = self._sets[:, first] != self._sets[:, second]
+        variances = shares.noise_variances[0]
+        variances = np.minimum(self._sets @ variances, (1 - self._sets) @ variances)
+        gaps = self._targets - self._sets @ shares.values[0]
+        deviations = np.sqrt(variances + is_cut @ substitutions.noise_variances[0])
+        margins = max(threshold, _SUBSTITUTION_THRESHOLD) * deviations
+        is_below |= is_cut @ substitutions.values[0] - gaps > margins
+        # The other modes' targets may be within the noise of 0, as their constants' errors show.
+        is_rare = 1 - self._targets < MIN_SIGNAL_RATIO * deviations
+        is_rare &= (self._targets > 0.5) & (self._members.sum(axis=1) > 1)
+        return bool((is_below | is_rare & (gaps < margins)).all())
