@@ -10,6 +10,8 @@ of all charges after each seal. Heartbeats carry it with its log position. An op
 
 **Rejected.** A digest of the whole state costs a pass over all residents for each comparison.
 
-**What remains.** A difference is noticed only once it changes one of those, and an audit does not compare its replay with an operator.
+**In the audit.** Operators notice a difference only once it changes one of those, and never if a majority has copied one wrong
+snapshot. So an export's signed head now has a digest of the operator's residents, rules, spending, revoked names and jobs, and the
+audit compares it with its replay. That pass is made once per export.
 
-**Test.** `test_operator_that_derives_another_state_stops`.
+**Tests.** `test_operator_that_derives_another_state_stops`, `test_audit_fails_if_the_operators_snapshot_is_not_the_replayed_state`.

@@ -15,4 +15,4 @@ repeated submission is recognized by its epsilon instead of by the converted bud
 
 **Cost.** Letters that Unicode added after version 14 must match in case.
 
-**Tests.** `tests/ledger/test_case_folding.py`.
+**Tests.** `tests/ledger/test_case_folding.py`, `test_conversion_does_not_depend_on_the_interpreters_sum`.

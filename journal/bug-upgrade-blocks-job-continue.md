@@ -1,4 +1,4 @@
-# During an upgrade, `job continue` needs an old operator (open)
+# During an upgrade, `job continue` needs an old operator
 
 Found by an independent model tester, who was trying to break a fix.
 
@@ -7,7 +7,13 @@ until the upgrade had ended.
 
 **Cause.** Its entry has new fields, which the earlier release cannot decode.
 
-**Fix.** None yet. Upgraded operators would have to write the entry in its earlier shape. The guide gives the way out:
-`--operator` with an old operator.
+**Fix.** Upgraded operators forward and append the entry in the shape of the ledger's format (`ledger/downgrades.py`).
+It then lacks the request's identifier, so until the format changes a late copy can act, as in the earlier release.
 
-**Test.** `test_outage_limits_of_an_earlier_releases_job_can_change_during_the_upgrade`, which is expected to fail.
+**The same kind.** A job of format 1 or 2 that waited for its own release had no reason, because `JobPaused` has gained
+fields too. A second tester found that `consortium cancel` refused such a job of format 1, which has no entry for it, so
+the job held back the upgrade for ever. Once no old operator runs, the cancellation is recorded as a failure that
+names the administrator.
+
+**Test.** `test_outage_limits_of_an_earlier_releases_job_can_change_during_the_upgrade`,
+`test_upgrade_waits_until_a_job_that_has_spent_is_cancelled` and `tests/ledger/test_downgrades.py`.

@@ -1,6 +1,7 @@
 """Credential revocation, membership changes and vouching on a running cluster."""
 
 import contextlib
+import json
 import shutil
 import subprocess
 
@@ -208,3 +209,12 @@ def test_local_cluster_resumes_after_its_leases_have_ended(start_cluster):
             storage.write(replace(state, lease_time_ms=state.lease_time_ms - 10**9), [])
     cluster.start_processes(*names)
     cluster.wait_for_leader()
+
+
+def test_node_stores_a_checkpoint_of_each_leader_at_once(start_cluster):
+    cluster = start_cluster()
+    path = cluster.layout.get_data_directory("node-0") / "checkpoint.json"
+    commit_index = cluster.run_json("consent", "revoke", "r0")["commit_index"]
+    cluster.kill_processes(cluster.wait_for_leader())
+    # The periodic save is at least 30 s after the node's start.
+    wait_until(lambda: json.loads(path.read_text())["checkpoint"][0] > commit_index, 10)

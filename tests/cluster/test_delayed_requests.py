@@ -2,6 +2,7 @@
 
 import functools
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -146,6 +147,22 @@ def test_researchers_choose_identifiers_independently(cluster, tmp_path):
         with pytest.raises(ApiError, match="job 'base' is not active"):
             other.continue_job("base")
     assert cluster.client.wait("base").name == "first"
+
+
+def test_two_researchers_may_submit_one_job_id_at_once(cluster, tmp_path):
+    consortium = Consortium.load(cluster.directory / "consortium")
+    consortium.issue_credentials(Role.RESEARCHER, "third", tmp_path / "third")
+    (tmp_path / "client.toml").write_text('researcher = "third"\n')
+    budget = BUDGET | {"epsilon": 2}
+    with Client(tmp_path / "client.toml", progress=False) as other, ThreadPoolExecutor() as pool:
+        clients = {"first": cluster.client, "third": other}
+        for job_id in ("race-1", "race-2", "race-3", "race-4"):
+            futures = [
+                pool.submit(client.submit_task, TABLE, job_id=job_id, name=name, **budget)
+                for name, client in clients.items()
+            ]
+            assert [future.result().name for future in futures] == list(clients)
+            assert [client.wait(job_id).name for client in clients.values()] == list(clients)
 
 
 def test_late_copies_do_not_answer_a_later_outage(cluster, delay_next_write):

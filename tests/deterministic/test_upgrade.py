@@ -1,14 +1,15 @@
 """A job of the earlier release is neither continued nor wasted by this one."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import JobState
 from choiceledger.operator import commands, core, peers
-from choiceledger.operator.messages import PeerHeartbeat
+from choiceledger.operator.messages import ForwardedCommand, PeerHeartbeat
 from choiceledger.operator.queries import planners
-from tests.deterministic import fixtures
+from tests.deterministic import fixtures, promise_checker
 from tests.deterministic.system import System
 from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
 
@@ -16,12 +17,19 @@ EARLIER_VERSION = entries.FORMAT_VERSION - 1
 
 
 @pytest.fixture
-def system():
+def earlier_version():
+    return EARLIER_VERSION
+
+
+@pytest.fixture
+def system(earlier_version, monkeypatch):
     """Its one job has spent budget in the earlier format, and the leader has just been upgraded."""
+    # The random seeds have no job of format 1, so their checker expects none of a job's entries.
+    monkeypatch.setattr(promise_checker, "_FORMAT_1_ENTRY", object)
     with pytest.MonkeyPatch.context() as patch:
         for module in (entries, commands, core, peers, planners):
-            patch.setattr(module, "FORMAT_VERSION", EARLIER_VERSION)
-        system = System(3, format_version=EARLIER_VERSION)
+            patch.setattr(module, "FORMAT_VERSION", earlier_version)
+        system = System(3, format_version=earlier_version)
         system.start()
         system.wait_for_nodes(len(system.nodes))
         system.job = submit_job(system, step_count=50)
@@ -29,28 +37,39 @@ def system():
     return system
 
 
-def test_upgrade_waits_until_a_job_that_has_spent_is_cancelled(system):
+@pytest.mark.parametrize("earlier_version", [1, 2, 3])
+def test_upgrade_waits_until_a_job_that_has_spent_is_cancelled(system, earlier_version):
     job, reference = system.job, system.promises.reference
     system.run_for(500)
     expected = len(job.steps), job.spent_rho_units
     system.run_for(60_000)
     assert (job.state, job.reason[:8]) == (JobState.PAUSED, "upgrade:")
     assert (len(job.steps), job.spent_rho_units) == expected
-    assert reference.format_version == EARLIER_VERSION
+    assert reference.format_version == earlier_version
     system.commit_command(system.create_revocation(fixtures.SIGNER_IDS[0]))
     system.commit_command(entries.JobCancelledByAdministrator(job.job_id, "administrator", "", 0))
     system.wait_until(lambda: reference.format_version == entries.FORMAT_VERSION, "upgrade")
     wait_until_finished(system, submit_job(system))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="old operators cannot decode it")
 def test_outage_limits_of_an_earlier_releases_job_can_change_during_the_upgrade(system):
     job = system.job
     limits = job.outage_limits, entries.OutageLimits(40)
     entry = entries.OutageLimitsSet(job.job_id, job.submission.researcher, *limits, b"")
-    outcomes = system.submit_command(system.find_leader(), entry)
+    forwarded = []
+
+    def record_command(_sender_name, _recipient_name, message):
+        if isinstance(message, ForwardedCommand):
+            forwarded.append(msgspec.msgpack.encode(message.command))
+        return True
+
+    system.filter_message = record_command
+    follower = system.get_followers(system.find_leader())[0]
+    outcomes = system.submit_command(follower, replace(entry, request_id="request"))
     [outcome] = system.wait_until(lambda: outcomes, "outcome")
-    assert outcome.error is None
+    assert outcome.error is None and job.outage_limits == limits[1]
+    payload = system.log.entries[outcome.index - 1].payload
+    assert forwarded == [payload] and len(msgspec.msgpack.decode(payload)) == 6
 
 
 def test_upgraded_leader_hands_over_to_the_operator_of_the_jobs_release(system):

@@ -1,7 +1,5 @@
 """Copies of one request in the log have one outcome."""
 
-import pytest
-
 from choiceledger.api.administration import LimitsChange
 from choiceledger.api.jobs import OutageRequest
 from choiceledger.ledger import entries
@@ -41,12 +39,13 @@ def test_outage_limits_reject_a_request_that_predates_their_last_change():
     assert ledger.apply_entry(entry).error is ErrorCode.VERSION_CONFLICT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is qualified before the commit")
-def test_two_researchers_may_submit_one_job_id_at_once():
-    ledger = Ledger()
-    job_ids = {name: ledger.state.jobs.qualify_job_id("job", name) for name in ("lab", "other")}
-    outcomes = [ledger.submit_job(job_id, 20, researcher=name) for name, job_id in job_ids.items()]
-    assert [outcome.error for outcome in outcomes] == [None, None]
+def test_request_that_lost_its_job_id_stays_undecided():
+    ledger, request = Ledger(), {"researcher": "other", "request_id": "request"}
+    ledger.submit_job("job", 20)
+    assert ledger.submit_job("job", 20, **request).error is ErrorCode.FORBIDDEN
+    outcome = ledger.submit_job("job@other", 20, **request)
+    assert outcome.error is None
+    assert ledger.submit_job("job", 20, **request) == outcome
 
 
 def test_bodies_of_limit_changes_have_only_the_fields_of_the_earlier_release():

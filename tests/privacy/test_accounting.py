@@ -1,10 +1,13 @@
+import functools
 import math
+import operator
 
 import opendp.prelude as opendp
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from choiceledger.privacy import accounting
 from choiceledger.privacy.accounting import (
     PrivacyParameterError,
     convert_epsilon_to_rho_units,
@@ -59,3 +62,12 @@ def test_invalid_delta_is_rejected(convert, delta):
 def test_negative_rho_units_are_rejected():
     with pytest.raises(PrivacyParameterError, match="rho_units=-1"):
         convert_rho_units_to_epsilon(-1, 1e-7)
+
+
+def test_conversion_does_not_depend_on_the_interpreters_sum(monkeypatch):
+    """Python 3.12 began to compensate the rounding of sum()."""
+    results, convert = [], convert_rho_units_to_epsilon.__wrapped__
+    for sum_floats in (functools.partial(functools.reduce, operator.add), math.fsum):
+        monkeypatch.setattr(accounting, "sum", sum_floats, raising=False)
+        results.append([convert(7**power, 1e-7) for power in range(1, 20)])
+    assert results[0] == results[1]

@@ -110,6 +110,16 @@ def test_link_needs_no_configuration_and_receipt_verifies_offline(
     assert "not authentic" in get_error_line(result)
 
 
+def test_receipts_agree_with_an_export(shared_cluster, tmp_path):
+    paths = {action: tmp_path / f"{action}.json" for action in ("revoke", "show")}
+    for action, path in paths.items():
+        shared_cluster.run_json("consent", action, "r2", "--receipt", path)
+    export_path = shared_cluster.export_ledger()
+    for path in paths.values():
+        statement = shared_cluster.run_json("consent", "verify", path, "--export", export_path)
+        assert statement["resident_id"] == "r2"
+
+
 def test_past_expiry_is_not_granted(shared_cluster):
     result = shared_cluster.run_command("consent", "grant", "r13", "--expires", "2020-01-01")
     assert "2020-01-01 00:00:00 UTC, has passed" in get_error_line(result)

@@ -1,16 +1,21 @@
 import json
 
 import pytest
+from msgspec.structs import replace
 
 from choiceledger.api.receipts import ReceiptError, create_receipt, verify_receipt
 from choiceledger.api.residents import Confirmation
+from choiceledger.api.times import read_wall_clock_ms
 from choiceledger.consensus.entries import Member
 from choiceledger.consortium import create_consortium
 from choiceledger.ledger.entries import Revocation
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 
-STATEMENT = Confirmation("ab" * 32, bytes(32), 17, "cd" * 32, 1000, Revocation("request"), "Zoë")
+DAY_MS = 86_400_000
+STATEMENT = Confirmation(
+    "ab" * 32, bytes(32), 17, "cd" * 32, read_wall_clock_ms(), Revocation("request"), "Zoë"
+)
 
 
 def create_operator(directory):
@@ -45,6 +50,14 @@ def test_receipt_of_another_consortium_is_rejected(operator, tmp_path):
     _, foreign_operator = create_operator(tmp_path / "other")
     with pytest.raises(ReceiptError, match="not issued by this consortium"):
         verify_receipt(sign_receipt(foreign_operator), operator.authority_der)
+
+
+@pytest.mark.parametrize("day_count", [-30, 370])
+def test_statement_from_outside_the_certificates_lifetime_is_rejected(operator, day_count):
+    statement = replace(STATEMENT, time_ms=STATEMENT.time_ms + day_count * DAY_MS)
+    receipt = create_receipt(statement, operator.certificate_der, operator.sign).encode_json()
+    with pytest.raises(ReceiptError, match="not at the time of the statement"):
+        verify_receipt(receipt, operator.authority_der)
 
 
 def test_only_operators_sign_receipts(tmp_path):

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Literal
 
 import msgspec
+from cryptography import x509
 
 from choiceledger.api.residents import Confirmation, ResidentRecord
 from choiceledger.errors import ChoiceLedgerError
@@ -17,6 +18,8 @@ from choiceledger.transport.identity import (
 
 # The operator's key also signs TLS handshakes; the prefix keeps the two uses apart.
 _SIGNATURE_PREFIX = b"choiceledger receipt 1\n"
+# The authority's clock dates a certificate, and the operators' a statement.
+_CLOCK_MARGIN_MS = 24 * 3_600_000
 _decode_statement = msgspec.json.Decoder(Confirmation | ResidentRecord).decode
 
 
@@ -53,7 +56,7 @@ def verify_receipt(
 ) -> tuple[Identity, Confirmation | ResidentRecord]:
     """Return the operator that signed a receipt, and its statement.
 
-    The certificate's validity period is ignored: a receipt outlives the certificate.
+    A receipt outlives the certificate, which must have been valid at the time of the statement.
     """
     try:
         receipt = msgspec.json.decode(receipt_json.decode("utf-8-sig"), type=Receipt)
@@ -65,7 +68,19 @@ def verify_receipt(
             _SIGNATURE_PREFIX + receipt.statement.encode(),
             receipt.signature,
         )
-        return signer, receipt.decode_statement()
+        statement = receipt.decode_statement()
+        certificate = x509.load_der_x509_certificate(receipt.operator_certificate)
+        start, end = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+        if not (
+            1000 * start.timestamp() - _CLOCK_MARGIN_MS
+            <= statement.time_ms
+            <= 1000 * end.timestamp() + _CLOCK_MARGIN_MS
+        ):
+            raise ReceiptError(
+                f"the receipt is not authentic: the certificate of {signer} was valid from "
+                f"{start:%Y-%m-%d} to {end:%Y-%m-%d}, but not at the time of the statement"
+            )
+        return signer, statement
     except (msgspec.DecodeError, UnicodeError) as error:
         raise ReceiptError(f"the receipt is malformed: {error}") from error
     except CredentialError as error:

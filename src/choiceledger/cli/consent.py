@@ -212,11 +212,21 @@ def grant_consent(
 
 @consent_command.command("verify")
 @click.argument("receipt_path", metavar="RECEIPT", type=FILE)
+@click.option(
+    "--export",
+    "export_path",
+    type=FILE,
+    help="Compare the receipt with this export of the ledger, which knows the revoked operators.",
+)
 @_authority_option
 @config_option
 @json_option
 def verify_receipt_file(
-    receipt_path: Path, authority_path: Path | None, config_path: Path | None, as_json: bool
+    receipt_path: Path,
+    export_path: Path | None,
+    authority_path: Path | None,
+    config_path: Path | None,
+    as_json: bool,
 ) -> None:
     """Check, offline, that an operator of the consortium signed a receipt."""
     from choiceledger.api.receipts import verify_receipt
@@ -234,6 +244,11 @@ def verify_receipt_file(
         )
     authority_der = credentials.read_authority(authority_path)
     signer, statement = verify_receipt(receipt_path.read_bytes(), authority_der)
+    if export_path:
+        from choiceledger.client.receipt_audit import audit_receipt
+
+        with export_path.open("rb") as export:
+            audit_receipt(signer.name, statement, export, authority_der)
     print_result(
         {"signed_by": signer.name, **create_document(statement)},
         f"The receipt is authentic, signed by {signer}.\n{format_statement(statement)}",

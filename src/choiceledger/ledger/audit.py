@@ -20,6 +20,7 @@ from choiceledger.ledger.jobs import Job
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.ledger.query_table import is_well_formed
 from choiceledger.ledger.state import LedgerState
+from choiceledger.ledger.state_digest import compute_state_digest
 from choiceledger.ledger.verification import verify_entry
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.transport.identity import (
@@ -96,6 +97,12 @@ class Replay:
         self, report_progress: ProgressCallback | None = None
     ) -> Iterator[entries.Entry]:
         """Yield each entry that takes effect, just after `state` has applied it."""
+        return (entry for entry in self.replay_log(report_progress) if entry is not None)
+
+    def replay_log(
+        self, report_progress: ProgressCallback | None = None
+    ) -> Iterator[entries.Entry | None]:
+        """Like apply_entries, and yield None after each other entry of the log."""
         reader = ExportReader(self._file)
         if reader.head != self.head:
             raise AuditError("the export changed while it was being read")
@@ -104,12 +111,16 @@ class Replay:
                 entry = self._apply_entry(log_entry)
             except (ChoiceLedgerError, msgspec.DecodeError) as error:
                 raise AuditError(f"entry {log_entry.index} is invalid: {error}") from error
-            if entry is not None:
-                yield entry
+            yield entry
             if report_progress:
                 report_progress(log_entry.index, self.head.index)
         if self.signer.name not in self.state.membership.names:
             raise AuditError(f"the export is signed by {self.signer}, which is not a member")
+        if self.head.state_digest not in (b"", compute_state_digest(self.state)):
+            raise AuditError(
+                f"the state of {self.signer} differs from the replay of its log; delete its "
+                "snapshot.cache and jobs.cache and restart it, and export from the other operators"
+            )
 
     def _apply_entry(self, log_entry: LogEntry) -> entries.Entry | None:
         entry = entries.decode_entry(log_entry.payload) if log_entry.payload else None
@@ -137,7 +148,7 @@ class Replay:
         try:
             genesis = msgspec.msgpack.decode(genesis_entry.payload, type=entries.Genesis)
             signer = verify_certificate(head.certificate, genesis.authority_certificate)
-            message = encode_head_message(head.index, head.hash)
+            message = encode_head_message(head.index, head.hash, head.state_digest)
             verify_signature(head.certificate, message, head.signature)
         except (CredentialError, msgspec.DecodeError) as error:
             raise AuditError(f"the export is not authentic: {error}") from error

@@ -37,24 +37,33 @@ class AuditError(ChoiceLedgerError):
     """An export is damaged or forged, or records something that no correct operator does."""
 
 
-class SignedHead(msgspec.Struct, frozen=True):
-    """An operator's statement that the entry with this hash is committed at index."""
+class SignedHead(msgspec.Struct, frozen=True, omit_defaults=True):
+    """An operator's statement that the entry with this hash is committed at index.
+
+    state_digest is that of the operator's state at index, or empty.
+    """
 
     index: int
     hash: bytes
     certificate: bytes
     signature: bytes
+    state_digest: bytes = b""
 
 
-def encode_head_message(index: int, entry_hash: bytes) -> bytes:
+def encode_head_message(index: int, entry_hash: bytes, state_digest: bytes) -> bytes:
     """Return the bytes that the signature of a SignedHead covers."""
-    return b"%s %d %s" % (_SIGNATURE_DOMAIN, index, entry_hash)
+    return b"%s %d %s%s" % (_SIGNATURE_DOMAIN, index, entry_hash, state_digest)
 
 
 def sign_head(
-    index: int, entry_hash: bytes, certificate: bytes, sign: Callable[[bytes], bytes]
+    index: int,
+    entry_hash: bytes,
+    certificate: bytes,
+    sign: Callable[[bytes], bytes],
+    state_digest: bytes = b"",
 ) -> SignedHead:
-    return SignedHead(index, entry_hash, certificate, sign(encode_head_message(index, entry_hash)))
+    signature = sign(encode_head_message(index, entry_hash, state_digest))
+    return SignedHead(index, entry_hash, certificate, signature, state_digest)
 
 
 def write_export(file: BinaryIO, head: SignedHead, entries: Iterable[LogEntry]) -> None:

@@ -94,9 +94,11 @@ class JobTable:
 
     def qualify_job_id(self, chosen_id: str, researcher: str) -> str:
         """Return the ledger's identifier for a researcher's own. See get_chosen_id."""
-        summary = self.summaries.get(chosen_id)
-        is_taken = summary is not None and summary.researcher != researcher
-        return f"{chosen_id}@{researcher}" if is_taken else chosen_id
+        return f"{chosen_id}@{researcher}" if self.is_taken(chosen_id, researcher) else chosen_id
+
+    def is_taken(self, job_id: str, researcher: str) -> bool:
+        """Return whether another researcher has a job with job_id."""
+        return job_id in self.summaries and self.summaries[job_id].researcher != researcher
 
     def get_job(self, job_id: str) -> Job:
         job = self.find_job(job_id)
@@ -247,11 +249,11 @@ class JobTable:
     def cancel_job(self, entry: entries.JobCancelled | entries.JobCancelledByAdministrator) -> None:
         job, reason = self.get_job(entry.job_id), ""
         if isinstance(entry, entries.JobCancelledByAdministrator):
-            reason = f"cancelled by administrator {entry.administrator}: {entry.reason}"
+            reason = entry.describe_reason()
         else:
             _require_owner(job, entry.researcher)
         if job.job_id in self.active:
-            self.end_job(job, JobState.CANCELLED, reason.removesuffix(": "), entry.time_ms)
+            self.end_job(job, JobState.CANCELLED, reason, entry.time_ms)
 
     def pause_job(self, entry: entries.JobPaused, index: int) -> None:
         job = self.get_active_job(entry.job_id)

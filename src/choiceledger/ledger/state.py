@@ -106,7 +106,12 @@ class LedgerState:
             self._change_membership(log_entry.membership, is_vouch)
         request = identify_request(entry)
         outcome = self.requests.find_outcome(*request) or self._decide_entry(entry)
-        self.requests.record_outcome(*request, outcome)
+        # The operator repeats a submission that lost its job_id to another, with a qualified one.
+        if not (
+            isinstance(entry, entries.JobSubmitted)
+            and self.jobs.is_taken(entry.job_id, entry.researcher)
+        ):
+            self.requests.record_outcome(*request, outcome)
         if get_format_rules(self.format_version).has_decision_digest:
             self._record_decision(entry, outcome)
         return outcome

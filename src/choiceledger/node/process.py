@@ -8,7 +8,7 @@ import logging
 import os
 import random
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -86,6 +86,7 @@ class _NodeDriver:
         self._pending_erasure_ids: set[str] = set()
         self._checkpoint_path = directory / CHECKPOINT_FILE_NAME
         self._saved_checkpoint = _read_checkpoint(self._checkpoint_path)
+        self._saved_view_id = b""
         self._checkpoint_due_ms = self._poll_due_ms = 0.0
         self._link: Link | None = None
         self._dictionary_monitor = DictionaryMonitor(directory)
@@ -132,18 +133,17 @@ class _NodeDriver:
             self.save_state()
 
     def save_state(self) -> None:
+        self._save_checkpoint()
+        with _log_write_error(self._presence_path):
+            write_presence(self._presence_path, self._core.presence_history.create_record())
+
+    def _save_checkpoint(self) -> None:
         checkpoint = self._core.sync.checkpoint
-        path = self._checkpoint_path
-        try:
-            if checkpoint and checkpoint != self._saved_checkpoint:
+        if checkpoint and checkpoint != self._saved_checkpoint:
+            with _log_write_error(self._checkpoint_path):
                 content = msgspec.json.encode(_CheckpointFile(1, checkpoint))
-                write_file_atomically(path, content)
+                write_file_atomically(self._checkpoint_path, content)
                 self._saved_checkpoint = checkpoint
-            path = self._presence_path
-            write_presence(path, self._core.presence_history.create_record())
-        except OSError as error:
-            # The state in memory still serves this process, and the next call retries.
-            logger.error("Cannot write %s: %s", path, error.strerror)
 
     def handle_connect(self, link: Link) -> None:
         self._link = link
@@ -160,6 +160,10 @@ class _NodeDriver:
             return
         if self._core.receive(message, now_ms):
             self.worker.notify_change()
+        # After a vouch, the stored checkpoint must show every leader that the node has answered.
+        if (readiness := self._core.sync.readiness) and readiness.view_id != self._saved_view_id:
+            self._saved_view_id = readiness.view_id
+            self._save_checkpoint()
 
     def _refresh_store(self, now_ms: float) -> bool:
         """Return whether the core has the current store. Otherwise the next call reads it."""
@@ -258,6 +262,15 @@ def _derive_capacity_dither(credentials: Credentials) -> float:
     """Return a secret in [0, 1). It survives restarts, so that observations cannot average it."""
     digest = hashlib.sha256(credentials.sign(b"choiceledger capacity dither")).digest()
     return int.from_bytes(digest[:4]) / (1 << 32)
+
+
+@contextlib.contextmanager
+def _log_write_error(path: Path) -> Iterator[None]:
+    """The state in memory still serves this process, and the next save retries."""
+    try:
+        yield
+    except OSError as error:
+        logger.error("Cannot write %s: %s", path, error.strerror)
 
 
 def _read_checkpoint(path: Path) -> Checkpoint | None:

@@ -7,9 +7,16 @@ is `refused`: it is in no log. Once it has been appended or forwarded, a timeout
 import functools
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import cast
 
 from choiceledger.consensus.membership import MembershipError, require_connected_majority
-from choiceledger.ledger.entries import FORMAT_VERSION, JobCancelledByAdministrator, JobSubmitted
+from choiceledger.ledger.downgrades import downgrade_entry
+from choiceledger.ledger.entries import (
+    FORMAT_VERSION,
+    JobCancelledByAdministrator,
+    JobSubmitted,
+    OutageLimitsSet,
+)
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.verification import verify_entry
 from choiceledger.operator.local_ledger import LocalLedger, OutcomeCallback
@@ -163,12 +170,20 @@ class CommandRouter:
             callback = functools.partial(self.record_outcome, request_id)
             self._append_command(request.command, callback)
         else:
-            self._send(ledger.replica.leader_name, ForwardedCommand(request_id, request.command))
+            command = request.command
+            if isinstance(command, OutageLimitsSet):
+                command = cast(
+                    OutageLimitsSet, downgrade_entry(command, ledger.state.format_version)
+                )
+            self._send(ledger.replica.leader_name, ForwardedCommand(request_id, command))
 
     def _needs_upgrade(self, command: Command) -> bool:
         format_version = self._ledger.state.format_version
         if isinstance(command, JobCancelledByAdministrator):
-            return format_version < 2
+            # A leader of format 1 cannot decode the command, although it can the logged entry.
+            return format_version < 2 and bool(self._peers.list_running_outdated_operators())
+        if isinstance(command, OutageLimitsSet):
+            return format_version < 3
         return format_version < FORMAT_VERSION and not isinstance(command, CompatibleCommand)
 
     def _require_agreed_time(self, command: Command) -> None:

@@ -10,6 +10,7 @@ from choiceledger.consensus.state import Send
 from choiceledger.consensus.storage import StorageError
 from choiceledger.ledger.archive import JobArchive
 from choiceledger.ledger.checkpoints import Checkpoint
+from choiceledger.ledger.downgrades import downgrade_entry
 from choiceledger.ledger.entries import MAX_ENTRY_BYTES, Entry, encode_entry
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, require
 from choiceledger.ledger.state import LedgerState
@@ -87,7 +88,7 @@ class LocalLedger:
 
         Raise RejectedError if entry exceeds MAX_ENTRY_BYTES.
         """
-        payload = encode_entry(entry)
+        payload = encode_entry(downgrade_entry(entry, self.state.format_version))
         require(
             len(payload) <= MAX_ENTRY_BYTES,
             ErrorCode.INVALID,

@@ -6,6 +6,7 @@ from aiohttp import web
 from choiceledger.api.audit import ENTRIES_PATH, HEAD_PATH, EntryRange
 from choiceledger.api.protocol import HttpErrorCode
 from choiceledger.ledger.export import SignedHead, sign_head
+from choiceledger.ledger.state_digest import compute_state_digest
 from choiceledger.operator.http.admission import RequestClass
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.routing import Call, Route
@@ -21,7 +22,11 @@ _AUDITORS = frozenset({Role.AUDITOR})
 async def get_head(call: Call) -> SignedHead:
     state, credentials = call.service.state, call.service.credentials
     return sign_head(
-        state.applied_index, state.applied_hash, credentials.certificate_der, credentials.sign
+        state.applied_index,
+        state.applied_hash,
+        credentials.certificate_der,
+        credentials.sign,
+        compute_state_digest(state),
     )
 
 

@@ -85,13 +85,24 @@ async def submit_job(call: Call) -> bytes:
     request = call.decode_body(api.JobRequest)
     if not (find_effect_index(call) or _is_repetition(call, request)):
         entry = await _create_submission(call, request)
-        with _hide_ledger_id(entry.job_id):
-            # A rejected or repeated submission must not put its model in the log for ever.
-            result = call.service.state.jobs.validate_submission(entry, FORMAT_VERSION)
-            if not isinstance(result, Job):
-                charge_entry(call, entry)
-                await submit_request(call, entry)
+        try:
+            await _commit_submission(call, entry)
+        except RejectedError as error:
+            job_id = call.service.state.jobs.qualify_job_id(request.job_id, call.caller.name)
+            if error.code is not ErrorCode.FORBIDDEN or job_id == entry.job_id:
+                raise
+            # Another researcher's job with the same identifier has committed meanwhile.
+            await _commit_submission(call, msgspec.structs.replace(entry, job_id=job_id))
     return _encode_status(call, get_own_job(call, request.job_id))
+
+
+async def _commit_submission(call: Call, entry: JobSubmitted) -> None:
+    with _hide_ledger_id(entry.job_id):
+        # A rejected or repeated submission must not put its model in the log for ever.
+        result = call.service.state.jobs.validate_submission(entry, FORMAT_VERSION)
+        if not isinstance(result, Job):
+            charge_entry(call, entry)
+            await submit_request(call, entry)
 
 
 def _hash_request(request: api.JobRequest) -> bytes:

@@ -20,8 +20,6 @@ logger = logging.getLogger(__name__)
 # A leader tries a paused job for this long, on its monotonic clock, before the job can expire.
 _EXPIRY_GRACE_MS = 600_000
 _MAX_REASON_LENGTH = 10_000
-# Operators of earlier formats cannot decode JobPaused as it is now.
-_CURRENT_PAUSE_FORMAT_VERSION = 3
 _EARLIER_RELEASE_REASON = (
     "upgrade: only the earlier release can finish this job. Start one operator, the relays and "
     "the nodes on that release, or cancel the job"
@@ -118,11 +116,7 @@ class Coordinator:
             return
         if job.rules.has_job_limits and (reason := self._find_failure(job, run)):
             run.pipeline.propose_entry(entries.JobFailed(job.job_id, reason, time_ms))
-        elif (
-            job.spent_rho_units
-            and job.reason != _EARLIER_RELEASE_REASON
-            and job.format_version >= _CURRENT_PAUSE_FORMAT_VERSION
-        ):
+        elif job.spent_rho_units and job.reason != _EARLIER_RELEASE_REASON:
             entry = entries.JobPaused(job.job_id, _EARLIER_RELEASE_REASON, time_ms)
             run.pipeline.propose_entry(entry)
 

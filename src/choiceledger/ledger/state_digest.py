@@ -1,0 +1,44 @@
+"""A digest of what an operator derived from the log, for an audit to compare with its replay.
+
+An operator can take its state from a snapshot, its own or a peer's, which no entry's hash covers.
+The digest does not depend on the machine, or on whether the state has been through a snapshot.
+"""
+
+import hashlib
+
+import msgspec
+import numpy as np
+
+from choiceledger.ledger.formats import get_format_rules
+from choiceledger.ledger.state import LedgerState
+
+_CONSENT_COLUMNS = "node_index", "version", "is_revoked", "expires_at_ms", "allowance", "spent"
+
+
+def compute_state_digest(state: LedgerState) -> bytes:
+    """Return b"" for an earlier format, whose auditors expect no digest."""
+    if not get_format_rules(state.format_version).has_decision_digest:
+        return b""
+    consent, jobs = state.consent, state.jobs
+    parts = (
+        state.decision_digest,
+        sorted(state.revoked_names),
+        sorted(consent.tombstones),
+        consent.resident_ids,
+        [(node.name, node.is_revoked, node.erased_indices) for node in state.registry.nodes],
+        [
+            (job.job_id, job.state, job.step_count, job.charged_rho_units, job.refused_count)
+            for job in jobs.list_summaries()
+        ],
+        [job.incumbent for job in jobs.active.values()],
+    )
+    digest = hashlib.sha256(msgspec.msgpack.encode(parts))
+    digest.update(consent.public_keys.content)
+    for name in _CONSENT_COLUMNS:
+        digest.update(consent[name].astype("<i8").tobytes())
+    # The numbering of the scopes depends on when snapshots were taken.
+    scope_hashes = [
+        hashlib.sha256(msgspec.msgpack.encode(each)).digest() for each in consent.scopes
+    ]
+    digest.update(np.array(scope_hashes, "S8").take(consent["scope_index"]).tobytes())
+    return digest.digest()
