@@ -11,6 +11,10 @@ in 10 days, and residents could not read their records. A pause that was recorde
 clock. Without those there is no agreed time: no query opens and submissions are `refused`, while revocations continue. A pause whose
 time lies in the future expires on the leader's monotonic clock.
 
-**Cost.** Jobs wait if an operator restarts while a second is down and a third clock is wrong.
+**Again with five.** Another tester had two slow clocks of five while two other operators were down, and a job used expired consent.
+The two middle readings of three are the same one, so they never differed. The leader now bounds the median of all the members'
+clocks, by putting each missing reading first and then last, and those bounds must lie within a minute.
+
+**Cost.** Jobs wait if an operator restarts while a second is down and a third clock is wrong, or, among five, while two are down and one is wrong.
 
 **Tests.** `tests/deterministic/test_disagreement.py`.

@@ -20,5 +20,8 @@ vouched log. If the log lacks it, the leader commits `RollbackDetected`, which h
 that node. A node's checkpoint advances with every query and at least every two minutes, so only a loss that no node has
 seen goes unnoticed. Holding the jobs after every vouch was rejected: most vouches are for intact disks.
 
+**`job limits` ended the hold too.** An independent model tester found that, since both commands write one entry. The entry now
+says which it was.
+
 **Test.** `test_restored_job_waits_for_its_researcher` in `tests/deterministic/test_restores_and_revocations.py`, and
 `tests/cluster/test_backup.py`.

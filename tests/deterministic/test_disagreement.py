@@ -7,6 +7,7 @@ from choiceledger.ledger.jobs import JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.operator.divergence import StateDivergedError
 from tests.deterministic import fixtures
+from tests.deterministic.system import System
 from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
 
 OFFSET_MS = 30 * 24 * 3_600_000
@@ -27,6 +28,23 @@ def test_one_wrong_clock_of_two_does_not_set_the_time(offset_ms, is_leader_wrong
     wait_until_finished(system, submit_job(system))
     for query in system.list_entries(entries.QueryOpened):
         assert -100 < query.time_ms - start_ms < 5000
+
+
+@pytest.mark.parametrize("offset_ms", [-OFFSET_MS, OFFSET_MS])
+def test_two_wrong_clocks_of_five_do_not_set_the_time_while_two_operators_are_down(offset_ms):
+    system = System(5)
+    system.start()
+    system.wait_for_nodes(len(system.nodes))
+    running = system.members[:3]
+    for operator in running[:2]:
+        operator.clock_offset_ms = offset_ms
+    system.crash(system.members[3:])
+    system.run_for(5000)
+    for operator in running:
+        assert abs(operator.core.get_time_ms() - running[2].read_wall_clock_ms()) < 100
+        operator.core.peers._last_readings.clear()
+    system.run_for(1000)
+    assert [operator.core.peers.compute_time_ms() for operator in running] == [None] * 3
 
 
 def test_jobs_wait_and_revocations_commit_while_no_majority_agrees_on_the_time():

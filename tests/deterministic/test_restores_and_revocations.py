@@ -1,6 +1,7 @@
 """Whole operators after a restore, a restart without a snapshot, or a removal."""
 
 import pytest
+from msgspec.structs import replace
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import JobState
@@ -49,7 +50,11 @@ def test_restored_job_waits_for_its_researcher(is_backup):
     assert len(system.list_entries(entries.RollbackDetected)) == (not is_backup)
 
     limits = job.outage_limits
-    system.commit_command(entries.OutageLimitsSet(job.job_id, "researcher", limits, limits, b""))
+    change = entries.OutageLimitsSet(job.job_id, "researcher", limits, limits, b"")
+    system.commit_command(replace(change, keeps_hold=True))
+    system.run_for(5000)
+    assert (job.state, job.spent_rho_units) == (JobState.PAUSED, spent_rho_units)
+    system.commit_command(change)
     wait_until_finished(system, job)
 
 

@@ -26,6 +26,7 @@ def system(earlier_version, monkeypatch):
     """Its one job has spent budget in the earlier format, and the leader has just been upgraded."""
     # The random seeds have no job of format 1, so their checker expects none of a job's entries.
     monkeypatch.setattr(promise_checker, "_FORMAT_1_ENTRY", object)
+    monkeypatch.setattr(promise_checker, "_EXPECTED_FAILURE_REASONS", "cancelled by administrator")
     with pytest.MonkeyPatch.context() as patch:
         for module in (entries, commands, core, peers, planners):
             patch.setattr(module, "FORMAT_VERSION", earlier_version)

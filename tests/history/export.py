@@ -29,7 +29,7 @@ _FIELD_NAMES = {
     "sample waits_for_reservations constraints outage_limits allows_refusals request_id "
     "request_hash",
     "OutageLimitsSet": "job_id researcher replaces limits excluded_node_indices request_id "
-    "read_index",
+    "read_index keeps_hold",
     "RollbackDetected": "node_name checkpoint_index",
     "AbsentNodesListed": "node_indices time_ms",
     "DictionaryPublished": "replaces_version dictionary administrator request_id",

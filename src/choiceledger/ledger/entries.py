@@ -315,6 +315,7 @@ class OutageLimitsSet(_Record, frozen=True):
 
     excluded_node_indices is a Roaring bitmap of nodes that the job no longer expects, or empty.
     Their residents stay ineligible even if they return, so that the cohort does not change again.
+    Without keeps_hold, a job that was held after a restore continues.
     """
 
     job_id: str
@@ -324,6 +325,7 @@ class OutageLimitsSet(_Record, frozen=True):
     excluded_node_indices: bytes
     request_id: str = ""
     read_index: int | None = None
+    keeps_hold: bool = False
 
 
 class JobCancelled(_Record, frozen=True):

@@ -288,7 +288,7 @@ class JobTable:
         job.excluded_nodes |= excluded_nodes
         if job.missing_nodes:
             job.missing_nodes, job.reason = BitMap(), "applying the changed outage rules"
-        if job.is_held:
+        if job.is_held and not entry.keeps_hold:
             job.is_held = False
             if not job.is_queued and job.state is JobState.PAUSED:
                 job.reason = "continuing after the restore"

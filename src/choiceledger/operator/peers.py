@@ -1,6 +1,7 @@
 """Which operators are reachable, and the time on which a majority of them agree."""
 
 from collections.abc import Callable
+from statistics import median_high, median_low
 from typing import NamedTuple
 
 from choiceledger.ledger.entries import FORMAT_VERSION
@@ -91,21 +92,20 @@ class PeerMonitor:
         """Return the median of the members' clocks, or None without a majority of readings.
 
         Of two middle readings it takes the later by default, which errs toward expiring consent.
-        If those two disagree, the last readings of the silent members decide, or else nothing does.
+        If the silent members' clocks could move the median by more than MAX_CLOCK_DIFFERENCE_MS,
+        their last readings decide, or else nothing does.
         """
         member_names = self._ledger.state.membership.names
         times_ms = self._list_times_ms(self._get_fresh_readings())
         if 2 * len(times_ms) <= len(member_names):
             return None
-        earlier_ms, later_ms = _get_middle_values(times_ms)
-        if later_ms - earlier_ms > MAX_CLOCK_DIFFERENCE_MS:
-            lower_ms, upper_ms = _get_middle_values(self._list_times_ms(self._last_readings))
+        lower_ms, upper_ms = _bound_median(times_ms, len(member_names))
+        if upper_ms - lower_ms > MAX_CLOCK_DIFFERENCE_MS:
+            times_ms = self._list_times_ms(self._last_readings)
+            lower_ms, upper_ms = _bound_median(times_ms, len(member_names))
             if upper_ms - lower_ms > MAX_CLOCK_DIFFERENCE_MS:
                 return None
-            earlier_ms, later_ms = (
-                min(max(each, earlier_ms), later_ms) for each in (lower_ms, upper_ms)
-            )
-        return earlier_ms if prefers_earlier else later_ms
+        return median_low(times_ms) if prefers_earlier else median_high(times_ms)
 
     def _list_times_ms(self, readings: dict[str, _Reading]) -> list[int]:
         """Return the time on this operator's clock, and on those of the members in readings."""
@@ -121,6 +121,7 @@ class PeerMonitor:
         return {name: each for name, each in self._readings.items() if each.received_ms > oldest_ms}
 
 
-def _get_middle_values(values: list[int]) -> tuple[int, int]:
-    ordered = sorted(values)
-    return ordered[(len(ordered) - 1) // 2], ordered[len(ordered) // 2]
+def _bound_median(values: list[int], count: int) -> tuple[int, int]:
+    """Return bounds on the middle values of count, of which values are a majority."""
+    ordered, rank = sorted(values), max(count, len(values)) // 2
+    return ordered[-1 - rank], ordered[rank]

@@ -203,6 +203,7 @@ async def set_outage_limits(call: Call) -> bytes:
         _update_outage_limits(job.outage_limits, request),
         job.missing_nodes.serialize() if excludes_nodes else b"",
         read_index=read_index,
+        keeps_hold=not request.exclude_missing_nodes,
     )
     charge_entry(call, entry)
     with _hide_ledger_id(job.job_id):
