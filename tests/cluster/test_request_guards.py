@@ -8,10 +8,17 @@ import ssl
 import sys
 import time
 from collections import Counter
+from http.client import HTTPResponse
 
 import aiohttp
 import pytest
 
+from choiceledger.client.config import load_config
+from choiceledger.client.connection import Connection
+from choiceledger.client.errors import UnavailableError
+from choiceledger.client.resident import ResidentClient
+from choiceledger.ledger.entries import Rule
+from choiceledger.simulation.resident_keys import derive_resident_seed
 from choiceledger.transport.addresses import parse_address
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.listener import HANDSHAKE_TIMEOUT_SECONDS
@@ -63,6 +70,36 @@ def test_malformed_request_gets_the_error_document_and_is_not_logged(shared_clus
 def test_cookies_of_the_parent_domain_do_not_block_the_page(shared_cluster):
     head = b"GET /resident HTTP/1.1\r\nCookie: " + b"x" * 20_000
     assert send_bytes(shared_cluster, head)[0] == 200
+
+
+def test_unfinished_headers_are_not_held_beyond_a_bound(shared_cluster):
+    host, port = parse_address(get_address(shared_cluster))
+    with (
+        socket.create_connection((host, port), timeout=30) as connection,
+        create_context(shared_cluster).wrap_socket(connection, server_hostname=host) as stream,
+    ):
+        for _ in range(3):  # Neither earlier requests nor their bodies count.
+            head = b"POST /v1/plan HTTP/1.1\r\nHost: a\r\nContent-Length: 400000\r\nCookie: "
+            stream.sendall(head + b"x" * 30_000 + b"\r\n\r\n" + b" " * 400_000)
+            response = HTTPResponse(stream)
+            response.begin()
+            assert "valid HTTP" not in json.load(response)["error"]["message"]
+        with contextlib.suppress(ConnectionError, ssl.SSLError):
+            stream.sendall(b"GET / HTTP/1.1\r\n" + (b"A: " + b"x" * 30_000 + b"\r\n") * 20)
+            assert stream.recv(1) == b""
+
+
+def test_grants_of_one_resident_are_bounded_and_a_revocation_still_commits(shared_cluster):
+    seed = derive_resident_seed(shared_cluster.layout.resident_secret, "r9")
+    config = load_config(shared_cluster.config_path)
+    rule = Rule(tuple(str(index).ljust(190, "x") for index in range(58)), 3.5)
+    with Connection.from_config(config, None, "operator-0") as connection:
+        resident = ResidentClient(seed, connection)
+        version = resident.get_record().version
+        with pytest.raises(UnavailableError, match="too many changes"):
+            for count in range(400):
+                resident.grant_consent(rule, version + count)
+        assert resident.revoke_consent().is_enrolled
 
 
 def test_client_on_a_busy_machine_may_finish_its_handshake_late(shared_cluster):

@@ -1,6 +1,8 @@
 import asyncio
 import time
 
+import pytest
+
 from choiceledger.operator.http.admission import Limiter, Limits
 from choiceledger.operator.http.errors import HttpError
 
@@ -34,3 +36,21 @@ def test_concurrency_is_bounded_and_slots_are_returned():
     for _ in range(2):
         outcomes = asyncio.run(send_requests(limiter, 8, lambda: asyncio.sleep(0, "served")))
         assert outcomes == ["served"] * 5 + ["rate_limited"] * 3
+
+
+@pytest.mark.parametrize("limits", [Limits(1e6, 1000, 5), Limits(2, 1, 100)])
+def test_caller_without_a_request_in_progress_has_a_reserve(limits):
+    """The first limits overflow by concurrency, and the second by rate."""
+    limiter = Limiter("read", limits)
+
+    async def send_request(caller):
+        try:
+            async with limiter.admit_request(caller):
+                return await asyncio.sleep(0, "served")
+        except HttpError as error:
+            return error.code
+
+    async def send_flood():
+        return await asyncio.gather(*map(send_request, [*["flood"] * 20, "other", "other"]))
+
+    assert asyncio.run(send_flood())[-3:] == ["rate_limited", "served", "rate_limited"]

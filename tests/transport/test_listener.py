@@ -12,6 +12,7 @@ import pytest
 from choiceledger.operator.http.server import close_surplus_connections
 from choiceledger.transport import listener
 from choiceledger.transport.identity import Role
+from choiceledger.transport.source_history import SourceHistory
 from tests.cluster.handshake_flood import create_client_hello
 from tests.transport.test_links import wait_until, with_network
 
@@ -258,7 +259,6 @@ async def test_overdue_connections_yield_their_slots_to_their_own_source(network
     assert count_closed(connections[8:]) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every address gets an equal turn")
 @with_network
 async def test_wait_of_a_new_address_does_not_grow_with_the_flooding_addresses(network):
     set_limits(network, MAX_HANDSHAKE_BATCH_SIZE=0)
@@ -269,3 +269,45 @@ async def test_wait_of_a_new_address_does_not_grow_with_the_flooding_addresses(n
     for _ in range(100):
         server._start_next_handshake()
     assert "127.0.0.1" not in server._queues
+
+
+@with_network
+async def test_addresses_that_reconnect_from_many_networks_do_not_precede_a_new_one(network):
+    set_limits(network, MAX_HANDSHAKE_BATCH_SIZE=0, MAX_HANDSHAKE_COUNT=2)
+    [server] = await start_dedicated_listeners(network, 1)
+    hosts = [f"127.1.{index}.1" for index in range(100)]
+    for new_hosts in ([], ["127.0.0.1"]):
+        open_silent_connections(network, server, [*hosts, *new_hosts])
+        await wait_until(lambda extra=new_hosts: server._queued_count == 100 + len(extra))
+        for _ in range(2 if new_hosts else 100):
+            server._start_next_handshake()
+            await asyncio.sleep(0)
+    assert "127.0.0.1" not in server._queues
+    for _ in range(99):  # These exceed the limit of 32 unfinished handshakes.
+        server._start_next_handshake()
+        await asyncio.sleep(0)
+    assert "127.0.0.1" in [source for source, _ in server._handshakes.values()]
+
+
+def test_addresses_of_a_flooding_network_count_as_active():
+    history = SourceHistory()
+    sources = [listener.get_source(f"2001:db8:1:{index:x}::1") for index in range(1000)]
+    other = listener.get_source("2001:db8:2::1")
+    for source in [*sources, other, other]:
+        history.record_connection(source, 0)
+    assert history.count_connections(other) < history.count_connections(sources[-1])
+    for now in (60, 120):
+        history.record_connection(other, now)
+    assert history.count_connections(sources[-1]) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one address's clients look alike")
+@with_network
+async def test_flood_that_fills_the_queue_admits_a_resident_of_its_own_address(network):
+    set_limits(network, MAX_HANDSHAKE_BATCH_SIZE=0, MAX_QUEUED_CONNECTION_COUNT=5)
+    [server] = await start_dedicated_listeners(network, 1)
+    flood = open_silent_connections(network, server, ["127.0.0.1"] * 40)
+    resident = open_silent_connections(network, server, ["127.0.0.1"])
+    flood += open_silent_connections(network, server, ["127.0.0.1"] * 40)
+    await wait_until(lambda: count_closed([*flood, *resident]) == 61)
+    assert count_closed(resident) == 0

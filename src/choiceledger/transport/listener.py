@@ -7,6 +7,8 @@ loop iteration, in arrival order, so a flood stalls the process and starves othe
 This listener accepts at once, which costs microseconds, and queues each connection under its
 source. It starts one handshake per interval, taking the sources in round-robin order. A
 connection that has waited for QUEUE_TIMEOUT_SECONDS is closed, so that its client tries elsewhere.
+A round lasts seconds if thousands of sources flood, so every second handshake goes to the waiting
+source with the fewest recent connections.
 
 A process that does nothing but serve its clients needs no interval. Its listener starts a few
 handshakes in every loop iteration, so they take the CPU time that open connections leave. Many of
@@ -26,16 +28,18 @@ import collections
 import contextlib
 import errno
 import ipaddress
+import itertools
 import random
 import select
 import socket
 import ssl
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 from choiceledger.transport.addresses import AddressError, parse_address
 from choiceledger.transport.client_hello import ServerNameReader, has_first_record
+from choiceledger.transport.source_history import SourceHistory
 
 HANDSHAKE_INTERVAL_SECONDS = 0.005
 # When other work delays the timer, one handshake starts for each such interval that has elapsed.
@@ -139,6 +143,11 @@ class TlsListener:
         # No queue is empty. The first source is the next in the round robin.
         self._queues: dict[str, collections.deque[_QueuedConnection]] = {}
         self._queued_count = 0
+        self._history = SourceHistory()
+        # For each source in _queues, its recent connections as of its latest.
+        self._connection_counts: dict[str, float] = {}
+        self._is_priority_turn = False
+        self._longest_source = ""  # As of the last time that a queue grew.
         # The source and start time of each unfinished handshake, oldest first.
         self._handshakes: dict[asyncio.Task[None], tuple[str, float]] = {}
         # A moving average of the time between two handshakes while connections wait.
@@ -196,11 +205,11 @@ class TlsListener:
             self._serve_queues(self._loop.time())
 
     def _queue_connection(self, source: str, connection: socket.socket) -> None:
+        self._history.record_connection(source, self._loop.time())
         if self._queued_count >= self._queue_factor * MAX_QUEUED_CONNECTION_COUNT:
             queue = self._queues.get(source, ())
             if len(queue) * len(self._queues) < self._queued_count:
-                longest_source = max(self._queues, key=lambda each: len(self._queues[each]))
-                self._take_connection(longest_source).close()
+                self._take_connection(self._select_evicted_source()).close()
             elif queue and self._is_overdue(queue[0].deadline - self._queue_timeout_seconds):
                 self._take_connection(source).close()
             else:
@@ -209,6 +218,18 @@ class TlsListener:
         queued = _QueuedConnection(connection, self._loop.time() + self._queue_timeout_seconds)
         self._queues.setdefault(source, collections.deque()).append(queued)
         self._queued_count += 1
+        self._connection_counts[source] = self._history.count_connections(source)
+        if len(self._queues[source]) > len(self._queues.get(self._longest_source, ())):
+            self._longest_source = source
+
+    def _select_evicted_source(self) -> str:
+        """Return the longest queue's source, comparing only a few: a flood evicts very often."""
+        sources = list(itertools.islice(self._queues, _SCAN_BATCH_SIZE))
+        if self._longest_source in self._queues:
+            sources.append(self._longest_source)
+        return max(
+            sources, key=lambda each: (len(self._queues[each]), self._connection_counts[each])
+        )
 
     def _is_overdue(self, start_time: float) -> bool:
         return self._loop.time() >= start_time + OVERDUE_SECONDS
@@ -221,6 +242,8 @@ class TlsListener:
         self._queued_count -= 1
         if queue:
             self._queues[source] = queue
+        else:
+            del self._connection_counts[source]
         return connection
 
     def _serve_queues(self, previous_time: float) -> None:
@@ -248,7 +271,13 @@ class TlsListener:
     def _start_next_handshake(self) -> bool:
         """Return False if no source may start one."""
         counts = collections.Counter(source for source, _ in self._handshakes.values())
-        for source in self._queues:
+        sources: Iterable[str] = self._queues
+        if len(self._queues) > 1:
+            if self._is_priority_turn:
+                least_active = min(self._connection_counts, key=self._connection_counts.__getitem__)
+                sources = itertools.chain([least_active], sources)
+            self._is_priority_turn = not self._is_priority_turn
+        for source in sources:
             if (index := self._select_connection(source, counts[source])) is not None:
                 break
         else:
@@ -259,11 +288,18 @@ class TlsListener:
             return True
         if len(self._handshakes) >= self._capacity_factor * MAX_HANDSHAKE_COUNT:
             # Waiting for a timeout instead would let silent connections block all others.
-            self._abort_handshake(next(iter(self._handshakes)))
+            self._abort_handshake(self._select_aborted_handshake())
         task = self._loop.create_task(self._perform_handshake(connection))
         self._handshakes[task] = source, self._loop.time()
         task.add_done_callback(lambda _: self._handshakes.pop(task, None))
         return True
+
+    def _select_aborted_handshake(self) -> asyncio.Task[None]:
+        """Return one of the oldest, sparing the sources with the fewest recent connections."""
+        return max(
+            itertools.islice(self._handshakes, _SCAN_BATCH_SIZE),
+            key=lambda task: int(self._history.count_connections(self._handshakes[task][0])),
+        )
 
     def _abort_handshake(self, task: asyncio.Task[None]) -> None:
         del self._handshakes[task]

@@ -5,7 +5,7 @@ import logging
 from http import HTTPStatus
 from typing import Any, cast
 
-from aiohttp import web
+from aiohttp import EMPTY_PAYLOAD, StreamReader, web
 from aiohttp.http import RawRequestMessage
 from aiohttp.typedefs import Handler
 from yarl import URL
@@ -19,6 +19,8 @@ _logger = logging.getLogger(__name__)
 
 # A browser sends the cookies of the page's parent domain, which the operator does not control.
 MAX_HEADER_BYTES = 32 * 1024
+# For all headers together. aiohttp alone would hold 4 MiB of an unfinished request.
+_MAX_HEAD_BYTES = 2 * MAX_HEADER_BYTES
 _KEEPALIVE_TIMEOUT_SECONDS = 75
 _INVALID_TARGET_URL = URL("/invalid-request-target")
 
@@ -49,6 +51,8 @@ class HttpConnection(web.RequestHandler):
         self.scheduler = scheduler
         self._unparsed_chunks: list[bytes] = []
         self._is_waiting_for_turn = False
+        self._latest_body: StreamReader = EMPTY_PAYLOAD
+        self._unfinished_head_bytes = 0
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.source = get_transport_source(transport)
@@ -56,7 +60,7 @@ class HttpConnection(web.RequestHandler):
 
     def data_received(self, data: bytes) -> None:
         if not data:  # aiohttp continues with the bytes that its parser already holds.
-            super().data_received(data)
+            self._feed_parser(data)
             return
         self._unparsed_chunks.append(data)
         if len(self._unparsed_chunks) == 1:
@@ -95,10 +99,21 @@ class HttpConnection(web.RequestHandler):
             if self._is_waiting_for_turn:
                 self._is_waiting_for_turn = False
                 transport.resume_reading()
-            super().data_received(data)
+            self._feed_parser(data)
         except Exception as error:
             _logger.warning("Closed a connection whose parser raised %s", type(error).__name__)
             transport.abort()
+
+    def _feed_parser(self, data: bytes) -> None:
+        """Abort the connection if it exceeds _MAX_HEAD_BYTES within one request's head."""
+        is_head, message_count = self._latest_body.is_eof(), len(self._messages)
+        super().data_received(data)
+        if len(self._messages) > message_count:
+            self._latest_body, self._unfinished_head_bytes = self._messages[-1][1], 0
+        elif is_head:
+            self._unfinished_head_bytes += len(data)
+            if self._unfinished_head_bytes > _MAX_HEAD_BYTES and self.transport:
+                self.transport.abort()
 
 
 def guard_request_factory(server: web.Server) -> None:

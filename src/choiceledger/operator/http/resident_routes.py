@@ -25,9 +25,9 @@ from choiceledger.ledger.entries import Grant, ResidentSigned, Revocation
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.ledger.verification import verify_resident_signature
 from choiceledger.operator.http.admission import RequestClass
-from choiceledger.operator.http.connections import get_connection
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.key_rates import KeyRates
+from choiceledger.operator.http.resident_budgets import charge_grant, charge_revocation
 from choiceledger.operator.http.resident_choices import create_choices
 from choiceledger.operator.http.resident_records import (
     JOB_BATCH_SIZE,
@@ -45,11 +45,6 @@ _MAX_REQUEST_AGE_MS = 300_000
 _MAX_SHORT_BODY_BYTES = 1024
 _KEY_REQUESTS_PER_SECOND = 10
 _KEY_BURST_COUNT = 100
-# Anyone can make a key and revoke it, and each such entry stays in the log and in memory. Beyond
-# this count, each source address gets a rate that suits a person.
-_MAX_UNENROLLED_REQUEST_COUNT = 100_000
-_UNENROLLED_INTERVAL_SECONDS = 3600
-_UNENROLLED_BURST_COUNT = 10
 
 _Request = TypeVar("_Request", bound=Revocation | Grant | RecordRequest)
 _decode_message = msgspec.json.Decoder(Revocation | Grant | RecordRequest).decode
@@ -63,21 +58,7 @@ class _ReceiptQuery(msgspec.Struct):
 
 async def revoke_consent(call: Call) -> Receipt:
     signed, revocation = _decode_request(call, Revocation)
-    service = call.service
-    if (
-        service.state.unenrolled_request_count >= _MAX_UNENROLLED_REQUEST_COUNT
-        and service.state.consent.find_resident(signed.public_key) is None
-        and _find_commit_index(service, signed, revocation) is None
-        and not _get_source_rates(service).record_request(
-            get_connection(call.request).source.encode()
-        )
-    ):
-        raise HttpError(
-            HttpErrorCode.RATE_LIMITED,
-            "this key is not enrolled, and this address has revoked too many such keys; the limit "
-            f"is one in {_UNENROLLED_INTERVAL_SECONDS} s",
-        )
-    receipt = await _commit_request(service, signed, revocation, 0)
+    receipt = await _commit_request(call, signed, revocation, 0)
     await _require_same_history(call)
     return receipt
 
@@ -105,7 +86,7 @@ async def grant_consent(call: Call) -> Receipt:
         state, signed.public_key
     )  # An unenrolled key's grant must not reach the log.
     allowance = convert_epsilon_to_rho_units(grant.rule.epsilon_allowance, state.genesis.delta)
-    return await _commit_request(call.service, signed, grant, allowance)
+    return await _commit_request(call, signed, grant, allowance)
 
 
 async def read_record(call: Call) -> Receipt:
@@ -154,13 +135,17 @@ def _decode_request(call: Call, request_type: type[_Request]) -> tuple[SignedReq
 
 
 async def _commit_request(
-    service: HttpService, signed: SignedRequest, request: Revocation | Grant, allowance: int
+    call: Call, signed: SignedRequest, request: Revocation | Grant, allowance: int
 ) -> Receipt:
+    service = call.service
     _verify_signature(signed.public_key, signed.message, signed.signature)
     commit_index = _find_commit_index(service, signed, request)
     if commit_index is None:
         if isinstance(request, Grant):  # Its route has a read barrier.
             service.state.require_applicable_grant(signed.public_key, request)
+            charge_grant(service, signed)
+        else:
+            await charge_revocation(call, signed)
         entry = ResidentSigned(signed.public_key, signed.message, signed.signature, allowance)
         commit_index = await service.submit(entry, str(request.__struct_config__.tag))
     return _sign_statement(service, create_confirmation(service, signed.public_key, commit_index))
@@ -182,11 +167,6 @@ def _sign_statement(service: HttpService, statement: Confirmation | ResidentReco
 @functools.cache
 def _get_key_rates(service: HttpService, request_class: RequestClass) -> KeyRates:
     return KeyRates(_KEY_REQUESTS_PER_SECOND, _KEY_BURST_COUNT)
-
-
-@functools.cache
-def _get_source_rates(service: HttpService) -> KeyRates:
-    return KeyRates(1 / _UNENROLLED_INTERVAL_SECONDS, _UNENROLLED_BURST_COUNT)
 
 
 def _is_replay(call: Call, request_type: type[Revocation | Grant]) -> bool:
