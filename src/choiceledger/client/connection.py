@@ -192,7 +192,8 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
     def _settle_write(self, request: _Request, rejection: ApiError, retry_seconds: float) -> bytes:
         """Raise rejection once no copy can take effect, or return the response if one has."""
         has_taken_effect = True
-        try:
+        # A revoked credential cannot withdraw, and a copy may have preceded the revocation.
+        with contextlib.suppress(ApiError):
             if request.request_id:
                 has_taken_effect = self.request_document(
                     "POST",
@@ -203,9 +204,6 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
                 ).has_taken_effect
                 if has_taken_effect:
                     return self._repeat_request(request, [], retry_seconds)
-        except ApiError as error:
-            # A revoked credential bars every copy.
-            has_taken_effect = not (error.code == rejection.code == ErrorCode.FORBIDDEN)
         if not has_taken_effect:
             raise rejection
         cause = f"one operator rejected the request ({rejection}), but another has not answered"

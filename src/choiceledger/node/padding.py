@@ -170,7 +170,6 @@ class PaddedSource:
         if not context.memory.has_reservation(self):
             # Scaling overstates temporary arrays of a bounded size, less so from a larger sample.
             reserve_memory(_LARGE_SAMPLE_FACTOR)
-        release_freed_memory()  # The real work takes page faults, so the sample must too.
 
         timer = _IntervalTimer(context.cancellation)
         with check_interruptions(timer.record_interval):

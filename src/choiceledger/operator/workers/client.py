@@ -16,6 +16,8 @@ logger = logging.getLogger(__name__)
 
 # 10 s. It counts ticks, so that a pause of the whole operator does not expire it.
 _INITIAL_TIMEOUT_TICK_COUNT = 500
+# A doubled timeout is halved again after this many times its length without a kill.
+_RECOVERY_FACTOR = 30
 
 
 class WorkerLink(Protocol):
@@ -36,6 +38,7 @@ class WorkerClient:
         # How long the first unanswered request has been the first.
         self._tick_count = 0
         self._timeout_tick_count = _INITIAL_TIMEOUT_TICK_COUNT
+        self._ticks_since_change = 0
 
     def send_request(self, request: PlanRequest | MaskRequest) -> None:
         self._unanswered_keys.append(request.key)
@@ -56,4 +59,10 @@ class WorkerClient:
             logger.warning("Killing a worker that gave no result in %d ticks", self._tick_count)
             # Doubling lets a computation that is slow, and not stuck, finish on a later attempt.
             self._timeout_tick_count *= 2
+            self._ticks_since_change = 0
             self._link.kill_process()
+        self._ticks_since_change += 1
+        has_recovered = self._ticks_since_change >= _RECOVERY_FACTOR * self._timeout_tick_count
+        if has_recovered and not self._unanswered_keys:
+            halved_count = max(self._timeout_tick_count // 2, _INITIAL_TIMEOUT_TICK_COUNT)
+            self._timeout_tick_count, self._ticks_since_change = halved_count, 0
