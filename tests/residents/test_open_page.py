@@ -80,6 +80,16 @@ def test_visible_page_follows_a_change_on_another_device(page, resident):
     expect(get_button(page, "Withdraw my consent")).to_be_visible()
 
 
+def test_open_page_reads_again_after_the_clock_is_corrected(page, resident):
+    page.clock.install(time=datetime.datetime.now() - datetime.timedelta(hours=1))
+    resident.revoke_consent()
+    open_page(page, resident.link, "Your consent is withdrawn")
+    resident.change_rule()
+    page.clock.set_system_time(datetime.datetime.now())
+    page.evaluate(SHOW_TAB_SCRIPT)
+    expect_status(page, "Your consent is active")
+
+
 def test_shown_tab_states_no_consent_until_it_has_read_again(page, resident):
     resident.revoke_consent()
     open_page(page, resident.link, "Your consent is withdrawn")

@@ -100,9 +100,16 @@ export class ResidentClient {
     }
   }
 
-  async #sendRead(route) {
+  async #sendRead(route, canRetry = true) {
     await this.#synchronizeClock();
-    return this.#sendSigned(route, { action: "read", time_ms: this.getTimeMs() });
+    try {
+      return await this.#sendSigned(route, { action: "read", time_ms: this.getTimeMs() });
+    } catch (error) {
+      if (error.code !== "forbidden" || !canRetry) throw error;
+      // Either clock has been set since the offset was measured.
+      this.#clockRequest = null;
+      return this.#sendRead(route, false);
+    }
   }
 
   // Every operator gets the same bytes, so the request takes effect once.
