@@ -99,7 +99,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 - [One absent operator blocks recovery after a majority was down](bug-absent-operator-blocks-recovery.md)
 - [Exported random coefficients were correlated in ActivitySim](bug-activitysim-draws-correlated.md)
-- [Stray quotation marks in adjacent rows can lose a trip (open)](bug-adjacent-quotes-in-padded-row-lose-trip.md)
+- [Stray quotation marks in adjacent rows lost a trip](bug-adjacent-quotes-in-padded-row-lose-trip.md)
 - [Allowances restarted when a revoked node returned under a new name](bug-allowance-restarts-under-new-name.md)
 - [New attributes did not reach stored trips](bug-attribute-update-not-applied.md)
 - [The audit accepted an export with added fields](bug-audit-accepts-added-fields.md)
@@ -112,6 +112,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A burst on a busy machine had its connections closed](bug-burst-closes-connections.md)
 - [A calibrated model was taken for a maximum](bug-calibrated-model-as-maximum.md)
 - [A calibration returned a model for targets that two modes could not reach together](bug-calibration-joint-targets.md)
+- [A calibration passed unreachable joint targets, and withheld reachable ones](bug-calibration-overlapping-availabilities.md)
 - [Cancellations still used residents' limit on grants](bug-cancellations-share-grant-limit.md)
 - [One accepted fit held every node, also after its cancellation](bug-cancelled-fit-blocks-nodes.md)
 - [Submitting and cancelling jobs grew the log without bound](bug-cancelled-jobs-fill-log.md)
@@ -121,18 +122,24 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`compare` tested the wrong restriction for a dummy of a no-service code](bug-compare-ignores-service-code.md)
 - [A comparison tested the wrong restriction, or missed the right one](bug-compare-wrong-restriction.md)
 - [Composite identifiers collided on a hyphen](bug-composite-ids-collide.md)
-- [One of two simultaneous submissions of a job ID is refused (open)](bug-concurrent-job-identifier-rejected.md)
+- [One of two simultaneous submissions of a job ID was refused](bug-concurrent-job-identifier-rejected.md)
+- [A file of corrected rows without identifiers added them as new trips](bug-corrected-rows-added-as-trips.md)
 - [Unlisted pairs of coefficients were correlated, depending on their order](bug-correlation-depends-on-parameter-order.md)
 - [Three credential commands misled their user](bug-credential-commands.md)
+- [A crowded core showed a node's number of trips](bug-crowded-core-shows-trip-total.md)
 - [A damaged backup was restored and called verified](bug-damaged-backup-restored.md)
 - [A damaged epoch key voided charged queries](bug-damaged-epoch-key-voids-queries.md)
 - [A damaged store did not stop its node](bug-damaged-store-keeps-running.md)
 - [A date in a filter silently matched no trip](bug-date-literal-matches-nothing.md)
-- [Whether a node declines a job depends on one diary (open)](bug-decline-reveals-diary-length.md)
+- [Whether a node declines a job depended on one diary](bug-decline-reveals-diary-length.md)
+- [One diary could change a node's capacity](bug-diary-changes-capacity.md)
 - [A displaced job that was submitted not to queue failed](bug-displaced-job-fails.md)
 - [Operators whose states diverged did not notice](bug-divergence-unnoticed.md)
 - [Beside a rare class, the common class's interval missed](bug-dominant-class-interval.md)
+- [A drafted dictionary missed a file in miles](bug-draft-misses-miles.md)
+- [A local cluster's draft publishes labels and ranges of its diaries (partly open)](bug-draft-publishes-diary-values.md)
 - [Dates from 1966 to 1973 were refused](bug-early-date-refused.md)
+- [A week that equalled another was taken for a repeat](bug-equal-week-taken-for-repeat.md)
 - [Any rewrite returned an outdated store to queries](bug-erase-readmits-outdated-store.md)
 - [Erased diaries returned after a lost disk](bug-erased-diary-returns.md)
 - [An expiry under another name was ignored](bug-expiry-column-ignored.md)
@@ -140,9 +147,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`b * p * cost ** p` does not converge (open)](bug-exponent-as-factor-never-converges.md)
 - [ActivitySim rejected a nest with the name of a mode](bug-export-duplicate-nest-name.md)
 - [A refused export had already replaced the coefficient file](bug-failed-export-replaces-main-file.md)
+- [Noise gave a false warning about long diaries](bug-false-long-diary-warning.md)
 - [`tabulate count` warned that no dictionary applies](bug-false-no-dictionary-warning.md)
 - [A fast clock blocked a later recovery](bug-fast-clock-blocks-recovery.md)
 - [The error that stopped a server was not a log record](bug-fatal-error-not-json.md)
+- [A few renumbered trips without dates overwrote others](bug-few-renumbered-trips-overwrite.md)
 - [A finished fit whose result no command could read](bug-finished-fit-unreadable.md)
 - [A private fit gave a standard error to a nest parameter that no data identify](bug-fit-unidentified-nest-has-error.md)
 - [Intervals that missed because a fit stopped short](bug-fits-stop-short.md)
@@ -183,8 +192,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Numeric missing-value codes were stored as labels](bug-missing-codes-ignored-in-text.md)
 - [The dictionary's label n/a was read as missing](bug-missing-text-label-unreachable.md)
 - [Missing-value codes were stored as identifiers](bug-missing-values-skip-identifiers.md)
-- [Two spellings of a negative offset store a trip twice (open)](bug-negative-offset-duplicates-trips.md)
+- [Two spellings of a negative offset stored a trip twice](bug-negative-offset-duplicates-trips.md)
 - [The new client could not change limits on old operators](bug-new-client-rejected-by-old-operators.md)
+- [A node under a new name answered from an outdated store, or without its residents](bug-new-name-accepts-outdated-store.md)
 - [Analyses of an earlier fit dropped the trips with a newly declared code](bug-new-unavailable-code-drops-trips.md)
 - [A note with line breaks and commas was refused](bug-note-with-commas-refused.md)
 - [`cars != 0` dropped every trip whose label was `3+`](bug-numeric-label-drops-trips.md)
@@ -201,6 +211,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One accepted table stopped the ledger](bug-oversized-step.md)
 - [A padded cell hid a stray quotation mark](bug-padded-cell-hides-stray-quote.md)
 - [Weekly files numbered 001 or T1 overwrote each other](bug-padded-trip-numbers-overwrite.md)
+- [An open page never read the record again after the device's clock was corrected](bug-page-keeps-stale-clock-offset.md)
 - [A Parquet timestamp beyond 9999 gave a traceback](bug-parquet-far-timestamp-crashes.md)
 - [One long Parquet label exhausted the memory](bug-parquet-label-exhausts-memory.md)
 - [A waiting job did not notice expiries or enrolments](bug-paused-job-stale-counts.md)
@@ -216,9 +227,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Queries used a diary after its erasure was confirmed](bug-queries-include-erased-diary.md)
 - [A ratio's simulation error was three times its interval's half-width](bug-ratio-simulation-error.md)
 - [A real value was stored as the dictionary's code](bug-real-values-read-as-codes.md)
+- [`consent verify` accepted receipts of expired and revoked operators](bug-receipt-ignores-certificate.md)
 - [`--receipt` and `audit export` replaced any file](bug-receipt-replaces-any-file.md)
 - [A recovery undid corrections and removals](bug-recovery-keeps-stale-trips.md)
 - [The saved keys were refused after a weekly import on an empty disk](bug-recovery-refused-after-weekly-import.md)
+- [A recovery in alphabetical order returned removed trips](bug-recovery-returns-removed-trips.md)
 - [A recovery trusted the modification times of copies](bug-recovery-trusts-copy-times.md)
 - [The check for redundant parameters held every operator for minutes](bug-redundancy-check-blocks-jobs.md)
 - [A refused vouch took effect later](bug-refused-vouch-takes-effect.md)
@@ -248,7 +261,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`job restrict --output` failed for correlated coefficients](bug-restrict-output-fails-if-correlated.md)
 - [`theta = 1` became 1.0000000000000002](bug-restrict-rounds-past-bound.md)
 - [`sd = 0.001` had four times the statistic of `sd = 0`](bug-restrict-sd-near-zero.md)
-- [An accurate restricted model can lie over a standard error from a refit](bug-restricted-model-accuracy.md)
+- [An accurate restricted model could lie over a standard error from a refit](bug-restricted-model-accuracy.md)
 - [A cancelled dial ended a starting operator](bug-retired-address-crashes-operator.md)
 - [A return trip by another mode replaced the outbound trip](bug-return-trip-replaces-outbound.md)
 - [A returning operator put the vouched survivors back into recovery](bug-returning-operator-undoes-vouch.md)
@@ -257,8 +270,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One caller used up the rate limits of the others](bug-revoked-credential-blocks-others.md)
 - [A revoked name was served until its revocation was applied again](bug-revoked-name-served-before-replay.md)
 - [A command run as root locked the service out](bug-root-command-locks-out-service.md)
+- [Forecasts omitted the error of sampling long diaries](bug-sampled-long-diaries.md)
 - [A fare scenario created transit service](bug-scenario-creates-service.md)
 - [Rounded identifiers merged residents](bug-scientific-ids-merge-residents.md)
+- [`screen` found false effects after the diaries had changed](bug-screen-changed-diaries.md)
 - [Screening reported coefficients many times too large](bug-screen-clip-bounds.md)
 - [One screened term's missing values changed the other terms](bug-screen-shared-trips.md)
 - [`screen` found false effects for a small, unusual subgroup at a small epsilon](bug-screen-small-subgroup-false-positive.md)
@@ -270,6 +285,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Two stored columns with one source kept only the last](bug-shared-source-column-dropped.md)
 - [Offline residents without a history biased a result](bug-short-presence-history.md)
 - [One cell of a skipped row kept other residents' removed trips](bug-skipped-row-keeps-other-trips.md)
+- [A skipped row was stored if its resident had no other trip](bug-skipped-row-stored.md)
 - [A small cohort's count of trips was far too low, with a narrow interval](bug-small-cohort-trip-total.md)
 - [A file of five corrections was refused](bug-small-corrections-refused.md)
 - [`--start-from` a failed calibration crashed the handler](bug-start-from-failed-calibration.md)
@@ -286,7 +302,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Identifiers that differ in letter case overwrote each other](bug-trip-id-case-overwrites.md)
 - [A respelled identifier stored a trip twice](bug-trip-id-spelling-duplicates-trips.md)
 - [An identifier's suffix was read as a UTC offset](bug-trip-id-suffix-read-as-offset.md)
-- [Two growing exports without identifiers are refused one at a time (open)](bug-two-growing-exports-refused.md)
+- [Two growing exports without identifiers were refused one at a time](bug-two-growing-exports-refused.md)
 - [A no-service code passed `time_transit > 60`](bug-unavailable-code-compares-as-infinity.md)
 - [An unconfirmed fit was said to be safe to repeat](bug-unconfirmed-fit-unsafe-to-repeat.md)
 - [A revocation can be unconfirmed](bug-unconfirmed-revocations.md)
@@ -295,10 +311,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Requests that no rate limit covered made revocations fail](bug-unlimited-errors-block-revocations.md)
 - [A calibration returned a model for an unreachable target](bug-unreachable-calibration-target.md)
 - [An optional column with a no-service code removed trips from models that did not read it](bug-unread-optional-column-drops-trips.md)
-- [During an upgrade, `job continue` needs an old operator (open)](bug-upgrade-blocks-job-continue.md)
+- [During an upgrade, `job continue` needs an old operator](bug-upgrade-blocks-job-continue.md)
 - [A cell that was read differently stored its trip twice](bug-upgrade-duplicates-recoded-trips.md)
 - [An upgrade wasted jobs](bug-upgrade-wastes-jobs.md)
-- [A valid note of two lines can stop an import (open)](bug-valid-multiline-note-refused.md)
+- [A valid note of two lines stopped an import](bug-valid-multiline-note-refused.md)
 - [Vuong's test preferred the worse model](bug-vuong-sign-reversed.md)
 - [`job wait` never ended on a stopped cluster](bug-wait-never-ends.md)
 - [A weekly import returned a node with a lost disk to queries](bug-weekly-import-readmits-lost-store.md)
