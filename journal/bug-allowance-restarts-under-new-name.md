@@ -9,7 +9,14 @@ links, and its residents got new allowances and lost their revocations.
 admits the move only when no open query may include the resident, because a seal looks up its residents' nodes. A snapshot records
 the order of the moves, since the order of a roster defines the bits of a query.
 
-**What remains.** A host that gives one person two keys still creates two allowances. The ledger has nothing that identifies a person,
-and identifiers are local to a node, so no rule on the ledger can detect that.
+**A second way.** An independent model tester recovered a store with the original residents file, discarded the new links as the guide
+says, and later gave the node a new name. All 700 residents were enrolled again under keys that nobody held, 5 revocations included.
+A node now saves the keys of its roster in its directory. Enrolments, imports and `node residents` prefer those to the store's, so
+such a recovery issues no links either. An import counts the keys that it replaces or ignores.
 
-**Tests.** `tests/ledger/test_moved_residents.py`.
+**What remains.** A host that has lost its whole directory and its saved residents, and starts under a new name, still creates
+second allowances, as do two hosts of one person. Identifiers are local to a node, so stopping every node whose identifiers match a
+revoked node's would stop each new host that numbers from 1.
+
+**Tests.** `tests/ledger/test_moved_residents.py`, `test_store_with_new_keys_enrols_nobody_twice` and
+`test_recovery_keeps_the_keys_that_the_node_has_seen_on_the_ledger`.

@@ -8,7 +8,7 @@ Found by the project's developers.
 **Cause.** Each diary was judged alone, and [the store knew no file names](bug-two-growing-exports-refused.md).
 
 **Fix.** The whole file is the evidence. Equal undated rows are repeats only if the file is a longer export (it has
-every trip that the overlapped files have for its residents, and more), or if it returns under its name and starts no
+every trip that the overlapped files have for its residents, of which a tenth occur only once in their diary, and more), or if it returns under its name and starts no
 new period for anyone. A copy or excerpt also passes if over 200 of its trips differ from all others of their diaries, which a
 week of habits does not. Otherwise the import stops.
 
@@ -16,6 +16,7 @@ week of habits does not. Otherwise the import stops.
 Refusing every renamed copy stopped an ordinary second import of 2,000 distinct trips.
 
 **Cost.** A small or habitual file's renamed copy or excerpt needs `verified`. A file that is overwritten with the same rows is the same
-input as a repeated command, and stays a repeat. So does a week that has all of another week's rows and more.
+input as a repeated command, and stays a repeat. Commuters' undated exports that grow under new names need `verified`: a seeded
+test showed that a busier week looks the same.
 
 **Test.** `test_week_that_may_equal_another_is_refused` in `tests/node/test_overlapping_files.py`.

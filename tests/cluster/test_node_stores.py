@@ -2,9 +2,11 @@
 
 import shutil
 
-from choiceledger.node.importer import erase_diary
+from choiceledger.node.importer import erase_diary, import_diaries
+from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import DiaryStore
 from choiceledger.node.store_file import HEADER_SIZE
+from choiceledger.node.store_records import StoreRecords
 from tests.cluster.harness import get_error_line, wait_until
 from tests.cluster.population import RESIDENT_COUNT
 
@@ -27,6 +29,27 @@ def test_erasure_holds_at_once_and_after_a_lost_disk(start_cluster):
     cluster.client.cancel(job_id)
     queries = cluster.list_queries(job_id, "r1")
     assert {each["included"] for each in queries if each["opened_index"] > commit_index} == {False}
+
+
+def test_node_learns_its_enrolled_keys_after_a_recovery_with_new_ones(start_cluster):
+    cluster = start_cluster()
+    directory = cluster.layout.get_data_directory("node-1")
+    expected = cluster.run_json("node", "residents", directory)
+    residents = [
+        ResidentRow(each["resident_id"], ("planning",), 1.0) for each in expected["residents"]
+    ]
+    cluster.kill_processes("node-1")
+    for path in (DiaryStore(directory).path, directory / "enrolled-keys.json"):
+        path.unlink(missing_ok=True)
+    paths = (cluster.model_path.parent / "diaries").glob("node-1.*")
+    import_diaries(directory, paths, residents, replace_trips=True)
+    assert cluster.run_json("node", "residents", directory) != expected
+    cluster.start_processes("node-1")
+    wait_until(StoreRecords(directory).read_enrolled_keys)
+    keys = [
+        each["public_key"] for each in cluster.run_json("node", "residents", directory)["residents"]
+    ]
+    assert keys == [each["public_key"] for each in expected["residents"]]
 
 
 def test_outdated_store_stays_out_until_it_is_replaced_and_a_damaged_one_stops(start_cluster):

@@ -1,12 +1,15 @@
 """Files without trip identifiers are read in the only possible way, or change nothing."""
 
+import collections
 import math
+import random
 
 import pytest
 
 from choiceledger.node.importer import erase_diary
 from choiceledger.node.inputs import merger
 from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.residents import ResidentRow
 from tests.node.hosts import Host
 
 UNDATED, DATED = "resident_id,choice,time", "resident_id,choice,date,time,cost,distance"
@@ -115,7 +118,8 @@ def test_growing_exports_are_compared_with_their_own_earlier_versions(host, is_r
     for day_count in (2, 4, 6):
         for time in (10, 20):
             rows = [
-                f"r001,bus,{time}" + f",2026-03-0{day + 1}" * is_dated for day in range(day_count)
+                f"r001,bus,{time + day * is_renamed}" + f",2026-03-0{day + 1}" * is_dated
+                for day in range(day_count)
             ]
             trip_count = import_rows(host, f"{time}-{day_count * is_renamed}.csv", rows, header)
     assert trip_count == 12
@@ -140,3 +144,30 @@ def test_store_with_an_earlier_releases_skipped_row_stays_usable(host):
     assert host.read_column("purpose") == ["work", None]
     assert import_rows(host, "week2.csv", ["r003,car,shop"], header) == 3
     assert erase_diary(host.directory, "r001") == 1
+
+
+@pytest.mark.parametrize("is_dated", [False, True])
+@pytest.mark.parametrize("habit_share", [0, 0.5, 1])
+@pytest.mark.parametrize("seed", range(3))
+def test_weeks_exports_and_repeats_give_the_true_trips_or_stop(host, seed, habit_share, is_dated):
+    """Only commuters without dates are ambiguous."""
+    generator, header = random.Random(seed), UNDATED + ",date" * is_dated
+    residents = [ResidentRow(f"r{index}", (), 1.0) for index in range(12)]
+    trips, files = [], {}
+    for week in range(12):
+        added = [
+            f"r{index},bus,{10 if index < 12 * habit_share else 100 + 5 * week + day}"
+            + f",2026-{week + 1:02}-0{day + 1}" * is_dated
+            for index in range(12)
+            for day in range(generator.choice([0, 4, 5, 5]))
+        ]
+        name, rows = f"week{week}.csv", generator.choice([added, trips + added])
+        if files and generator.random() < 0.25:
+            (name, rows), added = generator.choice(list(files.items())), []
+        try:
+            import_rows(host, name, rows, header, residents=residents)
+            trips, files[name] = trips + added, rows
+        except InputError:
+            assert habit_share and not is_dated
+        expected = collections.Counter(row.partition(",")[0] for row in trips)
+        assert expected == +collections.Counter({k: len(v) for k, v in host.read_trips().items()})

@@ -270,10 +270,25 @@ def test_replacement_restores_saved_keys_and_deletes_their_obsolete_links(host):
     with pytest.raises(InputError, match=r"another public_key.*--replace"):
         host.import_files(MARCH, residents=residents, **RANDOM_KEYS)
     summary = host.import_files(MARCH, residents=residents, replace_trips=True, **RANDOM_KEYS)
-    assert summary.changed_rule_count == 0
+    assert (summary.changed_rule_count, summary.changed_key_count) == (0, 1)
     assert host.store.load_snapshot().residents[0].public_key == bytes(32)
     rows = host.store.links_path.read_text().splitlines()
     assert [row.split(",")[0] for row in rows[1:]] == ["r002", "r003"]
+
+
+def test_recovery_keeps_the_keys_that_the_node_has_seen_on_the_ledger(host):
+    def read_keys():
+        return {each.resident_id: each.public_key for each in host.store.load_snapshot().residents}
+
+    host.import_files(MARCH, **RANDOM_KEYS)
+    StoreRecords(host.directory).save_enrolled_keys(expected := read_keys())
+    host.store.path.unlink()
+    host.store.links_path.unlink()
+    assert host.import_files(MARCH, replace_trips=True, **RANDOM_KEYS).links_path is None
+    assert read_keys() == expected
+    residents = [msgspec.structs.replace(RESIDENTS[0], public_key=bytes(32))]
+    summary = host.import_files(MARCH, residents=residents, replace_trips=True, **RANDOM_KEYS)
+    assert (summary.ignored_key_count, read_keys()) == (1, expected)
 
 
 def test_erasure_outlasts_the_store(host, tmp_path):

@@ -160,6 +160,8 @@ def _format_summary(summary: "ImportSummary") -> str:
         "current files with --replace to correct them)": summary.ambiguous_trip_count,
         "Trips of erased diaries left out": summary.erased_trip_count,
         "Changed rules (the ledger keeps the rule of anyone enrolled)": summary.changed_rule_count,
+        "Stored keys replaced (only a resident's first link works)": summary.changed_key_count,
+        "Keys in the residents file ignored (the ledger has others)": summary.ignored_key_count,
         "Text columns": ", ".join(summary.text_columns),
         "Columns absent (the node stays out of jobs that read them)": ", ".join(
             summary.absent_columns
@@ -225,8 +227,10 @@ def export_command(directory: Path, resident_id: str, as_json: bool) -> None:
 def residents_command(directory: Path, as_json: bool) -> None:
     """Print a residents file with public keys and erasures, to keep against a lost disk."""
     from choiceledger.node.exports import export_residents, format_records
+    from choiceledger.node.store_records import StoreRecords
 
-    residents = export_residents(_load_snapshot(directory))
+    enrolled_keys = StoreRecords(directory).read_enrolled_keys()
+    residents = export_residents(_load_snapshot(directory), enrolled_keys)
     print_result({"residents": residents}, format_records(residents), as_json)
 
 

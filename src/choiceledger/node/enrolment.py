@@ -2,7 +2,7 @@
 
 import base64
 import secrets
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -77,13 +77,16 @@ def merge_residents(
     get_seed: Callable[[str], bytes],
     erased_ids: Collection[str] = (),
     replace_keys: bool = False,
+    enrolled_keys: Mapping[str, bytes] | None = None,
 ) -> list[StoredResident]:
     """Return the stored residents, updated from rows, and then the new ones.
 
     A stored resident keeps the row, the erasure and, unless replace_keys, the key. get_seed
-    supplies the private key of a new resident whose row has no public key.
+    supplies the private key of a new resident whose row has no public key. A key in enrolled_keys
+    overrides all others, since under another node's name a second key would get a new allowance.
     """
-    residents = {resident.resident_id: resident for resident in stored}
+    enrolled_keys = enrolled_keys or {}
+    residents = {each.resident_id: each for each in restore_enrolled_keys(stored, enrolled_keys)}
     for row in rows:
         previous = residents.get(row.resident_id)
         if previous and row.public_key not in (None, previous.public_key) and not replace_keys:
@@ -92,7 +95,8 @@ def merge_residents(
                 "cannot change; to restore saved keys after a lost disk, import all files with "
                 "--replace"
             )
-        public_key = row.public_key or (previous.public_key if previous else None)
+        public_key = enrolled_keys.get(row.resident_id) or row.public_key
+        public_key = public_key or (previous.public_key if previous else None)
         residents[row.resident_id] = StoredResident(
             row.resident_id,
             public_key or bytes(SigningKey(get_seed(row.resident_id)).verify_key),
@@ -110,6 +114,17 @@ def merge_residents(
         if (owner := owners.setdefault(resident.public_key, resident_id)) != resident_id:
             raise InputError(f"residents {owner!r} and {resident_id!r} have the same public_key")
     return list(residents.values())
+
+
+def restore_enrolled_keys(
+    residents: Sequence[StoredResident], enrolled_keys: Mapping[str, bytes]
+) -> list[StoredResident]:
+    return [
+        msgspec.structs.replace(
+            each, public_key=enrolled_keys.get(each.resident_id, each.public_key)
+        )
+        for each in residents
+    ]
 
 
 def count_changed_rules(before: Sequence[StoredResident], after: Sequence[StoredResident]) -> int:

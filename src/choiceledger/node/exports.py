@@ -2,6 +2,7 @@
 
 import datetime
 import math
+from collections.abc import Mapping
 
 import msgspec
 
@@ -54,7 +55,9 @@ def export_diary(snapshot: StoreSnapshot, resident_id: str) -> list[dict[str, Ex
     return trips
 
 
-def export_residents(snapshot: StoreSnapshot) -> list[dict[str, ExportedValue]]:
+def export_residents(
+    snapshot: StoreSnapshot, enrolled_keys: Mapping[str, bytes] | None = None
+) -> list[dict[str, ExportedValue]]:
     """Return the rows of a residents file that enrols the same people under the same keys."""
     return [
         {
@@ -66,7 +69,9 @@ def export_residents(snapshot: StoreSnapshot) -> list[dict[str, ExportedValue]]:
             "expires_at": None
             if resident.expires_at_ms is None
             else _format_time(resident.expires_at_ms / 1000),
-            "public_key": resident.public_key.hex(),
+            "public_key": (enrolled_keys or {})
+            .get(resident.resident_id, resident.public_key)
+            .hex(),
             "erased": int(resident.is_erased),
         }
         for resident in snapshot.residents

@@ -36,6 +36,8 @@ class ImportSummary(msgspec.Struct, frozen=True):
     Attributes:
         changed_rule_count: stored residents whose rule differs in the residents file. The ledger
             keeps the rule of a resident who is enrolled already.
+        changed_key_count: stored residents who got a saved key, or the one on the ledger.
+        ignored_key_count: residents whose key in the residents file is not the one on the ledger.
         duplicate_trip_count: trips that the store or an earlier file already held.
         corrected_trip_count: rows that replaced other values of such a trip.
         updated_trip_count: stored trips that got new values from the residents' attributes.
@@ -52,6 +54,8 @@ class ImportSummary(msgspec.Struct, frozen=True):
     resident_count: int
     new_resident_count: int
     changed_rule_count: int
+    changed_key_count: int
+    ignored_key_count: int
     trip_count: int
     new_trip_count: int
     duplicate_trip_count: int
@@ -100,9 +104,15 @@ def import_diaries(
             writer.start_lineage(guard.latest_counter)
         resident_ids = [each.resident_id for each in previous.residents]
         resident_ids += [each.resident_id for each in residents]
-        erased_ids = StoreRecords(directory).select_erased(resident_ids)
+        records = StoreRecords(directory)
+        erased_ids, enrolled_keys = (
+            records.select_erased(resident_ids),
+            records.read_enrolled_keys(),
+        )
         get_seed = derive_seed or links.issue_seed
-        merged = merge_residents(previous.residents, residents, get_seed, erased_ids, replace_trips)
+        merged = merge_residents(
+            previous.residents, residents, get_seed, erased_ids, replace_trips, enrolled_keys
+        )
         resident_rows = {
             resident.resident_id: ERASED_ROW if resident.is_erased else row
             for row, resident in enumerate(merged)
@@ -132,13 +142,12 @@ def import_diaries(
         # Only the saved output of `node residents` has keys.
         is_restored = not previous.import_counter and any(each.public_key for each in residents)
         guard.check_overrides(merger.overriding_paths, replace_trips or is_restored)
-        obsolete_ids = {resident.resident_id for resident in merged if resident.is_erased}
-        obsolete_ids.update(
+        rekeyed_ids = {
             old.resident_id
             for old, new in zip(previous.residents, merged, strict=False)
             if old.public_key != new.public_key
-        )
-        links.save_links(obsolete_ids)
+        }
+        links.save_links(rekeyed_ids | {each.resident_id for each in merged if each.is_erased})
     guard.save_import(writer.import_counter, paths, keeps_trips=not replace_trips)
     stored_keys = {column.name.casefold() for column in merger.describe_columns()}
     return ImportSummary(
@@ -146,6 +155,11 @@ def import_diaries(
         resident_count=len(merged),
         new_resident_count=len(merged) - len(previous.residents),
         changed_rule_count=count_changed_rules(previous.residents, merged),
+        changed_key_count=len(rekeyed_ids),
+        ignored_key_count=sum(
+            each.public_key not in (None, enrolled_keys.get(each.resident_id, each.public_key))
+            for each in residents
+        ),
         trip_count=trip_count,
         new_trip_count=trip_count - retained_trip_count + merger.removed_trip_count,
         duplicate_trip_count=merger.input_trip_count

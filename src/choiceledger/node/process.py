@@ -103,6 +103,8 @@ class _NodeDriver:
             presence,
             read_presence(self._presence_path),
         )
+        self._saved_keys = self._records.read_enrolled_keys()
+        self._core.sync.enrolled_keys = dict(self._saved_keys)
         try:
             save_fixed_capacity(directory, self._fixed_capacity)
         except OSError as error:
@@ -188,6 +190,9 @@ class _NodeDriver:
         if sync.missing_import_counter not in (None, self._saved_ledger_counter):
             self._saved_ledger_counter = sync.missing_import_counter
             self._records.save_ledger_counter(sync.missing_import_counter or 0)
+        keys = sync.enrolled_keys
+        if keys != self._saved_keys and self._records.save_enrolled_keys(keys):
+            self._saved_keys = dict(keys)
         if new_ids := sync.erased_ids - self._saved_erased_ids:
             self._saved_erased_ids = sync.erased_ids
             self._records.save_erasures(new_ids)

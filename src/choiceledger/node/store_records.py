@@ -1,12 +1,12 @@
 """What a node's directory records about its store, outside that store's file.
 
 The records outlast a store that is deleted or restored from a backup. The ledger has the same
-erasures and the import counter, and a running node copies them here after a lost disk.
+erasures, keys and import counter, and a running node copies them here after a lost disk.
 """
 
 import contextlib
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -36,12 +36,18 @@ class _LedgerCounter(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
+class _EnrolledKeys(msgspec.Struct, frozen=True):
+    public_keys: dict[str, bytes] = {}
+    format_version: Literal[1] = 1
+
+
 class StoreRecords:
     """A record that cannot be written is skipped, since a full disk must not fail an erasure."""
 
     def __init__(self, directory: Path) -> None:
         self._history_path = directory / "import-history.json"
         self._counter_path = directory / "ledger-import-counter.json"
+        self._keys_path = directory / "enrolled-keys.json"
         # It holds an empty file for each resident, so that writers need neither space nor a lock.
         self._erasure_directory = directory / "erased"
 
@@ -64,6 +70,18 @@ class StoreRecords:
                 )
             else:
                 self._counter_path.unlink()
+
+    def read_enrolled_keys(self) -> dict[str, bytes]:
+        """Return, by identifier, the public keys that the node has seen on the ledger."""
+        return _read_record(self._keys_path, _EnrolledKeys()).public_keys
+
+    def save_enrolled_keys(self, public_keys: Mapping[str, bytes]) -> bool:
+        """Return whether they were written."""
+        with contextlib.suppress(OSError):
+            content = msgspec.json.encode(_EnrolledKeys(dict(public_keys)))
+            write_file_atomically(self._keys_path, content)
+            return True
+        return False
 
     def select_erased(self, resident_ids: Iterable[str]) -> set[str]:
         names = {path.name for path in self._erasure_directory.glob("*")}

@@ -751,9 +751,8 @@ class TripMerger(ResidentSorter):
         )
         evidence.repeated_count += len(rows.repeated)
         evidence.distinct_count += len(rows.repeated) - len(np.unique(residents[rows.repeated]))
-        evidence.has_equal_rows |= len(np.unique(codes.contents[rows.repeated])) < len(
-            rows.repeated
-        )
+        content_counts = np.bincount(codes.contents[rows.repeated])
+        evidence.habitual_count += int(content_counts[content_counts > 1].sum())
         evidence.repeated_files.update(repeated_files.tolist())
         if len(rows.repeated) and not (evidence.repeated_row_number or is_dated.any()):
             evidence.repeated_row_number = int(group.row_numbers[rows.repeated].min())

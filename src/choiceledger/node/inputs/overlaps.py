@@ -28,6 +28,8 @@ _FORMAT_SUFFIXES = re.compile(r"(?:\.[a-z][a-z0-9]{1,6}){1,2}$")
 MIN_COMPARED_COLUMN_COUNT = 3
 # If this many trips differ from all others of their diaries, equal values identify a trip.
 _MIN_DISTINCT_TRIP_COUNT = 200
+# A longer export is recognized by its one-off trips: a busier week repeats all habitual ones too.
+_MAX_HABITUAL_SHARE = 0.9
 # Every time zone's midnight, except Nepal's and two others', is a multiple of this.
 _TIME_ZONE_STEP_SECONDS = 1800
 
@@ -48,7 +50,7 @@ class OverlapEvidence:
         repeated_row_number: the first of them, if the trips have no dates, and otherwise 0.
         repeated_files: the hashes of the files that first held those trips.
         distinct_count: the repeated rows that follow another of their resident.
-        has_equal_rows: whether two of the repeated rows equal each other.
+        habitual_count: the repeated rows that equal another of them.
         is_known: whether an earlier version of this file may be among those files.
         has_omissions: whether it lacks trips that those files have for one of its residents.
         has_new_period: whether it also adds trips for that resident.
@@ -61,7 +63,7 @@ class OverlapEvidence:
     repeated_row_number: int = 0
     repeated_files: set[float] = field(default_factory=set)
     distinct_count: int = 0
-    has_equal_rows: bool = False
+    habitual_count: int = 0
     is_known: bool = False
     has_omissions: bool = False
     has_new_period: bool = False
@@ -70,18 +72,19 @@ class OverlapEvidence:
 
     def find_ambiguity(self) -> tuple[int, str] | None:
         """Return a row number and a message that ends with when to verify the file."""
-        is_longer_export = not self.has_omissions and (
+        is_habitual = self.habitual_count > _MAX_HABITUAL_SHARE * self.repeated_count
+        is_longer_export = not (self.has_omissions or is_habitual) and (
             self.row_count > self.repeated_count
             or self.has_relabellings
             or len(self.repeated_files) > 1
         )
-        is_copy = self.distinct_count >= _MIN_DISTINCT_TRIP_COUNT and not self.has_equal_rows
+        is_copy = self.distinct_count >= _MIN_DISTINCT_TRIP_COUNT and not self.habitual_count
         if self.repeated_row_number and (
             self.has_new_period or not (self.is_known or is_longer_export or is_copy)
         ):
             return self.repeated_row_number, (
                 f"the row equals an earlier trip, as do {self.repeated_count:,} of the file's "
-                f"{self.row_count:,}, but the file is not a longer export of the earlier one, so "
+                f"{self.row_count:,}, but nothing shows that the file is a longer export, so "
                 f"they may be repeats or the same trips in another week; {OVERLAP_REMEDY}"
             )
         if 2 * len(self.similar_row_numbers) > self.row_count:
