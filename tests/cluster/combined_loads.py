@@ -46,7 +46,7 @@ _ADDRESS_SPACE_BYTES = 16 * 2**30
 _HEAVY_MODEL = MODEL_TEXT.replace(
     "b_cost * cost_drive", f"b_cost * max({','.join(['time_drive**cost_drive'] * 340)})"
 )
-_EXPANDING_MODEL = MODEL_TEXT.replace(
+_LONG_MODEL = MODEL_TEXT.replace(
     "b_cost * cost_drive",
     f"({'+'.join(['b_cost * time_drive'] * 128)}) * ({'+'.join(['cost_drive'] * 300)})",
 )
@@ -92,7 +92,7 @@ def list_loads(replayed_document, connection_count):
         "replays": ("auditor", 100, lambda: format_post("/v1/resident/revoke", replayed_document)),
         "unknown keys": ("auditor", 100, format_unknown_revocation),
         "revoked credential": ("revoked", 100, lambda: format_job("/v1/plan", MODEL_TEXT)),
-        "expanding plans": ("planner", 20, lambda: format_job("/v1/plan", _EXPANDING_MODEL)),
+        "long plans": ("planner", 20, lambda: format_job("/v1/plan", _LONG_MODEL)),
         "rejected jobs": ("rejected", 20, lambda: rejected_job),
         "cancelled jobs": ("cancelling", 1, format_cancelled_job),
     }
@@ -208,7 +208,8 @@ def main():
     parser.add_argument("--addresses", type=int, default=1000, help="that flood with handshakes")
     parser.add_argument("--connections", type=int, default=1000, help="that flood with errors")
     arguments = parser.parse_args()
-    resource.setrlimit(resource.RLIMIT_AS, (_ADDRESS_SPACE_BYTES,) * 2)
+    address_space_limits = resource.getrlimit(resource.RLIMIT_AS)
+    resource.setrlimit(resource.RLIMIT_AS, (_ADDRESS_SPACE_BYTES, address_space_limits[1]))
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with tempfile.TemporaryDirectory() as directory, open_workspace() as workspace:
         population = write_small_population(Path(directory) / "population", resident_count=1000)
@@ -217,6 +218,8 @@ def main():
         )
         try:
             with apply_loads(cluster, arguments.addresses, arguments.connections):
+                # The limit is for the other processes. Each client thread reserves an arena.
+                resource.setrlimit(resource.RLIMIT_AS, address_space_limits)
                 return int(not measure_service(cluster))
         finally:
             cluster.stop_processes()

@@ -1,6 +1,7 @@
 """No diary changes the capacity to which a node pads, with or without --trip-capacity."""
 
 import asyncio
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -88,7 +89,9 @@ def test_default_capacity_does_not_depend_on_one_diary(host, monkeypatch):
         raise NodeStartedError
 
     def create_summer(_credentials, driver):
-        driver._create_summer(None, driver._store.load_snapshot().diaries)
+        driver._create_summer(
+            SimpleNamespace(task="", constraints=()), driver._store.load_snapshot().diaries
+        )
 
     monkeypatch.setattr(process, "PaddedSource", record_capacity)
     monkeypatch.setattr(process, "MirrorClient", create_summer)

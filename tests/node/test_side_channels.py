@@ -13,7 +13,11 @@ import pytest
 
 from benchmarks.cases.populations import CASES
 from choiceledger.analysis.resident_vectors import create_vector_source
-from choiceledger.model.interruptions import check_interruptions, iterate_trip_chunks
+from choiceledger.model.interruptions import (
+    allow_interruption,
+    check_interruptions,
+    iterate_trip_chunks,
+)
 from choiceledger.node import host, memory
 from choiceledger.node.cancellation import JobCancelledError
 from choiceledger.node.capacity import MINIMUM_TRIP_CAPACITY
@@ -87,6 +91,21 @@ def test_jobs_count_at_the_capacity_until_they_end(limited_context):
         create_job()
     jobs.pop()
     create_job()
+
+
+@pytest.mark.parametrize("trip_bytes", [5000, 10**6])
+def test_repeated_refusal_needs_no_new_trace(limited_context, trip_bytes):
+    def create_source(diaries):
+        trip_counts.append(diaries.trip_count)
+        design = np.empty((diaries.trip_count, trip_bytes), np.uint8)
+        allow_interruption()
+        return design
+
+    trip_counts = []
+    for _ in range(3):
+        with pytest.raises(MemoryLimitError):
+            PaddedSource(create_source, create_diaries([1]), 2**16, 1, limited_context, b"job")
+    assert trip_counts == [4096, 16_384]
 
 
 def test_temporary_array_of_a_fixed_size_does_not_refuse_a_job(limited_context):

@@ -9,7 +9,7 @@ import gc
 import math
 import tracemalloc
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from typing import NamedTuple
 
 import psutil
@@ -24,6 +24,7 @@ _OVERHEAD_BYTES = 48 * 2**20
 _NEED_MARGIN = 1.25
 # This part of the free memory is kept for the sample of the next job.
 _SAMPLE_FRACTION = 1 / 8
+_MAX_CACHED_NEED_COUNT = 256
 
 
 class MemoryLimitError(ChoiceLedgerError):
@@ -31,10 +32,14 @@ class MemoryLimitError(ChoiceLedgerError):
 
 
 class MemoryNeed(NamedTuple):
-    """peak_bytes includes retained_bytes, which stay allocated after the work."""
+    """peak_bytes includes retained_bytes, which stay allocated after the work.
+
+    Unless is_complete, the sample itself did not fit, and peak_bytes is only a lower bound.
+    """
 
     retained_bytes: float
     peak_bytes: float
+    is_complete: bool = True
 
 
 class MemoryBudget:
@@ -48,25 +53,46 @@ class MemoryBudget:
         usage = psutil.Process().memory_info()
         self._initial_sizes = MemorySizes(usage.vms, usage.rss - getattr(usage, "shared", 0))
         self._retained_bytes = weakref.WeakKeyDictionary[object, float]()
+        self._needs: dict[Hashable, MemoryNeed] = {}
         self.process_count = 1
 
-    def measure_need(self, compute: Callable[[], object], scale: float) -> MemoryNeed:
-        """Return what compute would allocate on scale times as many trips and residents."""
-        free_bytes = self._compute_free_bytes()
-        unreserved_bytes = free_bytes - _NEED_MARGIN * sum(self._retained_bytes.values())
+    def measure_need(
+        self, key: Hashable, compute: Callable[[], object], scale: float
+    ) -> MemoryNeed:
+        """Return what compute would allocate on scale times as many trips and residents.
+
+        Equal keys share one trace. A declined query is repeated every few seconds, and before
+        Python 3.12.5 each trace leaks about 10 KiB.
+        """
+        if need := self._needs.get(key):
+            if need.is_complete:
+                return need
+            self.check_need(need)
+        self._needs[key] = need = self._trace_need(compute, scale)
+        if len(self._needs) > _MAX_CACHED_NEED_COUNT:
+            del self._needs[next(iter(self._needs))]
+        if not need.is_complete:
+            raise _create_error(need.peak_bytes, self._compute_unreserved_bytes())
+        return need
+
+    def _trace_need(self, compute: Callable[[], object], scale: float) -> MemoryNeed:
+        max_bytes = self._compute_unreserved_bytes() / 2
 
         def check_sample() -> None:
-            if (peak_bytes := tracemalloc.get_traced_memory()[1]) > unreserved_bytes / 2:
-                raise _create_error(scale * peak_bytes, unreserved_bytes)
+            if tracemalloc.get_traced_memory()[1] > max_bytes:
+                raise MemoryError
 
         tracemalloc.stop()  # An earlier trace would count towards the peak.
         tracemalloc.start()
         try:
             with check_interruptions(check_sample):
                 _result = compute()
-            return MemoryNeed(*(scale * size for size in tracemalloc.get_traced_memory()))
+            retained_bytes, peak_bytes = tracemalloc.get_traced_memory()
+        except MemoryError:
+            return MemoryNeed(0, scale * max(max_bytes, 1), is_complete=False)
         finally:
             tracemalloc.stop()
+        return MemoryNeed(scale * retained_bytes, scale * peak_bytes)
 
     def check_need(self, need: MemoryNeed) -> None:
         """Raise MemoryLimitError unless need fits beside the arrays that jobs retain."""
@@ -85,6 +111,9 @@ class MemoryBudget:
 
     def has_reservation(self, owner: object) -> bool:
         return owner in self._retained_bytes
+
+    def _compute_unreserved_bytes(self) -> float:
+        return self._compute_free_bytes() - _NEED_MARGIN * sum(self._retained_bytes.values())
 
     def _compute_free_bytes(self) -> float:
         limits, used = read_memory_limits(), self._initial_sizes

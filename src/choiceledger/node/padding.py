@@ -33,7 +33,7 @@ from choiceledger.node.capacity import (
     RESERVED_TRIP_COUNT,
 )
 from choiceledger.node.host import release_freed_memory
-from choiceledger.node.memory import MemoryBudget, MemoryLimitError, MemoryNeed
+from choiceledger.node.memory import MemoryBudget, MemoryLimitError
 from choiceledger.node.store import StoredColumn, create_diaries
 from choiceledger.privacy.clipping import FactoredVectors, sum_clipped_vectors
 from choiceledger.queries.absence import Weighting, create_unit_weighting
@@ -127,7 +127,8 @@ def sum_vectors(
 class PaddedSource:
     """One job's state on a node, or on one of its shard_count shards.
 
-    trip_capacity must be at least the sum of `weigh_diaries`.
+    trip_capacity must be at least the sum of `weigh_diaries`. Sources with the same work_id do the
+    same work on the same diaries.
     """
 
     def __init__(
@@ -137,7 +138,9 @@ class PaddedSource:
         trip_capacity: int,
         shard_count: int = 1,
         context: PaddingContext | None = None,
+        work_id: bytes | None = None,
     ) -> None:
+        self._memory_key = work_id or object(), trip_capacity, diaries.resident_count
         self._context = context = context or PaddingContext()
         multiple_count = diaries.resident_count / (_MAX_SAMPLE_DIVISOR * _SAMPLE_RESIDENT_MULTIPLE)
         multiple_count = max(multiple_count, 1)
@@ -156,12 +159,13 @@ class PaddedSource:
         slice_count = max(1, trip_capacity // MINIMUM_TRIP_CAPACITY)
         self._slice_count = 1 if has_overlong_diary else slice_count
         self._reserved_fraction = RESERVED_TRIP_COUNT / trip_capacity
-        self._query_needs: dict[tuple[int, int], MemoryNeed] = {}
 
         def reserve_memory(factor: int) -> None:
             with check_interruptions(_IntervalTimer(context.cancellation).record_interval):
                 need = context.memory.measure_need(
-                    lambda: create_source(create_sample(factor)), self._sample_divisor / factor
+                    (self._memory_key, factor),
+                    lambda: create_source(create_sample(factor)),
+                    self._sample_divisor / factor,
                 )
             context.memory.reserve_memory(self, need)
 
@@ -223,15 +227,14 @@ class PaddedSource:
 
     def _check_query_memory(self, plan: QueryPlan, weighting: Weighting | None) -> None:
         """Trace the first query of each size, in a transaction that is never committed."""
-        key = plan.word_count.bit_length(), len(plan.candidates).bit_length()
-        memory = self._context.memory
-        if key not in self._query_needs:
-            with Transaction().collect_updates():
-                self._query_needs[key] = memory.measure_need(
-                    lambda: sum_vectors(self._sample_source, plan, self._sample_rows, weighting),
-                    self._sample_divisor,
-                )
-        memory.check_need(self._query_needs[key])
+        size_class = plan.word_count.bit_length(), len(plan.candidates).bit_length()
+        with Transaction().collect_updates():
+            need = self._context.memory.measure_need(
+                (self._memory_key, size_class),
+                lambda: sum_vectors(self._sample_source, plan, self._sample_rows, weighting),
+                self._sample_divisor,
+            )
+        self._context.memory.check_need(need)
 
     def _measure_budget(self, calibrate: Callable[[], _Result]) -> tuple[_Result, float]:
         start_seconds, fixed_start_seconds = time.thread_time(), read_fixed_cost_seconds()

@@ -249,7 +249,10 @@ class _NodeDriver:
     ) -> SliceSummer:
         create_source = functools.partial(_create_source, job)
         trip_capacity, context = self._compute_capacity(diaries), self._padding_context
-        return PaddedSource(create_source, diaries, trip_capacity, shard_count, context).sum_slices
+        work = msgspec.msgpack.encode((job.task, job.constraints, list(diaries.columns)))
+        work_id = hashlib.sha256(work).digest()
+        source = PaddedSource(create_source, diaries, trip_capacity, shard_count, context, work_id)
+        return source.sum_slices
 
     def _compute_capacity(self, diaries: Diaries) -> int:
         """diaries are those of one shard, once the node has shards."""
