@@ -15,7 +15,7 @@ backup.
 own clock, because different numbers would record one vouch twice.
 
 **Cost.** Terms have 17 digits after a vouch, so the metric is now modulo 10^9. Operators of 840798c show the number
-as the count, and accept checkpoints only until 2057.
+as the count, so the client then asks an upgraded one. They accept checkpoints only until 2057.
 
 **Test.** `test_second_vouch_for_one_backup_outranks_the_first` in `tests/consensus/test_restored_disks.py`, and
 `test_clients_and_nodes_follow_a_second_vouch_for_the_same_backup`.

@@ -21,7 +21,16 @@ rejected sooner, but a job that it accepted just before would still need all of 
 **What remains.** A running operator of an earlier release cannot be changed. If its package is replaced and its planner then exits, it
 keeps leading, and jobs wait at no charge until it is restarted. The guide now installs each release in its own environment.
 
+A second attempt found no fix for that. The only new code that runs is the child, which has neither the old planner nor a message
+that makes its parent step down. If it answered with a failure, jobs that have spent would end. If it stopped its parent, an operator
+would restart without `status --can-stop`. If it paused its parent for an election, its own death would leave the parent paused.
+
 **Cost.** A handover takes up to 4 s, at most once in 30 s per operator. Researchers can delay the last step of an upgrade with new jobs.
+
+**Measured.** Consortia of 9910925, 564bd18 and 840798c were each upgraded one operator at a time, during a fit of 1,500 steps and
+revocations by old and new clients in turn. Each fit finished, all 233 confirmed revocations were in the ledger, and every operator's
+export passed the audit. The last run also had a power cut and a vouch while releases were mixed, which voided one query, as
+format 3 requires, and refused two revocations.
 
 **Tests.** `tests/deterministic/test_upgrade.py`, `test_last_operator_of_a_release_must_finish_its_jobs`,
 `test_child_refuses_to_serve_a_parent_of_another_release`.

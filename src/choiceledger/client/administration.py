@@ -35,7 +35,8 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         self._connection.close()
 
     def get_membership(self) -> api.MembershipDocument:
-        return self._request("GET", api.MEMBERSHIP_PATH, api.MembershipDocument)
+        membership = self._request("GET", api.MEMBERSHIP_PATH, api.MembershipDocument)
+        return self._correct_vouch_count(membership)
 
     def revoke_credential(self, name: str) -> api.RevocationResult:
         """Bar every certificate issued to name, for ever."""
@@ -156,7 +157,7 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         successor_name: str = "",
     ) -> api.MembershipDocument:
         change = api.MembershipChange(membership.epoch, tuple(operators))
-        return self._connection.request_document(
+        membership = self._connection.request_document(
             "POST",
             api.MEMBERSHIP_PATH,
             api.MembershipDocument,
@@ -164,6 +165,19 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
             query={"vouch": int(is_vouched), "successor": successor_name},
             retry_seconds=_RETRY_SECONDS,
         )
+        return self._correct_vouch_count(membership)
+
+    def _correct_vouch_count(self, membership: api.MembershipDocument) -> api.MembershipDocument:
+        """An operator of an earlier release gives a vouch's number instead, so ask the others."""
+        for member in membership.operators:
+            if membership.vouch_count < membership.epoch:  # Each vouch starts an epoch.
+                break
+            with contextlib.suppress(ApiError), self._connect_operator(member.name) as connection:
+                other = connection.request_document(
+                    "GET", api.MEMBERSHIP_PATH, api.MembershipDocument
+                )
+                membership = msgspec.structs.replace(membership, vouch_count=other.vouch_count)
+        return membership
 
     def _request(
         self, method: str, path: str, document_type: type[_Document], body: object = None
