@@ -24,6 +24,9 @@ needs a majority of contacts within 24 hours. A change that makes a membership a
 that membership ended, or needs `--vouch`. Even after `--vouch`, only images of that one day can fork. `operator replace`
 checks its addition before its removal. `local start` discards expired leases, since one person owns all its disks.
 
+The leases at first blocked two operators for good if one disk was empty, because a vouch needed a majority of logs. A vouch for
+all operators may now include empty disks, unless those are a majority.
+
 **Rejected on paper, the second time.** A vouch after every power cut, or after every one of three or fewer operators:
 that is the default size. A permanent bound on growth: two replacements among three already exceed it. Nodes as
 witnesses: a partition can separate the images together with nodes that know nothing later, and a revocation after a

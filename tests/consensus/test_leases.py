@@ -12,7 +12,7 @@ from tests.consensus.test_restored_disks import (
     vouch_for,
 )
 from tests.deterministic.cluster import create_member
-from tests.deterministic.disk import DiskImage
+from tests.deterministic.disk import EMPTY_IMAGE, DiskImage
 from tests.deterministic.scheduler import InvariantError
 
 HOUR_MS = 3_600_000
@@ -97,6 +97,23 @@ def test_power_cut_needs_a_vouch_only_after_the_leases(operator_count):
     cluster.run_for(1000)
     cut_power(cluster, HOUR_MS)
     cluster.commit_payload(b"without a second vouch")
+
+
+@pytest.mark.parametrize(("operator_count", "wiped_count"), [(2, 1), (3, 1), (4, 2)])
+def test_vouch_for_all_operators_may_include_empty_disks(operator_count, wiped_count):
+    """Half of the disks are no majority, so no other vouch would end the wait."""
+    cluster = start_leased_cluster(operator_count)
+    entry = cluster.commit_payload(b"revocation")
+    cluster.wait_for_convergence()
+    for operator in cluster.members[:wiped_count]:
+        operator.restore_disk(EMPTY_IMAGE)
+    cut_power(cluster, MINORITY_DELAY_MS)
+    cluster.run_for(2000)
+    assert not any(operator.replica.is_recovered for operator in cluster.members[wiped_count:])
+    vouch_for(cluster.members, 77)
+    cluster.commit_payload(b"after the vouch")
+    cluster.wait_for_convergence()
+    assert all(entry in operator.disk.image.entries for operator in cluster.members)
 
 
 @pytest.mark.parametrize("has_wrong_clock", [False, True])

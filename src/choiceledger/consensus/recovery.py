@@ -131,11 +131,10 @@ class Recovery:
             raise MembershipError(
                 f"the vouch number {minimum_number} exceeds {MAX_VOUCH_NUMBER}; check the clock"
             )
-        check_vouched_names(names, self._get_newest_membership())
-        reports = self._get_all_reports()
-        for name in sorted(names):
-            if name in reports and reports[name].membership is None:
-                raise MembershipError(f"cannot vouch for {name}: its ledger is empty")
+        membership = self._get_newest_membership()
+        check_vouched_names(names, membership)
+        if empty_names := _list_needed_empty_logs(names, self._get_all_reports(), membership):
+            raise MembershipError(f"cannot vouch for {empty_names[0]}: its ledger is empty")
         self._vouched_names, self._vouch_number = frozenset(names), minimum_number
         self._vouch_deadline_ms = self._state.clock.elapsed_ms + VOUCH_TIMEOUT_MS
 
@@ -311,8 +310,10 @@ class Recovery:
     ) -> bool:
         if self._state.clock.elapsed_ms >= self._vouch_deadline_ms:
             return False
-        return is_majority(self._vouched_names, membership) and all(
-            name in reports and reports[name].membership is not None for name in self._vouched_names
+        return (
+            is_majority(self._vouched_names, membership)
+            and self._vouched_names <= reports.keys()
+            and not _list_needed_empty_logs(self._vouched_names, reports, membership)
         )
 
     def _request_entries(self, fetch: _Fetch) -> None:
@@ -334,6 +335,15 @@ def create_report(state: ReplicaState, is_recovered: bool, survey_round: int = 0
         log.commit_index,
         has_lease_expired(state.lease.time_ms, state.read_wall_clock_ms()),
     )
+
+
+def _list_needed_empty_logs(
+    names: Collection[str], reports: dict[str, RecoveryReport], membership: Membership
+) -> list[str]:
+    """A vouch for every member needs as few logs as a recovery from all the others does."""
+    empty_names = sorted(n for n in names if n in reports and reports[n].membership is None)
+    is_complete = set(membership.names) <= set(names)
+    return [] if is_complete and not is_majority(empty_names, membership) else empty_names
 
 
 def _has_leased_majority(reports: dict[str, RecoveryReport], membership: Membership) -> bool:
