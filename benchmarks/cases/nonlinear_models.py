@@ -101,6 +101,57 @@ class NonlinearCase:
         return point, steps * np.sqrt(np.diag(covariance))
 
 
+_COST, _TIME = "b_cost * cost_{0}", "b_time * time_{0}"
+# Terms that no transform matches, so that a fit must measure their ridges.
+UNMATCHED_CASES = {
+    "logistic": NonlinearCase(
+        {"b_cost": -0.4, "b": 3.0, "k": 0.15, "midpoint": 20.0},
+        _COST + " + b / (1 + exp(k * (time_{0} - midpoint)))",
+    ),
+    "logistic_in_one_utility": NonlinearCase(
+        {"b_cost": -0.4, "b_time": -0.08, "b": 2.5, "k": 1.0, "midpoint": 4.0},
+        f"{_COST} + {_TIME}",
+        "b / (1 + exp(k * (distance - midpoint)))",
+    ),
+    "varying_exponent": NonlinearCase(
+        {"b_cost": -0.3, "b": -0.6, "p": 0.5, "q": 0.1},
+        _COST + " + b * time_{0} ** (p + q * (age > 50))",
+    ),
+    "varying_elasticity": NonlinearCase(
+        {"b_time": -0.08, "b": -80.0, "p": -0.5, "q": 0.03},
+        _TIME + " + b * cost_{0} * income ** (p + q * (age > 50))",
+    ),
+    "generalized_time": NonlinearCase(
+        {"b": -0.6, "v": 4.0, "p": 0.6}, "b * (time_{0} + v * cost_{0}) ** p"
+    ),
+    "generalized_cost": NonlinearCase(
+        {"b": -0.16, "v": 25.0, "p": 0.4},
+        "b * boxcox(cost_{0} + v * time_{0}, p)",
+        units=Units(dollar=100),
+    ),
+    "product_in_divisor": NonlinearCase(
+        {"b": -0.08, "v": 0.001, "p": 0.5}, "b * (time_{0} + cost_{0} / (v * income ** p))"
+    ),
+    "exponent_as_factor": NonlinearCase(
+        {"b_time": -0.05, "b": -0.6, "p": 0.7}, _TIME + " + b * p * cost_{0} ** p"
+    ),
+    "weibull": NonlinearCase(
+        {"b_cost": -0.4, "b": 4.0, "k": 0.01, "p": 1.5}, _COST + " + b * exp(-k * time_{0} ** p)"
+    ),
+    "hill": NonlinearCase(
+        {"b_cost": -0.4, "b": 4.0, "k": 15.0, "p": 2.0}, _COST + " + b / (1 + (time_{0} / k) ** p)"
+    ),
+    "shifted_power": NonlinearCase(
+        {"b_cost": -0.4, "b": 30.0, "k": 8.0, "p": -0.7}, _COST + " + b * (time_{0} + k) ** p"
+    ),
+    "bell_curve": NonlinearCase(
+        {"b_cost": -0.4, "b_time": -0.08, "b": 1.5, "peak": 35.0, "width": 15.0},
+        f"{_COST} + {_TIME}",
+        "b * exp(-((age - peak) / width) ** 2)",
+    ),
+}
+
+
 def _draw_time_term(generator, units, form):
     """Return a term whose slope at a typical time is near -0.08 a minute, and its parameters."""
     time = _TYPICAL_MINUTES * units.minute

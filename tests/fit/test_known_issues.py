@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import ResampledNodes, run_job
-from benchmarks.cases.nonlinear_models import NonlinearCase
 from benchmarks.cases.populations import CASES, MISSPECIFIED_MODELS
 from choiceledger.analysis.registry import forecast_precision
 from choiceledger.model.pooled import fit_pooled
@@ -59,36 +58,6 @@ def test_mode_with_30_users_is_estimated():
     columns = generate_binary_diaries().columns
     choices = draw_choices(-7.7 - 0.8 * columns["time"] - 0.5 * columns["cost"])
     assert run_job(LOGIT_TASK, replace_columns(choice=choices), 1.0, 0).estimate.converged
-
-
-@expect_failure(reason="no transform matches the term, so the search has its curved ridge")
-def test_logistic_function_of_time_converges_from_default_starts():
-    case = NonlinearCase(
-        {"b_cost": -0.4, "b": 3.0, "k": 0.15, "midpoint": 20.0},
-        "b_cost * cost_{0} + b / (1 + exp(k * (time_{0} - midpoint)))",
-    )
-    diaries = case.generate_diaries(10_000, 4, 0)
-    assert run_job(FitTask(case.format_model()), diaries, 3.0, 0).estimate.converged
-
-
-@expect_failure(reason="no transform matches the term, so the search has its curved ridge")
-@pytest.mark.parametrize(
-    ("truth", "term"),
-    [
-        (
-            {"b_cost": -0.3, "b": -0.6, "p": 0.5, "q": 0.1},
-            "b_cost * cost_{0} + b * time_{0} ** (p + q * (age > 50))",
-        ),
-        ({"b": -0.6, "v": 4.0, "p": 0.6}, "b * (time_{0} + v * cost_{0}) ** p"),
-        ({"b": -0.08, "v": 0.001, "p": 0.5}, "b * (time_{0} + cost_{0} / (v * income ** p))"),
-        ({"b_time": -0.05, "b": -0.6, "p": 0.7}, "b_time * time_{0} + b * p * cost_{0} ** p"),
-    ],
-    ids=["varying_exponent", "generalized_time", "product_in_divisor", "exponent_as_factor"],
-)
-def test_power_with_a_second_inner_parameter_converges(truth, term):
-    case = NonlinearCase(truth, term)
-    diaries = case.generate_diaries(8000, 5, 0)
-    assert run_job(FitTask(case.format_model()), diaries, 4.0, 0).estimate.converged
 
 
 @expect_failure(reason="a plan cannot know whether diaries are long enough for the short search")

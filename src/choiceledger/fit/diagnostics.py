@@ -39,6 +39,10 @@ _ON_RIDGE = (
     "not converged: {} (the search stopped on a curved ridge, along which the likelihood does not "
     "fall; check that the data can identify these parameters, and give them other start values)"
 )
+UNRESOLVED_RIDGE = (
+    "not converged: {} (stopped early, because the likelihood hardly changes along a curved ridge; "
+    "fix a parameter of the nonlinear term, give start values or raise epsilon)"
+)
 _WRONG_SIGN = "{} tends to zero, so its sign is probably wrong: it should be {}"
 _UNSCALED = (
     "too few residents have the attribute to find its unit: {} (check that it is not always zero, "

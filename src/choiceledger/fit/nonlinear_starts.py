@@ -10,6 +10,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from choiceledger.fit.argument_roles import find_unmatched_arguments
 from choiceledger.fit.ladders import (
     BEND_UTILITY,
     LONG_LADDER_LENGTH,
@@ -95,6 +96,13 @@ class _Scaler:
         self._arguments = {
             x.name: x for item in transforms for x in item.arguments if x.name in self._locations
         }
+        multiplied = [x for x in self._terms if not x.transform and x.names & self._outer_names]
+        self._loose_arguments = {
+            name: item
+            for name, item in find_unmatched_arguments(multiplied).items()
+            if name in self._model.parameter_names and name not in self._arguments
+        }
+        self._arguments |= self._loose_arguments
         inner_names = {name for term in self._terms for name in term.inner_names}
         self._unmatched_names = {
             name
@@ -117,6 +125,8 @@ class _Scaler:
         # The multipliers' starts, and the change in each other parameter that bends its term.
         self._starts: dict[str, float] = {}
         self._magnitudes: dict[str, float] = {}
+        for name in (x for x, item in self._loose_arguments.items() if item.role == "exponent"):
+            self._set_value(name, self._choose_start(name))
 
     def measure_coefficients(self) -> Procedure[None]:
         """Set each coefficient on which another parameter's effect depends to half a unit."""
@@ -151,13 +161,20 @@ class _Scaler:
         signs |= {x: 1.0 for x in self._unmatched_names if self._locations[x].kind == "coefficient"}
         self._magnitudes = {x: scale for x in signs if (scale := self._locations[x].scale)}
         names = sorted(signs.keys() - self._magnitudes.keys())
-        stddevs = yield from self._measure_stddevs(names, self._origin, signs)
-        for name, stddev in stddevs.items():
-            argument, magnitude = self._arguments.get(name), BEND_UTILITY / stddev
-            if magnitude > (_MIN_OFFSET if argument and argument.role == "offset" else 0):
-                self._magnitudes[name] = magnitude
-            elif argument:
-                self._magnitudes[name] = 1.0
+        while names:
+            for name in self._loose_arguments.keys() & self._magnitudes.keys():
+                self._set_value(name, self._choose_start(name))
+            stddevs = yield from self._measure_stddevs(names, self._origin, signs)
+            for name, stddev in stddevs.items():
+                argument, magnitude = self._arguments.get(name), BEND_UTILITY / stddev
+                if magnitude > (_MIN_OFFSET if argument and argument.role == "offset" else 0):
+                    self._magnitudes[name] = magnitude
+            # In k * (x - m), m has an effect only once k has its start.
+            loose_names = self._loose_arguments.keys() & names
+            has_progress = loose_names & self._magnitudes.keys()
+            names = sorted(loose_names - self._magnitudes.keys()) if has_progress else []
+        for name in signs.keys() & self._arguments.keys():
+            self._magnitudes.setdefault(name, 1.0)
 
     def measure_references(self) -> Procedure[dict[str, FloatArray]]:
         """Return the typical attributes of each product's transform."""
@@ -237,6 +254,9 @@ class _Scaler:
         if argument.role == "rate" and argument.sign < 0:
             # Whoever writes log(1 - k * x) expects k > 0, where only a small k is defined.
             magnitude *= -2 * _SINGULAR_RATE_FRACTION
+        if name in self._loose_arguments and argument.role != "exponent":
+            # At the bend itself, a term with two such parameters may be saturated.
+            magnitude /= 2
         if value is None or value == argument.root:
             value = argument.root + is_singular * argument.sign * magnitude
         if not location.lower < value < location.upper and location.name not in self._given_values:
@@ -244,7 +264,7 @@ class _Scaler:
         return min(max(value, location.lower), location.upper)
 
     def _is_singular_at_zero(self, argument: Argument) -> bool:
-        if argument.role in ("offset", "divisor"):
+        if argument.role in ("offset", "divisor") or argument.name in self._loose_arguments:
             return True
         own = [term for term in self._terms if argument.name in term.inner_names]
         for term in (term for term in own if term.transform):

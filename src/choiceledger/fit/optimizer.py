@@ -188,6 +188,12 @@ def _is_short(scales: Scales, basis: WhiteningBasis, step: FloatArray) -> bool:
     )
 
 
+def has_spare_iterations(session: FitSession, has_hessian: bool = True) -> bool:
+    """Two estimation rounds and three single iterations must follow the next measurement."""
+    count = count_iterations(session, has_hessian) + 2 * count_iterations(session, True) + 3
+    return session.remaining_step_count >= count + count_information_iterations(session)
+
+
 def compute_budget_deficit(session: FitSession, size: int, hessian_norm: float) -> float:
     """Return the share that a usable Hessian needs, over the most that it can have."""
     share = _compute_hessian_share(session, size, min(max(hessian_norm, math.sqrt(size)), size))
@@ -266,11 +272,9 @@ class _SearchBudget:
         return create_score_block(self._size, share, active_fraction)
 
     def is_exhausted(self, has_hessian: bool) -> bool:
-        """Two estimation rounds and three single iterations must follow the next measurement."""
         session = self._session
-        count = count_iterations(session, has_hessian) + 2 * count_iterations(session, True) + 3
-        count += count_information_iterations(session)
-        return session.remaining_step_count < count or session.spent_share > _MAX_SEARCH_SHARE
+        is_spent = session.spent_share > _MAX_SEARCH_SHARE
+        return is_spent or not has_spare_iterations(session, has_hessian)
 
     def check_funding(self, surrogate: Surrogate, is_done: bool) -> float:
         """Return the budget deficit, or 0 if this round does not decide it.

@@ -17,6 +17,7 @@ from choiceledger.fit.optimizer import search_optimum
 from choiceledger.fit.plain_annealing import run_plain_annealing
 from choiceledger.fit.population_changes import widen_estimate
 from choiceledger.fit.reparameterized import run_reparameterized_fit
+from choiceledger.fit.ridge_search import search_ridge
 from choiceledger.fit.scaling import measure_scales
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import decode_statistic
@@ -42,7 +43,9 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
 
     if diagnostics.has_unusable_trips(scales.unusable) and not scales.is_scale_known.any():
         return stop_early("too few usable trips to estimate: {} (stopped early)")
-    search = yield from search_optimum(session, scales)
+    search = yield from (search_ridge if session.ridge_map else search_optimum)(session, scales)
+    if search is None:
+        return stop_early(diagnostics.UNRESOLVED_RIDGE)
     if search.budget_deficit > 1:
         advice = diagnostics.advise_epsilon(session.context.rho_units, search.budget_deficit)
         return stop_early(f"{_TOO_NOISY} (stopped early; {advice})")

@@ -16,13 +16,17 @@ from choiceledger.fit.diagnostics import SKEWED
 from choiceledger.fit.matrices import unpack_triangle
 from choiceledger.fit.nonlinear_starts import NonlinearStarts, measure_nonlinear_starts
 from choiceledger.fit.reported_bounds import ReportedBounds
+from choiceledger.fit.ridge_search import can_measure_ridge
+from choiceledger.fit.ridges import create_ridge_map
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.widening import compute_skew_factors
 from choiceledger.model.families.reparameterization import (
+    Product,
     Reparameterization,
     find_products,
 )
 from choiceledger.model.formulas import compute_sandwich_covariance
+from choiceledger.model.structure import Model
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate, FitTask, QueryPlan
 
@@ -43,9 +47,14 @@ def run_reparameterized_fit(
     if not model.nonlinear_names:
         return (yield from run_fit(session, task))
     starts = yield from measure_nonlinear_starts(session, task)
-    mapping = Reparameterization(
-        starts.model, find_products(model), starts.references, starts.argument_scales
-    )
+    products = find_products(model)
+    ridge_map = create_ridge_map(model, products) if can_measure_ridge(session) else None
+    if ridge_map:
+        # A multiplier is scaled as a product is, so its bounds too are curved.
+        multipliers = compress(model.parameter_names, ridge_map.is_multiplier)
+        names = {x.partition(".")[0] for x in multipliers} - {x.name for x in products}
+        products += [Product(x, frozenset(), None, {}, False, False) for x in sorted(names)]
+    mapping = Reparameterization(starts.model, products, starts.references, starts.argument_scales)
     rho_units = round(session.remaining_share * session.context.rho_units)
     inner = FitSession(
         mapping.model,
@@ -53,6 +62,7 @@ def run_reparameterized_fit(
         mapping.convert_to_search(session.incumbent).clip(-_MAX_MAGNITUDE, _MAX_MAGNITUDE),
         session.remaining_step_count,
         is_first_start=False,
+        ridge_map=ridge_map,
     )
     procedure = run_fit(inner, _convert_task(mapping, starts, task))
     return (yield from _run_procedure(mapping, procedure, inner, session))
@@ -75,7 +85,7 @@ def _run_procedure(
     model = outer.model
 
     def convert_plan(plan: QueryPlan) -> QueryPlan:
-        candidates = mapping.convert_to_reported(plan.get_candidates().astype(np.float64))
+        candidates = convert_parameters(plan.get_candidates().astype(np.float64))
         for move in () if plan.is_search else plan.moves:
             values = candidates[move.candidate_index]
             for bounds in (model.lower_bounds, model.upper_bounds):
@@ -86,6 +96,8 @@ def _run_procedure(
         return msgspec.structs.replace(plan, candidates=candidates.astype("<f4").tobytes())
 
     def convert_parameters(parameters: FloatArray) -> FloatArray:
+        if inner.ridge_map:
+            parameters = inner.ridge_map.bend_parameters(parameters)
         return mapping.convert_to_reported(parameters)
 
     inner.reported_bounds = ReportedBounds(
@@ -93,7 +105,7 @@ def _run_procedure(
     )
     plan = next(procedure)
     while True:
-        if inner.search_axes is not None:
+        if inner.search_axes is not None and not inner.ridge_map:
             mapping = mapping.correct_references(inner.incumbent, inner.search_axes)
             inner.search_axes = None
         reported = convert_plan(plan)
@@ -103,16 +115,19 @@ def _run_procedure(
         candidates = plan.candidates
         if result.plan.candidates != reported.candidates:  # Another leader rounded differently.
             recorded = result.plan.get_candidates().astype(np.float64)
-            candidates = mapping.convert_to_search(recorded).astype("<f4").tobytes()
+            recorded = mapping.convert_to_search(recorded)
+            if inner.ridge_map:
+                recorded = inner.ridge_map.straighten_parameters(recorded)
+            candidates = recorded.astype("<f4").tobytes()
         plan = msgspec.structs.replace(result.plan, candidates=candidates)
         try:
             plan = procedure.send(replace(result, plan=plan))
         except StopIteration as stop:
-            return _convert_estimate(mapping, stop.value, inner.incumbent)
+            return _convert_estimate(model, convert_parameters, stop.value, inner.incumbent)
 
 
 def _convert_estimate(
-    mapping: Reparameterization, estimate: Estimate, point: FloatArray
+    model: Model, convert: Callable[[FloatArray], FloatArray], estimate: Estimate, point: FloatArray
 ) -> Estimate:
     """Apply the delta method. A parameter has no error if one that it depends on has none.
 
@@ -124,18 +139,16 @@ def _convert_estimate(
     covariance = unpack_triangle(np.frombuffer(estimate.covariance, "<f8"))
     errors = np.sqrt(np.diag(covariance))
     steps = np.diag(_DIFFERENCE_STEP * np.where(errors > 0, errors, 1.0))
-    changes = mapping.convert_to_reported(point + steps) - mapping.convert_to_reported(
-        point - steps
-    )
+    changes = convert(point + steps) - convert(point - steps)
     jacobian = changes.T / (2 * np.diag(steps))
     is_unknown = (jacobian != 0) @ np.isnan(errors)
     covariance = np.nan_to_num(covariance)
-    factors = compute_skew_factors(mapping.convert_to_reported, point, covariance, jacobian)
+    factors = compute_skew_factors(convert, point, covariance, jacobian)
     covariance = compute_sandwich_covariance(jacobian, covariance)
     covariance[is_unknown] = covariance[:, is_unknown] = np.nan
     errors, warnings = factors * np.sqrt(np.diag(covariance)), estimate.warnings
     if (is_skewed := (factors > _NOTABLE_SKEW_FACTOR) & ~is_unknown).any():
-        warnings += (SKEWED.format(", ".join(compress(mapping.model.parameter_names, is_skewed))),)
+        warnings += (SKEWED.format(", ".join(compress(model.parameter_names, is_skewed))),)
     return msgspec.structs.replace(
         estimate,
         standard_errors=tuple(None if math.isnan(x) else x for x in errors.tolist()),

@@ -14,6 +14,7 @@ import numpy as np
 
 from choiceledger.fit.precision import Precision, choose_precision
 from choiceledger.fit.reported_bounds import ReportedBounds
+from choiceledger.fit.ridges import RidgeMap
 from choiceledger.fit.statistics import FitStatistic, decode_statistic
 from choiceledger.fit.stencils import StencilKind
 from choiceledger.model.structure import Model
@@ -39,6 +40,7 @@ class FitSession:
         is_searching: whether queries only steer, and so need not wait for slow nodes.
         search_axes: whitening axes from the end of the search, or of the latest round.
         reported_bounds: those that model lacks, if it has search parameters.
+        ridge_map: straightens the search parameters further, if some term needs that.
         standard_errors: the latest that are known, for reads of a running job.
         independent_plans: the queries that will follow the current one, whatever its result.
         changed_share: the sum, over the steps, of the share of the residents who had changed.
@@ -56,6 +58,7 @@ class FitSession:
     is_searching: bool = True
     search_axes: FloatArray | None = None
     reported_bounds: ReportedBounds | None = None
+    ridge_map: RidgeMap | None = None
     standard_errors: tuple[float | None, ...] = ()
     independent_plans: Sequence[QueryPlan] = ()
     changed_share: float = 0.0

@@ -125,13 +125,14 @@ def find_products(model: Model) -> list[Product]:
         own = [term for term in own if term.names == common] or own
         is_uniform = len({term.transform for term in own}) == 1 and common == {name, *multipliers}
         transform = own[0].transform if is_uniform and name in free_names else None
-        transform = transform if transform and transform.has_references else None
+        is_divisor = name in own[0].divisor_names
+        if is_divisor or not (transform and transform.has_references):
+            transform = None
         levels, has_level = squares.get(name, {}), False
         if transform and all(term.names == common for term in own):
             levels, has_level = solve_levels(model, terms, own)
             has_level |= transform.operator == "boxcox"
             levels = levels if has_level else {}
-        is_divisor = name in own[0].divisor_names
         if multipliers or transform or is_divisor:
             products.append(Product(name, multipliers, transform, levels, has_level, is_divisor))
     return products
@@ -410,14 +411,13 @@ def _find_divisors(model: Model, monomials: list[tuple[str | None, frozenset[Fac
             for name, monomial in monomials
             if name == item.name or any(item.name in iterate_references(x) for x, _ in monomial)
         ]
-        others = {
-            frozenset(x for x in monomial - {factor} if has_reference(x[0])) for monomial in own
-        }
+        others = [[x for x in monomial - {factor} if has_reference(x[0])] for monomial in own]
+        multipliers = {frozenset(x for x in row if isinstance(x[0], Reference)) for row in others}
         if (
             not (item.distribution or item.location.is_fixed)
             and all(factor in monomial for monomial in own)
-            and len(others) == 1
-            and all(isinstance(x, Reference) for x, _ in others.pop())
+            and len(multipliers) == 1
+            and not any(item.name in iterate_references(x) for row in others for x, _ in row)
         ):
             divisors.add(item.name)
     return divisors
