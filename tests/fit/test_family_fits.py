@@ -37,16 +37,26 @@ def test_weak_cost_coefficient_leaves_willingness_to_pay_its_full_uncertainty(ta
     np.testing.assert_allclose(result.standard_errors, expected.standard_errors, rtol=0.5)
 
 
-LOCAL_MAXIMUM = pytest.mark.xfail(
-    strict=True, reason="the likelihood is higher toward a positive b_cost and an infinite b_time"
-)
+def test_local_maximum_at_a_bound_that_excludes_the_true_sign_is_not_usable():
+    family = replace(FAMILIES["willingness_to_pay"], tables={"b_time": "{ upper = 0 }"})
+    diaries = family.generate_diaries([5] * 8000)
+    local, other = (
+        fit_pooled(
+            replace(family, tables={"b_time": "{ upper = 0 }", "b_cost": table}).model, diaries
+        )
+        for table in ("{ upper = 0 }", "{ fixed = 1e-4 }")
+    )
+    assert other.log_likelihood > local.log_likelihood + 100
+    result = run_job(FitTask(family.model_text), diaries, 4.0, 0)
+    assert not result.estimate.converged
+    assert "higher with the other sign of b_cost" in result.estimate.warnings[0]
+    assert np.isnan(result.standard_errors).all()
 
 
 @pytest.mark.parametrize(
     ("tables", "bound"),
     [
         ({"b_time": "{ upper = 0.125 }"}, 0.125),
-        pytest.param({"b_time": "{ upper = 0 }"}, 0, marks=LOCAL_MAXIMUM),
         ({"b_time": "{ upper = 0 }", "b_cost": "{ upper = 0 }"}, 0),
     ],
 )

@@ -214,6 +214,15 @@ def test_unidentified_parameters_are_named(column, expected_names, seed):
     assert list(names[np.isnan(result.standard_errors)]) == expected_names
 
 
+@pytest.mark.parametrize("seed", [155, 169])
+def test_noise_along_the_longest_axis_does_not_identify_a_duplicated_column(seed):
+    test_unidentified_parameters_are_named("cost_copy", ["b_cost", "b_extra"], seed)
+
+
+def test_noise_at_the_level_of_one_percent_does_not_hide_perfect_prediction():
+    test_attribute_that_predicts_choices_perfectly_is_named(0.5, 1.0, 129)
+
+
 def test_collinear_but_identified_parameters_get_their_standard_errors():
     task = FitTask(create_logit_text("b_extra = {}", " + b_extra * (cost + 0.1 * time * time)"))
     diaries = generate_binary_diaries()

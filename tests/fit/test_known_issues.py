@@ -13,7 +13,6 @@ from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import FitTask
 from choiceledger.simulation.populations import generate_population
-from tests.fit import test_fit
 from tests.fit.binary_logits import (
     LOGIT_TASK,
     TRIP_COUNT,
@@ -64,14 +63,3 @@ def test_mode_with_30_users_is_estimated():
 def test_plan_forecasts_the_iterations_of_a_large_fit():
     task, result, _ = run_large_job(1.0, 0)
     assert forecast_precision(task, result.context).iteration_count < 2 * len(result.steps)
-
-
-# The fit has no first warning to name the parameter.
-@expect_failure(raises=IndexError, reason="noise passes the separation test in 1 fit of 300")
-def test_perfect_prediction_never_passes_for_converged():
-    test_fit.test_attribute_that_predicts_choices_perfectly_is_named(0.5, 1.0, 129)
-
-
-@expect_failure(reason="2 fits of 100 converge, with standard errors in the thousands")
-def test_duplicated_column_never_passes_for_converged():
-    test_fit.test_unidentified_parameters_are_named("cost_copy", ["b_cost", "b_extra"], 155)

@@ -8,11 +8,13 @@ import pytest
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.families import FAMILIES
 from benchmarks.cases.nonlinear_models import NonlinearCase, Units, create_case
+from choiceledger.fit.resident_statistics import ResidentStatistics
 from choiceledger.fit.widening import compute_skew_factors, widen_covariance
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import FitTask
+from tests.fit.binary_logits import create_logit_text, generate_binary_diaries
 
 COST_TERM = "b_cost * cost_{0} + "
 DIVISOR = NonlinearCase(
@@ -46,6 +48,21 @@ def test_fit_that_stops_on_a_curved_ridge_reports_no_wrong_parameter(name, seed)
     assert not (errors > 5 * result.standard_errors).any()
     assert result.estimate.converged == np.isfinite(result.standard_errors).all()
     assert result.estimate.converged or result.estimate.warnings
+
+
+@pytest.mark.parametrize("factor", [1, 3])
+def test_mixed_logit_is_usable_only_if_its_likelihood_falls_as_the_hessian_claims(
+    factor, monkeypatch
+):
+    """Beside a curved ridge, the second differences exceed the curvature along it."""
+    compute = ResidentStatistics._compute_second_differences
+    monkeypatch.setattr(
+        ResidentStatistics, "_compute_second_differences", lambda self: factor * compute(self)
+    )
+    task = FitTask(create_logit_text().replace("asc = {}", 'asc.distribution = "normal"'))
+    estimate = run_job(task, generate_binary_diaries(taste_deviation=1.5), 1000.0, 0).estimate
+    assert estimate.converged == (factor == 1)
+    assert any("curved ridge" in item for item in estimate.warnings) == (factor > 1)
 
 
 @pytest.mark.parametrize("seed", range(2))

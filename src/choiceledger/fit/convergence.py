@@ -11,6 +11,7 @@ import numpy as np
 import scipy
 
 from choiceledger.fit.inference import Inference
+from choiceledger.fit.newton import MAX_AXIS_LENGTH
 from choiceledger.fit.pooling import PooledDerivatives
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.fit.tuning import TUNING
@@ -35,6 +36,8 @@ def check_convergence(
     basis, hessian = inference.derivatives.basis, inference.derivatives.negative_hessian
     unit_variances = (basis.axes @ hessian.vectors) ** 2 @ (1 / hessian.floor_values())
     is_flat |= inference.standard_errors**2 > unit_variances
+    # No basis follows a longer ridge, so the curvature along it is noise.
+    is_flat |= unit_variances > (MAX_AXIS_LENGTH * scales.units) ** 2
     is_undetermined = is_flat | _find_unresolved(inference.derivatives) | is_separated
     is_undetermined |= _find_diverging(scales, inference)
     # An undetermined parameter may be any number of standard errors off, and takes others with it.

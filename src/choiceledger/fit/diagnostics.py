@@ -43,6 +43,10 @@ UNRESOLVED_RIDGE = (
     "not converged: {} (stopped early, because the likelihood hardly changes along a curved ridge; "
     "fix a parameter of the nonlinear term, give start values or raise epsilon)"
 )
+LOCAL_MAXIMUM = (
+    "not converged: {} (a bound contradicts the data, and the values are a local maximum at it; "
+    "the likelihood is higher with the other sign of {}, so remove the bound or bound that too)"
+)
 _WRONG_SIGN = "{} tends to zero, so its sign is probably wrong: it should be {}"
 _UNSCALED = (
     "too few residents have the attribute to find its unit: {} (check that it is not always zero, "

@@ -10,7 +10,11 @@ from choiceledger.fit.allocation import Allocation, allocate_first_round, alloca
 from choiceledger.fit.basis import WhiteningBasis, create_score_block
 from choiceledger.fit.diagnostics import UNCONVERGED, convert_inference, create_failed_estimate
 from choiceledger.fit.inference import Inference, infer_optimum
-from choiceledger.fit.information import find_curved_parameters, measure_information_ratios
+from choiceledger.fit.information import (
+    compute_mixing_ratios,
+    find_curved_parameters,
+    measure_information_ratios,
+)
 from choiceledger.fit.matrices import transform_release
 from choiceledger.fit.measurements import Measurement, measure_move, propose_last_move
 from choiceledger.fit.newton import (
@@ -57,13 +61,15 @@ def estimate_optimum(
         if schedule.is_last_round:
             if len(measurements) == 1:
                 return inference, create_failed_estimate(session.model, UNCONVERGED)
-            is_curved = find_curved_parameters(session.model) & ~inference.is_at_bound
-            is_curved &= [error is not None for error in estimate.standard_errors]
-            if is_curved.any():
-                ratios = yield from measure_information_ratios(
+            is_free = ~inference.is_at_bound & [x is not None for x in estimate.standard_errors]
+            is_mixing = [item.kind in ("sd", "mu", "sigma") for item in session.model.parameters]
+            ratios = compute_mixing_ratios(inference, is_free & is_mixing)
+            if (is_curved := is_free & find_curved_parameters(session.model)).any():
+                measured = yield from measure_information_ratios(
                     session, scales, inference, is_curved
                 )
-                estimate = convert_inference(session.model, scales, inference, is_separated, ratios)
+                ratios = np.minimum(ratios, measured)
+            estimate = convert_inference(session.model, scales, inference, is_separated, ratios)
             return inference, estimate
         point = _choose_next_point(scales, inference, len(measurements) == 1)
         allocation = allocate_round(

@@ -48,6 +48,18 @@ def compute_test_share(session: FitSession) -> float:
     return min(max(share, session.precision.min_round_share), TUNING.max_information_share)
 
 
+def compute_mixing_ratios(inference: Inference, is_tested: Mask) -> FloatArray:
+    """Test the parameters of distributions, with the outer products that the estimation has.
+
+    Their scores have long tails, so those products include whatever undetected residents could add.
+    The result is that of `measure_information_ratios`, but 1 unless the estimate is refuted.
+    """
+    transform = _find_ridges(inference, is_tested)[2][:, : is_tested.sum()]
+    values = np.linalg.eigvalsh(transform.T @ inference.derivatives.score_covariance @ transform)
+    lowest = values.min(initial=1)
+    return np.where(is_tested & (lowest < TUNING.min_information_ratio), lowest, 1.0)
+
+
 def measure_information_ratios(
     session: FitSession, scales: Scales, inference: Inference, is_tested: Mask
 ) -> Procedure[FloatArray]:
@@ -56,12 +68,8 @@ def measure_information_ratios(
     The result errs high by its noise. It is 1 outside is_tested.
     """
     derivatives, size = inference.derivatives, int(is_tested.sum())
-    hessian, basis = derivatives.negative_hessian, derivatives.basis
-    root = hessian.compose_matrix(hessian.floor_values() ** -0.5)
-    # Along the first axes, the other parameters follow the tested ones to their optimum.
-    directions = basis.axes[is_tested] @ root
-    directions /= np.linalg.norm(directions, axis=1, keepdims=True)
-    transform = root @ np.linalg.qr(directions.T, "complete")[0]
+    basis = derivatives.basis
+    root, directions, transform = _find_ridges(inference, is_tested)
     variance = (
         np.trace((transform.T @ derivatives.score_covariance @ transform)[:size, :size]) / size
     )
@@ -90,3 +98,17 @@ def measure_information_ratios(
     is_refuted = values.min() < TUNING.min_information_ratio
     ratios[is_tested] = values.min() if is_refuted else 1 / (loadings @ (1 / values))
     return ratios
+
+
+def _find_ridges(
+    inference: Inference, is_tested: Mask
+) -> tuple[FloatArray, FloatArray, FloatArray]:
+    """Return the Hessian's inverse root, the tested parameters' ridges in it, and whitening axes.
+
+    Along the first of those axes, the other parameters follow the tested ones to their optimum.
+    """
+    hessian = inference.derivatives.negative_hessian
+    root = hessian.compose_matrix(hessian.floor_values() ** -0.5)
+    directions = inference.derivatives.basis.axes[is_tested] @ root
+    directions /= np.linalg.norm(directions, axis=1, keepdims=True)
+    return root, directions, root @ np.linalg.qr(directions.T, "complete")[0]

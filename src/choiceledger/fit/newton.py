@@ -14,7 +14,7 @@ from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.queries.radial_code import FloatArray
 
 # In units of utility. Along a longer axis, the rounding of float32 attributes would pass for data.
-_MAX_AXIS_LENGTH = 1e4
+MAX_AXIS_LENGTH = 1e4
 
 
 def solve_newton_step(
@@ -94,7 +94,7 @@ def compute_diagonal_ridge(
 ) -> FloatArray:
     """Return what raises the diagonal of matrix, in the parameters' units, to floors."""
     deficits = np.maximum(
-        floors - basis.compute_diagonal(matrix) * scales.units**2, _MAX_AXIS_LENGTH**-2
+        floors - basis.compute_diagonal(matrix) * scales.units**2, MAX_AXIS_LENGTH**-2
     )
     return compute_sandwich_covariance(basis.axes.T / scales.units, np.diag(deficits))
 

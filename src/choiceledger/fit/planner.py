@@ -20,6 +20,7 @@ from choiceledger.fit.reparameterized import run_reparameterized_fit
 from choiceledger.fit.ridge_search import search_ridge
 from choiceledger.fit.scaling import measure_scales
 from choiceledger.fit.session import FitSession, Procedure
+from choiceledger.fit.sign_branches import find_reversed_multipliers
 from choiceledger.fit.statistics import decode_statistic
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.specification import parse_model
@@ -57,6 +58,8 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         return stop_early(diagnostics.UNCONVERGED)
     if warning := diagnostics.diagnose_undefined_utilities(releases):
         return stop_early(warning)
+    if names := find_reversed_multipliers(session, scales, inference):
+        return stop_early(diagnostics.LOCAL_MAXIMUM.format("{}", ", ".join(names)))
     errors = inference.derivatives.negative_hessian.compute_relative_errors()
     has_other_cause = any(estimate.standard_errors) or diagnostics.has_wrong_sign(estimate)
     if np.mean(errors > TUNING.max_hessian_error) > 1 / 2 and not has_other_cause:

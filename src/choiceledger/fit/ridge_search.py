@@ -239,7 +239,8 @@ class _RidgeSearch:
         parameters = convert_parameters(scales.coordinates.convert_to_parameters(centre + steps))
         centre, *nearby = scales.coordinates.convert_to_point(parameters)
         changes = (np.array(nearby) - centre) / _DIFFERENCE_STEP
-        axes, step = changes[:-1], changes[-1]
+        axes = changes[:-1]
+        step = np.asarray(changes[-1], np.float64)
         self.point = np.clip(centre + step, scales.lowest_centre, scales.upper)
         # An inner parameter's scores are proportional to its multiplier.
         is_moved = old.is_scaled & (self.point != 0)

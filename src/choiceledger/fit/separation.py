@@ -20,7 +20,11 @@ from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CANDIDATE_COUNT
 
 # Of the remaining budget. Each query tests only what the cheaper ones left in doubt.
-SEPARATION_QUERY_SHARES = (1 / 64, 1 / 8, 1 / 2)
+SEPARATION_QUERY_SHARES = (1 / 64, 1 / 8, 1 / 2, 1 / 2)
+# Per query, the chance that noise passes for residents who oppose a drift.
+_QUERY_LEVELS = (3e-5, 7e-5, 2e-4, 7e-4)
+# The last query seldom reverses a higher p-value, so it is not worth its cost.
+_MAX_OPEN_P_VALUE = 0.1
 
 
 def find_separated_parameters(
@@ -29,15 +33,15 @@ def find_separated_parameters(
     """Return the parameters whose drift no detectable resident opposes."""
     steps, penalties = _propose_steps(scales, inference)
     is_joint, is_unopposed = np.count_nonzero(steps, axis=1) > 1, np.ones(len(steps), bool)
-    totals, precision = np.zeros(len(steps)), 0.0
+    totals, precision, p_values = np.zeros(len(steps)), 0.0, np.zeros(len(steps))
     query_count = int(
         min(len(SEPARATION_QUERY_SHARES), session.remaining_step_count - reserved_step_count)
     )
-    for fraction in SEPARATION_QUERY_SHARES[-query_count:]:
-        count = int(is_unopposed.sum())
-        if count == 0:
+    for index in range(len(SEPARATION_QUERY_SHARES))[-query_count:]:
+        count, is_last = int(is_unopposed.sum()), index == len(SEPARATION_QUERY_SHARES) - 1
+        if count == 0 or (is_last and p_values[is_unopposed].min() > _MAX_OPEN_P_VALUE):
             break
-        share = fraction * session.remaining_share
+        share = SEPARATION_QUERY_SHARES[index] * session.remaining_share
         statistic = FitStatistic(
             (Block("positive_gains", count, math.sqrt(count) / 2, share),),
             gain_penalties=tuple(penalties[is_unopposed]),
@@ -50,8 +54,8 @@ def find_separated_parameters(
         means, noise = releases["positive_gains"].sum_layers()
         totals[is_unopposed] += (means + 1 / 2) / noise**2
         precision += noise**-2
-        level = math.sqrt(TUNING.significance_level) * fraction / SEPARATION_QUERY_SHARES[-1]
-        is_unopposed &= scipy.special.ndtr(-totals / math.sqrt(precision)) > level
+        p_values = scipy.special.ndtr(-totals / math.sqrt(precision))
+        is_unopposed &= p_values > _QUERY_LEVELS[index]
         is_unopposed[is_joint] = is_unopposed[is_joint].all()
     # A parameter that is separated on its own explains the joint steps.
     is_single = is_unopposed & ~is_joint
