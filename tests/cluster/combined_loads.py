@@ -2,7 +2,7 @@
 
     python -m tests.cluster.combined_loads [--addresses 1000] [--connections 1000]
 
-Each operator gets all loads. Then 100 residents revoke at once, each on a new connection, and
+Each operator gets all loads. Then 100 residents revoke at once, each from a new address, and
 another researcher fits a model. The exit status is 1 unless every revocation commits within 10 s
 and the fit finishes. The command starts its own cluster on loopback, and connects to nothing else.
 """
@@ -12,7 +12,6 @@ import asyncio
 import base64
 import collections
 import contextlib
-import functools
 import json
 import multiprocessing
 import resource
@@ -23,6 +22,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import httpx
 import psutil
 import uvloop
 from nacl.signing import SigningKey
@@ -86,7 +86,12 @@ def list_loads(replayed_document, connection_count):
     """Return each load's credential, number of connections and function for its next bytes."""
     unknown_path = b"GET /x HTTP/1.1\r\nHost: a\r\n" + b"a:b\r\n" * 120 + b"\r\n"
     rejected_job = format_job("/v1/jobs", MODEL_TEXT + "# " + "x" * 60_000, "unlisted")
+    tables = {"kind": "tabulate", "tables": ["count by " + "a," * 2040 + "a"] * 100}
+    long_tables = format_post(
+        "/v1/jobs", {"job_id": "x", "purpose": PURPOSE, "epsilon": 1, "task": tables}
+    )
     return {
+        "long tables": ("planner", 16, lambda: long_tables),
         "errors": ("auditor", connection_count, lambda: unknown_path),
         "malformed": ("auditor", 4, lambda: b"GET https://a:99999/ HTTP/1.1\r\nHost: a\r\n\r\n"),
         "replays": ("auditor", 100, lambda: format_post("/v1/resident/revoke", replayed_document)),
@@ -179,13 +184,18 @@ def time_revocation(resident):
     return None
 
 
+def connect_resident(cluster, index):
+    connection = Connection.from_config(load_config(cluster.config_path), None)
+    options = {"verify": connection._pool._ssl_context, "local_address": f"127.200.{index}.1"}
+    connection._pool.borrow_client = lambda _: httpx.Client(
+        transport=httpx.HTTPTransport(**options), trust_env=False
+    )
+    seed = derive_resident_seed(cluster.layout.resident_secret, f"r{index}")
+    return ResidentClient(seed, connection)
+
+
 def measure_service(cluster):
-    derive_seed = functools.partial(derive_resident_seed, cluster.layout.resident_secret)
-    config = load_config(cluster.config_path)
-    residents = [
-        ResidentClient(derive_seed(f"r{index}"), Connection.from_config(config, None))
-        for index in range(REVOCATION_COUNT)
-    ]
+    residents = [connect_resident(cluster, index) for index in range(REVOCATION_COUNT)]
     start_time, job_id = time.monotonic(), cluster.submit_job()
     with ThreadPoolExecutor(REVOCATION_COUNT) as executor:
         durations = [each for each in executor.map(time_revocation, residents) if each]

@@ -1,6 +1,12 @@
+import asyncio
+import threading
+from unittest import mock
+
 import pytest
 
-from choiceledger.api.jobs import FitRequest
+from choiceledger.api.tasks import FitRequest, TabulationRequest, ValidationRequest
+from choiceledger.model.errors import ModelError
+from choiceledger.operator.http import job_requests, job_routes
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.job_requests import create_fit_task
 
@@ -14,3 +20,18 @@ def test_deeply_dotted_key_is_refused_before_it_is_parsed(key_part):
 def test_limit_on_periods_applies_to_each_line():
     model_text = ("# " + "." * 512 + "\n") * 10
     assert create_fit_task(None, FitRequest(model_text)).model_text == model_text
+
+
+@pytest.mark.parametrize(
+    "task", [TabulationRequest(("count by a",)), ValidationRequest("fit", ("a",))]
+)
+def test_tables_are_not_parsed_on_the_event_loop(monkeypatch, task):
+    def record_thread(_text):
+        raise ModelError(threading.current_thread().name)
+
+    for name in ("parse_table", "parse_segmentation"):
+        monkeypatch.setattr(job_requests, name, record_thread)
+    monkeypatch.setattr(job_requests, "_get_fitted_model", mock.Mock())
+    request = mock.Mock(task=task, epsilon=1.0, delta=1e-7)
+    with pytest.raises(ModelError, match="http-background"):
+        asyncio.run(job_routes._create_submission(mock.Mock(), request))

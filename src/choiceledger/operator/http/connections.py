@@ -12,6 +12,7 @@ from yarl import URL
 
 from choiceledger.api.protocol import HttpErrorCode
 from choiceledger.operator.http.errors import INTERNAL_MESSAGE, HttpError, create_error_response
+from choiceledger.operator.http.large_responses import CHUNK_BYTES
 from choiceledger.operator.http.source_scheduler import SourceScheduler
 from choiceledger.transport.listener import get_source
 
@@ -56,6 +57,7 @@ class HttpConnection(web.RequestHandler):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.source = get_transport_source(transport)
+        cast(asyncio.Transport, transport).set_write_buffer_limits(CHUNK_BYTES)
         super().connection_made(transport)
 
     def data_received(self, data: bytes) -> None:

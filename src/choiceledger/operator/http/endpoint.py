@@ -17,6 +17,7 @@ from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.operator.http.admission import Limiter, RequestClass
 from choiceledger.operator.http.connections import get_connection
 from choiceledger.operator.http.errors import HttpError
+from choiceledger.operator.http.large_responses import CHUNK_BYTES, LargeResponse, UnsentBodies
 from choiceledger.operator.http.read_scheduler import ReadScheduler
 from choiceledger.operator.http.routing import Call, Route
 from choiceledger.operator.http.service import HttpService
@@ -37,11 +38,13 @@ class Endpoint:
         route: Route,
         limiters: Mapping[RequestClass, Limiter],
         scheduler: ReadScheduler,
+        unsent_bodies: UnsentBodies,
     ) -> None:
         self._service = service
         self._route = route
         self._limiters = limiters
         self._scheduler = scheduler
+        self._unsent_bodies = unsent_bodies
         self._ledger_id = service.credentials.genesis_hash.hex()
 
     async def handle_request(self, request: web.Request) -> web.StreamResponse:
@@ -85,6 +88,13 @@ class Endpoint:
             response = web.Response(body=encoded, content_type="application/json")
         if not response.prepared:
             self._add_headers(request, response, checkpoint)
+        if (
+            isinstance(response, web.Response)
+            and isinstance(response.body, bytes)
+            and len(response.body) > CHUNK_BYTES
+            and request.transport
+        ):
+            return LargeResponse(response, caller, request.transport, self._unsent_bodies)
         return response
 
     def _authorize_caller(self, request: web.Request) -> Identity:

@@ -1,6 +1,7 @@
 """Turns a researcher's request into a task and a budget."""
 
 import math
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -12,6 +13,7 @@ from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.dictionary.tasks import check_units
 from choiceledger.ledger.jobs import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
+from choiceledger.operator.http.background import run_in_background
 from choiceledger.operator.http.errors import HttpError
 from choiceledger.operator.http.job_documents import get_model_text, get_parameters
 from choiceledger.operator.http.routing import Call
@@ -21,6 +23,14 @@ from choiceledger.queries import records
 
 # tomllib takes time and memory quadratic in the parts of a dotted key, which lie on one line.
 _MAX_PERIODS_PER_LINE = 512
+
+
+class ParsedTexts(NamedTuple):
+    tables: tuple[records.TableDefinition, ...] = ()
+    segmentations: tuple[tuple[records.Classification, ...], ...] = ()
+
+
+_NO_TEXTS = ParsedTexts()
 
 
 def get_own_job(call: Call, job_id: str) -> Job:
@@ -51,7 +61,25 @@ def validate_label(field_name: str, text: str) -> str:
     return text.strip()
 
 
-def create_task(call: Call, request: tasks.TaskRequest) -> records.Task:
+async def parse_texts(call: Call, request: tasks.TaskRequest) -> ParsedTexts:
+    """The largest request takes a second, so it must not run on the event loop."""
+    match request:
+        case tasks.TabulationRequest(tables=texts):
+            return await run_in_background(
+                lambda: ParsedTexts(tables=tuple(map(parse_table, texts))), call.caller.name
+            )
+        case tasks.PredictionRequest(by=texts) | tasks.ValidationRequest(by=texts) if texts:
+            return await run_in_background(
+                lambda: ParsedTexts(segmentations=tuple(map(parse_segmentation, texts))),
+                call.caller.name,
+            )
+    return _NO_TEXTS
+
+
+def create_task(
+    call: Call, request: tasks.TaskRequest, parsed: ParsedTexts = _NO_TEXTS
+) -> records.Task:
+    """parsed is the result of `parse_texts`. This reads the ledger, and parses nothing."""
     match request:
         case tasks.FitRequest():
             return create_fit_task(call, request)
@@ -62,7 +90,7 @@ def create_task(call: Call, request: tasks.TaskRequest) -> records.Task:
                 request.changes,
                 request.scenarios,
                 weight,
-                tuple(map(parse_segmentation, request.by)),
+                parsed.segmentations,
                 request.surplus,
                 request.revenue,
                 request.distance,
@@ -75,8 +103,7 @@ def create_task(call: Call, request: tasks.TaskRequest) -> records.Task:
             return records.ElasticityTask((fit,), request.columns, weight)
         case tasks.ValidationRequest():
             fit, weight = _get_fitted_model(call, request.fit), _create_weight(request.weight)
-            segmentations = tuple(map(parse_segmentation, request.by))
-            return records.ValidationTask((fit,), segmentations, weight)
+            return records.ValidationTask((fit,), parsed.segmentations, weight)
         case tasks.ScreeningRequest():
             fit = _get_fitted_model(call, request.fit)
             # A refit would replace calibrated constants, so terms are tested against their fit.
@@ -84,8 +111,8 @@ def create_task(call: Call, request: tasks.TaskRequest) -> records.Task:
                 [fit] = calibration.fits
             return records.ScreeningTask((fit,), request.terms)
         case tasks.TabulationRequest():
-            tables = tuple(map(parse_table, request.tables))
-            return records.TabulationTask(tables, request.filter, _create_weight(request.weight))
+            weight = _create_weight(request.weight)
+            return records.TabulationTask(parsed.tables, request.filter, weight)
         case tasks.ComparisonRequest():
             if request.fits[0] == request.fits[1]:
                 raise HttpError(HttpErrorCode.BAD_REQUEST, "a comparison needs two different jobs")

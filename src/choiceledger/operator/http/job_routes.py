@@ -34,6 +34,7 @@ from choiceledger.operator.http.job_requests import (
     create_fit_task,
     create_task,
     get_own_job,
+    parse_texts,
     validate_label,
 )
 from choiceledger.operator.http.request_routes import find_effect_index, submit_request
@@ -46,6 +47,8 @@ _STEP_PAGE_SIZE = 50
 _MAX_REQUEST_BYTES = 512 * 1024
 
 _MAX_CACHED_STATUS_COUNT = 64
+_LIST_BATCH_SIZE = 256
+_long_list_lock = asyncio.Lock()
 
 # By service, then by job, oldest first: the job's version and its encoded status.
 _status_caches: weakref.WeakKeyDictionary[object, dict[str, tuple[object, bytes]]] = (
@@ -119,7 +122,7 @@ def _is_repetition(call: Call, request: api.JobRequest) -> bool:
 
 async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitted:
     rho_units = compute_budget(request)
-    task = create_task(call, request.task)
+    task = create_task(call, request.task, await parse_texts(call, request.task))
     task, description, constraints = await check_task(call, task)
     jobs = call.service.state.jobs
     job_id = jobs.qualify_job_id(request.job_id, call.caller.name)
@@ -153,15 +156,19 @@ async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitte
 
 
 async def list_jobs(call: Call) -> api.JobList:
-    jobs = []
-    for summary in call.service.state.jobs.list_summaries():
-        if summary.researcher != call.caller.name:
-            continue
-        job = None
-        if job_documents.is_unconverged_fit(summary):
-            await asyncio.sleep(0)  # Each of these is one read of the archive.
-            job = call.service.state.jobs.find_job(summary.job_id)
-        jobs.append(job_documents.create_summary(summary, job))
+    """Long lists take turns, and let other requests run between two batches."""
+    name, jobs = call.caller.name, []
+    is_long = len(call.service.state.jobs.summaries) > _LIST_BATCH_SIZE
+    async with _long_list_lock if is_long else contextlib.nullcontext():
+        summaries = [
+            each for each in call.service.state.jobs.list_summaries() if each.researcher == name
+        ]
+        for count, summary in enumerate(summaries, 1):
+            needs_archive = job_documents.is_unconverged_fit(summary)
+            if needs_archive or count % _LIST_BATCH_SIZE == 0:
+                await asyncio.sleep(0)
+            job = call.service.state.jobs.find_job(summary.job_id) if needs_archive else None
+            jobs.append(job_documents.create_summary(summary, job))
     return api.JobList(jobs)
 
 

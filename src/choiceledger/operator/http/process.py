@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import socket
+import sys
 
 from choiceledger.consensus.storage import StorageError
 from choiceledger.ledger.archive import ArchiveError
@@ -15,6 +16,8 @@ from choiceledger.operator.tasks import run_until_first_exit
 
 # Above the objects of the reads that wait for one barrier. The default of 700 costs 10% more CPU.
 _COLLECTION_THRESHOLD = 20_000
+# While the background thread parses a model, the event loop waits this long after each system call.
+_SWITCH_INTERVAL_SECONDS = 0.0005
 
 
 async def run_http_process(connection: socket.socket) -> None:
@@ -42,6 +45,7 @@ async def run_http_process(connection: socket.socket) -> None:
         # A full collection that visits every module and resident would stall revocations.
         gc.freeze()
         gc.set_threshold(_COLLECTION_THRESHOLD)
+        sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
         await serve_http(service, settings)
 
     await run_until_first_exit(

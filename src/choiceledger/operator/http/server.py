@@ -25,6 +25,7 @@ from choiceledger.operator.http.connections import (
 from choiceledger.operator.http.endpoint import Endpoint
 from choiceledger.operator.http.errors import convert_errors
 from choiceledger.operator.http.health_log import LOG_INTERVAL_SECONDS, HealthLog
+from choiceledger.operator.http.large_responses import UnsentBodies
 from choiceledger.operator.http.messages import HttpSettings
 from choiceledger.operator.http.monitor import MONITOR, PROBE_INTERVAL_SECONDS, Monitor
 from choiceledger.operator.http.read_scheduler import ReadScheduler
@@ -46,13 +47,14 @@ async def serve_http(service: HttpService, settings: HttpSettings) -> None:
     context = contexts.select_context if public_certificates else contexts.consortium_context
     monitor, health_log = Monitor(service), HealthLog()
     limiters = create_limiters(settings.process_count)
+    unsent_bodies = UnsentBodies()
     scheduler = ReadScheduler(lambda: listener.has_queued_connections)
     application = web.Application(middlewares=[convert_errors, schedule_request])
     application[PUBLIC_ADDRESSES] = settings.public_addresses
     application[MONITOR] = monitor
     application.on_response_prepare.append(_allow_other_origins)
     for route in collect_routes():
-        endpoint = Endpoint(service, route, limiters, scheduler)
+        endpoint = Endpoint(service, route, limiters, scheduler, unsent_bodies)
         application.router.add_route(route.method, route.path, endpoint.handle_request)
         if route.accepts_monitoring_token:
             application.router.add_route("OPTIONS", route.path, _answer_preflight)
