@@ -3,14 +3,17 @@
 import collections
 import math
 import random
+import shutil
 
+import pandas as pd
 import pytest
 
 from choiceledger.node.importer import erase_diary
 from choiceledger.node.inputs import merger
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.residents import ResidentRow
-from tests.node.hosts import Host
+from tests.node.hosts import EXAMPLES, Host
+from tests.node.test_resident_independence import PHONE_MAPPING
 
 UNDATED, DATED = "resident_id,choice,time", "resident_id,choice,date,time,cost,distance"
 WEEK = ["r001,bus,10", "r001,bus,10", "r002,car,20"]
@@ -171,3 +174,29 @@ def test_weeks_exports_and_repeats_give_the_true_trips_or_stop(host, seed, habit
             assert habit_share and not is_dated
         expected = collections.Counter(row.partition(",")[0] for row in trips)
         assert expected == +collections.Counter({k: len(v) for k, v in host.read_trips().items()})
+
+
+@pytest.mark.parametrize("is_longer", [False, True])
+def test_file_that_returns_under_another_mapping_is_refused(host, is_longer):
+    header, rows = (UNDATED + ",date", [f"r001,bus,60,2026-03-0{day}" for day in (1, 2, 3)])
+    path = write_rows(host, "diary.csv", *((rows[:2], header) if is_longer else (WEEK,)))
+    host.import_files(path)
+    if is_longer:
+        write_rows(host, "diary.csv", rows, header)
+    with pytest.raises(InputError, match=r"a change of the skims or the mapping.*--replace"):
+        host.import_files(path, mapping="units.time = 0.25")
+    assert host.import_files(path, mapping="units.time = 0.25", replace_trips=True).trip_count == 3
+
+
+def test_longer_phone_export_with_new_skims_is_refused(host, tmp_path, monkeypatch):
+    shutil.copytree(EXAMPLES.parent / "phone-host", tmp_path, dirs_exist_ok=True)
+    monkeypatch.chdir(tmp_path)
+    header = "resident_id,choice,departure_time,x0,y0,x1,y1"
+    rows = [f"r001,{mode},2026-03-09 08:30,-105.05,39.75,-104.95,39.75" for mode in ("car", "bus")]
+    mapping = PHONE_MAPPING.replace('"date", "time", "licence", "note"', "")
+    import_rows(host, "march.csv", rows, header, mapping=mapping)
+    skims = pd.read_csv("skims.csv")
+    skims.iloc[:, 4] += 10
+    skims.to_csv("skims.csv", index=False)
+    with pytest.raises(InputError, match="a change of the skims"):
+        import_rows(host, "april.csv", [*rows, rows[0]], header, mapping=mapping)

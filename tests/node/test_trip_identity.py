@@ -384,6 +384,16 @@ def test_trip_numbers_may_gain_or_lose_leading_zeros(host, patterns, day, order)
         import_trips(second, 12, 1)
 
 
+@pytest.mark.parametrize("cells", ["not_a_trip,1", ",1", "bus,"])
+def test_skipped_row_of_another_day_removes_no_trip(host, cells):
+    text = "resident_id,trip_id,choice,available_bus,date\nr002,1,bus,1,2026-03-01\nr001,1,{},{}\n"
+    host.import_files(text.format("bus,1", "2026-03-01"), mapping=SKIP_MAPPING)
+    with pytest.raises(InputError, match=r"row 3: .* remove a trip of another day"):
+        host.import_files(text.format(cells, "2026-03-20"), mapping=SKIP_MAPPING)
+    summary = host.import_files(text.format(cells, "2026-03-01"), mapping=SKIP_MAPPING)
+    assert summary.removed_trip_count == 1
+
+
 def test_file_with_a_number_in_two_paddings_has_two_trips(host):
     for _ in range(2):
         assert host.import_files(format_trips(["1", "01"])).trip_count == 6

@@ -142,6 +142,7 @@ def import_diaries(
         # Only the saved output of `node residents` has keys.
         is_restored = not previous.import_counter and any(each.public_key for each in residents)
         guard.check_overrides(merger.overriding_paths, replace_trips or is_restored)
+        guard.check_unchanged_files(() if replace_trips else merger.changed_paths)
         rekeyed_ids = {
             old.resident_id
             for old, new in zip(previous.residents, merged, strict=False)

@@ -24,10 +24,16 @@ _Record = TypeVar("_Record")
 
 
 class ImportHistory(msgspec.Struct, frozen=True):
-    """files holds the name and size of each file behind the store's trips, oldest first."""
+    """The files behind the store's trips.
+
+    Attributes:
+        files: the name and size of each, oldest first.
+        modification_times_ns: by name, that of the latest import.
+    """
 
     import_counter: int = 0
     files: tuple[tuple[str, int], ...] = ()
+    modification_times_ns: dict[str, int] = {}
     format_version: Literal[1] = 1
 
 

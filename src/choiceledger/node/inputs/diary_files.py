@@ -140,7 +140,7 @@ class DiaryFile:
         source_paths: stored key -> the file of a column that is joined to this one.
         resident_ids: resident row -> identifier, for the rows read so far.
         skipped_counts: cause -> the number of trips left out.
-        skipped_blocks: those trips' identifiers or, without any, the values that could be read.
+        skipped_blocks: those trips' identifiers and dates or, without any, the readable values.
         withdrawn_blocks: the skipped trips whose mode the file names and the mapping excludes.
         former_trip_ids: arrays of shape (3, count): a resident row, the hash of an identifier as
             it is spelled, which older stores hold, and the different hash that is stored now.
@@ -373,6 +373,11 @@ class DiaryFile:
             converted = np.where(np.isnan(converted), np.nan, np.inf)
         return np.where(np.isnan(numbers), others, converted)
 
+    def list_time_keys(self) -> list[str]:
+        """Return the stored keys of the columns that are known to hold dates."""
+        encoders = self.context.encoders
+        return [key for key in self.source_keys if key in encoders and encoders[key].kind == "time"]
+
     def is_missing_label(self, key: str, label: str) -> bool:
         """Return whether a stored label is a missing value, or was one for an earlier release."""
         codes = self._missing_codes.get(self.source_keys.get(key, key), ())
@@ -437,7 +442,8 @@ class DiaryFile:
         if example:
             self._incomplete_examples.setdefault(cause, example)
         if self.trip_id_keys:
-            block = replace(block, columns={TRIP_ID_COLUMN: block.columns[TRIP_ID_COLUMN]})
+            keys = block.columns.keys() & {TRIP_ID_COLUMN, *self.list_time_keys()}
+            block = replace(block, columns={key: block.columns[key] for key in keys})
         blocks = (
             self.withdrawn_blocks if is_withdrawn and self.trip_id_keys else self.skipped_blocks
         )

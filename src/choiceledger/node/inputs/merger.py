@@ -33,10 +33,11 @@ from choiceledger.node.inputs.overlaps import (
     OVERLAP_REMEDY,
     UNKNOWN_FILE_HASH,
     OverlapEvidence,
+    count_aligned_rows,
     find_similar_rows,
     hash_file_name,
 )
-from choiceledger.node.inputs.phone_files import PhoneDiaryFile
+from choiceledger.node.inputs.phone_files import PERIOD_COLUMN, PhoneDiaryFile
 from choiceledger.node.inputs.profiles import FileProfile
 from choiceledger.node.inputs.relabelling import (
     count_earlier_occurrences,
@@ -112,6 +113,8 @@ class TripMerger(ResidentSorter):
         has_recoded_values: whether a repeat replaces a stored missing value; set by read_groups.
         overriding_paths: pairs of files of which the second changes or removes a trip of the
             first; set by read_groups.
+        changed_paths: the files without identifiers that add to a diary and lack trips that it has
+            from a file of their name; set by read_groups.
     """
 
     def __init__(self, spill_directory: Path | None = None) -> None:
@@ -125,6 +128,8 @@ class TripMerger(ResidentSorter):
         self.has_recoded_values = False
         self.skipped_counts = collections.Counter[str]()
         self.overriding_paths: set[tuple[Path, Path]] = set()
+        self.changed_paths: set[Path] = set()
+        self._skim_keys: set[str] = set()
         self._spill_directory = spill_directory
         self._encoders: dict[str, ColumnEncoder] = collections.defaultdict(ColumnEncoder)
         # A file's trips have its index here, and its skipped trips the one before.
@@ -221,6 +226,9 @@ class TripMerger(ResidentSorter):
             for name in table.column_names.values():
                 file.add_column(name, table.path)
             blocks = map(functools.partial(table.join_attributes, file), blocks)
+        if network := settings.network:
+            skim_keys = {key for key, each in file.source_paths.items() if each == network.path}
+            self._skim_keys = skim_keys - {PERIOD_COLUMN}
         inspector = FileInspector(file)
         self._per_resident_columns = {
             key: column for key, column in settings.definitions.items() if column.per_resident
@@ -502,6 +510,16 @@ class TripMerger(ResidentSorter):
             )
         is_mixed = is_skipped[earlier] != is_skipped[later]
         self._check_fragments(group, sources, earlier[is_mixed], later[is_mixed])
+        is_removal = is_mixed & is_skipped[later] & (sources[earlier] != sources[later])
+        removed, removing = earlier[is_removal], later[is_removal]
+        is_other_day = compare_dates(group, removed, removing, self._list_date_keys())[1]
+        for row in removing[is_other_day].tolist():
+            self._refuse_ambiguity(
+                sources[row],
+                abs(group.row_numbers[row]),
+                "the row is skipped, and would remove a trip of another day with the same resident "
+                f"and trip_id; {_REUSE_REMEDY}",
+            )
         # A file that has a usable version after its skipped one overrides nothing by that.
         is_final = np.isin(later, latest)
         self._record_overrides(
@@ -760,6 +778,8 @@ class TripMerger(ResidentSorter):
         evidence.has_omissions |= bool(np.isin(residents[rows.repeated], unexplained).any())
         evidence.has_new_period |= bool(np.isin(residents[added], residents[omitted]).any())
 
+        self._compare_versions(group, source_index, rows, is_dated)
+
         is_partial = np.isin(residents, np.intersect1d(residents[omitted], residents[rows.changed]))
         for row in rows.repeated[(is_partial & ~is_dated)[rows.repeated]][:1]:
             self._refuse_ambiguity(
@@ -782,6 +802,27 @@ class TripMerger(ResidentSorter):
                 "row may be a correction or a new trip; "
                 + OVERLAP_REMEDY.replace(" or a date", ""),
             )
+
+    def _compare_versions(
+        self, group: TripBlock, source_index: int, rows: _FileRows, is_dated: NDArray[np.bool_]
+    ) -> None:
+        """Collect the signs that a file holds earlier trips whose values are derived otherwise."""
+        evidence, path = self._overlaps[source_index], Path(self._sources[source_index])
+        earlier = rows.kept[
+            np.isin(group.resident_rows[rows.kept], group.resident_rows[rows.added])
+        ]
+        own = earlier[group.columns[FILE_HASH_COLUMN][earlier] == hash_file_name(path)]
+        if len(own):
+            self.changed_paths.add(path)
+        if self._skim_keys:
+            keys = [*self._list_mode_keys(), *set(self._list_trip_keys()) - self._skim_keys]
+        else:
+            earlier, keys = own[is_dated[own]], [*self._list_mode_keys(), *self._list_date_keys()]
+        if len(earlier):
+            evidence.compared_count += len(earlier)
+            evidence.aligned_count += count_aligned_rows(group, earlier, rows.added, keys)
+            row_number = int(group.row_numbers[rows.added[0]])
+            evidence.added_row_number = evidence.added_row_number or row_number
 
     def _find_similar_rows(
         self,

@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.node.inputs.identifiers import encode_trip_id
+from choiceledger.node.inputs.relabelling import count_earlier_occurrences
 from choiceledger.node.inputs.sorter import TripBlock
 
 # The file hash of a trip that an earlier release stored.
@@ -22,6 +23,7 @@ OVERLAP_REMEDY = (
     "give the files a trip_id or a date, or import only the current files with --replace; to take "
     "equal rows as repeats and keep all others"
 )
+REREAD_REMEDY = "to change stored trips without a trip_id, import all files with --replace"
 
 _FORMAT_SUFFIXES = re.compile(r"(?:\.[a-z][a-z0-9]{1,6}){1,2}$")
 # With fewer columns beside the mode and the dates, any two trips differ in only a few.
@@ -30,6 +32,8 @@ MIN_COMPARED_COLUMN_COUNT = 3
 _MIN_DISTINCT_TRIP_COUNT = 200
 # A longer export is recognized by its one-off trips: a busier week repeats all habitual ones too.
 _MAX_HABITUAL_SHARE = 0.9
+# New skims may leave a few trips without a path.
+_MIN_ALIGNED_SHARE = 0.8
 # Every time zone's midnight, except Nepal's and two others', is a multiple of this.
 _TIME_ZONE_STEP_SECONDS = 1800
 
@@ -55,6 +59,9 @@ class OverlapEvidence:
         has_omissions: whether it lacks trips that those files have for one of its residents.
         has_new_period: whether it also adds trips for that resident.
         has_relabellings: whether one of its skipped rows may change an earlier trip.
+        compared_count: the earlier trips that it could repeat with other derived values.
+        aligned_count: those whose position, mode and dates one of its rows has.
+        added_row_number: the first of those rows, or 0.
         similar_row_numbers: its rows that nearly equal a trip that it does not repeat.
     """
 
@@ -68,6 +75,9 @@ class OverlapEvidence:
     has_omissions: bool = False
     has_new_period: bool = False
     has_relabellings: bool = False
+    compared_count: int = 0
+    aligned_count: int = 0
+    added_row_number: int = 0
     similar_row_numbers: list[int] = field(default_factory=list)
 
     def find_ambiguity(self) -> tuple[int, str] | None:
@@ -94,7 +104,26 @@ class OverlapEvidence:
                 "without a trip_id, make corrections in the earlier files and import all files "
                 "with --replace; if the rows are other trips"
             )
+        if (
+            not self.repeated_count
+            and self.aligned_count > _MIN_ALIGNED_SHARE * self.compared_count
+        ):
+            return self.added_row_number, (
+                "the file has the modes of earlier trips in the same order, but other values, as "
+                f"after a change of the skims or the mapping; {REREAD_REMEDY}; if the rows are "
+                "other trips"
+            )
         return None
+
+
+def count_aligned_rows(
+    group: TripBlock, earlier: NDArray[np.intp], rows: NDArray[np.intp], keys: Sequence[str]
+) -> int:
+    """Count the earlier rows that equal, at keys, the one of rows at their position in a diary."""
+    codes = group.select_rows(np.append(earlier, rows)).encode_rows(keys)
+    positions = [count_earlier_occurrences(group.resident_rows[each]) for each in (earlier, rows)]
+    codes = codes * len(codes) + np.concatenate(positions)
+    return int(np.isin(codes[: len(earlier)], codes[len(earlier) :]).sum())
 
 
 def find_similar_rows(

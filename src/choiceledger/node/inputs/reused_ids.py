@@ -43,7 +43,8 @@ def compare_dates(
     """Return which pairs of rows share a day, and which of the others are on different days."""
     is_same_day, is_other_day = np.zeros((2, len(later)), np.bool_)
     for key in date_keys:
-        distances = np.abs(group.columns[key][later] - group.columns[key][earlier])
+        dates = np.where(np.isinf(group.columns[key]), np.nan, group.columns[key])
+        distances = np.abs(dates[later] - dates[earlier])
         is_same_day |= (distances < _MIN_OTHER_DAY_SECONDS) & find_dated_rows(group, [key])[later]
         is_other_day |= distances >= _MIN_OTHER_DAY_SECONDS
     return is_same_day, is_other_day & ~is_same_day

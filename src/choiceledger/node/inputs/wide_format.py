@@ -1,5 +1,6 @@
 """Reads a diary file with one row per trip."""
 
+import itertools
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -58,11 +59,15 @@ class WideDiaryFile(DiaryFile):
             if CHOICE_COLUMN in self.source_keys:
                 cells = batch.get_cells(self.source_keys[CHOICE_COLUMN])
                 earlier_block_count = len(self.skipped_blocks)
+                withdrawn_count = len(self.withdrawn_blocks)
                 modes, mode_indices = self._resolve_modes(cells, block)
                 encoder = self.context.encoders[CHOICE_COLUMN]
                 columns[CHOICE_COLUMN] = encoder.encode_values(cells, modes, mode_indices)
                 is_included = ~np.isnan(columns[CHOICE_COLUMN])
-                if not (self.trip_id_keys or is_included.all()):
+                if self.trip_id_keys:
+                    blocks = self.skipped_blocks[earlier_block_count:]
+                    self._add_dates(batch, blocks + self.withdrawn_blocks[withdrawn_count:])
+                elif not is_included.all():
                     skipped_batch = batch.select_rows(~is_included)
                     self.skipped_blocks[earlier_block_count:] = [block.select_rows(~is_included)]
                 batch, block = batch.select_rows(is_included), block.select_rows(is_included)
@@ -77,6 +82,14 @@ class WideDiaryFile(DiaryFile):
             if not is_complete.all():
                 batch, block = batch.select_rows(is_complete), block.select_rows(is_complete)
             yield batch, block
+
+    def _add_dates(self, batch: Batch, skipped_blocks: list[TripBlock]) -> None:
+        """A skipped row's date shows whether its identifier is an earlier trip's or reused."""
+        for block, key in itertools.product(skipped_blocks, self.list_time_keys()):
+            rows = batch.select_rows(np.isin(batch.row_numbers, block.row_numbers))
+            with self.problems.collect_error(key):
+                cells = rows.get_cells(self.source_keys[key])
+                block.columns[key] = self._encode_skipped_cells(key, cells)
 
     def _resolve_modes(
         self, cells: Cells, block: TripBlock

@@ -1,0 +1,15 @@
+# New skims or a new mapping stored trips without identifiers twice
+
+Found by an independent model tester.
+
+**How it showed.** The same phone file, imported again after driving cost 10 cents more, gave 6 trips for 3.
+
+**Cause.** Trips are compared by their stored values. With every row changed, no check saw an overlap.
+
+**Fix.** The import stops if an unmodified file gives other trips than before. For a longer export, it stops if the file repeats
+nothing, but has four fifths of the earlier trips at their positions: in all values that do not come from skims, or, for
+another file of the same name, in modes and dates.
+
+**What remains.** A longer export without dates under a new unit looks like the next week's commutes.
+
+**Tests.** `test_file_that_returns_under_another_mapping_is_refused` and `test_longer_phone_export_with_new_skims_is_refused`.

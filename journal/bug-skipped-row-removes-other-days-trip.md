@@ -1,0 +1,11 @@
+# A skipped row removed the trip of another day that had its number
+
+Found by an independent model tester.
+
+**How it showed.** A `not_a_trip` row with number 1 on 20 March deleted trip 1 of 1 March.
+
+**Cause.** A skipped row kept only its identifier, so the check of reused numbers did not see its date.
+
+**Fix.** It keeps its dates, and another day stops the import, as for a usable row.
+
+**Test.** `test_skipped_row_of_another_day_removes_no_trip` in `tests/node/test_trip_identity.py`.
