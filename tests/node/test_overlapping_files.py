@@ -1,6 +1,7 @@
 """Files without trip identifiers are read in the only possible way, or change nothing."""
 
 import collections
+import contextlib
 import math
 import random
 import shutil
@@ -200,3 +201,16 @@ def test_longer_phone_export_with_new_skims_is_refused(host, tmp_path, monkeypat
     skims.to_csv("skims.csv", index=False)
     with pytest.raises(InputError, match="a change of the skims"):
         import_rows(host, "april.csv", [*rows, rows[0]], header, mapping=mapping)
+
+
+@pytest.mark.xfail(strict=True, reason="it is the same input as a repeated command")
+def test_equal_week_that_overwrites_its_file_is_added(host):
+    assert [import_rows(host, "week.csv", WEEK) for _ in range(2)] == [3, 6]
+
+
+@pytest.mark.xfail(strict=True, reason="it is the same input as another week's commute")
+def test_corrected_value_without_an_identifier_or_a_date_is_not_added(host):
+    import_rows(host, "diary.csv", WEEK)
+    with contextlib.suppress(InputError):
+        import_rows(host, "fixes.csv", ["r002,car,21"])
+    assert len(host.read_column("time")) == 3

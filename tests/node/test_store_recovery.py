@@ -313,6 +313,17 @@ def test_erasure_leaves_no_text_and_no_link(host, tmp_path, is_disk_full):
     host.import_files(path, **RANDOM_KEYS)
 
 
+@pytest.mark.xfail(strict=True, raises=OSError, reason="an overwrite needs a free block there")
+def test_erasure_works_on_a_full_copy_on_write_disk(host, monkeypatch):
+    def refuse_write(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    host.import_files(MARCH)
+    monkeypatch.setattr(erasure, "_write_durably", refuse_write)
+    with fill_disk():
+        assert erase_diary(host.directory, "r001") == 2
+
+
 def test_import_deletes_the_links_of_a_killed_one(host):
     (temporary_path := host.directory / ".links.csv.0123abcd.tmp").touch()
     host.import_files(MARCH, **RANDOM_KEYS)

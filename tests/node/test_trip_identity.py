@@ -300,6 +300,14 @@ def test_few_renumbered_trips_without_dates_are_not_overwritten(host):
     assert host.read_column("a")[:2] == [10, 10]
 
 
+@pytest.mark.xfail(strict=True, reason="it is the same input as the correction of a mode")
+def test_renumbered_trip_that_differs_in_one_cell_is_not_overwritten(host):
+    host.import_files(format_trips([1]))
+    with contextlib.suppress(InputError):
+        host.import_files(format_trips([1], mode="car"))
+    assert "bus" in host.read_column("choice")
+
+
 def test_long_row_without_its_resident_id_skips_only_its_trip(host):
     rows = "r001,1,car,1,5\nr001,1,bus,0,6\nr002,2,car,1,7\n,2,bus,0,8\n"
     host.import_files("resident_id,trip_id,mode,chosen,time\n" + rows, mapping=LONG_MAPPING)
