@@ -169,17 +169,6 @@ def test_mean_allows_for_extreme_values_in_long_diaries():
     assert compute_coverage(estimates, "mean.distance", travel.columns["distance"].mean()) >= 0.8
 
 
-@pytest.mark.xfail(strict=True, reason="a column without a range has an assumed limit")
-def test_appraisal_allows_for_extreme_values_of_a_column_without_a_range():
-    travel = Travel(trip_count=8)
-    travel.draw_choices()
-    travel.columns["distance"][travel.owners < 20] = 2000
-    shares = special.softmax(travel.compute_utilities(), axis=1)[:, 1]
-    estimates = run_seeds(PredictionTask((FIT,), {}, distance="distance"), travel.diaries, 10)
-    expected = np.mean(shares * travel.columns["distance"])
-    assert compute_coverage(estimates, "distance.transit", expected) >= 0.8
-
-
 @pytest.mark.xfail(strict=True, raises=ModelError, reason="a job's cells must fit into one query")
 def test_job_may_have_three_tables_of_the_largest_size():
     edges = ", ".join(map(str, range(1, 10)))

@@ -1,5 +1,8 @@
 """Intervals of results to which a few residents, too few to raise the clip bound, add much."""
 
+import asyncio
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 from scipy import special
@@ -7,6 +10,8 @@ from scipy import special
 from choiceledger.analysis.table_syntax import parse_table
 from choiceledger.dictionary.files import create_dictionary
 from choiceledger.dictionary.tasks import resolve_task
+from choiceledger.model.errors import ModelError
+from choiceledger.operator.http.dictionary_routes import check_task
 from choiceledger.queries.records import ElasticityTask, FittedModel, PredictionTask, TabulationTask
 from tests.analysis.support import (
     FIT,
@@ -129,6 +134,61 @@ def test_appraisal_names_the_columns_without_a_range():
     task = resolve_ranges(PredictionTask((FIT,), {}, distance="row"), fare=3, row=None)
     [warning] = run_analysis(task, create_diaries(np.full(600, 2))).warnings
     assert "gives no range for row, so" in warning
+
+
+FUEL_FIT = FittedModel(MODEL_TEXT.replace('"0"', '"b_fare * fuel"'), FIT.values)
+
+
+def submit_with_open_ranges(task):
+    """Check task as an operator does, under a dictionary in which only toll has a maximum."""
+    columns = {name: {"minimum": 0} for name in ("fare", "fuel", "km")}
+    columns |= {"has_car": {"type": "indicator"}, "toll": {"minimum": 0, "maximum": 4}}
+    tables = {name: table | {"description": name} for name, table in columns.items()}
+    modes = {code: {"description": code} for code in "01"}
+    call = Mock()
+    call.service.state.dictionary = create_dictionary({"modes": modes, "columns": tables})
+    return asyncio.run(check_task(call, task))[0]
+
+
+@pytest.mark.parametrize(
+    "task",
+    [
+        PredictionTask((FIT,), {}, distance="km"),
+        PredictionTask((FIT,), {}, distance={"drive": "km / 1e6 * (toll == 3)", "bus": "1e3"}),
+        PredictionTask((FIT,), {}, distance="log(1 + km)"),
+        PredictionTask((FIT,), {}, revenue={"bus": "fare"}),
+        PredictionTask((FIT,), {"fare": "0.9 * fare"}, surplus="b_fare"),
+        ElasticityTask((FUEL_FIT,), ("fare",)),
+    ],
+)
+def test_result_without_a_limit_is_refused_before_any_charge(task):
+    with pytest.raises(ModelError, match=r"lacks a minimum or a maximum of .*; ask the admin"):
+        submit_with_open_ranges(task)
+
+
+@pytest.mark.parametrize(
+    "task",
+    [
+        PredictionTask((FUEL_FIT,), {"fare": "0.9 * fare"}),
+        PredictionTask((FUEL_FIT,), {"fare": "fare + 0.01"}, surplus="b_fare"),
+        PredictionTask((FUEL_FIT,), {"fare": "fare + toll"}, surplus="b_fare", revenue="toll"),
+        PredictionTask((FUEL_FIT,), {"fuel": "2 * fuel"}, distance="min(km, 5e6)"),
+        ElasticityTask((FIT,), ("fare",)),
+    ],
+)
+def test_result_with_a_limit_needs_no_range(task):
+    diaries = create_diaries(np.full(600, 2))
+    diaries.columns.update(dict.fromkeys(("fuel", "km", "toll"), diaries.columns["fare"]))
+    estimate = run_analysis(submit_with_open_ranges(task), diaries)
+    assert estimate.converged and not estimate.warnings
+
+
+def test_capped_appraisal_covers_extreme_values_of_a_column_without_a_range():
+    diaries = create_diaries(np.full(6000, 4))
+    distances = diaries.columns["km"] = np.where(diaries.columns["row"] < 20, 2000, 2.5)
+    task = submit_with_open_ranges(PredictionTask((FIT,), {}, distance="min(km, 2000)"))
+    expected = np.mean(special.expit(1 - diaries.columns["fare"] / 2) * distances)
+    assert compute_coverage(run_seeds(task, diaries, 20), "distance.bus", expected) > 0.85
 
 
 def test_noise_makes_no_revenue_negative_and_an_unchanged_price_has_no_surcharge():

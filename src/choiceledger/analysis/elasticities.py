@@ -17,7 +17,7 @@ from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
 from choiceledger.analysis.predicted_sums import PredictionSummer
 from choiceledger.analysis.ranges import RangeSearch
 from choiceledger.analysis.ratio_blocks import validate_size
-from choiceledger.analysis.ratio_sums import SHARE_LIMITS, RatioSource, ResidentSums
+from choiceledger.analysis.ratio_sums import SHARE_LIMITS, Ratio, RatioSource, ResidentSums
 from choiceledger.analysis.ratios import RatioSurvey
 from choiceledger.analysis.segments import Segmentation
 from choiceledger.model.diaries import Diaries
@@ -31,7 +31,7 @@ from choiceledger.queries.records import ElasticityTask, Estimate, JobContext
 _RELATIVE_STEP = 0.005
 _MAX_EXPECTED_ELASTICITY = 16.0
 # Of a probability, per unit of a column's logarithm: p (1 - p) times a term of the utility. It
-# takes a term of 2 at even odds to reach this. It is assumed only if a column has no range.
+# takes a term of 2 at even odds to reach this. It is assumed only without a data dictionary.
 _MAX_TRIP_RESPONSE = 0.5
 
 
@@ -60,11 +60,9 @@ class Elasticities(ModelAnalysis):
         validate_size(self._ratios)
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
-        search = RangeSearch(self, self._column_ranges, self._scenarios, fixed_conditions=True)
-        responses = {ratio: ratio.name for ratio in self._ratios[1:]}
-        survey = RatioSurvey(
-            self._ratios[:1] + search.limit_ratios(responses, self._compute_values), self.max_weight
-        )
+        search = self._create_range_search()
+        responses = self._limit_responses(search)
+        survey = RatioSurvey(self._ratios[:1] + responses, self.max_weight)
         yield from survey.run_queries()
         names, (shares, *elasticities) = self.alternative_names, survey.estimates.values()
         shares = shares.constrain_shares()
@@ -74,7 +72,7 @@ class Elasticities(ModelAnalysis):
             tables.append(
                 rows.create_mode_table(title, "elasticity", names, estimate, suffix=f".{column}")
             )
-        return rows.create_estimate(tables, survey.sizes.list_warnings() + search.warnings)
+        return rows.create_estimate(tables, survey.sizes.list_warnings() + search.list_warnings())
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
         # A difference across a threshold, at which rounded values collect, is no derivative.
@@ -84,6 +82,25 @@ class Elasticities(ModelAnalysis):
         [sums] = summer.compute_sums([Segmentation(())])
         values = sums.predictions | {SIZE_BLOCK_NAME: sums.trips, LENGTH_BLOCK_NAME: sums.lengths}
         return RatioSource(self._ratios, ResidentSums(values, sums.gradients))
+
+    def check_ranges(self) -> None:
+        if (search := self._create_range_search()).open_names:
+            self._limit_responses(search)
+            search.check_limits()
+
+    def _create_range_search(self) -> RangeSearch:
+        return RangeSearch(self, self._column_ranges, self._scenarios, fixed_conditions=True)
+
+    def _limit_responses(self, search: RangeSearch) -> list[Ratio]:
+        # Two huge utilities can tie, which no random search finds.
+        open_names = set(map(str.casefold, search.open_names))
+        search.unlimited_names |= {
+            ratio.name
+            for ratio, column in zip(self._ratios[1:], self._columns, strict=True)
+            if column.casefold() in open_names and len(open_names) > 1
+        }
+        responses = {ratio: ratio.name for ratio in self._ratios[1:]}
+        return search.limit_ratios(responses, self._compute_values)
 
     def _compute_values(self, predictions: TripPredictions) -> dict[str, FloatArray]:
         shares = predictions.probabilities

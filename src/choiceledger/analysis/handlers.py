@@ -61,6 +61,9 @@ class TaskDescription:
     parameter_names: tuple[str, ...]
     column_names: tuple[str, ...]
 
+    def check_ranges(self) -> None:
+        """Raise ModelError if an interval would need a range that the data dictionary lacks."""
+
 
 class TaskHandler(TaskDescription, ABC):
     """A validated task. Constructing one raises ModelError if the task is invalid.

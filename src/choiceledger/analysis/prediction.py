@@ -84,7 +84,8 @@ class Prediction(ModelAnalysis):
         validate_size(self._ratios)
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
-        limited_ratios, range_warnings = self._limit_ratios()
+        search = self._create_range_search()
+        limited_ratios = self._limit_ratios(search)
         survey = RatioSurvey(limited_ratios, self.max_weight)
         if not (measurement := (yield from survey.measure_norms())):
             return TOO_NOISY_ESTIMATE
@@ -110,7 +111,7 @@ class Prediction(ModelAnalysis):
         if omissions:
             warnings = _list_warnings(survey.estimates[_UNDEFINED_RATIO.name], omissions)
         return rows.create_estimate(
-            tables, warnings + survey.sizes.list_warnings() + range_warnings
+            tables, warnings + survey.sizes.list_warnings() + search.list_warnings()
         )
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
@@ -145,8 +146,17 @@ class Prediction(ModelAnalysis):
 
         return compute_blocks
 
-    def _limit_ratios(self) -> tuple[list[Ratio], list[str]]:
-        """Return the ratios with the ranges that the data dictionary implies, and warnings."""
+    def check_ranges(self) -> None:
+        if (search := self._create_range_search()).open_names:
+            self._limit_ratios(search)
+            search.check_limits(", or cap the amount or the change, as in min(max(x, 0), 100)")
+
+    def _create_range_search(self) -> RangeSearch:
+        expressions = [item for measure in self._measures for item in measure.expressions]
+        return RangeSearch(self, self._column_ranges, [{}, *self._scenarios.values()], expressions)
+
+    def _limit_ratios(self, search: RangeSearch) -> list[Ratio]:
+        """Return the ratios with the ranges that the data dictionary implies."""
         names = {
             ratio: name
             for ratios in self._output_ratios.values()
@@ -154,12 +164,9 @@ class Prediction(ModelAnalysis):
             if ratio.limits == UNLIMITED
         }
         if not names:
-            return self._ratios, []
-        expressions = [item for measure in self._measures for item in measure.expressions]
-        scenarios = [{}, *self._scenarios.values()]
-        search = RangeSearch(self, self._column_ranges, scenarios, expressions)
+            return self._ratios
         limited = dict(zip(names, search.limit_ratios(names, self._compute_values), strict=True))
-        return [limited.get(ratio, ratio) for ratio in self._ratios], search.warnings
+        return [limited.get(ratio, ratio) for ratio in self._ratios]
 
     def _create_measures(self, task: PredictionTask) -> list[measures.Measure]:
         scenarios = self._scenarios

@@ -1,6 +1,7 @@
 """Checks a researcher's task against a dictionary."""
 
 import contextlib
+import math
 from collections.abc import Iterable
 
 from msgspec.structs import replace
@@ -168,8 +169,9 @@ def _list_column_ranges(
         keys = map(compute_label_key, ("0", "1") if column.type == "indicator" else column.labels)
         if codes := [key for key in keys if isinstance(key, float)]:
             ranges[column.name] = min(codes), max(codes)
-        elif column.minimum is not None and column.maximum is not None:
-            ranges[column.name] = column.minimum, column.maximum
+        elif column.minimum is not None or column.maximum is not None:
+            lower = -math.inf if column.minimum is None else column.minimum
+            ranges[column.name] = lower, math.inf if column.maximum is None else column.maximum
     return ranges
 
 

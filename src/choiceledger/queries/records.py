@@ -91,7 +91,7 @@ class PredictionTask(msgspec.Struct, frozen=True, tag="predict"):
     Attributes:
         surplus: the utility of paying one unit of money, if consumer surplus is to be reported.
         revenue, distance: the amount on a trip by each of some modes, or by every mode.
-        column_ranges: the data dictionary's minimum and maximum of the columns that have both.
+        column_ranges: the data dictionary's minimum and maximum, or infinity for an open end.
     """
 
     fits: tuple[FittedModel]
