@@ -5,11 +5,12 @@ was refused beyond 100 labels.
 
 **Cause.** A clip bound underflowed, and classes were stored in one byte.
 
-**Fix.** A range below 1e-15 is refused, and a column may have 1,000 classes. A job's cells must
-still fit into one query, which allows about 2,000. More would need several surveys in one job,
-sparse sums on nodes, and a result of several ledger entries.
+**Fix.** A range below 1e-15 is refused, and a column may have 1,000 classes. The bug's other half was that a
+job's cells had to fit into one query, which holds about 2,000. Tables are now divided into groups that fit, each with its own
+queries and its share of the budget. Nodes then compute a group's sums in each query, since all 32,000 would take half a megabyte
+for each resident. A result that could exceed one ledger entry is refused at submission.
 
-**Cost.** None.
+**Cost.** Three more queries for each further group.
 
-**Test.** `test_range_that_would_underflow_is_refused` and
+**Test.** `test_job_may_have_three_tables_of_the_largest_size`, `test_range_that_would_underflow_is_refused` and
 `test_column_may_have_more_classes_than_a_byte_holds`.

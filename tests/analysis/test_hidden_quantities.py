@@ -169,13 +169,6 @@ def test_mean_allows_for_extreme_values_in_long_diaries():
     assert compute_coverage(estimates, "mean.distance", travel.columns["distance"].mean()) >= 0.8
 
 
-@pytest.mark.xfail(strict=True, raises=ModelError, reason="a job's cells must fit into one query")
-def test_job_may_have_three_tables_of_the_largest_size():
-    edges = ", ".join(map(str, range(1, 10)))
-    columns = f"b({edges}), c({edges})"
-    describe_task(create_tabulation(*(f"share {x}({edges}) by {columns}" for x in "xyz")))
-
-
 def test_screening_allows_for_a_few_huge_weights():
     travel = Travel(trip_count=3)
     weights = add_huge_weights(travel)
@@ -188,7 +181,6 @@ def test_screening_allows_for_a_few_huge_weights():
     assert compute_coverage(estimates, "b", expected) >= 0.8
 
 
-@pytest.mark.xfail(strict=True, reason="the clip bound follows the cap, not the weights")
 def test_unused_high_weight_cap_adds_little_error():
     travel = Travel(trip_count=3)
     travel.columns["weight"] = travel.generator.uniform(0.5, 1.5, travel.size)

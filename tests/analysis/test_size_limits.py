@@ -2,10 +2,15 @@
 
 import itertools
 
+import msgspec
+import numpy as np
 import pytest
 
+from benchmarks.accuracy.harness import run_job
+from choiceledger.analysis.ratios import RatioSurvey
 from choiceledger.analysis.registry import create_planner, describe_task
 from choiceledger.analysis.table_syntax import parse_segmentation, parse_table
+from choiceledger.ledger.entries import MAX_ENTRY_BYTES
 from choiceledger.model.errors import ModelError
 from choiceledger.queries.records import (
     MAX_WORD_COUNT,
@@ -15,13 +20,62 @@ from choiceledger.queries.records import (
     TabulationTask,
     ValidationTask,
 )
-from tests.analysis.support import FIT, MODEL_TEXT, UNRESTRICTED_FIT
+from tests.analysis.support import (
+    FIT,
+    MODEL_TEXT,
+    NOISELESS_EPSILON,
+    UNRESTRICTED_FIT,
+    create_diaries,
+    index_rows,
+)
 
 
 def test_long_label_is_refused():
     table = parse_table(f'share fare(1, 2) by has_car("0.{"0" * 3000}")')
     with pytest.raises(ModelError, match="the limit is 1,000"):
         describe_task(TabulationTask((table,)))
+
+
+def create_large_tabulation(template, table_count):
+    edges = ", ".join(map(str, range(1, 10)))
+    texts = (
+        template.format(f"x{index}({edges})", f"b({edges}), c({edges})")
+        for index in range(table_count)
+    )
+    return TabulationTask(tuple(map(parse_table, texts)))
+
+
+def test_job_may_have_three_tables_of_the_largest_size():
+    diaries, task = create_diaries(np.full(600, 4)), create_large_tabulation("share {} by {}", 3)
+    diaries.columns.update(b=np.zeros(2400), c=np.full(2400, 9.0))
+    for index in range(3):
+        diaries.columns[f"x{index}"] = 5.0 * (np.arange(2400) % 4 <= index)
+    result = run_job(task, diaries, NOISELESS_EPSILON, 0, offline_fraction=0)
+    assert max(step.plan.word_count for step in result.steps) <= MAX_WORD_COUNT
+    rows = index_rows(result.estimate)
+    values = [rows[f"share.x{index}.5 to 6[b=under 1, c=9 or more]"].value for index in range(3)]
+    assert values == pytest.approx([0.25, 0.5, 0.75], abs=1e-3)
+    assert len(rows) == 3000 and result.spent_share == 1
+
+
+@pytest.mark.parametrize(
+    "template", ["share {} by {}", "count by {}, {}", "mean y(0, 9) by {}, {}"]
+)
+def test_result_of_the_most_tables_of_the_largest_size_fits_into_an_entry(template):
+    handler = describe_task(create_large_tabulation(template, 32))
+    for table in handler._tables[-2:]:
+        survey = RatioSurvey(table.ratios)
+        survey.eligible_count = 1000
+        for estimate in survey.estimates.values():
+            estimate.values += 0.001
+            estimate.noise_variances += 1
+        assert len(msgspec.msgpack.encode(table.create_result(survey))) <= table.result_bytes
+    assert 32 * table.result_bytes < MAX_ENTRY_BYTES
+
+
+def test_result_that_exceeds_an_entry_is_refused():
+    with pytest.raises(ModelError, match="the limit is 13,000,000; ask for fewer cells"):
+        describe_task(create_large_tabulation(f"share {'x' * 300}{{}} by {{}}", 32))
 
 
 def test_long_alternative_name_is_refused():

@@ -157,6 +157,22 @@ class Analysis(TaskHandler):
         return _BlockEncoder(self.create_block_source(diaries, generator))
 
 
+def run_group(
+    sequence: QuerySequence[_Result], arguments: dict[str, list[float]], budget_share: float
+) -> QuerySequence[tuple[_Result, Answer]]:
+    """Spend budget_share of the rest on sequence, with arguments. Return its last answer too."""
+    query = next(sequence)
+    while True:
+        share = budget_share * query.budget_share
+        answer = yield Query(query.stage, share, query.blocks, query.arguments | arguments)
+        try:
+            query = sequence.send(answer)
+        except StopIteration as stop:
+            result: _Result = stop.value
+            return result, answer
+        budget_share = (budget_share - share) / (1 - share)
+
+
 def create_stationary_plan(
     values: NDArray[np.floating], statistic: bytes, word_count: int, rho_units: float
 ) -> QueryPlan:

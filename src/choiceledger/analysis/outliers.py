@@ -35,7 +35,7 @@ _MAX_SIZE_RATIO = 1.5
 _COST_FRACTION = 0.25
 # In standard deviations of the word's noise.
 _DETECTION_THRESHOLD = 3
-_TAIL_P_VALUE = 0.05
+_TAIL_P_VALUE, _GAP_P_VALUE = 0.05, 1e-3
 
 
 @dataclass(frozen=True)
@@ -84,6 +84,24 @@ class ResidualRange:
         # The outliers may belong to another ratio of the job.
         unclipped_margins = _MAX_SIZE_RATIO * (signed_tails + quantile * unclipped_noise)
         return means, noise, unclipped_margins.clip(0, margins)
+
+
+def choose_clipped_means(
+    clipped: FloatArray, clipped_noise: float, means: FloatArray, noise: float, margins: FloatArray
+) -> tuple[FloatArray, float, FloatArray]:
+    """Return clipped, with margins that keep the interval of means, unless the two differ.
+
+    means has a bound that follows from the maximum weight. If no weight is near that maximum, the
+    bound adds only noise, which belongs in the interval but not in the value.
+    """
+    if noise <= clipped_noise:
+        return means, noise, margins
+    gaps = means - clipped
+    chi_square = np.square(gaps).sum() / (noise**2 - clipped_noise**2)
+    if scipy.special.chdtrc(len(gaps), chi_square) < _GAP_P_VALUE:
+        return means, noise, margins
+    added_margin = bounds.NORMAL_QUANTILE_95 * (noise - clipped_noise)
+    return clipped, clipped_noise, (margins + added_margin + np.outer(gaps, [-1, 1])).clip(0)
 
 
 def create_residual_range(

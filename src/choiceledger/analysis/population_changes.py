@@ -24,5 +24,11 @@ def widen_row(row: ResultRow, answer: Answer, last_answer: Answer) -> ResultRow:
     if p_value is not None:
         p_value = rows.compute_p_value(scipy.special.ndtri(max(p_value, 1e-300) / 2) / factor)
     if row.value is not None and row.standard_error is not None:
-        row = rows.create_row(row.name, row.keys, row.value, row.noise, factor * row.standard_error)
+        assert row.lower is not None and row.upper is not None
+        row = msgspec.structs.replace(
+            row,
+            standard_error=factor * row.standard_error,
+            lower=row.value - factor * (row.value - row.lower),
+            upper=row.value + factor * (row.upper - row.value),
+        )
     return msgspec.structs.replace(row, p_value=p_value)

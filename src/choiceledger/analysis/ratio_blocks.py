@@ -49,8 +49,8 @@ _MEMBER_LAYER_COUNT, _MIN_RESIDUAL_LAYER_COUNT = 3, 4
 _DEFAULT_BOUND_FRACTIONS = {Part.RESIDUALS: 1 / 4, Part.GRADIENTS: 1 / 16}
 
 
-def validate_size(ratios: Sequence[Ratio]) -> None:
-    """Raise ModelError unless every query about ratios has at most MAX_WORD_COUNT words."""
+def count_max_words(ratios: Sequence[Ratio]) -> int:
+    """Return the number of words that a query about ratios can have."""
     # A small part has spare layers up to its target; a large one has the fewest.
     word_count = (len(_SUM_COSTS) + 2) * _TARGET_WORD_COUNT + sum(
         ratio.cell_count * (_MIN_RESIDUAL_LAYER_COUNT + 2 + ratio.gradient_count)
@@ -59,8 +59,12 @@ def validate_size(ratios: Sequence[Ratio]) -> None:
         for ratio in ratios
     )
     first_blocks = create_member_blocks(ratios) + BlockPlanner(ratios, True).create_norm_blocks()
-    word_count = max(word_count, count_words(first_blocks))
-    if word_count > MAX_WORD_COUNT:
+    return max(word_count, count_words(first_blocks))
+
+
+def validate_size(ratios: Sequence[Ratio]) -> None:
+    """Raise ModelError unless every query about ratios has at most MAX_WORD_COUNT words."""
+    if (word_count := count_max_words(ratios)) > MAX_WORD_COUNT:
         raise ModelError(
             f"the results need {word_count:,} sums in one query, and the limit is "
             f"{MAX_WORD_COUNT:,}; ask for fewer cells in one job"

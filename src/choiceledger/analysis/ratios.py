@@ -229,13 +229,17 @@ class RatioSurvey:
         norms = get_release(answer, Part.RESIDUAL_NORMS, ratio)
         is_undetected = ratio.name in self._planner.default_names or not bounds.choose_bound(norms)
         min_bound = is_undetected * self._planner.get_bound(Part.RESIDUALS, ratio)
-        if residual_range := self._ranges.get(ratio):
-            min_bound = max(min_bound, residual_range.min_bound)
-        means, noise = bounds.estimate_mean(release, norms, min_bound)
-        if not (residual_range and residual_range.permits_outliers):
-            return means, noise, np.zeros((len(means), 2))
-        word = answer.releases[outliers.OUTLIER_BLOCK_NAME]
-        return residual_range.correct_means(means, noise, release, word)
+        residual_range = self._ranges.get(ratio)
+        range_bound = residual_range.min_bound if residual_range else 0.0
+        means, noise = bounds.estimate_mean(release, norms, max(min_bound, range_bound))
+        margins = np.zeros((len(means), 2))
+        if residual_range and residual_range.permits_outliers:
+            word = answer.releases[outliers.OUTLIER_BLOCK_NAME]
+            means, noise, margins = residual_range.correct_means(means, noise, release, word)
+        if self._max_weight is None:
+            return means, noise, margins
+        clipped = bounds.estimate_mean(release, norms, min_bound)
+        return outliers.choose_clipped_means(*clipped, means, noise, margins)
 
     def _read_denominators(self, ratio: Ratio, answer: Answer) -> tuple[FloatArray, float]:
         """A denominator that may be zero is NaN."""

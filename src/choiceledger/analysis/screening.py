@@ -16,6 +16,7 @@ from choiceledger.analysis.handlers import (
     Query,
     QuerySequence,
     Rows,
+    run_group,
 )
 from choiceledger.analysis.models import (
     ModelAnalysis,
@@ -100,7 +101,8 @@ class Screening(ModelAnalysis):
             tests = ScoreTests(self.model, self.parameter_values, self.covariance_root, names)
             sequence = tests.run_queries(context.resident_count)
             indexes = [float(self.term_names.index(name)) for name in names]
-            group, answer = yield from _run_group(sequence, indexes, len(names) / remaining_count)
+            share = len(names) / remaining_count
+            group, answer = yield from run_group(sequence, {"terms": indexes}, share)
             tested |= {name: (row, answer) for name, row in group.items()}
             remaining_count -= len(names)
         table_rows = tuple(
@@ -147,22 +149,6 @@ class Screening(ModelAnalysis):
             return source(query, np.arange(len(rows)))
 
         return compute_blocks
-
-
-def _run_group(
-    sequence: QuerySequence[dict[str, ResultRow]], indexes: list[float], budget_share: float
-) -> QuerySequence[tuple[dict[str, ResultRow], Answer]]:
-    """Return the rows of the terms at indexes and the last answer, for budget_share of the rest."""
-    query = next(sequence)
-    while True:
-        share, arguments = budget_share * query.budget_share, query.arguments | {"terms": indexes}
-        answer = yield Query(query.stage, share, query.blocks, arguments)
-        try:
-            query = sequence.send(answer)
-        except StopIteration as stop:
-            tested: dict[str, ResultRow] = stop.value
-            return tested, answer
-        budget_share = (budget_share - share) / (1 - share)
 
 
 class _ScreeningSource:

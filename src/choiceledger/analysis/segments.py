@@ -39,6 +39,8 @@ class Segmentation:
             raise ModelError(f"a table uses a column twice: {', '.join(self.column_names)}")
         self.keys = list(itertools.product(*self._labels))
         name_bytes = max(len(self.format_name("", each).encode()) for each in range(len(self.keys)))
+        # What the longest segment adds to the name and the keys of a row.
+        self.row_bytes = name_bytes + sum(max(len(x.encode()) + 3 for x in y) for y in self._labels)
         if name_bytes > MAX_SEGMENT_NAME_BYTES:
             raise ModelError(
                 f"the columns and labels of one segment of {', '.join(self.column_names)} take "

@@ -1,16 +1,27 @@
 """The task `tabulate`: counts, observed shares and means of trips, by segment."""
 
 import math
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
+import msgspec
 import numpy as np
 
 from choiceledger.analysis import rows
-from choiceledger.analysis.handlers import Analysis, BlockSource, Flags, QuerySequence
+from choiceledger.analysis.handlers import (
+    Analysis,
+    BlockSource,
+    Flags,
+    Query,
+    QuerySequence,
+    Rows,
+    run_group,
+)
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
-from choiceledger.analysis.models import merge_column_names, parse_expression
+from choiceledger.analysis.models import merge_column_names, parse_expression, select_columns
 from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
-from choiceledger.analysis.ratio_blocks import validate_size
+from choiceledger.analysis.population_changes import widen_row
+from choiceledger.analysis.ratio_blocks import count_max_words, validate_size
 from choiceledger.analysis.ratio_sums import (
     SHARE_LIMITS,
     UNLIMITED,
@@ -29,6 +40,7 @@ from choiceledger.model.expressions import ONE, Column
 from choiceledger.model.weights import compute_trip_weights
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import (
+    MAX_WORD_COUNT,
     Classification,
     Estimate,
     JobContext,
@@ -43,6 +55,10 @@ _COHORT_NAME = "cohort"
 _MAX_EXPECTED_WEIGHT = 1024.0
 # The clip bounds of a smaller range, and their squares, could underflow.
 _MIN_RANGE_MAGNITUDE = 1e-15
+# The result must fit into one ledger entry. Each row has this many bytes besides its segment's.
+_MAX_RESULT_BYTES, _ROW_BYTES = 13_000_000, 125
+# The argument with the index of the tables that a query measures.
+_GROUP_NAME = "group"
 
 
 class Tabulation(Analysis):
@@ -60,8 +76,12 @@ class Tabulation(Analysis):
             if is_ambiguous and definition.statistic == "mean" and definition.variable:
                 self._tables[index] = _MeanTable(definition, definition.variable, names_range=True)
         validate_titles([table.title for table in self._tables])
-        self._ratios = [ratio for table in self._tables for ratio in table.ratios]
-        validate_size(self._ratios)
+        if (size := sum(table.result_bytes for table in self._tables)) > _MAX_RESULT_BYTES:
+            raise ModelError(
+                f"the results may take {size:,} bytes, and the limit is {_MAX_RESULT_BYTES:,}; ask "
+                "for fewer cells in one job"
+            )
+        self._groups = _group_tables(self._tables)
         names = [
             item.column
             for table in task.tables
@@ -76,19 +96,45 @@ class Tabulation(Analysis):
         return self._compute_weights(diaries) > 0
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
-        survey = RatioSurvey(self._ratios, self._max_weight)
-        yield from survey.run_queries()
-        tables = [table.create_result(survey) for table in self._tables]
-        return rows.create_estimate(tables, survey.sizes.list_warnings())
+        results, warnings, remaining_count = [], list[str](), len(self._tables)
+        for index, group in enumerate(self._groups):
+            survey = RatioSurvey(_list_ratios(group), self._max_weight)
+            arguments, share = {_GROUP_NAME: [float(index)]}, len(group) / remaining_count
+            _, answer = yield from run_group(survey.run_queries(), arguments, share)
+            results += [(table.create_result(survey), answer) for table in group]
+            warnings, remaining_count = (
+                warnings or survey.sizes.list_warnings(),
+                remaining_count - len(group),
+            )
+        tables = [
+            msgspec.structs.replace(
+                table, rows=tuple(widen_row(x, own, answer) for x in table.rows)
+            )
+            for table, own in results
+        ]
+        return rows.create_estimate(tables, warnings)
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
+        if len(self._groups) == 1:
+            return self._create_source(self._tables, diaries)
+        diaries = select_columns(diaries, self.column_names)
+
+        # The sums of all groups would take up to half a megabyte for each resident.
+        def compute_blocks(query: Query, rows: Rows) -> Mapping[str, FloatArray]:
+            [index] = query.arguments[_GROUP_NAME]
+            source = self._create_source(self._groups[int(index)], diaries.select_residents(rows))
+            return source(query, np.arange(len(rows)))
+
+        return compute_blocks
+
+    def _create_source(self, tables: Sequence["_Table"], diaries: Diaries) -> RatioSource:
         trips = _WeightedTrips(diaries, self._compute_weights(diaries))
         sizes = diaries.sum_by_resident(trips.weights).reshape(-1, 1, 1)
         sums = {SIZE_BLOCK_NAME: sizes, _COHORT_NAME: np.ones_like(sizes)}
         sums[LENGTH_BLOCK_NAME] = diaries.sum_by_resident(1.0 * (trips.weights > 0))
-        for table in self._tables:
+        for table in tables:
             sums |= table.compute_sums(trips)
-        return RatioSource(self._ratios, ResidentSums(sums))
+        return RatioSource(_list_ratios(tables), ResidentSums(sums))
 
     def _compute_weights(self, diaries: Diaries) -> FloatArray:
         """Return each trip's weight, which is 0 unless the trip passes the filter."""
@@ -110,6 +156,7 @@ class _CountTable:
         self._segmentation = segmentation
         self.title = segmentation.format_title("Counts")
         shape = segmentation.segment_count, 1
+        self.result_bytes = 2 * segmentation.segment_count * (segmentation.row_bytes + _ROW_BYTES)
         residents, trips = (
             replace(_create_ratio(self.title, name, shape), shared_axes=(0, 1), cost=0.5)
             for name in ("residents", "trips")
@@ -168,6 +215,7 @@ class _ShareTable:
         segment_count = self._segmentation.segment_count
         self._shape = segment_count, self._cells.segment_count // segment_count
         self.title = self._segmentation.format_title(f"Shares of {variable.column}")
+        self.result_bytes = self._cells.segment_count * (self._cells.row_bytes + _ROW_BYTES)
         self._scope = definition.is_partial * f" (among {', '.join(variable.labels)})"
         self.ratios = [_create_ratio(self.title, "trips", self._shape, total=1.0)]
 
@@ -216,6 +264,8 @@ class _MeanTable:
             )
         self._subject = variable.column + names_range * "({:.12g}, {:.12g})".format(*self._limits)
         self.title = segmentation.format_title(f"Mean of {self._subject}")
+        row_bytes = segmentation.row_bytes + 2 * len(self._subject.encode()) + _ROW_BYTES
+        self.result_bytes = segmentation.segment_count * row_bytes
         scope = " (only values from {:.12g} to {:.12g})".format(*self._limits)
         self._scope = (definition.is_partial and not names_range) * scope
         shape, unit = (segmentation.segment_count, 1), max(map(abs, self._limits))
@@ -244,9 +294,26 @@ class _MeanTable:
         return ResultTable(self.title + self._scope, key_names, table_rows)
 
 
-def _create_table(
-    definition: TableDefinition, weight: Weight | None
-) -> _CountTable | _ShareTable | _MeanTable:
+_Table = _CountTable | _ShareTable | _MeanTable
+
+
+def _list_ratios(tables: Sequence[_Table]) -> list[Ratio]:
+    return [ratio for table in tables for ratio in table.ratios]
+
+
+def _group_tables(tables: Sequence[_Table]) -> list[list[_Table]]:
+    """Divide tables, in order, into groups whose sums fit into one query."""
+    groups = [[tables[0]]]
+    for table in tables[1:]:
+        if count_max_words(_list_ratios([*groups[-1], table])) > MAX_WORD_COUNT:
+            groups.append([])
+        groups[-1].append(table)
+    for group in groups:
+        validate_size(_list_ratios(group))
+    return groups
+
+
+def _create_table(definition: TableDefinition, weight: Weight | None) -> _Table:
     if definition.statistic == "count":
         return _CountTable(Segmentation(definition.segmentation), weight)
     assert definition.variable, f"{definition.statistic=} needs a variable"
