@@ -289,6 +289,19 @@ async def test_addresses_that_reconnect_from_many_networks_do_not_precede_a_new_
     assert "127.0.0.1" in [source for source, _ in server._handshakes.values()]
 
 
+@with_network
+async def test_address_that_completes_many_handshakes_precedes_one_that_abandons_few(network):
+    [server] = await start_dedicated_listeners(network, 1)
+    context = network.node.create_client_context(check_hostname=False)
+    open_silent_connections(network, server, ["127.1.0.1"] * 2)
+    for _ in range(10):
+        _, writer = await asyncio.open_connection("127.0.0.1", server.port, ssl=context)
+        await wait_until(lambda: len(server._handshakes) == 2)
+        writer.close()
+    count_connections = server._history.count_connections
+    assert count_connections("127.0.0.1") + 1 < count_connections("127.1.0.1")
+
+
 def test_addresses_of_a_flooding_network_count_as_active():
     history = SourceHistory()
     sources = [listener.get_source(f"2001:db8:1:{index:x}::1") for index in range(1000)]

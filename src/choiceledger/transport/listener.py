@@ -8,7 +8,7 @@ This listener accepts at once, which costs microseconds, and queues each connect
 source. It starts one handshake per interval, taking the sources in round-robin order. A
 connection that has waited for QUEUE_TIMEOUT_SECONDS is closed, so that its client tries elsewhere.
 A round lasts seconds if thousands of sources flood, so every second handshake goes to the waiting
-source with the fewest recent connections.
+source with the fewest recent connections that did not complete their handshake.
 
 A process that does nothing but serve its clients needs no interval. Its listener starts a few
 handshakes in every loop iteration, so they take the CPU time that open connections leave. Many of
@@ -289,7 +289,7 @@ class TlsListener:
         if len(self._handshakes) >= self._capacity_factor * MAX_HANDSHAKE_COUNT:
             # Waiting for a timeout instead would let silent connections block all others.
             self._abort_handshake(self._select_aborted_handshake())
-        task = self._loop.create_task(self._perform_handshake(connection))
+        task = self._loop.create_task(self._perform_handshake(source, connection))
         self._handshakes[task] = source, self._loop.time()
         task.add_done_callback(lambda _: self._handshakes.pop(task, None))
         return True
@@ -345,7 +345,7 @@ class TlsListener:
             connection.close()
             raise
 
-    async def _perform_handshake(self, connection: socket.socket) -> None:
+    async def _perform_handshake(self, source: str, connection: socket.socket) -> None:
         with contextlib.suppress(OSError):
             await self._loop.connect_accepted_socket(
                 self._create_protocol,
@@ -354,6 +354,7 @@ class TlsListener:
                 ssl_handshake_timeout=self._handshake_timeout_seconds,
                 ssl_shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
             )
+            self._history.record_completed_handshake(source)
 
 
 async def listen_for_tls(
