@@ -12,6 +12,9 @@ node. A node never repeated an enrolment that the ledger had skipped.
 node's. The store must then descend from that one. A node's record has the number of revoked nodes, and a node repeats
 skipped enrolments when it changes. Repeating them periodically would have filled the log.
 
+The tester also saw residents who had moved to a running node count as offline, in 1 takeover of 8. The leader caches rosters by the
+sessions' revision and the number of residents, and a move changed neither. It now advances the revision.
+
 **Cost.** A node that takes over another's residents by an import must use `--replace`. A node with skipped residents reads
 its record every 5 to 10 seconds.
 

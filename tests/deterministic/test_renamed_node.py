@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from choiceledger.ledger import entries
+from choiceledger.protocol import RelayStatus
 from tests.deterministic import fixtures
 from tests.deterministic.test_scenarios import start_system
 
@@ -56,3 +57,16 @@ def test_store_with_new_keys_enrols_nobody_twice(system):
     revoke_earlier_name(system)
     system.nodes[5].import_store(fixtures.Store(3, tuple(rekeyed)))
     assert count_moved_residents(system) == len(RESIDENTS)
+
+
+def test_move_counts_even_if_the_leader_never_sees_the_node_unready(system):
+    revoke_earlier_name(system)
+    system.run_for(12_000)
+    system.filter_message = lambda _sender, _recipient, message: (
+        not isinstance(message, RelayStatus)
+    )
+    system.nodes[5].import_store(fixtures.Store(2, RESIDENTS))
+    system.wait_until(lambda: system.nodes[5].core.sync.readiness, "move")
+    system.filter_message = lambda *_: True
+    system.run_for(3000)
+    assert system.find_leader().core.get_status().ready_resident_count == sum(fixtures.NODE_SIZES)

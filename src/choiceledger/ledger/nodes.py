@@ -69,7 +69,7 @@ class NodeRegistry:
         operator_keys: each operator's encryption key in this epoch, in membership order; empty
             until the operator has published one.
         key_version: the log index at which operator_keys last changed.
-        session_revision: a counter that advances whenever sessions changes.
+        session_revision: a counter that advances whenever sessions changes or residents move.
         counts_revoked_nodes: whether revoked nodes raise the collusion bound, as in format 1.
         absence_times_ms: by node index, since when the ledger has listed a node as absent.
     """
@@ -217,6 +217,7 @@ class NodeRegistry:
             self.record_erasures(node, rows.intersection(earlier.erased_indices))
             earlier.erased_indices = tuple(row for row in earlier.erased_indices if row not in rows)
         node.import_counter = max(self.nodes[index].import_counter for index in rows_by_node)
+        self.session_revision += 1
 
     def record_import(self, node: Node, statement: DiariesImported, index: int) -> None:
         require(
