@@ -24,6 +24,8 @@ from tests.history.session import EMPTY_FILTER_JOB_NAME, OK, Response, Session
 
 _RECOVERY_TIMEOUT_SECONDS = 120.0
 _RETRY_DELAY_SECONDS = 0.25
+# Each read of a backlog opens a connection, whose handshake makes the next backlog longer.
+_MAX_READ_BACKLOG_SECONDS = 0.25
 _ACTIVE_STATES = ("running", "paused")
 _READINESS_INTERVAL_SECONDS = 0.1
 _DICTIONARY_INTERVAL_SECONDS = 0.5
@@ -132,7 +134,11 @@ class _Recorder:
                     (self._read_readiness, _READINESS_INTERVAL_SECONDS),
                     (self._revise_dictionary, _DICTIONARY_INTERVAL_SECONDS),
                 ):
-                    tasks.create_task(session.start_periodically(*schedule, 1, self._stop_event))
+                    tasks.create_task(
+                        session.start_periodically(
+                            *schedule, 1, self._stop_event, _MAX_READ_BACKLOG_SECONDS
+                        )
+                    )
                 await stop_requested.wait()
                 session.write_line(kind="stop", time=session.read_clock())
                 await self._wait_for_steps()

@@ -7,6 +7,7 @@ import asyncio
 import base64
 import contextlib
 import json
+import math
 import ssl
 import time
 import tomllib
@@ -95,12 +96,18 @@ class Session(contextlib.AsyncExitStack):
         interval_seconds: float,
         count: int,
         stop_event: asyncio.Event,
+        max_backlog_seconds: float = math.inf,
     ) -> None:
-        """Start count requests per interval, however slowly they are answered."""
+        """Start count requests per interval, however slowly they are answered.
+
+        Those that this event loop's own lag makes over max_backlog_seconds late are skipped.
+        """
         due_time = self.read_clock()
         async with asyncio.TaskGroup() as requests:
             while not stop_event.is_set():
-                while self.read_clock() >= due_time:
+                now = self.read_clock()
+                due_time = max(due_time, now - max_backlog_seconds)
+                while now >= due_time:
                     due_time += interval_seconds
                     for _ in range(count):
                         requests.create_task(create_request())
