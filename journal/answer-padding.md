@@ -1,5 +1,8 @@
 # Padding the time of a node's answer
 
+Two choices below were later reversed: the [capacity](bug-diary-changes-capacity.md) is now fixed, and padding
+[consumes CPU time](bug-crowded-core-shows-trip-total.md).
+
 ## Problem
 
 Equal work on any values leaves three things in a step's duration: one diary's length, which shows when its owner goes

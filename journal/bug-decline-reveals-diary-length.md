@@ -19,4 +19,6 @@ refused build is traced again on a sample four times as large.
 That fit needs about 130 MiB beyond the idle node, although it uses a fraction of it. The estimate of the build was 105 MiB for a full node
 that used 104. Memory that other programs take, and the kernels' scratch arrays beyond a fixed 48 MiB, are not counted.
 
+Before Python 3.12.5, each trace leaks about 10 KiB (CPython issue 121390), so equal work is traced once and its result is kept.
+
 **Tests.** `test_running_out_of_memory_does_not_depend_on_one_diary`, under a real limit, and its neighbours.
