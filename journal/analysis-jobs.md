@@ -125,7 +125,8 @@ count at 10% of the budget would add 5% to every filtered fit's noise, so a coun
 
 Invalid values can also act as a filter, as in `x / (zone == 3)`. No rule on the formulas finds them
 all, and `b * x * (zone == 3)` addresses the same group with every trip usable. So the test covers the
-constructs whose purpose is to select, and the documents say that the noise is the protection.
+constructs whose purpose is to select, and the documents say that the noise is the protection. Missing and undefined values
+[now take the count too](bug-invalid-values-select-residents.md).
 
 ## Draws
 

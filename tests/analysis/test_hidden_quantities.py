@@ -7,18 +7,27 @@ from scipy import special
 from choiceledger.analysis.long_diaries import SizeEstimate
 from choiceledger.analysis.registry import describe_task
 from choiceledger.analysis.table_syntax import parse_table
+from choiceledger.dictionary.records import ColumnDefinition, Dictionary
+from choiceledger.dictionary.tasks import resolve_task
 from choiceledger.model.errors import ModelError
 from choiceledger.queries.records import (
     CalibrationTask,
     ComparisonTask,
     FitTask,
     FittedModel,
+    JobStoppedError,
     PredictionTask,
     ScreeningTask,
     TabulationTask,
     Weight,
 )
-from tests.analysis.support import compute_coverage, compute_rows, create_fit, run_seeds
+from tests.analysis.support import (
+    compute_coverage,
+    compute_rows,
+    create_fit,
+    run_analysis,
+    run_seeds,
+)
 from tests.analysis.travel import MODES, TRUE_VALUES, Travel, format_model
 
 FIT = FittedModel(format_model(), TRUE_VALUES)
@@ -191,7 +200,37 @@ def test_unused_high_weight_cap_adds_little_error():
     assert deviations[1] < 2 * deviations[0]
 
 
-@pytest.mark.xfail(strict=True, reason="invalid values select residents without a count")
-def test_invalid_values_that_select_residents_need_the_minimum_count():
-    text = format_model(["b"], walk="b * rain / (zone == 3)")
-    assert describe_task(FitTask(text)).selects_residents
+@pytest.mark.parametrize("term", ["rain / (zone == 3)", "log(zone - 1)", "sqrt(zone - 2)", "fee"])
+def test_invalid_values_that_select_residents_need_the_minimum_count(term):
+    travel = Travel(2000)
+    travel.draw_choices()
+    travel.columns["zone"] = 3.0 * (travel.owners < 100)
+    travel.columns["fee"] = np.where(travel.owners < 100, travel.columns["rain"], np.nan)
+    columns = (ColumnDefinition(name, optional=name == "fee") for name in travel.columns)
+    dictionary = Dictionary((), tuple(columns))
+    task = resolve_task(FitTask(format_model(["b"], walk=f"b * {term}")), dictionary)
+    with pytest.raises(JobStoppedError, match="too few residents"):
+        run_analysis(task, travel.diaries, 100)
+    task = resolve_task(FitTask(format_model(["b"], walk="b * rain / 60")), dictionary)
+    assert not describe_task(task).selects_residents
+
+
+@pytest.mark.parametrize(("member_count", "has_value"), [(499, False), (501, True)])
+def test_scenario_or_term_with_values_for_few_residents_is_withheld(member_count, has_value):
+    travel = Travel(2000)
+    travel.draw_choices()
+    travel.columns["fee"] = np.where(travel.owners < member_count, travel.columns["rain"], np.nan)
+    rows = compute_rows(PredictionTask((FIT,), {"time_bike": "time_bike + fee"}), travel.diaries)
+    assert bool(rows) == has_value
+    terms = {"b_fee": {"bike": "fee"}, "b_rain": {"walk": "rain"}}
+    rows = compute_rows(ScreeningTask((travel.create_fit(),), terms), travel.diaries)
+    assert (rows["b_fee"].note, rows["b_rain"].note) == ("" if has_value else "withheld", "")
+
+
+@pytest.mark.xfail(strict=True, reason="a term that is 0 for most residents takes no count")
+def test_term_that_concerns_few_residents_is_withheld():
+    travel = Travel(2000)
+    travel.draw_choices()
+    travel.columns["zone"] = 3.0 * (travel.owners < 100)
+    task = ScreeningTask((travel.create_fit(),), {"b": {"transit": "zone == 3"}})
+    assert not compute_rows(task, travel.diaries)

@@ -35,7 +35,7 @@ class Fit(TaskHandler):
         create_first_incumbent(self._model)
         self.parameter_names = self._model.parameter_names
         self.column_names = self._model.column_names
-        self.selects_residents = has_selection(self._model)
+        self.selects_residents = has_selection(self._model) or task.can_omit_trips
 
     def find_usable_trips(self, diaries: Diaries) -> Flags:
         return find_choice_trips(self._model, diaries)

@@ -15,6 +15,8 @@ import msgspec
 import numpy as np
 
 from choiceledger.analysis.handlers import (
+    Query,
+    QuerySequence,
     Rows,
     TaskHandler,
     create_stationary_plan,
@@ -22,6 +24,7 @@ from choiceledger.analysis.handlers import (
 from choiceledger.model.diaries import Diaries
 from choiceledger.privacy.clipping import ResidentVectors
 from choiceledger.privacy.units import RHO_UNIT
+from choiceledger.queries.blocks import Block
 from choiceledger.queries.records import (
     Estimate,
     JobContext,
@@ -32,6 +35,7 @@ from choiceledger.queries.records import (
 
 MINIMUM_RESIDENT_COUNT = 500
 FALSE_PASS_RATE = 1e-3
+COUNT_STAGE = "count"
 
 # Of the remaining budget. Most filters keep far more than the minimum and pass the first count.
 _ATTEMPT_BUDGET_SHARES = (0.005, 0.1)
@@ -43,6 +47,20 @@ def compute_count_threshold(noise: float, rho_units: float, test_count: int = 1)
     probability = FALSE_PASS_RATE * min(rho_units * RHO_UNIT, 1) / test_count
     # Counts are integers, so without noise the threshold lies between 499 and 500.
     return MINIMUM_RESIDENT_COUNT - 0.5 + noise * math.sqrt(-2 * math.log(probability))
+
+
+def confirm_count(name: str, budget_share: float) -> QuerySequence[bool]:
+    """Return whether enough residents have the word 0.5, not -0.5, in the block with name.
+
+    budget_share is the part of the remaining budget that the caller's results would take.
+    """
+    for share in _ATTEMPT_BUDGET_SHARES:
+        answer = yield Query(COUNT_STAGE, budget_share * share, (Block(name, 1, 0.5),))
+        [offset], noise = answer.releases[name].sum_layers()
+        threshold = compute_count_threshold(answer.cohort_size * noise, answer.rho_units)
+        if answer.cohort_size * (offset + 0.5) >= threshold:
+            return True
+    return False
 
 
 class MinimumCountPlanner:

@@ -18,6 +18,7 @@ from choiceledger.analysis.handlers import (
     Rows,
 )
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
+from choiceledger.analysis.minimum_count import COUNT_STAGE, MINIMUM_RESIDENT_COUNT, confirm_count
 from choiceledger.analysis.models import (
     ModelAnalysis,
     merge_column_names,
@@ -58,6 +59,14 @@ _OMISSION_BLOCK = Block("omissions", 1, 0.5)
 _OMISSION_SHARE_LIMITS, _OMISSION_NOISE = (0.002, 0.08), 0.003
 # A job warns if it cannot exclude that a larger share of the residents has undefined trips.
 _MAX_UNRESOLVED_SHARE = 0.05
+_TOO_FEW_ESTIMATE = Estimate(
+    1.0,
+    warnings=(
+        "the results are withheld: trips without a value in a scenario or an amount are left out, "
+        f"and the noised count of residents with other trips is below {MINIMUM_RESIDENT_COUNT} "
+        "plus a margin for its noise",
+    ),
+)
 
 
 class Prediction(ModelAnalysis):
@@ -94,6 +103,11 @@ class Prediction(ModelAnalysis):
             noise = compute_sum_noise(context, context.rho_units) / (2 * context.resident_count)
             share = float(np.clip((noise / _OMISSION_NOISE) ** 2, *_OMISSION_SHARE_LIMITS))
             omissions = yield Query(_OMISSION_BLOCK.name, share, (_OMISSION_BLOCK,))
+            release = omissions.releases[_OMISSION_BLOCK.name]
+            if bounds.detect_share(release, omissions.cohort_size) and not (
+                yield from confirm_count(COUNT_STAGE, 1.0)
+            ):
+                return _TOO_FEW_ESTIMATE
         yield from survey.measure_centres()
         yield from survey.measure_sums(measurement)
         limits = {ratio.name: ratio.category_limits for ratio in limited_ratios}
@@ -135,14 +149,16 @@ class Prediction(ModelAnalysis):
             for name, ratio in ratios.items():
                 result.values[ratio.name] = sums.predictions[name]
                 result.gradients[ratio.name] = sums.gradients[name]
-        source, words = (
-            RatioSource(self._ratios, result),
-            np.sign(all_sums[0].undefined_trips) - 0.5,
-        )
+        source = RatioSource(self._ratios, result)
+        words = {
+            _OMISSION_BLOCK.name: np.sign(all_sums[0].undefined_trips) - 0.5,
+            COUNT_STAGE: np.sign(all_sums[0].trips) - 0.5,
+        }
 
         def compute_blocks(query: Query, rows: Rows) -> Mapping[str, FloatArray]:
-            is_omission = query.stage == _OMISSION_BLOCK.name
-            return {query.stage: words[rows]} if is_omission else source(query, rows)
+            if query.stage in words:
+                return {query.stage: words[query.stage][rows]}
+            return source(query, rows)
 
         return compute_blocks
 

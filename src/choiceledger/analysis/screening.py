@@ -18,6 +18,7 @@ from choiceledger.analysis.handlers import (
     Rows,
     run_group,
 )
+from choiceledger.analysis.minimum_count import COUNT_STAGE, confirm_count
 from choiceledger.analysis.models import (
     ModelAnalysis,
     merge_column_names,
@@ -97,18 +98,22 @@ class Screening(ModelAnalysis):
         groups = [[name] for name, share in shares.items() if share]
         groups += filter(None, [[name for name, share in shares.items() if not share]])
         tested, remaining_count = dict[str, tuple[ResultRow, Answer]](), len(self.term_names)
+        notes = dict.fromkeys(self.term_names, rows.TOO_NOISY_NOTE)
         for names in groups:
+            share = len(names) / remaining_count
+            remaining_count -= len(names)
+            if shares[names[0]] and not (yield from confirm_count(f"usable {names[0]}", share)):
+                notes[names[0]] = rows.WITHHELD_NOTE
+                continue
             tests = ScoreTests(self.model, self.parameter_values, self.covariance_root, names)
             sequence = tests.run_queries(context.resident_count)
             indexes = [float(self.term_names.index(name)) for name in names]
-            share = len(names) / remaining_count
             group, answer = yield from run_group(sequence, {"terms": indexes}, share)
             tested |= {name: (row, answer) for name, row in group.items()}
-            remaining_count -= len(names)
         table_rows = tuple(
             widen_row(*tested[name], answer)
             if name in tested
-            else ResultRow(name, (name,), None, note=rows.TOO_NOISY_NOTE)
+            else ResultRow(name, (name,), None, note=notes[name])
             for name in self.term_names
         )
         warnings = [
@@ -135,9 +140,11 @@ class Screening(ModelAnalysis):
             design = build_design(select_terms(self.extend_model([name]), [name]), diaries)
             counts = diaries.sum_by_resident(is_usable & ~design.is_usable)
             omissions[f"omitted {name}"] = np.sign(counts) - 0.5
+            counts = diaries.sum_by_resident(is_usable & design.is_usable)
+            omissions[f"usable {name}"] = np.sign(counts) - 0.5
 
         def compute_blocks(query: Query, rows: Rows) -> Mapping[str, FloatArray]:
-            if query.stage == _OMISSION_STAGE:
+            if query.stage in (_OMISSION_STAGE, COUNT_STAGE):
                 return {name: flags[rows] for name, flags in omissions.items()}
             names = tuple(self.term_names[int(index)] for index in query.arguments["terms"])
             values = tuple(query.arguments["values"])

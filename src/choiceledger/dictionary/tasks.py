@@ -13,6 +13,7 @@ from choiceledger.dictionary.models import (
     list_column_labels,
     resolve_model,
 )
+from choiceledger.dictionary.omissions import can_omit_trips
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.dictionary.tables import resolve_segmentation, resolve_table
 from choiceledger.dictionary.units import is_same_unit
@@ -37,8 +38,9 @@ def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
     if isinstance(task, records.FitTask):
         task = replace(task, model_text=resolve_model(task.model_text, dictionary))
         _check_weight_level(task.model_text, dictionary, task.proposer)
-        check_redundant_parameters(parse_model(task.model_text), list_column_labels(dictionary))
-        return task
+        model = parse_model(task.model_text)
+        check_redundant_parameters(model, list_column_labels(dictionary))
+        return replace(task, can_omit_trips=can_omit_trips(model, dictionary))
     if not isinstance(task, records.TabulationTask):
         # Nodes apply today's codes and ranges, so an earlier fit needs today's conditions.
         fits = (replace(x, model_text=resolve_model(x.model_text, dictionary)) for x in task.fits)

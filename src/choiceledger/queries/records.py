@@ -24,6 +24,7 @@ class FitTask(msgspec.Struct, frozen=True, tag="fit", omit_defaults=True):
         iteration_count: an exact number of steps, or None to let the schedule decide.
         start_values: estimates of an earlier job by parameter name, for a warm start.
         start_covariance: that job's `Estimate.covariance`, in the order of start_values.
+        can_omit_trips: whether missing or undefined values may select residents, as a filter does.
     """
 
     model_text: str
@@ -31,6 +32,7 @@ class FitTask(msgspec.Struct, frozen=True, tag="fit", omit_defaults=True):
     proposer: Literal["surrogate", "newton", "plain"] = "surrogate"
     start_values: dict[str, float] = {}
     start_covariance: bytes = b""
+    can_omit_trips: bool = False
 
 
 class FittedModel(msgspec.Struct, frozen=True):

@@ -87,7 +87,8 @@ def add_forecast(
         return msgspec.structs.replace(plan, can_run=False)
     forecast = forecast_for(usable_percent or 100)
     warnings = plan.warnings + forecast.warnings
-    if usable_percent or not describe_task(task).selects_residents:
+    complete_task = msgspec.structs.replace(task, can_omit_trips=False)
+    if usable_percent or not describe_task(complete_task).selects_residents:
         fields = msgspec.structs.asdict(forecast) | {"warnings": warnings}
         return msgspec.structs.replace(plan, **fields)
     examples = ", ".join(

@@ -1,0 +1,34 @@
+"""Decides from a dictionary whether a model can leave out valid trips, as a filter would."""
+
+from choiceledger.dictionary.models import get_column
+from choiceledger.dictionary.records import Dictionary
+from choiceledger.model.costs import list_expressions
+from choiceledger.model.expressions import Expression, Operation, iterate_column_names
+from choiceledger.model.structure import Model
+
+# By operator, the operands for which some finite values give no finite result.
+_PARTIAL_OPERANDS = {
+    "divide": slice(1, None),
+    **dict.fromkeys(("log", "sqrt", "exp", "power", "boxcox"), slice(None)),
+}
+
+
+def can_omit_trips(model: Model, dictionary: Dictionary | None) -> bool:
+    """Return whether a trip may lack a value, have an undefined term or choose another mode."""
+    if any(map(_can_be_undefined, list_expressions(model.alternatives))):
+        return True
+    if dictionary is None:
+        return False
+    columns = [get_column(name, dictionary) for name in model.column_names]
+    modes = get_column(model.choice_column, dictionary).labels
+    return len(model.alternatives) < len(modes) or any(
+        column.optional or column.missing_values for column in columns
+    )
+
+
+def _can_be_undefined(expression: Expression) -> bool:
+    if not isinstance(expression, Operation):
+        return False
+    partial = expression.operands[_PARTIAL_OPERANDS.get(expression.operator, slice(0))]
+    has_column = any(name for item in partial for name in iterate_column_names(item))
+    return has_column or any(map(_can_be_undefined, expression.operands))
