@@ -6,6 +6,7 @@ from scipy import special
 
 from choiceledger.analysis.long_diaries import SizeEstimate
 from choiceledger.analysis.registry import describe_task
+from choiceledger.analysis.rows import create_row, create_total_row
 from choiceledger.analysis.table_syntax import parse_table
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.dictionary.tasks import resolve_task
@@ -59,6 +60,13 @@ def test_omitted_trips_always_give_a_warning():
 def test_negative_measurement_of_the_excess_keeps_its_noise():
     _, upper = SizeEstimate(20.5, 0.5, -27.0, 13.0).compute_total_interval(1.0, 0.0)
     assert upper > 20.5 + 1.9 * 13
+
+
+def test_error_of_a_total_allows_for_an_uncertain_share_of_an_uncertain_size():
+    # A job on 1,500 residents measured these, for a true total of 5,117.
+    share = create_row("trips", (), 154.3, 100.0, 100.5)
+    row = create_total_row(share, SizeEstimate(6.46, 0.11, -1.77, 5.16))
+    assert row.lower == 0 and row.value + 5 * row.standard_error > 5117
 
 
 def test_common_class_beside_a_rare_one_is_covered():

@@ -58,7 +58,7 @@ class SizeEstimate:
         return max(lower, 0) / self.clipped, upper / self.clipped
 
     def compute_total_interval(self, share: float, share_error: float) -> tuple[float, float]:
-        """Return the 95% interval of share times the mean size.
+        """Return the 95% interval of share times the mean size. It may reach below 0.
 
         The true excess is not negative. A negative measurement counts as 0, and keeps its noise.
         """
@@ -66,8 +66,10 @@ class SizeEstimate:
         for excess, noise in (0.0, 0.0), (max(self.excess, 0), self.excess_noise):
             size = self.clipped + excess
             error = math.hypot(share_error * size, share * clipped_error, share * noise)
+            # Both factors are uncertain (Goodman 1960).
+            error = math.hypot(error, share_error * noise)
             intervals.append(share * size + bounds.NORMAL_QUANTILE_95 * np.array([-error, error]))
-        lower, upper = np.max(intervals, axis=0).clip(0)
+        lower, upper = np.max(intervals, axis=0)
         return float(lower), float(upper)
 
     def list_warnings(self) -> list[str]:

@@ -70,6 +70,7 @@ def create_total_row(share: ResultRow, sizes: SizeEstimate) -> ResultRow:
     sampling_variance = size**2 * (share.standard_error**2 - share.noise**2)
     sampling_variance += (share.value * sizes.absence_error) ** 2
     noise = math.sqrt(max(error**2 - sampling_variance, 0))
+    lower = max(lower, 0.0)
     value = max(size * share.value, lower)
     return ResultRow(share.name, share.keys, value, noise, error, lower, upper)
 
