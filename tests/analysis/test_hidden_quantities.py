@@ -178,10 +178,13 @@ def test_column_may_have_more_classes_than_a_byte_holds():
     assert values == pytest.approx({"share.zone.z3": 0.5, "share.zone.z255": 0.5}, abs=0.01)
 
 
-@pytest.mark.xfail(strict=True, reason="extreme values are assumed to be in ordinary diaries")
-def test_mean_allows_for_extreme_values_in_long_diaries():
-    travel = Travel(trip_count=np.repeat([100, 8], [12, 19_988]))
-    travel.columns["distance"][travel.owners < 12] = 200
+@pytest.mark.parametrize(
+    "count",
+    [pytest.param(12, marks=pytest.mark.xfail(strict=True, reason="noise hides 12 residents")), 80],
+)
+def test_mean_allows_for_extreme_values_in_long_diaries(count):
+    travel = Travel(trip_count=np.repeat([100, 8], [count, 20_000 - count]))
+    travel.columns["distance"][travel.owners < count] = 200
     estimates = run_seeds(create_tabulation("mean distance(0, 200)"), travel.diaries, 10)
     assert compute_coverage(estimates, "mean.distance", travel.columns["distance"].mean()) >= 0.8
 

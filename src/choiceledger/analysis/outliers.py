@@ -35,7 +35,7 @@ _MAX_SIZE_RATIO = 1.5
 _COST_FRACTION = 0.25
 # In standard deviations of the word's noise.
 _DETECTION_THRESHOLD = 3
-_TAIL_P_VALUE, _GAP_P_VALUE = 0.05, 1e-3
+_TAIL_P_VALUE, _LONG_TAIL_P_VALUE, _GAP_P_VALUE = 0.05, 0.01, 1e-3
 
 
 @dataclass(frozen=True)
@@ -84,6 +84,30 @@ class ResidualRange:
         # The outliers may belong to another ratio of the job.
         unclipped_margins = _MAX_SIZE_RATIO * (signed_tails + quantile * unclipped_noise)
         return means, noise, unclipped_margins.clip(0, margins)
+
+
+def compute_long_outlier_margins(
+    means: FloatArray, noise: float, max_norm: float, residuals: Release, outliers: Release
+) -> FloatArray:
+    """Return margins for outliers beyond max_norm, whose diaries are long, or else zeros.
+
+    Neither the word nor the upper layers can show a few dozen of them alone, but both together do.
+    """
+    [word], word_noise = outliers.sum_layers()
+    margins, knots = np.zeros((len(means), 2)), residuals.knots
+    if word + 0.5 < bounds.NORMAL_QUANTILE_95 * word_noise:
+        return margins
+    # The sum at a knot is the matched filter for a group of residents with that norm.
+    sums = [bounds.sum_to_bound(residuals, knot) for knot in knots]
+    chi_squares = [np.square((x - means) / error).sum() * (error > noise) for x, error in sums]
+    index = int(np.argmax(chi_squares))
+    p_value = scipy.special.chdtrc(len(means), chi_squares[index])
+    if knots[index] > max_norm and p_value < _LONG_TAIL_P_VALUE:
+        # Noise may shift that maximum by a knot.
+        tail_means, tail_noise = sums[min(index + 1, len(knots) - 1)]
+        margins += np.outer(tail_means - means, [-1, 1])
+        margins += bounds.NORMAL_QUANTILE_95 * (tail_noise - noise)
+    return margins.clip(0)
 
 
 def choose_clipped_means(

@@ -236,6 +236,10 @@ class RatioSurvey:
         if residual_range and residual_range.permits_outliers:
             word = answer.releases[outliers.OUTLIER_BLOCK_NAME]
             means, noise, margins = residual_range.correct_means(means, noise, release, word)
+            long_margins = outliers.compute_long_outlier_margins(
+                means, noise, residual_range.max_norm, release, word
+            )
+            margins = np.maximum(margins, long_margins)
         if self._max_weight is None:
             return means, noise, margins
         clipped = bounds.estimate_mean(release, norms, min_bound)

@@ -1,0 +1,26 @@
+# A mean missed extreme values in long diaries
+
+Confirmed by an independent model tester. Of 20,000 residents with 8 trips, 12 had 100 trips of 200 km instead. The true mean was
+4.9, and every interval at epsilon 1 ended near 4.1. With 60 such residents the truth was 10.6, and intervals ended near 4.8.
+
+**Cause.** The outliers' word counts a resident for at most 1.5 mean diaries. The upper layers show such a group only from about
+100 residents, because a detection there must be nearly certain.
+
+**Partial fix.** If the word stands out by two standard deviations, and a knot beyond that range by p = 0.01, the interval reaches
+the sum at the next knot. The value does not change, nor did any median width on four real surveys.
+
+| Residents, and their trips | 12, 100 | 30, 100 | 60, 30 | 60, 100 | 80, 100 |
+|---|---|---|---|---|---|
+| Intervals of 20 that cover, before | 0 | 0 | 3 | 2 | 9 |
+| After | 0 | 1 | 12 | 15 | 18 |
+
+**Failed attempt.** Raising the word's range covers the small groups, but widens every mean. Without any such resident, the
+interval of a mean of 3.47 was 3.45 to 3.96. It became 3.1 to 9.5 for diaries of up to 12.5 mean lengths, and 0 to 100 for up to 200.
+Changes of shares, appraisals and elasticities use the same word.
+
+**Why no method does much better.** At epsilon 1, even a job's whole budget separates two cohorts that differ in one resident by only about 0.2
+standard deviations. One diary of 8,192 trips at 200 km moves this mean from 3.5 to 13. So an interval that covers 95% with
+that resident must reach 13 in over 90% of the jobs without. A narrow interval needs a public limit on a diary's length, or
+a mean in which long diaries count less.
+
+**Test.** `test_mean_allows_for_extreme_values_in_long_diaries`, whose case of 12 residents still fails.
