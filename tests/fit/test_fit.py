@@ -303,7 +303,8 @@ def test_warm_start_matches_parameters_by_name():
         start_covariance=earlier.estimate.covariance,
     )
     warm, cold = (run_job(item, diaries, 3.0, 1) for item in (task, FitTask(task.model_text)))
-    assert warm.steps[1].plan.get_candidates()[1] == pytest.approx([*earlier.parameters, 0])
+    first_move = next(step.plan.get_candidates()[1] for step in warm.steps if step.plan.moves)
+    assert first_move == pytest.approx([*earlier.parameters, 0])
     assert warm.estimate.converged
     warm_count, cold_count = (
         sum(item.plan.is_search for item in job.steps) for job in (warm, cold)

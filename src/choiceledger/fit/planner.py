@@ -12,6 +12,7 @@ from choiceledger.fit import diagnostics
 from choiceledger.fit.correlations import add_correlation_table
 from choiceledger.fit.estimand import count_capped_residents
 from choiceledger.fit.estimation import commit_estimate, estimate_optimum
+from choiceledger.fit.given_starts import check_given_start
 from choiceledger.fit.nonlinear_starts import create_first_incumbent
 from choiceledger.fit.optimizer import search_optimum
 from choiceledger.fit.plain_annealing import run_plain_annealing
@@ -44,6 +45,7 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
 
     if diagnostics.has_unusable_trips(scales.unusable) and not scales.is_scale_known.any():
         return stop_early("too few usable trips to estimate: {} (stopped early)")
+    scales = yield from check_given_start(session, scales)
     search = yield from (search_ridge if session.ridge_map else search_optimum)(session, scales)
     if search is None:
         return stop_early(diagnostics.UNRESOLVED_RIDGE)
@@ -131,7 +133,13 @@ class FitPlanner:
         step_count = (task.iteration_count or math.inf) - self._step_count
         has_derivatives = task.proposer == "newton"
         self._session = FitSession(
-            self._model, context, incumbent, step_count, has_derivatives, self._step_count == 0
+            self._model,
+            context,
+            incumbent,
+            step_count,
+            has_derivatives,
+            self._step_count == 0,
+            self._step_count > 0,
         )
         self._known_rho_units = context.rho_units
         self._procedure = run_reparameterized_fit(run_fit, self._session, task)

@@ -62,6 +62,7 @@ def run_reparameterized_fit(
         mapping.convert_to_search(session.incumbent).clip(-_MAX_MAGNITUDE, _MAX_MAGNITUDE),
         session.remaining_step_count,
         is_first_start=False,
+        is_resumed=session.is_resumed,
         ridge_map=ridge_map,
     )
     procedure = run_fit(inner, _convert_task(mapping, starts, task))

@@ -19,6 +19,7 @@ from choiceledger.fit.matrices import estimate_scalar, unpack_triangle
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import FitStatistic
 from choiceledger.fit.tuning import TUNING
+from choiceledger.model.families.reparameterization import list_terms
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import FitTask
@@ -49,6 +50,7 @@ class Scales:
     Attributes:
         lowest_centre: the lower bounds of the points at which derivatives are measured.
         rough_lowest: the search lowers a variance beneath this only once it is whitened or at rest.
+        default_start: start, without the given values of coefficients that multiply a term.
         units: a change that alters a typical utility by about 1, or a lognormal coefficient or a
             standard deviation by a factor of e.
         is_logarithmic: whether the coordinate is a logarithm.
@@ -66,6 +68,7 @@ class Scales:
     rough_lowest: FloatArray
     upper: FloatArray
     start: FloatArray
+    default_start: FloatArray
     units: FloatArray
     attribute_stddevs: FloatArray
     is_logarithmic: Mask
@@ -156,11 +159,19 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
     start = np.select(
         [is_stddev, is_lognormal], [factor * start_stddevs, np.log(TUNING.start_utility / stddevs)]
     )
+    default_start = start.copy()
+    terms = list_terms(model) if model.nonlinear_names else []
+    inner_names = {name for term in terms for name in term.inner_names}
     for index, item in enumerate(model.parameters):
+        name = item.name.partition(".")[0]
+        if name in model.nonlinear_names and item.has_start:
+            default_start[index] = item.value
         value = task.start_values.get(item.name, item.value if item.has_start else start[index])
         if item.kind == "mu" and is_scale_known[index]:
             value = np.clip(value, *np.log(LOGNORMAL_UTILITY_RANGE / stddevs[index]))
         start[index] = value
+        if item.is_dimensionless or item.kind == "mu" or name in inner_names:
+            default_start[index] = value
     random_names = [item.location.name for item in model.random_coefficients]
     variances = own_variances + np.isin(model.parameter_names, random_names) * start_stddevs**2
     # One normal observation estimates the logarithm of its variance with a variance of 2.
@@ -176,6 +187,7 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
         rough_lowest=coordinates.convert_to_point(start_stddevs * np.sqrt(factor**2 - 1)),
         upper=upper,
         start=np.clip(coordinates.convert_to_point(start), lowest_centre, upper),
+        default_start=np.clip(coordinates.convert_to_point(default_start), lowest_centre, upper),
         units=np.select([is_stddev, is_lognormal], [2, 1], 1 / stddevs),
         attribute_stddevs=stddevs,
         is_logarithmic=is_lognormal | is_stddev | (kinds == "exponent"),

@@ -36,6 +36,7 @@ class FitSession:
         remaining_step_count: how many more queries the job must make, if the researcher chose.
         has_derivatives: whether nodes differentiate, instead of evaluating the probes.
         is_first_start: whether the job had no steps yet, so that it began at the null model.
+        is_resumed: whether the starts are the job's own earlier incumbent.
         mean_weight_error: the relative standard error of mean_weight.
         is_searching: whether queries only steer, and so need not wait for slow nodes.
         search_axes: whitening axes from the end of the search, or of the latest round.
@@ -52,6 +53,7 @@ class FitSession:
     remaining_step_count: float = math.inf
     has_derivatives: bool = False
     is_first_start: bool = True
+    is_resumed: bool = False
     remaining_share: float = 1.0
     mean_weight: float = 1.0
     mean_weight_error: float = 0.0

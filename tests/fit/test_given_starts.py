@@ -1,0 +1,40 @@
+"""A given start may shorten a fit, but never changes its result."""
+
+import numpy as np
+import pytest
+
+from benchmarks.accuracy.harness import run_job
+from benchmarks.cases.nonlinear_models import NonlinearCase
+from choiceledger.queries.records import FitTask
+
+CASE = NonlinearCase(
+    {"b_cost": -0.4, "b_time": -0.06, "b_distance": -0.8, "asc_bike": 1.5},
+    "b_cost * cost_{0} + b_time * time_{0}",
+    "b_distance * distance",
+)
+
+
+def find_first_move(result):
+    return next(step.plan.get_candidates()[1] for step in result.steps if step.plan.moves)
+
+
+@pytest.mark.parametrize("factor", [12, 200])
+@pytest.mark.parametrize("source", ["model_file", "earlier_fit"])
+def test_fit_recovers_from_starts_that_saturate_the_probabilities(source, factor):
+    starts = {name: factor * CASE.values[name] for name in ("b_time", "b_distance")}
+    task = FitTask(CASE.format_model(), start_values=starts)
+    if source == "model_file":
+        task = FitTask(CASE.format_model(**{x: f"{{ start = {y} }}" for x, y in starts.items()}))
+    diaries = CASE.generate_diaries(10_000, 4, 0)
+    expected, expected_errors = CASE.maximize_likelihood(diaries)
+    result = run_job(task, diaries, 1.0, 0)
+    assert np.abs(find_first_move(result)).max() < 2
+    assert result.estimate.converged
+    assert (np.abs(result.parameters - expected) < 3 * result.standard_errors).all()
+    assert (result.standard_errors < 4 * expected_errors).all()
+
+
+def test_fit_keeps_a_start_at_the_maximum():
+    task = FitTask(CASE.format_model(), start_values=CASE.values)
+    result = run_job(task, CASE.generate_diaries(10_000, 4, 0), 20.0, 0)
+    assert find_first_move(result) == pytest.approx([*CASE.values.values()], rel=1e-6)
