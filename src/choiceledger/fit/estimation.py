@@ -14,6 +14,7 @@ from choiceledger.fit.information import (
     compute_mixing_ratios,
     find_curved_parameters,
     measure_information_ratios,
+    measure_ridge_ratios,
 )
 from choiceledger.fit.matrices import transform_release
 from choiceledger.fit.measurements import Measurement, measure_move, propose_last_move
@@ -64,6 +65,8 @@ def estimate_optimum(
             is_free = ~inference.is_at_bound & [x is not None for x in estimate.standard_errors]
             is_mixing = [item.kind in ("sd", "mu", "sigma") for item in session.model.parameters]
             ratios = compute_mixing_ratios(inference, is_free & is_mixing)
+            if session.ridge_map and (is_inner := is_free & session.ridge_map.is_inner).any():
+                ratios *= yield from measure_ridge_ratios(session, scales, inference, is_inner)
             if (is_curved := is_free & find_curved_parameters(session.model)).any():
                 measured = yield from measure_information_ratios(
                     session, scales, inference, is_curved

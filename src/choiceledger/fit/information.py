@@ -29,6 +29,9 @@ from choiceledger.queries.radial_code import FloatArray
 _IGNORED_SCORE_SCALE = 1e3
 # A noisier release must not vouch for an estimate by its noise alone.
 _MAX_NOISE_ALLOWANCE = 0.1
+# Noise hides a vanishing outer product, so wrong estimates have had ratios of up to 0.52.
+_MIN_RIDGE_RATIO = 0.6
+_RIDGE_TEST_ERROR = 0.08
 
 
 def find_curved_parameters(model: Model) -> Mask:
@@ -38,7 +41,8 @@ def find_curved_parameters(model: Model) -> Mask:
 
 
 def count_information_iterations(session: FitSession) -> int:
-    return count_iterations(session, False) * bool(find_curved_parameters(session.model).any())
+    test_count = bool(find_curved_parameters(session.model).any()) + bool(session.ridge_map)
+    return count_iterations(session, False) * test_count
 
 
 def compute_test_share(session: FitSession) -> float:
@@ -46,6 +50,13 @@ def compute_test_share(session: FitSession) -> float:
         return 0.0
     share = session.compute_share(2 * size * math.sqrt(size), TUNING.information_error)
     return min(max(share, session.precision.min_round_share), TUNING.max_information_share)
+
+
+def compute_ridge_test_share(session: FitSession) -> float:
+    size = len(session.incumbent)
+    share = session.compute_share(2 * size * math.sqrt((size + 1) / 2), _RIDGE_TEST_ERROR)
+    share = min(max(share, session.precision.min_round_share), TUNING.max_information_share)
+    return share * bool(session.ridge_map)
 
 
 def compute_mixing_ratios(inference: Inference, is_tested: Mask) -> FloatArray:
@@ -98,6 +109,31 @@ def measure_information_ratios(
     is_refuted = values.min() < TUNING.min_information_ratio
     ratios[is_tested] = values.min() if is_refuted else 1 / (loadings @ (1 / values))
     return ratios
+
+
+def measure_ridge_ratios(
+    session: FitSession, scales: Scales, inference: Inference, is_tested: Mask
+) -> Procedure[FloatArray]:
+    """Return 0 for each parameter that new outer products along every axis refute, and else 1.
+
+    The ridge of a term that is collinear with linear ones may leave the Hessian's own ridges.
+    """
+    basis = inference.derivatives.basis
+    root, directions, _ = _find_ridges(inference, is_tested)
+    variance = max(np.trace(root @ inference.derivatives.score_covariance @ root) / len(root), 1)
+    basis = replace(basis, axes=basis.axes @ root, score_scales=np.full(len(root), variance**0.5))
+    share = min(compute_ridge_test_share(session), session.remaining_share / 2)
+    blocks = [
+        create_score_block(len(root), share * TUNING.significance_level),
+        create_outer_product_block(basis, share),
+    ]
+    measurement = yield from measure_move(session, scales, inference.point, basis, blocks)
+    products = estimate_matrix(measurement.releases["score_outer_product"])
+    ratios = np.ones(len(root))
+    ratios[is_tested] = variance / (
+        (directions @ products.vectors) ** 2 @ (1 / products.floor_values())
+    )
+    return np.where(ratios < _MIN_RIDGE_RATIO, 0.0, 1.0)
 
 
 def _find_ridges(
