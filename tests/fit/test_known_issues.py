@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import ResampledNodes, run_job
+from benchmarks.cases.nonlinear_models import UNMATCHED_CASES, NonlinearCase
 from benchmarks.cases.populations import CASES, MISSPECIFIED_MODELS
-from choiceledger.analysis.registry import forecast_precision
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import FitTask
@@ -20,7 +20,6 @@ from tests.fit.binary_logits import (
     generate_binary_diaries,
 )
 from tests.fit.test_hard_models import draw_choices, replace_columns
-from tests.fit.test_large_fits import run_large_job
 
 # A search's path depends on the processor's rounding, so a seed may pass on another machine.
 expect_failure = partial(pytest.mark.xfail, strict=False, raises=AssertionError)
@@ -59,7 +58,18 @@ def test_mode_with_30_users_is_estimated():
     assert run_job(LOGIT_TASK, replace_columns(choice=choices), 1.0, 0).estimate.converged
 
 
-@expect_failure(reason="a plan cannot know whether diaries are long enough for the short search")
-def test_plan_forecasts_the_iterations_of_a_large_fit():
-    task, result, _ = run_large_job(1.0, 0)
-    assert forecast_precision(task, result.context).iteration_count < 2 * len(result.steps)
+@expect_failure(reason="the search cannot resolve a ridge that bends between two inner parameters")
+def test_bell_curve_converges_at_epsilon_1():
+    case = UNMATCHED_CASES["bell_curve"]
+    task, diaries = FitTask(case.format_model()), case.generate_diaries(20_000, 5, 0)
+    assert all(run_job(task, diaries, 1.0, seed).estimate.converged for seed in range(3))
+
+
+@expect_failure(reason="the search takes the level of the power for cancelled, also where it is 0")
+def test_small_power_of_a_cost_that_is_often_zero_converges():
+    case = NonlinearCase(
+        {"b_time": -0.08, "b_cost": -0.4, "power": 0.15},
+        "b_time * time_{0} + b_cost * (cost_{0} * (cost_{0} > 2)) ** power",
+    )
+    task, diaries = FitTask(case.format_model()), case.generate_diaries(10_000, 4, 0)
+    assert all(run_job(task, diaries, 2.0, seed).estimate.converged for seed in range(6))

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import ResampledNodes, run_job
+from choiceledger.analysis.registry import forecast_precision
 from choiceledger.fit import optimizer
 from choiceledger.fit.statistics import decode_statistic
 from choiceledger.model.diaries import Diaries
@@ -83,3 +84,10 @@ def test_approach_ends_although_its_moves_never_shorten(monkeypatch):
     monkeypatch.setattr(optimizer, "_MAX_SEARCH_SHARE", 0.01)
     steps = run_large_fit(1.0, 0, epsilon=100.0)
     assert [has_block(step, "hessian") for step in steps].index(True) < 30
+
+
+def test_plan_forecasts_the_iterations_of_a_large_fit():
+    task, result, _ = run_large_job(1.0, 0)
+    forecast = forecast_precision(task, result.context)
+    assert len(result.steps) / 2 < forecast.iteration_count < 2 * len(result.steps)
+    assert "with under 20 trips a resident" in forecast.precision_note

@@ -8,6 +8,8 @@ import pytest
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.families import FAMILIES
 from benchmarks.cases.nonlinear_models import NonlinearCase, Units, create_case
+from choiceledger.fit.basis import WhiteningBasis
+from choiceledger.fit.newton import solve_newton_step
 from choiceledger.fit.resident_statistics import ResidentStatistics
 from choiceledger.fit.widening import compute_skew_factors, widen_covariance
 from choiceledger.model.diaries import Diaries
@@ -94,6 +96,15 @@ def test_skew_factor_gives_a_lognormal_its_coverage_and_leaves_a_normal_alone():
     errors = np.abs(np.expm1(np.random.default_rng(1).normal(size=100_000))) / factors[0]
     assert np.mean(errors < 1.96) > 0.945 and np.mean(errors < 5) > 0.993
     assert factors[0] < 3 and factors[1] == pytest.approx(1)
+
+
+def test_matrices_that_rounding_has_left_singular_raise_no_error():
+    covariance = np.array([[1, 1 + 1e-7], [1 + 1e-7, 1]])
+    factors = compute_skew_factors(lambda x: x, np.zeros(2), covariance, np.eye(2))
+    assert factors == pytest.approx(1)
+    basis, limits = WhiteningBasis(np.eye(2), np.ones(2), 2.0), np.ones(2)
+    step = solve_newton_step(basis, 1e18 + np.eye(2), np.array([3e18, 3e18]), -limits, limits)
+    assert step == pytest.approx(limits)
 
 
 def test_widening_keeps_the_precision_across_a_ridge():

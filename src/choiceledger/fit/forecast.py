@@ -6,7 +6,7 @@ import msgspec
 
 from choiceledger.fit.diagnostics import advise_epsilon
 from choiceledger.fit.measurements import count_iterations
-from choiceledger.fit.optimizer import compute_budget_deficit
+from choiceledger.fit.optimizer import can_steer_by_products, compute_budget_deficit
 from choiceledger.fit.session import FitSession
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.specification import parse_model
@@ -24,6 +24,7 @@ _NOTE = (
     "plan reads none. Expect {:.1f} times the non-private error if there are no outliers, rare "
     "modes or rare attributes, and up to about {:.1f} times on real surveys that have them."
 )
+_STEP_NOTE = " With those, or with under {1} trips a resident, the fit takes about {0} steps."
 
 
 class Forecast(msgspec.Struct, frozen=True):
@@ -74,6 +75,13 @@ def forecast_fit(task: FitTask, context: JobContext) -> Forecast:
         warnings.append(f"the fit may fail if diaries have only a few trips; then {advice}")
     if task.iteration_count is not None and task.iteration_count < step_count:
         warnings.append(f"{task.iteration_count} iterations may be too few; expect {step_count}")
+    note = _NOTE.format(*ratios)
+    if not task.iteration_count and variance < 1 / 2 and can_steer_by_products(session, size):
+        note += _STEP_NOTE.format(step_count, size)
+        hessian_count = 2 if variance < 1 / 8 else 3
+        step_count = _TYPICAL_OTHER_ITERATION_COUNT + hessian_count * count_iterations(
+            session, True
+        )
     return Forecast(
         iteration_count=task.iteration_count or step_count,
         noise_ratio=math.sqrt(variance),
@@ -81,6 +89,6 @@ def forecast_fit(task: FitTask, context: JobContext) -> Forecast:
         effective_resident_count=round(context.resident_count / (1 + variance)),
         budget_share=share,
         heavy_tail_error_ratio=ratios[1],
-        precision_note=_NOTE.format(*ratios),
+        precision_note=note,
         warnings=tuple(warnings),
     )

@@ -15,6 +15,7 @@ from choiceledger.queries.radial_code import FloatArray
 
 # In units of utility. Along a longer axis, the rounding of float32 attributes would pass for data.
 MAX_AXIS_LENGTH = 1e4
+_JITTER = 1e-14
 
 
 def solve_newton_step(
@@ -28,6 +29,10 @@ def solve_newton_step(
 
     negative_hessian, which is positive definite, and gradient are along the axes of basis.
     """
+    # Beside a huge penalty, rounding can leave a small eigenvalue at or below zero.
+    negative_hessian = negative_hessian + _JITTER * np.trace(negative_hessian) * np.eye(
+        len(gradient)
+    )
     step: FloatArray = basis.axes @ np.linalg.solve(negative_hessian, gradient)
     if np.all((lower <= step) & (step <= upper)):
         return step

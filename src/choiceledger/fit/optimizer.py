@@ -200,6 +200,20 @@ def compute_budget_deficit(session: FitSession, size: int, hessian_norm: float) 
     return share / (TUNING.max_hessian_share * (1 - _MAX_UNDERFUNDED_SHARE))
 
 
+def can_steer_by_products(session: FitSession, size: int) -> bool:
+    """Return whether outer products save time and are affordable, if the diaries are long."""
+    share = compute_product_share(session, size, TUNING.max_hessian_error)
+    is_slow = count_iterations(session, True) > _MAX_QUICK_ITERATION_COUNT
+    return is_slow and share <= TUNING.max_round_share
+
+
+def compute_product_share(session: FitSession, size: int, error: float) -> float:
+    """Return the share at which the noise in outer products has eigenvalues of about error."""
+    basis = WhiteningBasis(np.eye(size), np.ones(size), size)
+    clip_norm = create_outer_product_block(basis, 1.0).first_knot * math.sqrt((size + 1) / 2)
+    return session.compute_share(clip_norm, error)
+
+
 def _compute_hessian_share(session: FitSession, size: int, norm: float) -> float:
     """Return the share that gives the first layer the error that a search round aims for."""
     clip_norm = TUNING.hessian_knot * norm * math.sqrt((size + 1) / 2)
@@ -229,12 +243,10 @@ class _SearchBudget:
         With few trips a resident, clipping hides the products of a rare choice.
         """
         session, size = self._session, self._size
-        clip_norm = create_outer_product_block(basis, 1.0).first_knot * math.sqrt((size + 1) / 2)
-        share = session.compute_share(clip_norm, TUNING.search_hessian_error)
+        share = compute_product_share(session, size, TUNING.search_hessian_error)
         if (
-            count_iterations(session, True) <= _MAX_QUICK_ITERATION_COUNT
+            not can_steer_by_products(session, size)
             or self._scales.trip_count < size
-            or session.compute_share(clip_norm, TUNING.max_hessian_error) > TUNING.max_round_share
             or session.spent_share > _MAX_APPROACH_SHARE
             or self.is_exhausted(has_hessian=True)
         ):

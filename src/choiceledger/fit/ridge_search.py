@@ -4,7 +4,6 @@ The scores' outer products steer, because beside a ridge the Hessian is mostly t
 it times its curvature. They also give the ridge's direction at every point.
 """
 
-import math
 from dataclasses import replace
 
 import numpy as np
@@ -12,7 +11,12 @@ import numpy as np
 from choiceledger.fit.basis import WhiteningBasis, create_outer_product_block, create_score_block
 from choiceledger.fit.matrices import MatrixEstimate, estimate_matrix
 from choiceledger.fit.measurements import Measurement, measure_move
-from choiceledger.fit.optimizer import SearchResult, has_spare_iterations, search_optimum
+from choiceledger.fit.optimizer import (
+    SearchResult,
+    compute_product_share,
+    has_spare_iterations,
+    search_optimum,
+)
 from choiceledger.fit.ridges import RidgeMap
 from choiceledger.fit.scaling import Scales
 from choiceledger.fit.session import FitSession, Procedure
@@ -258,7 +262,4 @@ def _estimate_products(measurement: Measurement) -> MatrixEstimate:
 
 
 def _compute_product_share(session: FitSession, error: float) -> float:
-    size = len(session.incumbent)
-    basis = WhiteningBasis(np.eye(size), np.ones(size), size)
-    clip_norm = create_outer_product_block(basis, 1.0).first_knot * math.sqrt((size + 1) / 2)
-    return max(session.compute_share(clip_norm, error), _MIN_QUERY_SHARE)
+    return max(compute_product_share(session, len(session.incumbent), error), _MIN_QUERY_SHARE)

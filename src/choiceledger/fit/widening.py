@@ -20,8 +20,6 @@ _DRAW_COUNT = 2048
 # The share of the residents that a search query may lack.
 _MAX_LATE_FRACTION = 0.1
 _MAX_SKEW_FACTOR = 1e12
-# Keeps a correlation matrix positive definite despite rounding.
-_JITTER = 1e-9
 
 
 def compute_widening_factors(scales: Scales, inference: Inference) -> FloatArray:
@@ -117,9 +115,11 @@ def compute_skew_factors(
     """
     errors = np.sqrt(np.diag(covariance))
     divisors = np.where(errors > 0, errors, 1)
-    correlations = covariance / np.outer(divisors, divisors) + _JITTER * np.eye(len(point))
+    values, vectors = np.linalg.eigh(covariance / np.outer(divisors, divisors))
+    # Rounding can make an eigenvalue negative.
+    root = vectors * np.sqrt(values.clip(0)) @ vectors.T
     normals = np.random.default_rng(0).standard_normal((_DRAW_COUNT, len(point)))
-    steps = np.vstack([normals, -normals]) @ np.linalg.cholesky(correlations).T * errors
+    steps = np.vstack([normals, -normals]) @ root * errors
     with np.errstate(all="ignore"):
         exact, linear = (
             np.quantile(np.abs(item), _LEVELS, axis=0)
