@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy import special, stats
 
+from benchmarks.cases.families import FAMILIES
 from choiceledger.analysis.registry import describe_task
 from choiceledger.analysis.table_syntax import parse_segmentation
 from choiceledger.model.errors import ModelError
@@ -71,6 +72,55 @@ def test_surplus_divides_each_draw_by_its_own_cost_coefficient():
     values = compute_trip_values(1, -np.exp(0.8 * nodes - 0.5)[:, None], diaries.columns["fare"], 0)
     expected = 100 * np.average(values["surplus_change"].mean(axis=1), weights=weights)
     assert compute_rows(task, diaries)["surplus_change"].value == pytest.approx(expected, rel=2e-3)
+
+
+def test_surplus_over_a_wide_lognormal_coefficient_covers_the_fits_uncertainty():
+    text = create_random_fit("negative_lognormal").model_text.replace("asc +", "asc + bonus +")
+    covariance = np.diag([0.05, 0.3, 0.3]) ** 2
+    fit = create_fit(text, (1.0, -2.0, 3.0), covariance)
+    diaries, nodes = create_diaries(np.full(6000, 4)), np.arange(-12, 5, 0.25)[:, None]
+    diaries.columns["bonus"] = np.zeros(diaries.trip_count)
+
+    def compute_surplus(asc, mu, sigma):
+        costs = np.exp(mu + sigma * nodes)
+        utilities = asc - costs * diaries.columns["fare"][:500]
+        changes = np.logaddexp(0, utilities + 0.2) - np.logaddexp(0, utilities)
+        return np.average((changes / costs).mean(axis=1), weights=stats.norm.pdf(nodes[:, 0]))
+
+    ranges = {"fare": (0, 3), "bonus": (0, 1), "has_car": (0, 1)}
+    task = PredictionTask((fit,), {"bonus": "bonus + 0.2"}, surplus="b_fare", column_ranges=ranges)
+    row = compute_rows(task, diaries, 2)["surplus_change"]
+    assert row.value == pytest.approx(compute_surplus(*fit.values), rel=0.03)
+    draws = stats.qmc.MultivariateNormalQMC(fit.values, covariance, seed=0).random(1024)
+    lower, upper = np.quantile([compute_surplus(*draw) for draw in draws], [0.025, 0.975])
+    assert row.lower < lower and row.upper == pytest.approx(upper, rel=0.25)
+
+
+def test_surplus_of_a_fare_rise_over_a_wide_lognormal_coefficient_is_unbiased():
+    fit = FittedModel(create_random_fit("negative_lognormal").model_text, (1.0, -2.0, 3.0))
+    diaries, nodes = create_diaries(np.full(6000, 4)), np.arange(-8, 5, 0.25)
+    task = PredictionTask((fit,), RISE, surplus="b_fare", column_ranges={"fare": (0, 3)})
+    values = compute_trip_values(1, -np.exp(3 * nodes - 2)[:, None], diaries.columns["fare"], 0)
+    expected = np.average(values["surplus_change"].mean(axis=1), weights=stats.norm.pdf(nodes))
+    assert compute_rows(task, diaries, 2)["surplus_change"].value == pytest.approx(
+        expected, rel=0.03
+    )
+
+
+def test_surplus_over_a_correlated_cost_coefficient_matches_quadrature():
+    family = FAMILIES["correlated"]
+    diaries, axis = family.generate_diaries([1] * 600), np.linspace(-6, 6, 31)
+    first, second = (item.reshape(-1, 1) for item in np.meshgrid(axis, axis))
+    changed = diaries.columns | {"time_walk": diaries.columns["time_walk"] / 2}
+    before, after = (
+        family.compute_probabilities(family.truth, columns, first, second)[1]
+        for columns in (diaries.columns, changed)
+    )
+    surpluses = ((after - before) / np.exp(0.6 * first - 1)).mean(axis=1)
+    expected = np.average(surpluses, weights=np.exp(-(first**2 + second**2) / 2)[:, 0])
+    fit = FittedModel(family.model_text, tuple(family.truth))
+    task = PredictionTask((fit,), {"time_walk": "time_walk / 2"}, surplus="b_cost")
+    assert compute_rows(task, diaries)["surplus_change"].value == pytest.approx(expected, rel=0.01)
 
 
 def test_distance_may_be_missing_only_where_its_mode_is_unavailable():

@@ -10,7 +10,7 @@ from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.dictionary.tasks import resolve_task
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import ComparisonTask, FittedModel
-from tests.analysis.support import run_seeds
+from tests.analysis.support import create_fit, run_analysis, run_seeds
 from tests.analysis.travel import MODES, TRUE_VALUES, Travel, format_model
 
 DOMAINS = Domains(
@@ -41,6 +41,11 @@ DOMAINS = Domains(
         ("b * km", "b * km * (income / 40000) ** c", [2, 0]),
         ("b * rain", "b * rain + c * boxcox(km, d)", None),
         ("b * rain", "b * boxcox(km, c)", None),
+        ("b * km", "b * (1 + c * rain) * km", [2, 0]),
+        ("b * (km + x)", "b * (km + c * x)", [2, 1]),
+        ("b * (km + 0.25 * x)", "b * (km + c * x)", [2, 0.25]),
+        ("b * km", "b * (c * km + (1 - c) * log(1 + km))", [2, 1]),
+        ("b * km", "b * (2 * rain + c * rain * km)", None),
     ],
 )
 def test_restrictions_hold_for_all_permitted_values(smaller, larger, nested_values):
@@ -99,3 +104,14 @@ def test_rank_deficient_design_has_no_restrictions():
     texts = format_model(), format_model(["b"], walk="b * (time_bike <= 120)")
     models, domains = resolve_comparison(*texts)
     assert find_model_restrictions(*models, np.ones(5), domains) is None
+
+
+def test_estimate_at_a_bound_gets_vuongs_test():
+    travel = Travel(trip_count=2)
+    travel.draw_choices(transit=2 * travel.columns["rain"])
+    text = format_model(["b = { upper = 0.1 }"], transit="b * rain")
+    smaller = travel.create_fit()
+    larger = create_fit(text, (*smaller.values, 0.1), np.eye(5) * 0.06**2)
+    statistics = run_analysis(ComparisonTask((smaller, larger)), travel.diaries).statistics
+    assert statistics["log_likelihood_difference"][0] > 200
+    assert "wald_statistic" not in statistics and statistics["p_value"][0] < 1e-6

@@ -60,6 +60,8 @@ _DEFAULT_BOUND = 0.5
 _MAX_TRIP_DIFFERENCE = 1.5
 # In standard deviations of its noise, the gap that is added to the difference.
 _DETECTION_THRESHOLD = 3
+# In standard errors, the distance within which an estimate is at its bound.
+_BOUND_TOLERANCE = 0.01
 _SIZE_BLOCKS = long_diaries.create_pilot_blocks(cost=0.3)
 _SHARED_COLUMN = "\0is_shared"
 
@@ -116,9 +118,9 @@ class Comparison(Analysis):
             )
         if "degrees_of_freedom" in statistics and "wald_statistic" not in statistics:
             warnings.append(
-                "the smaller model was not found to be a restricted fit of the larger one, so "
-                "p_value is that of Vuong's test, and the sign of vuong_z says which model it "
-                "favours"
+                "the smaller model was not found to be a restricted fit of the larger one, or a "
+                "tested parameter is at a bound, so p_value is that of Vuong's test, and the sign "
+                "of vuong_z says which model it favours"
             )
         return Estimate(1.0, converged=True, warnings=tuple(warnings), statistics=statistics)
 
@@ -188,7 +190,14 @@ class Comparison(Analysis):
         restrictions = find_model_restrictions(smaller, larger, values, self._domains)
         if restrictions is None:
             return {}
-        test = impose_restrictions(larger, values, covariance, *restrictions).test
+        result = impose_restrictions(larger, values, covariance, *restrictions)
+        # At a bound the score is not 0, so a Wald test would miss most of the likelihood's gain.
+        tolerances = _BOUND_TOLERANCE * np.sqrt(np.diag(covariance))
+        distances = np.minimum(values - larger.lower_bounds, larger.upper_bounds - values)
+        is_moved = restrictions[0].any(axis=0) & (np.abs(result.values - values) > 2 * tolerances)
+        if ((distances < tolerances) & is_moved).any():
+            return {}
+        test = result.test
         return {"wald_statistic": (test.statistic, 0.0), "p_value": (test.p_value, 0.0)}
 
     def _compute_values(

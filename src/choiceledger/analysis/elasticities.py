@@ -1,6 +1,7 @@
 """The task `elasticities`: the relative change of each mode's share with each of some columns."""
 
 import dataclasses
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -74,9 +75,16 @@ class Elasticities(ModelAnalysis):
             )
         return rows.create_estimate(tables, survey.sizes.list_warnings() + search.list_warnings())
 
-    def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
+    def create_predictor(
+        self, scenarios: Sequence[Scenario], *, shares_draws: bool = False
+    ) -> ChoicePredictor:
         # A difference across a threshold, at which rounded values collect, is no derivative.
-        predictor = ChoicePredictor(self.model, self._scenarios, fixed_conditions=True)
+        return ChoicePredictor(
+            self.model, scenarios, fixed_conditions=True, shares_draws=shares_draws
+        )
+
+    def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
+        predictor = self.create_predictor(self._scenarios)
         counts = {ratio.name: ratio.cell_count for ratio in self._ratios}
         summer = PredictionSummer(self, predictor, self._compute_values, counts, diaries, generator)
         [sums] = summer.compute_sums([Segmentation(())])
@@ -89,7 +97,7 @@ class Elasticities(ModelAnalysis):
             search.check_limits()
 
     def _create_range_search(self) -> RangeSearch:
-        return RangeSearch(self, self._column_ranges, self._scenarios, fixed_conditions=True)
+        return RangeSearch(self, self._column_ranges, self._scenarios)
 
     def _limit_responses(self, search: RangeSearch) -> list[Ratio]:
         # Two huge utilities can tie, which no random search finds.

@@ -1,7 +1,10 @@
-"""Extends `family_nesting` to a model that is another at fixed exponents, as x is boxcox(x, 1)."""
+"""Extends `family_nesting` to a model that is another at fixed exponents, as x is boxcox(x, 1).
+
+A multiplier, as m in b * (1 + m * female) * x, is fixed in the same way.
+"""
 
 import itertools
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -34,6 +37,24 @@ def find_model_restrictions(
         return restrictions
     smaller, larger = (_fix_exponents(x, _list_exponents(x, True)) for x in (smaller, larger))
     names = [name for name in _list_exponents(larger, False) if name not in smaller.nonlinear_names]
+    if (restrictions := _try_values(smaller, larger, names, values, domains)) is not None:
+        return restrictions
+    stated_values = list(_list_multipliers(smaller, True).values())
+    smaller, larger = (_fix_exponents(x, _list_multipliers(x, True)) for x in (smaller, larger))
+    shared_names = {item.name for item in smaller.coefficients}
+    names = [name for name in _list_multipliers(larger, False) if name not in shared_names]
+    return _try_values(smaller, larger, names, values, domains, stated_values)
+
+
+def _try_values(
+    smaller: Model,
+    larger: Model,
+    names: Sequence[str],
+    values: FloatArray,
+    domains: Domains,
+    stated_values: Sequence[float] = (),
+) -> Restrictions | None:
+    """Return the restrictions if larger nests smaller at some values of the named parameters."""
     axes = dict(zip(larger.parameter_names, np.eye(len(values)), strict=True))
 
     def restrict(exponents: Mapping[str, float]) -> Restrictions | None:
@@ -44,7 +65,7 @@ def find_model_restrictions(
         matrix = np.vstack([found[0] @ selection, *map(axes.__getitem__, exponents)])
         return matrix, np.r_[found[1], list(exponents.values())]
 
-    trials = itertools.product(_list_trial_values(smaller), repeat=len(names))
+    trials = itertools.product([*stated_values, *_list_trial_values(smaller)], repeat=len(names))
     for trial in itertools.islice(trials, _MAX_TRIAL_COUNT):
         exponents = dict(zip(names, trial, strict=True))
         if (restrictions := restrict(exponents)) is not None:
@@ -59,6 +80,18 @@ def _list_exponents(model: Model, is_fixed: bool) -> dict[str, float]:
         item.name: item.location.value
         for item in model.coefficients
         if item.location.kind == "exponent" and item.location.is_fixed == is_fixed
+    }
+
+
+def _list_multipliers(model: Model, is_fixed: bool) -> dict[str, float]:
+    """Return the parameters that are not random, and occur only within nonlinear terms."""
+    return {
+        item.name: item.location.value
+        for item in model.coefficients
+        if item.name in model.nonlinear_names
+        and item.location.is_fixed == is_fixed
+        and not item.distribution
+        and not any(item.name in alternative.utility for alternative in model.alternatives)
     }
 
 

@@ -29,6 +29,8 @@ Scenarios = Mapping[str, Scenario]
 _MIN_PROBABILITY = 1e-20
 # Of a quantity as recorded, which only gives the scale of its changes.
 _RECORDED_QUANTITY_COST = 0.3
+# Beyond this, much of the mean of a lognormal coefficient's reciprocal is in clipped draws.
+_MAX_UNTILTED_SIGMA = 1.5
 
 
 @dataclass(frozen=True)
@@ -151,6 +153,10 @@ class ConsumerSurplus(Measure):
     """The change of the logsum over the marginal utility of money (Small and Rosen 1981).
 
     cost_text is the utility of paying one unit of money. Each draw is divided by its own value.
+
+    Attributes:
+        lognormal_costs: the lognormal coefficients in cost_text.
+        tilted_cost: its only coefficient, if that is lognormal. See `lognormal_surplus`.
     """
 
     def __init__(self, analysis: ModelAnalysis, scenarios: Scenarios, cost_text: str) -> None:
@@ -161,6 +167,12 @@ class ConsumerSurplus(Measure):
         if not scenarios:
             raise ModelError("only a change in consumer surplus has a meaning; give a scenario")
         super().__init__(scenarios, list(self._terms.values()))
+        self.lognormal_costs = [
+            item
+            for item in analysis.model.random_coefficients
+            if item.name in self._terms and item.exponential_sign
+        ]
+        self.tilted_cost = next(iter(self.lognormal_costs), None) if len(self._terms) == 1 else None
         for suffix, title in self._titles.items():
             change = Output(f"surplus_change{suffix}", 1)
             self._add_output(change, f"Change in consumer surplus per trip {title}", ())
@@ -183,7 +195,7 @@ class ConsumerSurplus(Measure):
 def _parse_cost_utility(analysis: ModelAnalysis, text: str) -> dict[str, Expression]:
     coefficients = {item.name: item for item in analysis.model.coefficients}
     estimates = dict(zip(analysis.parameter_names, analysis.parameter_values, strict=True))
-    terms, median = {}, 0.0
+    terms, median, sigmas = {}, 0.0, []
     for name, expression in parse_utility(text, coefficients).items():
         if name is None:
             raise ModelError(
@@ -199,6 +211,13 @@ def _parse_cost_utility(analysis: ModelAnalysis, text: str) -> dict[str, Express
         location = estimates.get(coefficient.location.name, coefficient.location.value)
         value, _ = transform_normals(location, coefficient.exponential_sign)
         median += float(value) * evaluate_constant(expression)
+        if deviation := coefficient.standard_deviation:
+            sigmas.append(abs(estimates.get(deviation.name, deviation.value)))
+    if len(terms) > 1 and max(sigmas, default=0) > _MAX_UNTILTED_SIGMA:
+        raise ModelError(
+            f"a surplus over several coefficients needs a sigma of at most "
+            f"{_MAX_UNTILTED_SIGMA}, not {max(sigmas):.3g}; use one coefficient, or fix the sigma"
+        )
     if median >= 0:
         raise ModelError(f"{text!r} is {median:.3g}, but the utility of paying must be negative")
     return terms

@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import itertools
 import math
 import re
 from collections.abc import Mapping, Sequence
@@ -17,6 +18,7 @@ from choiceledger.analysis.handlers import (
     QuerySequence,
     Rows,
 )
+from choiceledger.analysis.lognormal_surplus import TiltedPredictor, compute_skew_margins
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
 from choiceledger.analysis.minimum_count import COUNT_STAGE, MINIMUM_RESIDENT_COUNT, confirm_count
 from choiceledger.analysis.models import (
@@ -41,7 +43,7 @@ from choiceledger.analysis.ratios import RatioEstimate, RatioSurvey
 from choiceledger.analysis.segments import Segmentation, validate_titles
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
-from choiceledger.model.prediction import ChoicePredictor, TripPredictions
+from choiceledger.model.prediction import ChoicePredictor, Scenario, TripPredictions
 from choiceledger.model.structure import Model
 from choiceledger.queries.blocks import Block, compute_sum_noise
 from choiceledger.queries.radial_code import FloatArray
@@ -73,6 +75,7 @@ class Prediction(ModelAnalysis):
     def __init__(self, task: PredictionTask) -> None:
         super().__init__(task.fits[0], task.weight)
         self._scenarios = _parse_scenarios(task, self.model)
+        self._surplus: measures.ConsumerSurplus | None = None
         self._measures, self._column_ranges = self._create_measures(task), task.column_ranges
         expressions = [item for measure in self._measures for item in measure.expressions]
         for scenario in self._scenarios.values():
@@ -110,6 +113,7 @@ class Prediction(ModelAnalysis):
                 return _TOO_FEW_ESTIMATE
         yield from survey.measure_centres()
         yield from survey.measure_sums(measurement)
+        self._widen_surpluses(survey)
         limits = {ratio.name: ratio.category_limits for ratio in limited_ratios}
         tables = [
             _create_table(
@@ -131,7 +135,7 @@ class Prediction(ModelAnalysis):
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
         summer = PredictionSummer(
             self,
-            ChoicePredictor(self.model, [{}, *self._scenarios.values()]),
+            self.create_predictor([{}, *self._scenarios.values()]),
             self._compute_values,
             {output.name: output.category_count for output in self._outputs},
             diaries,
@@ -162,6 +166,22 @@ class Prediction(ModelAnalysis):
 
         return compute_blocks
 
+    def create_predictor(
+        self, scenarios: Sequence[Scenario], *, shares_draws: bool = False
+    ) -> ChoicePredictor:
+        if self._surplus and (cost := self._surplus.tilted_cost):
+            return TiltedPredictor(self.model, scenarios, cost, shares_draws)
+        return super().create_predictor(scenarios, shares_draws=shares_draws)
+
+    def _widen_surpluses(self, survey: RatioSurvey) -> None:
+        if not self._surplus:
+            return
+        for ratios, output, cost in itertools.product(
+            self._output_ratios.values(), self._surplus.outputs, self._surplus.lognormal_costs
+        ):
+            estimate = survey.estimates[ratios[output.name].name]
+            estimate.outlier_margins += compute_skew_margins(self, cost, estimate.gradients)
+
     def check_ranges(self) -> None:
         if (search := self._create_range_search()).open_names:
             self._limit_ratios(search)
@@ -188,7 +208,8 @@ class Prediction(ModelAnalysis):
         scenarios = self._scenarios
         items: list[measures.Measure] = [measures.ModeShares(self.alternative_names, scenarios)]
         if task.surplus is not None:
-            items.append(measures.ConsumerSurplus(self, scenarios, task.surplus))
+            self._surplus = measures.ConsumerSurplus(self, scenarios, task.surplus)
+            items.append(self._surplus)
         for name, texts in ("revenue", task.revenue), ("distance", task.distance):
             if isinstance(texts, str):
                 texts = dict.fromkeys(self.alternative_names, texts)

@@ -25,7 +25,7 @@ from choiceledger.model.expressions import (
     Number,
     Operation,
 )
-from choiceledger.model.prediction import ChoicePredictor, Scenario
+from choiceledger.model.prediction import Scenario
 from choiceledger.queries.radial_code import FloatArray
 
 _ROUND_COUNT, _TRIP_COUNT, _DRAW_COUNT = 32, 512, 8
@@ -51,14 +51,10 @@ class RangeSearch:
         column_ranges: Mapping[str, Limits],
         scenarios: Sequence[Scenario],
         expressions: Sequence[Expression] = (),
-        *,
-        fixed_conditions: bool = False,
     ) -> None:
         self._ranges = {name.casefold(): limits for name, limits in column_ranges.items()}
         scenarios = [{k: self._replace_conditions(v) for k, v in x.items()} for x in scenarios]
-        self._predictor = ChoicePredictor(
-            analysis.model, scenarios, fixed_conditions=fixed_conditions, shares_draws=True
-        )
+        self._predictor = analysis.create_predictor(scenarios, shares_draws=True)
         self._parameters = np.array([analysis.parameter_values])
         self._terms = [*expressions, *(term for item in scenarios for term in item.values())]
         for item in analysis.model.alternatives:
