@@ -14,8 +14,8 @@ rounding error. Nothing compared the result with the likelihood away from it.
 gradient, linear coefficients first, and Newton's method refines the best two. Without random coefficients,
 `pooled/profiles.py` then profiles each nonlinear and nest parameter: it goes on from any higher point, widens an error
 that is over 1.25 times too small, and withholds one that is 4 times too small. A search that does not converge gives no
-errors. Models with random coefficients get the starts, but no profiles, whose cost and simulation noise would be too
-large. Failed attempt: keeping an exponent's start of 0 as one candidate. Its multiplier followed rounding error to
+errors. Models with random coefficients got [their profiles later](bug-pooled-mixed-ridge.md).
+Failed attempt: keeping an exponent's start of 0 as one candidate. Its multiplier followed rounding error to
 1e15, where cancellation made the likelihood look highest. Cost: a few seconds for each nonlinear model.
 
 **Test.** `tests/model/test_pooled_nonlinear.py::test_default_starts_reach_the_independent_maximum`, and the two after
@@ -24,8 +24,3 @@ it.
 **Measured.** In 300 fits of the test's 14 models, with new seeds, perturbed values and 2,000 to 30,000 trips, 285 converged.
 The other 15 withheld the multiplier of a power. No estimate with an error was over 0.01 of it from the independent maximum, or
 over 3.7 from the generating value.
-
-**Still open.** With 8 wide random coefficients on diaries of 2 or 3 trips, `pooled` can take minutes and report no
-convergence (`test_eight_wide_random_coefficients_on_short_diaries_converge`). Ending a stage after four rejected steps moved
-passes to the stages with more draws (8 instead of 5 at 4,096 draws and above), and a limit on each stage's passes never
-applied, so neither was kept.

@@ -1,11 +1,14 @@
 """Pooled fits of nonlinear and nested models end at an independent maximum, or say otherwise."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from scipy.optimize import minimize
 from scipy.special import log_softmax
 
-from benchmarks.cases.oracle import Problem, Taste
+from benchmarks.cases.families import FAMILIES
+from benchmarks.cases.nonlinear_models import NonlinearCase
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
@@ -125,10 +128,25 @@ def test_nest_of_constants_is_unidentified_and_leaves_the_other_error_whole(star
     assert result.standard_errors[0] == pytest.approx((1 / 400 + 1 / 900) ** 0.5, rel=0.01)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="integration error hides the maximum of so flat a likelihood"
-)
-def test_eight_wide_random_coefficients_on_short_diaries_converge():
-    tastes = [Taste(-0.5, 1.5, "normal" if index % 3 else "lognormal") for index in range(8)]
-    problem = Problem(tastes, [3] * 300)
-    assert fit_pooled(problem.model, problem.diaries, thread_count=2).converged
+def test_bound_against_the_sign_of_a_willingness_to_pay_is_not_taken_for_the_maximum():
+    def fit_family(**tables):
+        family = replace(FAMILIES["willingness_to_pay"], tables=tables)
+        return fit_pooled(family.model, family.generate_diaries([5] * 1000), thread_count=1)
+
+    local = fit_family(b_time="{ upper = 0 }", b_cost="{ upper = 0 }")
+    result = fit_family(b_time="{ upper = 0 }", b_cost="{ start = -1 }")
+    assert (local.converged, local.bounded_names) == (True, ("b_time",))
+    assert (result.converged, result.unidentified_names) == (False, ("b_cost", "b_time"))
+    assert result.log_likelihood > local.log_likelihood + 100
+
+
+def test_logistic_curve_reaches_the_independent_maximum():
+    case = NonlinearCase(
+        {"b_cost": -0.4, "b": 3.0, "k": 0.15, "midpoint": 20.0},
+        "b_cost * cost_{0} + b / (1 + exp(k * (time_{0} - midpoint)))",
+    )
+    diaries = case.generate_diaries(2500, 4, 1)
+    result = fit_pooled(parse_model(case.format_model()), diaries, thread_count=1)
+    expected, errors = case.maximize_likelihood(diaries)
+    assert result.converged
+    assert (np.abs(result.estimates - expected) < 0.1 * errors).all()

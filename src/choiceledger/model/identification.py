@@ -126,6 +126,7 @@ def _differentiate_utilities(model: Model) -> tuple[dict[str, list[_Polynomial]]
     derivatives = {item.name: _expand_terms(model, item) for item in model.coefficients}
     values = {name: 1 - 1 / math.sqrt(index + math.tau) for index, name in enumerate(derivatives)}
     unchecked_names: set[str] = set()
+    random_names = {item.name for item in model.random_coefficients}
     for index, alternative in enumerate(model.alternatives):
         term = alternative.nonlinear_term
         for monomial, weight in expand_expression(term).items() if term else ():
@@ -135,8 +136,14 @@ def _differentiate_utilities(model: Model) -> tuple[dict[str, list[_Polynomial]]
             logarithm = sum(power * math.log(values[name]) for name, power in powers.items())
             product = weight * math.exp(min(logarithm, _MAX_EXPONENT))
             for name, power in powers.items():
+                # Another random coefficient varies between residents, so it is no mere number.
+                key = others | {
+                    (Reference(other), exponent)
+                    for other, exponent in powers.items()
+                    if other in random_names and name not in random_names
+                }
                 polynomial = derivatives[name][index]
-                polynomial[others] = polynomial.get(others, 0.0) + power * product / values[name]
+                polynomial[key] = polynomial.get(key, 0.0) + power * product / values[name]
     return derivatives, unchecked_names
 
 

@@ -48,12 +48,23 @@ def solve_capped_scores(
         distances.append(step.distance)
         if step.distance < tolerance:
             log_likelihood = plain.log_likelihood + float(plain.score @ (step.target - values))
-            return Optimum(step.target, capped, log_likelihood, True, distances[0])
+            return Optimum(step.target, capped, log_likelihood, True, distances[0], factors)
         has_overshot = capped.score @ previous_change < 0
         damping = damping / 2 if has_overshot else min(2 * damping, 1.0)
         previous_change = damping * (step.target - values)
         values, is_selected = values + previous_change, factors < 1
-    return Optimum(values, capped, plain.log_likelihood, False, distances[0])
+    return Optimum(values, capped, plain.log_likelihood, False, distances[0], factors)
+
+
+def hold_factors(plain: Derivatives, factors: Array) -> Derivatives:
+    """Weight residents by constant factors. The capped estimate maximizes that log-likelihood."""
+    scores = factors[:, None] * plain.resident_scores
+    return replace(
+        plain,
+        log_likelihood=float(factors @ plain.resident_log_likelihoods),
+        score=scores.sum(axis=0),
+        score_outer_products=scores.T @ scores,
+    )
 
 
 def _compute_factors(

@@ -37,6 +37,7 @@ class Derivatives:
     negative_jacobian: Array
     score_outer_products: Array
     score_covariance: Array
+    resident_log_likelihoods: Array
     resident_scores: Array
     resident_negative_hessians: Array
 
@@ -66,13 +67,15 @@ def sum_row_derivatives(
     is_selected: NDArray[np.bool],
 ) -> Derivatives:
     """weights and residents have one entry per row, and is_selected has one per resident."""
-    log_likelihood, negative_hessian = 0.0, np.zeros((value_count, value_count))
+    negative_hessian = np.zeros((value_count, value_count))
+    log_likelihood, resident_log_likelihoods = 0.0, np.zeros(len(is_selected))
     scores = np.zeros((len(weights), value_count))
     selected_hessians = np.zeros((is_selected.sum(), value_count, value_count))
     selected_indexes = np.cumsum(is_selected) - 1
     for rows, log_likelihoods, row_scores, negative_hessians in chunks:
         scores[rows] = row_scores
         log_likelihood += float(weights[rows] @ log_likelihoods)
+        np.add.at(resident_log_likelihoods, residents[rows], weights[rows] * log_likelihoods)
         negative_hessian += np.tensordot(weights[rows], negative_hessians, 1)
         is_kept = is_selected[residents[rows]]
         kept_hessians = weights[rows[is_kept], None, None] * negative_hessians[is_kept]
@@ -87,6 +90,7 @@ def sum_row_derivatives(
         negative_jacobian=negative_hessian,
         score_outer_products=weighted_scores.T @ scores,
         score_covariance=totals.T @ totals,
+        resident_log_likelihoods=resident_log_likelihoods,
         resident_scores=totals,
         resident_negative_hessians=selected_hessians,
     )

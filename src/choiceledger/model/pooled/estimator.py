@@ -19,8 +19,10 @@ from choiceledger.model.pooled.derivatives import Derivatives
 from choiceledger.model.pooled.formulation import LOGIT_TOLERANCE, Formulation
 from choiceledger.model.pooled.generic import formulate_generic_model
 from choiceledger.model.pooled.inference import Inference, compute_inference, widen_errors
+from choiceledger.model.pooled.mixed_profiles import trace_mixed_profiles
 from choiceledger.model.pooled.objective import Objective, ProgressCallback, Workers
 from choiceledger.model.pooled.optimizer import Optimum, SearchSpace, maximize_likelihood
+from choiceledger.model.pooled.profiles import compute_error_factors
 from choiceledger.model.pooled.standard import formulate_standard_model
 from choiceledger.model.structure import Model
 
@@ -92,6 +94,7 @@ class _Stage:
     inference: Inference
     draw_count: int
     has_unstable_error: NDArray[np.bool]
+    error_factors: Array
 
 
 def fit_pooled(
@@ -148,13 +151,12 @@ def fit_pooled(
             # On a flat ridge, rounding error can keep a search from its tolerance.
             is_at_rest = inference.is_unidentified.any() and optimum.start_distance < _TOLERANCE
             if not (optimum.converged or is_at_rest):
-                unknown = np.full(inference.covariance.shape, np.nan)
-                inference = replace(inference, covariance=unknown, hessian_covariance=unknown)
-            stage = _Stage(optimum, inference, 1, is_unstable)
+                inference = _withhold_errors(inference)
+            stage = _Stage(optimum, inference, 1, is_unstable, formulation.error_factors)
     optimum, inference, free = stage.optimum, stage.inference, formulation.parameter_positions
     unstable_names = list(compress(model.parameter_names, stage.has_unstable_error[free]))
     warnings = _check_signs(model, formulation)
-    factors = formulation.error_factors[free]
+    factors = stage.error_factors[free]
     if widened_names := list(compress(model.parameter_names, (factors > 1) & (factors < np.inf))):
         warnings += (_WIDENED.format(", ".join(widened_names)),)
     return PooledResult(
@@ -204,8 +206,12 @@ def _fit_sample(
 def _refine_integration(
     objective: Objective, formulation: Formulation, values: Array, solve: _Solver
 ) -> _Stage:
-    """Return the first stage that changes neither the estimates nor their standard errors."""
+    """Return the first stage that changes neither the estimates nor their standard errors.
+
+    A stage also ends the fit if it has a flat profile: more draws would only move along that ridge.
+    """
     space, previous_variances = formulation.space, np.full(len(values), np.nan)
+    extents, traced_values, profile_draw_count = np.zeros(len(values)), None, 0
     for draw_count in _DRAW_COUNTS:
         evaluate = partial(formulation.evaluate, objective, draw_count)
         is_cheap = draw_count * objective.trip_count < _MAX_CHEAP_EVALUATION_COUNT
@@ -223,12 +229,45 @@ def _refine_integration(
         variances = np.diag(inference.covariance)
         changes = np.abs(np.sqrt(variances) - np.sqrt(previous_variances))
         has_unstable_error = changes > _TOLERANCE * np.sqrt(variances)
+        values = optimum.values
+        is_at_rest = optimum.converged or draw_count == _DRAW_COUNTS[-1]
+        if is_at_rest and not profile_draw_count:
+            # The previous stage's draws have proved enough.
+            profile_draw_count = max(draw_count // 4, _DRAW_COUNTS[is_cheap])
+        # A move of over a standard error leaves the range that the profiles have covered.
+        errors = np.sqrt(np.diag(inference.hessian_covariance))
+        is_traced = (
+            traced_values is not None and not (np.abs(values - traced_values) > errors).any()
+        )
+        if inference.is_maximum and is_at_rest and not is_traced:
+            evaluate = partial(
+                formulation.evaluate, objective, profile_draw_count, needs_hessian=False
+            )
+            profiles = trace_mixed_profiles(
+                evaluate, formulation, optimum, inference.hessian_covariance
+            )
+            if profiles.better_values is None:
+                extents, traced_values = profiles.extents, values
+            else:
+                values, inference = profiles.better_values, _withhold_errors(inference)
+                optimum = replace(optimum, converged=False)
+        factors = compute_error_factors(extents, inference.hessian_covariance)
+        has_unstable_error &= factors == 1
+        if np.isinf(factors).any():
+            has_unstable_error[:] = False
+            break
         is_final = optimum.converged and inference.is_maximum and not has_unstable_error.any()
         if is_final and draw_count * objective.trip_count >= _MIN_EVALUATION_COUNT:
             break
-        values = optimum.values
         previous_variances = variances if inference.is_maximum else np.zeros(len(values))
-    return _Stage(optimum, inference, draw_count, has_unstable_error)
+    return _Stage(
+        optimum, widen_errors(inference, factors), draw_count, has_unstable_error, factors
+    )
+
+
+def _withhold_errors(inference: Inference) -> Inference:
+    unknown = np.full(inference.covariance.shape, np.nan)
+    return replace(inference, covariance=unknown, hessian_covariance=unknown)
 
 
 def _check_standard_errors(names: list[str]) -> tuple[str, ...]:

@@ -23,10 +23,12 @@ class Formulation:
 
     Attributes:
         evaluate: takes an `Objective`, a draw count, values and, optionally, the flags is_selected.
+            With needs_hessian=False it is faster, and its Hessians are too noisy to use.
         parameter_positions: for each free parameter, its index among the values.
         start: the values that follow from logit.
         logit_indexes: by coefficient name, its index in logit and logit_optimum, if it has one.
-        error_factors: for each value, as in `Profiles`.
+        error_factors: for each value, as `compute_error_factors` returns them.
+        is_nonlinear: flags the values other than the means of linear coefficients.
     """
 
     evaluate: Callable[..., Derivatives]
@@ -37,6 +39,7 @@ class Formulation:
     logit: Inference
     logit_indexes: Mapping[str, int]
     error_factors: Array
+    is_nonlinear: NDArray[np.bool]
 
 
 def derive_start(logit_estimates: Array, signs: Array, units: Array) -> tuple[Array, Array]:

@@ -15,7 +15,7 @@ from choiceledger.model.pooled.formulation import START_SIGMA, Formulation, deri
 from choiceledger.model.pooled.inference import compute_inference
 from choiceledger.model.pooled.objective import Objective
 from choiceledger.model.pooled.optimizer import Optimum, SearchSpace, maximize_likelihood
-from choiceledger.model.pooled.profiles import trace_profiles
+from choiceledger.model.pooled.profiles import compute_error_factors, trace_profiles
 from choiceledger.model.pooled.scoring import evaluate_scores, maximize_by_scoring
 from choiceledger.model.pooled.starts import draw_inner_values, find_inner_names
 from choiceledger.model.structure import Coefficient, Model, Parameter
@@ -70,6 +70,15 @@ def formulate_generic_model(model: Model, objective: Objective) -> Formulation:
         logit=compute_inference(logit_space, optimum),
         logit_indexes={name: index for index, name in enumerate(logit_model.parameter_names)},
         error_factors=error_factors,
+        is_nonlinear=_flag_nonlinear_parameters(model),
+    )
+
+
+def _flag_nonlinear_parameters(model: Model) -> NDArray[np.bool]:
+    names = {x.location.name for x in model.coefficients if x.name in model.nonlinear_names}
+    return np.array(
+        [x.name in names or x.kind not in ("coefficient", "mean") for x in model.parameters],
+        np.bool,
     )
 
 
@@ -155,20 +164,16 @@ def _refine_start(
 def _check_profiles(
     model: Model, objective: Objective, optimum: Optimum, space: SearchSpace
 ) -> tuple[Optimum, SearchSpace, Array]:
-    """Go on from any higher point of a profile. Also return `Profiles.error_factors`."""
-    indexes = [
-        index
-        for index, item in enumerate(model.parameters)
-        if item.name in model.nonlinear_names or item.is_dimensionless
-    ]
+    """Go on from any higher point of a profile. Also return the errors' factors."""
+    indexes = np.flatnonzero(_flag_nonlinear_parameters(model))
     for _ in range(_MAX_RESTART_COUNT):
         covariance = compute_inference(space, optimum).hessian_covariance
         maximize = partial(maximize_by_scoring, model, objective, space)
-        factors, better_values = trace_profiles(maximize, space, optimum, covariance, indexes)
+        extents, better_values = trace_profiles(maximize, space, optimum, covariance, indexes)
         if better_values is None:
-            return optimum, space, factors
+            return optimum, space, compute_error_factors(extents, covariance)
         optimum, space = _refine_start(model, objective, space.units, better_values)
-    return replace(optimum, converged=False, start_distance=np.inf), space, np.ones(len(factors))
+    return replace(optimum, converged=False, start_distance=np.inf), space, np.ones(len(extents))
 
 
 def _measure_space(model: Model, objective: Objective, units: Array, values: Array) -> SearchSpace:
@@ -206,6 +211,8 @@ def _evaluate_model(
     draw_count: int,
     values: Array,
     is_selected: NDArray[np.bool] | None = None,
+    *,
+    needs_hessian: bool = True,
 ) -> Derivatives:
     hessian_draw_count = max(draw_count // _DRAWS_PER_HESSIAN_DRAW, _MIN_HESSIAN_DRAW_COUNT)
     differentiate = partial(
@@ -214,7 +221,7 @@ def _evaluate_model(
         values=values,
         steps=_DIFFERENCE_STEP * units,
         draw_count=draw_count,
-        hessian_draw_count=min(hessian_draw_count, draw_count),
+        hessian_draw_count=min(hessian_draw_count, draw_count) if needs_hessian else 1,
     )
     stage = f"{draw_count:,} draws" if model.random_coefficients else "no random coefficients"
     return objective.sum_derivatives(stage, differentiate, len(values), is_selected)

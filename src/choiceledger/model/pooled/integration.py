@@ -20,6 +20,9 @@ from choiceledger.model.pooled.posterior import LaplaceApproximation, Posteriors
 from choiceledger.model.pooled.proposal import draw_points
 
 _MAX_ELEMENT_COUNT = 3 << 20
+# Beyond about this `Posteriors.measure_steepness`, few draws land on the edge that a trip makes.
+_EDGE_STEEPNESS = 20.0
+_MAX_EDGE_PRECISION = 1e12
 
 
 def integrate_design(
@@ -64,12 +67,18 @@ class _MovingDraws:
         self._posteriors, self._rows = posteriors, rows
         random_count, coefficient_count = posteriors.random_count, len(posteriors.locations)
         scales = posteriors.standard_deviations[:, None]
+        self._divisors = np.where(scales > 0, scales, 1)
         self._mode_information = posteriors.expand_log_likelihoods(rows, approximation.modes)[2]
         # Beside its mode, a wide lognormal coefficient's posterior has a steep edge. This added
         # information holds the coefficient nearly constant, so that no draw crosses that edge.
-        edges = np.eye(random_count, coefficient_count) * (posteriors.signs[:, None] * scales) ** 4
+        # A normal coefficient has such an edge at 0 if an attribute is a code, such as 99,999.
+        steepness = posteriors.measure_steepness(rows)[..., None] / _EDGE_STEEPNESS
+        edge_precisions = np.minimum(steepness**4, _MAX_EDGE_PRECISION)
+        self._edge_weights = edge_precisions / (1 + edge_precisions)
+        edges = (posteriors.signs[:, None] * scales) ** 4 + edge_precisions / self._divisors**2
+        edges = edges * np.eye(random_count, coefficient_count)
         mixed_derivatives = -scales * (self._mode_information[:, :random_count] + edges)
-        precisions = approximation.compute_power(1) + scales**2 * edges[:, :random_count]
+        precisions = approximation.compute_power(1) + scales**2 * edges[..., :random_count]
         self._covariance = approximation.compute_power(-1)
         self._velocities = np.linalg.solve(precisions, mixed_derivatives)  # (n, K, C)
         # The total derivatives of location + standard_deviation * u by the locations: (n, C, C).
@@ -88,7 +97,11 @@ class _MovingDraws:
         weights, log_likelihoods = compute_softmax(log_weights + draw_log_likelihoods, axis=1)
         factors = np.concatenate([np.ones_like(points[:, :1]), points], axis=1)
         weighted_factors = factors * weights[:, None]
+        moments = factors @ weighted_factors.mT
         gradient_moments = gradients[:, :random_count] @ weighted_factors.mT
+        # Integration by parts gives the same moments without the gradients at an edge.
+        prior_moments = (moments - np.eye(1 + random_count))[:, 1:] / self._divisors
+        gradient_moments += self._edge_weights * (prior_moments - gradient_moments)
         point_gradients = gradients[:, :random_count] * posteriors.standard_deviations[:, None]
         point_gradients -= points
 
@@ -108,7 +121,7 @@ class _MovingDraws:
         negative_hessians = self._average_information(
             np.take_along_axis(factors, picks[:, None], axis=2).mT,
             pick_weights / hessian_draw_count,
-            factors @ weighted_factors.mT,
+            moments,
         )
         negative_hessians -= draw_scores @ draw_scores.mT
         cross_terms = self._velocities[..., self._coefficients]

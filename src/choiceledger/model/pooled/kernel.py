@@ -137,6 +137,17 @@ def compute_information(
 
 
 @_compile
+def find_largest_attributes(trips: PackedTrips, rows: Indexes) -> Array:
+    """Return shape (row_count, K): the largest magnitude of a difference from the chosen one's."""
+    magnitudes = np.empty((len(rows), trips.random_count))
+    for index, row in enumerate(rows):
+        attributes = _get_random_attributes(trips, row)
+        for k in range(trips.random_count):
+            magnitudes[index, k] = np.abs(attributes[k]).max()
+    return magnitudes
+
+
+@_compile
 def _gather_attributes(trips: PackedTrips, row: int) -> Array:
     """Return a resident's attributes minus the chosen alternative's, shape (C, S * trip_count)."""
     indexes = trips.usable_trips[trips.offsets[row] : trips.offsets[row + 1]]

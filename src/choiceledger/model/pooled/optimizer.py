@@ -60,6 +60,7 @@ class Optimum:
     Attributes:
         derivatives: taken one small Newton step before values, if converged.
         start_distance: the first Newton step, as a root mean square in standard errors.
+        resident_factors: what multiplies each resident's score, if scores are capped.
     """
 
     values: Array
@@ -67,6 +68,7 @@ class Optimum:
     log_likelihood: float
     converged: bool
     start_distance: float
+    resident_factors: Array | None = None
 
 
 @dataclass(frozen=True)

@@ -75,6 +75,12 @@ class Posteriors:
         information[..., random, random] -= gradients[..., random] * np.abs(self.signs)
         return log_likelihoods, gradients, information
 
+    def measure_steepness(self, rows: Indexes) -> Array:
+        """Return shape (n, K): the largest derivative of a utility difference by a normal u."""
+        scales = self.standard_deviations * (self.signs == 0)
+        steepness: Array = kernel.find_largest_attributes(self._trips, rows) * scales
+        return steepness
+
     def approximate_posteriors(
         self, rows: Indexes
     ) -> tuple[LaplaceApproximation, LaplaceApproximation]:

@@ -38,7 +38,15 @@ def evaluate_scores(model: Model, objective: Objective, values: Array) -> Deriva
         products = (weights[:, np.newaxis] * scores).T @ scores
         unused = np.empty(0)
         return Derivatives(
-            float(totals[0]), totals[1:], products, products, products, products, unused, unused
+            float(totals[0]),
+            totals[1:],
+            products,
+            products,
+            products,
+            products,
+            unused,
+            unused,
+            unused,
         )
 
     return merge_derivatives(objective.map_designs(evaluate_design))

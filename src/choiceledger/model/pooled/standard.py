@@ -48,6 +48,7 @@ def formulate_standard_model(model: Model, objective: Objective) -> Formulation:
         logit=logit,
         logit_indexes={name: index for index, name in enumerate(terms.coefficient_names)},
         error_factors=np.ones(len(space.units)),
+        is_nonlinear=space.is_standard_deviation | space.has_natural_unit,
     )
 
 
@@ -57,14 +58,17 @@ def _evaluate_terms(
     draw_count: int,
     values: Array,
     is_selected: NDArray[np.bool] | None = None,
+    *,
+    needs_hessian: bool = True,
 ) -> Derivatives:
     fraction = min(1, _HESSIAN_TRIP_COUNT / objective.trip_count) / _DRAWS_PER_HESSIAN_DRAW
+    hessian_draw_count = min(math.ceil(fraction * draw_count), _MAX_HESSIAN_DRAW_COUNT)
     differentiate = partial(
         integrate_design,
         terms,
         values=values,
         quantiles=create_quantiles(terms.random_count, draw_count),
-        hessian_draw_count=min(math.ceil(fraction * draw_count), _MAX_HESSIAN_DRAW_COUNT),
+        hessian_draw_count=hessian_draw_count if needs_hessian else 1,
     )
     stage = f"{draw_count:,} draws" if terms.random_count else "multinomial logit"
     return objective.sum_derivatives(stage, differentiate, len(values), is_selected)

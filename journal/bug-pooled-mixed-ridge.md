@@ -1,0 +1,22 @@
+# `pooled` gave a mixed logit narrow errors on a flat ridge, or did not converge there
+
+An independent model tester suspected it of a lognormal coefficient that is added to a constant.
+
+**Symptom.** If the true effect is normal, mu can grow and sigma shrink without end. Such fits ended `converged`, one with mu at
+2.44 ± 0.35. Eight wide coefficients on diaries of 3 trips ended without convergence or a reason.
+
+**Cause.** With random coefficients, only the Hessian was examined, and beside a curved ridge it is too large. The second model has
+a ridge too: five times all coefficients lose 2 in log-likelihood. Its test had wrongly expected convergence.
+
+**Fix.** Once the estimate is stable, `pooled/mixed_profiles.py` profiles each mu, sigma, standard deviation, correlation, nest and
+nonlinear parameter that is not known to 5%, and always the least precise one. It takes the draws that have proved enough, and scoring
+steps. An error is widened to fit the profile. If that has not fallen by 2 at 6 standard errors, every parameter that has moved
+by a standard error is `unidentified`, and the draws grow no further.
+
+**Failed attempts.** With at most 1,024 draws, integration error made the ridge of eight coefficients fall. With fixed steps along the
+profile, a search that began far from the ridge did not return to it, and passed for a decrease; such a step is now halved.
+
+**Cost.** London's lognormal model takes 5 more passes at 256 draws and keeps its errors. Three correlated lognormal coefficients on
+600 diaries take 72 more, about 30 s on one loaded core.
+
+**Test.** `tests/model/test_pooled_mixed_profiles.py` and `tests/model/test_pooled_wide_coefficients.py`.
