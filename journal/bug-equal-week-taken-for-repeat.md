@@ -12,6 +12,8 @@ every trip that the overlapped files have for its residents, of which a tenth oc
 new period for anyone. A copy or excerpt also passes if over 200 of its trips differ from all others of their diaries, which a
 week of habits does not. Otherwise the import stops.
 
+A tester found that `trips.week1.csv` and `trips.week2.csv` counted as one name. Only the suffixes of formats are ignored now.
+
 **Rejected.** Adding the rows would double a renamed copy. Refusing every new name would stop cumulative exports.
 Refusing every renamed copy stopped an ordinary second import of 2,000 distinct trips.
 

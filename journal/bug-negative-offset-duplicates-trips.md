@@ -14,6 +14,8 @@ one source has both, and otherwise the import stops until the mapping says which
 Another tester's trip numbers `001` to `010`, saved again by a spreadsheet as `1` to `10`, gave 1,100 trips for 600.
 Leading zeros now go into the same bits (`test_trip_numbers_may_gain_or_lose_leading_zeros`).
 
+An earlier release's hashes of the numbers up to 9,999, with up to eight digits, are converted through a table.
+
 **Rejected.** Keeping the reading as a timestamp as a variant, as for letter case, covers only one order of the files.
 
 **Cost.** Two unrelated identifiers among one resident's 5,000 agree in the other bits with probability 4e-8.

@@ -8,14 +8,19 @@ revoked only after the new one had started, its 700 residents stayed out of ever
 **Cause.** [A move](bug-allowance-restarts-under-new-name.md) left the import counter and the erasures with the revoked
 node. A node never repeated an enrolment that the ledger had skipped.
 
-**Fix.** Erased residents move too, with their erasure, and each move sets the node's import counter to the earlier
-node's. The store must then descend from that one. A node's record has the number of revoked nodes, and a node repeats
+**Fix.** Erased residents move too, with their erasure, and a node without residents takes the import counter of the earlier
+node. The store must then descend from that one. A node's record has the number of revoked nodes, and a node repeats
 skipped enrolments when it changes. Repeating them periodically would have filled the log.
 
 The tester also saw residents who had moved to a running node count as offline, in 1 takeover of 8. The leader caches rosters by the
 sessions' revision and the number of residents, and a move changed neither. It now advances the revision.
 
-**Cost.** A node that takes over another's residents by an import must use `--replace`. A node with skipped residents reads
+Three faults of the first version are fixed. Giving the counter to any node put a running node out of queries when it took over
+residents by a plain import. An erasure that the old name had not reported never reached the ledger, so erased residents with a
+known key are enrolled again. And a revocation could commit between the leader's check for open queries and the enrolment, so the
+state machine repeats that check.
+
+**Cost.** A node with skipped residents reads
 its record every 5 to 10 seconds.
 
 **Tests.** `tests/deterministic/test_renamed_node.py` and `test_erasures_and_the_import_counter_follow_the_residents`.

@@ -6,9 +6,12 @@ Found by an independent model tester.
 
 **Cause.** Trips are compared by their stored values. With every row changed, no check saw an overlap.
 
-**Fix.** The import stops if an unmodified file gives other trips than before. For a longer export, it stops if the file repeats
-nothing, but has four fifths of the earlier trips at their positions: in all values that do not come from skims, or, for
+**Fix.** The import stops if an unmodified file gives other trips than before. For a longer export, it stops if, in the diaries of which it
+repeats nothing, the file has four fifths of the earlier trips at their positions: in all values that do not come from skims, or, for
 another file of the same name, in modes and dates.
+
+A first version looked only at files that repeated nothing at all. A second tester changed only the bus fare, and got 3,360 trips
+for 2,800 (`test_longer_export_that_changes_the_values_of_only_some_residents_is_refused`).
 
 **What remains.** A longer export without dates under a new unit looks like the next week's commutes.
 

@@ -6,6 +6,7 @@ Found by an independent model tester.
 
 **Cause.** A skipped row kept only its identifier, so the check of reused numbers did not see its date.
 
-**Fix.** It keeps its dates, and another day stops the import, as for a usable row.
+**Fix.** It keeps its dates, and another day stops the import, as for a usable row. A second tester found the same loss for a long
+file's trip without a chosen row, which now keeps its dates too.
 
 **Test.** `test_skipped_row_of_another_day_removes_no_trip` in `tests/node/test_trip_identity.py`.

@@ -47,6 +47,15 @@ def test_outdated_store_stays_out_and_learns_its_erasures(system):
     assert count_moved_residents(system) == len(RESIDENTS) - 1
 
 
+def test_erasure_that_the_earlier_name_never_reported_reaches_the_ledger(system):
+    system.nodes[5].core.sync.enrolled_keys = system.nodes[4].core.sync.enrolled_keys
+    revoke_earlier_name(system)
+    erased = msgspec.structs.replace(RESIDENTS[0], is_erased=True)
+    system.nodes[5].import_store(fixtures.Store(2, (erased, *RESIDENTS[1:])))
+    assert count_moved_residents(system) == len(RESIDENTS) - 1
+    assert len(system.promises.reference.registry.get_erased_rows()) == 1
+
+
 def test_store_with_new_keys_enrols_nobody_twice(system):
     rekeyed = [
         msgspec.structs.replace(each, public_key=each.public_key[::-1]) for each in RESIDENTS

@@ -59,6 +59,25 @@ def test_erasures_and_the_import_counter_follow_the_residents():
     assert sorted(registry.get_erased_rows()) == [1, 2]
 
 
+def test_node_with_residents_of_its_own_keeps_its_import_counter():
+    ledger = Ledger()
+    expected = ledger.state.registry.nodes[1].import_counter
+    ledger.apply_statement(0, entries.DiariesImported(expected + 7, ("choice", "cost")))
+    replace_first_node(ledger)
+    ledger.enrol_residents(1, [0])
+    assert "r0" in ledger.state.consent.get_roster(1)
+    assert ledger.state.registry.nodes[1].import_counter == expected
+
+
+def test_enrolment_that_commits_after_the_revocation_moves_nobody_out_of_an_open_query():
+    ledger = Ledger()
+    ledger.submit_job()
+    ledger.open_query()
+    replace_first_node(ledger)
+    ledger.enrol_residents(2, [0])
+    assert not ledger.state.consent.get_roster(2)
+
+
 def test_move_waits_for_the_queries_that_may_include_the_resident():
     ledger = Ledger()
     ledger.submit_job()

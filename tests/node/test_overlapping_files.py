@@ -58,6 +58,34 @@ def test_equal_weeks_of_one_name_in_two_directories_are_refused(host, tmp_path):
         host.import_files(*paths)
 
 
+def test_part_of_a_name_after_a_period_tells_files_apart(host):
+    import_rows(host, "trips.week1.csv", WEEK)
+    with pytest.raises(InputError, match=OTHER_WEEK):
+        import_rows(host, "trips.week2.csv", WEEK)
+
+
+def test_longer_export_that_changes_the_values_of_only_some_residents_is_refused(host):
+    def list_rows(day_count, time):
+        rows = list_days(day_count, time=time, clock="T08:15")
+        return rows + [row.replace("r001", "r002") for row in list_days(day_count, clock="T08:15")]
+
+    import_rows(host, "export.csv", list_rows(3, 10), DATED)
+    with pytest.raises(InputError, match="a change of the skims"):
+        import_rows(host, "export.csv", list_rows(6, 11), DATED)
+
+
+def test_file_with_only_an_incomplete_row_beside_an_erased_diary_can_be_recovered(host):
+    header, rows = "resident_id,choice,available_bus", ["r001,bus,1", "r002,bus,"]
+    mapping = "modes = {bus = []}"
+    paths = [
+        write_rows(host, "a.csv", rows, header),
+        write_rows(host, "b.csv", ["r003,bus,1"], header),
+    ]
+    host.import_files(*paths, mapping=mapping)
+    erase_diary(host.directory, "r001")
+    assert host.import_files(*paths, mapping=mapping, replace_trips=True).trip_count == 1
+
+
 def test_overwritten_weekly_file_with_one_unchanged_diary_is_refused(host):
     import_rows(host, "week.csv", WEEK)
     with pytest.raises(InputError, match=OTHER_WEEK):

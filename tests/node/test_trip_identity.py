@@ -402,6 +402,21 @@ def test_skipped_row_of_another_day_removes_no_trip(host, cells):
     assert summary.removed_trip_count == 1
 
 
+def test_long_trip_of_another_day_without_a_choice_removes_no_trip(host):
+    text = "resident_id,trip_id,mode,chosen,date\nr002,1,bus,1,2026-03-01\nr001,1,bus,{}\n"
+    mapping = LONG_MAPPING.replace('"chosen"}', '"chosen", trip_columns = ["date"]}')
+    host.import_files(text.format("1,2026-03-01"), mapping=mapping)
+    with pytest.raises(InputError, match="remove a trip of another day"):
+        host.import_files(text.format("0,2026-03-20"), mapping=mapping)
+
+
+def test_padded_numbers_of_an_earlier_release_may_lose_their_zeros(host, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(diary_files, "normalize_trip_id_part", str)
+        host.import_files(format_trips(["001", "002"]))
+    assert host.import_files(format_trips([1, 2, 3])).trip_count == 9
+
+
 def test_file_with_a_number_in_two_paddings_has_two_trips(host):
     for _ in range(2):
         assert host.import_files(format_trips(["1", "01"])).trip_count == 6

@@ -207,16 +207,20 @@ class NodeRegistry:
         node.erased_indices = tuple(sorted({*node.erased_indices, *rows}))
         self._erased_rows = None
 
-    def record_move(self, node: Node, rows_by_node: dict[int, set[int]]) -> None:
-        """Give node the erasures and the import counter of its residents' earlier nodes.
+    def record_move(
+        self, node: Node, rows_by_node: dict[int, set[int]], is_successor: bool
+    ) -> None:
+        """Give node the erasures of its residents' earlier nodes.
 
-        Its store must then descend from theirs, as after a lost disk under one name.
+        A successor, which had no residents, also gets their import counter. Its store must then
+        descend from theirs, as after a lost disk under one name.
         """
         for index, rows in rows_by_node.items():
             earlier = self.nodes[index]
             self.record_erasures(node, rows.intersection(earlier.erased_indices))
             earlier.erased_indices = tuple(row for row in earlier.erased_indices if row not in rows)
-        node.import_counter = max(self.nodes[index].import_counter for index in rows_by_node)
+        if is_successor:
+            node.import_counter = max(self.nodes[index].import_counter for index in rows_by_node)
         self.session_revision += 1
 
     def record_import(self, node: Node, statement: DiariesImported, index: int) -> None:

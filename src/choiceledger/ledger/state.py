@@ -10,6 +10,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import assert_never
 
+import numpy as np
+
 from choiceledger.consensus.entries import LogEntry, Membership
 from choiceledger.consensus.vouching import is_restored_term
 from choiceledger.dictionary.records import Dictionary
@@ -139,6 +141,12 @@ class LedgerState:
             return []
         rows = self.consent.list_enrolled_rows(batch)
         return [row for row in rows if nodes[node_indices[row]].is_revoked]
+
+    def is_in_open_query(self, rows: list[int]) -> bool:
+        """A seal must find its residents on the nodes that they had when its query opened."""
+        indices = np.array(rows, np.intp)
+        queries = (query for job in self.jobs.active.values() for query in job.unsealed_queries)
+        return any(each.eligible[indices[indices < len(each.eligible)]].any() for each in queries)
 
     def get_node(self, node_name: str) -> Node:
         """Return a registered node whose credential is not revoked."""
@@ -354,14 +362,18 @@ class LedgerState:
         return indices[request_key]
 
     def _move_residents(self, node: Node, rows: list[int]) -> None:
+        # The leader checks this too, but a revocation may commit after its check.
+        if self.is_in_open_query(rows):
+            return
         node_indices, moved_rows = self.consent["node_index"], dict[int, set[int]]()
+        is_successor = not self.consent.get_roster(node.index)
         for row in rows:
             earlier_index = int(node_indices[row])
             self.consent.move_resident(row, node.index)
             if node_indices[row] == node.index != earlier_index:
                 moved_rows.setdefault(earlier_index, set()).add(row)
         if moved_rows:
-            self.registry.record_move(node, moved_rows)
+            self.registry.record_move(node, moved_rows, is_successor)
 
     def _apply_node_statement(self, entry: entries.NodeSigned) -> None:
         node = self.get_node(entry.node_name)

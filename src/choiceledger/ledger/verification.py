@@ -4,7 +4,6 @@ They are outside the state machine because signatures are slow to check on every
 because a conversion from epsilon may differ between machines in its last bits.
 """
 
-import numpy as np
 from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
@@ -55,11 +54,8 @@ def validate_node_statement(state: LedgerState, entry: entries.NodeSigned) -> No
     statement, registry = entries.decode_node_statement(entry.message), state.registry
     if isinstance(statement, entries.ResidentsEnrolled):
         validate_enrolment(statement)
-        # A seal must find its residents on the nodes that they had when its query opened.
-        rows = np.array(state.list_movable_rows(statement), np.intp)
-        queries = (query for job in state.jobs.active.values() for query in job.unsealed_queries)
         require(
-            not any(query.eligible[rows[rows < len(query.eligible)]].any() for query in queries),
+            not state.is_in_open_query(state.list_movable_rows(statement)),
             ErrorCode.REFUSED,
             "a query from before the revocation of these residents' earlier node is still open",
         )

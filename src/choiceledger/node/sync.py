@@ -266,16 +266,21 @@ class LedgerSync:
         return entries.DiariesErased(tuple(new_ids[:_ENROLMENT_BATCH_SIZE])) if new_ids else None
 
     def _create_enrolment(self, delta: float) -> entries.ResidentsEnrolled | None:
-        known_ids = self._submitted_ids.union(
-            self.erased_ids, (name for name, _, _ in self._roster)
-        )
+        known_ids = self._submitted_ids.union(name for name, _, _ in self._roster)
+
+        def is_missing(resident: StoredResident) -> bool:
+            # An erased resident of an earlier name must move here for the erasure to be recorded.
+            is_erased = resident.is_erased or resident.resident_id in self.erased_ids
+            is_enrollable = not is_erased or resident.resident_id in self.enrolled_keys
+            return is_enrollable and resident.resident_id not in known_ids
+
         unenrolled = (
             replace(
                 resident,
                 public_key=self.enrolled_keys.get(resident.resident_id, resident.public_key),
             )
             for resident in self.store.residents
-            if resident.resident_id not in known_ids and not resident.is_erased
+            if is_missing(resident)
         )
         batch = list(itertools.islice(unenrolled, _ENROLMENT_BATCH_SIZE))
         if not batch:

@@ -468,6 +468,9 @@ class DiaryFile:
 
     def check_incomplete_trips(self, kept_count: int) -> None:
         """Add the incomplete trips to problems if they are many, or if no trip was kept."""
+        kept_count += (
+            self.erased_trip_count
+        )  # An erasure must not make a file unfit for a recovery.
         count = sum(self.skipped_counts[cause] for cause in self._incomplete_examples)
         limit = max(_MAX_INCOMPLETE_COUNT, _MAX_INCOMPLETE_SHARE * (count + kept_count))
         if count > limit or not (kept_count or self.problems):

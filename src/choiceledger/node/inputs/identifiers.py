@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import functools
 import hashlib
 import itertools
 import re
@@ -37,6 +38,7 @@ _PADDED_NUMBER = re.compile("(0+)([0-9]+)")
 _SPELLING_MARK = "\0"
 _SPELLING_CODE = re.compile(rf"{_SPELLING_MARK}(\d+)")
 _SPELLING_CODE_COUNT = 32
+_MAX_FORMER_NUMBER, _MAX_FORMER_WIDTH = 9999, 8
 # A date, a timestamp or a generated code, none of which starts again in another file.
 _UNIQUE_PART = re.compile(
     r"\d{4}\W+\d\d\W+\d\d|20\d\d[01]\d[0-3]\d|^1\d{9}|(?:-[0-9a-f]{12}|[^\W_]{16}(?<!0{4}....))$"
@@ -132,6 +134,27 @@ def strip_spelling_codes(trip_ids: NDArray[np.float64]) -> NDArray[np.float64]:
     numbers, indices = np.unique(trip_ids[is_serial], return_inverse=True)
     hashes[is_serial] = np.array([_hash_text(f"{each:.0f}") for each in numbers.tolist()])[indices]
     return hashes // _SPELLING_CODE_COUNT
+
+
+def upgrade_padded_numbers(trip_ids: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Replace the hashes that earlier releases stored for numbers such as 001 by current ones."""
+    if not (trip_ids < 0).any():
+        return trip_ids
+    former, current = _tabulate_padded_numbers()
+    positions = np.searchsorted(former, trip_ids) % len(former)
+    return np.where(former[positions] == trip_ids, current[positions], trip_ids)
+
+
+@functools.cache
+def _tabulate_padded_numbers() -> NDArray[np.float64]:
+    """Return, in shape (2, count), former hashes in ascending order and their current ones."""
+    texts = (
+        str(number).zfill(width)
+        for number in range(_MAX_FORMER_NUMBER + 1)
+        for width in range(len(str(number)) + 1, _MAX_FORMER_WIDTH + 1)
+    )
+    pairs = ((_hash_text(text), encode_trip_id([normalize_trip_id_part(text)])) for text in texts)
+    return np.array(sorted(pairs), np.float64).T
 
 
 def _hash_text(text: str) -> int:

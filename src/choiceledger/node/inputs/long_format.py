@@ -253,7 +253,8 @@ class LongDiaryFile(DiaryFile):
         self, group: TripBlock, trip_indices: NDArray[np.intp], trips: TripBlock
     ) -> TripBlock:
         """Return trips with their availabilities, by which the rest of one can be recognized."""
-        columns = {TRIP_ID_COLUMN: trips.columns[TRIP_ID_COLUMN]}
+        keys = trips.columns.keys() & {TRIP_ID_COLUMN, *self.list_time_keys()}
+        columns = {key: trips.columns[key] for key in keys}
         for index, key in enumerate(self._wide_keys[_IS_AVAILABLE]):
             is_listed = (group.columns[_MODE_INDEX] == index) & (group.columns[_IS_AVAILABLE] == 1)
             columns[key] = np.isin(np.arange(len(trips)), trip_indices[is_listed]).astype(

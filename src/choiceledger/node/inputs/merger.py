@@ -26,6 +26,7 @@ from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.model.weights import find_varying_diaries
 from choiceledger.node.inputs.diary_files import DiaryFile, ImportContext
 from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.identifiers import upgrade_padded_numbers
 from choiceledger.node.inputs.inspection import FileInspector
 from choiceledger.node.inputs.long_format import LongDiaryFile
 from choiceledger.node.inputs.mapping import CHOICE_COLUMN
@@ -372,6 +373,8 @@ class TripMerger(ResidentSorter):
             for key, values in updates.columns.items():
                 block.columns[key][is_listed] = values[indices]
             self.updated_trip_count += int((before != block.pack_rows(updates.columns)).sum())
+        if TRIP_ID_COLUMN in block.columns:
+            block.columns[TRIP_ID_COLUMN] = upgrade_padded_numbers(block.columns[TRIP_ID_COLUMN])
         self._former_trip_ids = [table := np.hstack(self._former_trip_ids)]
         if (table := table[:, np.isin(table[0], residents)]).size:
             # A complex number is a pair that NumPy can sort and search.
@@ -818,6 +821,9 @@ class TripMerger(ResidentSorter):
             keys = [*self._list_mode_keys(), *set(self._list_trip_keys()) - self._skim_keys]
         else:
             earlier, keys = own[is_dated[own]], [*self._list_mode_keys(), *self._list_date_keys()]
+        # A diary with a repeated trip is checked row by row.
+        residents = group.resident_rows
+        earlier = earlier[~np.isin(residents[earlier], residents[rows.repeated])]
         if len(earlier):
             evidence.compared_count += len(earlier)
             evidence.aligned_count += count_aligned_rows(group, earlier, rows.added, keys)

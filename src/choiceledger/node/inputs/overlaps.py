@@ -25,7 +25,7 @@ OVERLAP_REMEDY = (
 )
 REREAD_REMEDY = "to change stored trips without a trip_id, import all files with --replace"
 
-_FORMAT_SUFFIXES = re.compile(r"(?:\.[a-z][a-z0-9]{1,6}){1,2}$")
+_FORMAT_SUFFIXES = re.compile(r"(?:\.(?:csv|tsv|txt|parquet|gz|bz2|zst|lz4|xz|zip))+$")
 # With fewer columns beside the mode and the dates, any two trips differ in only a few.
 MIN_COMPARED_COLUMN_COUNT = 3
 # If this many trips differ from all others of their diaries, equal values identify a trip.
@@ -59,7 +59,7 @@ class OverlapEvidence:
         has_omissions: whether it lacks trips that those files have for one of its residents.
         has_new_period: whether it also adds trips for that resident.
         has_relabellings: whether one of its skipped rows may change an earlier trip.
-        compared_count: the earlier trips that it could repeat with other derived values.
+        compared_count: the earlier trips of the diaries that it adds to and repeats nothing of.
         aligned_count: those whose position, mode and dates one of its rows has.
         added_row_number: the first of those rows, or 0.
         similar_row_numbers: its rows that nearly equal a trip that it does not repeat.
@@ -104,10 +104,7 @@ class OverlapEvidence:
                 "without a trip_id, make corrections in the earlier files and import all files "
                 "with --replace; if the rows are other trips"
             )
-        if (
-            not self.repeated_count
-            and self.aligned_count > _MIN_ALIGNED_SHARE * self.compared_count
-        ):
+        if self.aligned_count > _MIN_ALIGNED_SHARE * self.compared_count:
             return self.added_row_number, (
                 "the file has the modes of earlier trips in the same order, but other values, as "
                 f"after a change of the skims or the mapping; {REREAD_REMEDY}; if the rows are "
