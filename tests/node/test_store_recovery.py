@@ -11,7 +11,7 @@ import msgspec
 import pytest
 
 from choiceledger.node import erasure
-from choiceledger.node.capacity import FixedCapacity, save_fixed_capacity
+from choiceledger.node.capacity import FixedCapacity, load_fixed_capacity, save_fixed_capacity
 from choiceledger.node.importer import erase_diary
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.residents import ResidentRow
@@ -348,6 +348,12 @@ def test_erasure_that_stops_inside_a_character_harms_no_other_diary(host, monkey
         erase_diary(host.directory, "r002")
     assert host.read_trips() == expected
     assert b"rich" not in host.store.path.read_bytes()
+
+
+def test_import_obeys_the_capacity_that_an_earlier_release_recorded(host):
+    host.write_file("100000\n", "trip-capacity")
+    assert host.import_files(MARCH).trip_count == 2
+    assert load_fixed_capacity(host.directory).trip_capacity == 100_000
 
 
 def test_unchanged_capacity_is_not_written_again(host):

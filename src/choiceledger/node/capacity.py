@@ -111,7 +111,9 @@ def load_fixed_capacity(directory: Path) -> FixedCapacity | None:
     """Return None for a node that has never started, or is simulated."""
     path = directory / _FIXED_CAPACITY_FILE_NAME
     try:
-        return msgspec.json.decode(path.read_bytes(), type=FixedCapacity)
+        if (content := path.read_bytes()).strip().isdigit():  # As earlier releases wrote it.
+            return FixedCapacity(int(content))
+        return msgspec.json.decode(content, type=FixedCapacity)
     except FileNotFoundError:
         return None
     except msgspec.DecodeError:
