@@ -40,7 +40,9 @@ when the job began. With one of 2% that was 3 s old, 45 fits had 96% and 2.6, an
 
 **Cost.** With 3% of residents offline and 3% of 200 nodes frozen, and no outage (21 seeds), fits took 10.6 simulated seconds against 8.4 without any
 correction or wait for groups, and intervals were 1% to 3% wider. All converged unaided. An outage of 7% makes the constant's interval 36 times wider.
-No running cluster with live churn was measured.
+On a running cluster with live churn (`python -m benchmarks.cluster.absence churn --fits 10 --nodes 100 --residents 50000 --seed 71000`, three cores,
+at 8b03591), all ten fits converged unaided, with 1% to 5% of the residents unreachable. The largest error was 1.2 standard errors.
+Seven took 8 to 13 s, and three took 30, 47 and 70 s.
 
 **What remains.** One or two recent nodes among six absent ones are no group. The replicates cover them as independent nodes, and they cause the misses at 2%.
 A region over two standard deviations away exceeds the interval: nothing that the present nodes hold can bound it.
