@@ -8,6 +8,9 @@
 whoever holds a stolen key can backdate a statement, so no check of the receipt alone can be sound. `consent verify --export`
 compares the statement with the ledger at its index, and rejects a signer that was revoked before it.
 
+It at first compared only the key, request and rule. An independent model tester changed the resident's identifier and the spending
+in a forged receipt, so those, the node, and each listed study and change are now compared too.
+
 **Rejected.** Rejecting every receipt of a revoked operator: each removal revokes one, and residents would lose their proof.
 
 **The other limits.** The brief's faults are crashes, partitions and dropouts, and its privacy promise is against what

@@ -23,5 +23,8 @@ seen goes unnoticed. Holding the jobs after every vouch was rejected: most vouch
 **`job limits` ended the hold too.** An independent model tester found that, since both commands write one entry. The entry now
 says which it was.
 
+**An image's certificate may have expired,** and `operator backup`, which the guide prescribes for images, then refused it. It now reads
+only the genesis hash. An operator of an earlier release does not know of the hold, which the guide says.
+
 **Test.** `test_restored_job_waits_for_its_researcher` in `tests/deterministic/test_restores_and_revocations.py`, and
 `tests/cluster/test_backup.py`.

@@ -27,6 +27,10 @@ checks its addition before its removal. `local start` discards expired leases, s
 The leases at first blocked two operators for good if one disk was empty, because a vouch needed a majority of logs. A vouch for
 all operators may now include empty disks, unless those are a majority.
 
+The 25 hours were at first on the leader's own clock. `restore` seed 503483 with five operators and an independent model tester both
+showed one wrong clock ending the wait early. They are now on the operators' agreed time, and without one no time counts as passed
+(`test_leaders_clock_does_not_shorten_the_wait_for_leases`).
+
 **Rejected on paper, the second time.** A vouch after every power cut, or after every one of three or fewer operators:
 that is the default size. A permanent bound on growth: two replacements among three already exceed it. Nodes as
 witnesses: a partition can separate the images together with nodes that know nothing later, and a revocation after a

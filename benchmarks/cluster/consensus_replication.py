@@ -17,6 +17,7 @@ import click
 import msgspec
 
 from choiceledger.consensus.entries import Member, create_genesis_entry
+from choiceledger.consensus.leases import WallClocks
 from choiceledger.consensus.messages import Message
 from choiceledger.consensus.replica import Replica
 from choiceledger.consensus.sqlite_storage import SqliteLogStorage, create_ledger
@@ -40,7 +41,7 @@ class InProcessCluster:
     def start_replica(self, name: str, path: Path) -> None:
         storage = SqliteLogStorage(path)
         self.replicas[name] = Replica(
-            name, GENESIS.hash, MEMBERS, storage, Random(), self._now_ms, lambda: 0
+            name, GENESIS.hash, MEMBERS, storage, Random(), self._now_ms, WallClocks(int, int)
         )
 
     def tick_until(self, condition: Callable[[], bool]) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Sequence
 import msgspec
 
 from choiceledger.consensus.entries import LogEntry, Member, create_genesis_entry
+from choiceledger.consensus.leases import WallClocks
 from choiceledger.consensus.messages import Message
 from choiceledger.consensus.replica import ReadResult, Replica
 from choiceledger.consensus.state import Send
@@ -51,7 +52,8 @@ class ReplicaProcess(Process):
             self.storage,
             self.scheduler.create_random(),
             self.now_ms,
-            self.read_wall_clock_ms,
+            # Bare replicas exchange no clock readings, so the true time stands for the agreed one.
+            WallClocks(self.read_wall_clock_ms, self.cluster.read_true_time_ms),
             self.contact_timeout_ms,
         )
         self.attach_replica(replica)
@@ -159,6 +161,9 @@ class Cluster:
     def members(self) -> list[ReplicaProcess]:
         """The operators of the committed membership."""
         return [self.operators[name] for name in self.log.memberships[-1].names]
+
+    def read_true_time_ms(self) -> int:
+        return int(self.scheduler.now_ms + self.skipped_ms)
 
     def create_operator(self, image: DiskImage = EMPTY_IMAGE) -> ReplicaProcess:
         name = get_operator_name(len(self.operators))

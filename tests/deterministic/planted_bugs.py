@@ -204,7 +204,7 @@ def keep_queries_after_rejected_move(patch: MonkeyPatch) -> None:
 
 
 def ignore_expired_leases(patch: MonkeyPatch) -> None:
-    patch.setattr("choiceledger.consensus.recovery.has_lease_expired", lambda *_: False)
+    patch.setattr("choiceledger.consensus.leases.has_lease_expired", lambda *_: False)
 
 
 def outgrow_leased_membership(patch: MonkeyPatch) -> None:

@@ -2,11 +2,14 @@
 
 import pytest
 
+from choiceledger.consensus.leases import MINORITY_DELAY_MS
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.operator.divergence import StateDivergedError
+from choiceledger.operator.messages import MembershipChange
 from tests.deterministic import fixtures
+from tests.deterministic.cluster import create_member
 from tests.deterministic.system import System
 from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
 
@@ -88,3 +91,28 @@ def test_operator_that_derives_another_state_stops(column_name):
         submit_job(system)
         system.run_for(2000)
     assert faulty.name not in str(caught.value)
+
+
+@pytest.mark.parametrize(("recorded_offset_ms", "offset_ms"), [(0, OFFSET_MS), (-OFFSET_MS, 0)])
+def test_leaders_clock_does_not_shorten_the_wait_for_leases(recorded_offset_ms, offset_ms):
+    system = start_system()
+    leader, joiner = system.find_leader(), system.create_operator()
+    retired, _ = system.get_followers(leader)
+    leader.clock_offset_ms = recorded_offset_ms
+
+    def create_change(operators, **options):
+        members = tuple(create_member(each.name) for each in operators)
+        return MembershipChange(system.log.memberships[-1].epoch, members, **options)
+
+    joiner.start()
+    system.commit_command(create_change([*system.members, joiner]))
+    system.run_for(2000)
+    system.commit_command(create_change(each for each in system.members if each is not retired))
+    leader.clock_offset_ms = offset_ms
+    system.run_for(2000)
+    outcomes = system.submit_command(leader, create_change([leader, joiner], successor_name="Z"))
+    [outcome] = system.wait_until(lambda: outcomes, "outcome")
+    assert "in 25 h" in outcome.message
+    system.skipped_ms += MINORITY_DELAY_MS
+    system.run_for(2000)
+    system.commit_command(create_change([leader, joiner], successor_name="Z"))

@@ -5,7 +5,9 @@ import sqlite3
 import subprocess
 import sys
 from contextlib import closing
+from datetime import UTC, datetime
 from random import Random
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -19,6 +21,9 @@ from choiceledger.operator.keys import EpochKey
 from choiceledger.operator.storage.backup import BackupError, back_up_ledger, restore_ledger
 from choiceledger.operator.storage.files import KeyFile
 from choiceledger.privacy.masks import derive_public_key
+from choiceledger.transport import credentials
+from choiceledger.transport.credentials import Credentials
+from choiceledger.transport.identity import CredentialError
 
 MEMBER = Member("north", "127.0.0.1:1", "127.0.0.1:2")
 PAGE_SIZE = 4096
@@ -160,3 +165,13 @@ def test_damaged_epoch_key_is_not_loaded(tmp_path, has_checksum):
         if loaded := key_file.load_key():
             assert derive_public_key(loaded.private_key) == loaded.public_key == key.public_key
             assert loaded == key or not has_checksum
+
+
+def test_image_with_an_expired_certificate_can_be_backed_up(tmp_path, monkeypatch):
+    consortium = create_consortium(tmp_path / "authority", [MEMBER], [])
+    directory = consortium.get_operator_directory(MEMBER.name)
+    later = SimpleNamespace(now=lambda _: datetime(2100, 1, 1, tzinfo=UTC))
+    monkeypatch.setattr(credentials, "datetime", SimpleNamespace(datetime=later, UTC=UTC))
+    with pytest.raises(CredentialError, match="expired on"):
+        Credentials.load(directory)
+    assert back_up_ledger(directory, tmp_path / "backup.sqlite").commit_index == 1

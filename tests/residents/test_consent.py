@@ -11,12 +11,15 @@ import msgspec
 import pytest
 from nacl.signing import SigningKey
 
+from choiceledger.api.receipts import ReceiptError, verify_receipt
 from choiceledger.api.residents import SignedRequest
 from choiceledger.client.connection import create_anonymous_context
 from choiceledger.client.errors import ApiError, ConfigError, UnavailableError
+from choiceledger.client.receipt_audit import audit_receipt
 from choiceledger.client.resident import PrivateLink, ResidentClient
 from choiceledger.simulation.processes import format_command
 from choiceledger.transport.authority import create_authority, issue_certificate
+from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Identity, Role
 from tests.cluster.harness import get_error_line, run_command
 from tests.residents.support import (
@@ -112,12 +115,37 @@ def test_link_needs_no_configuration_and_receipt_verifies_offline(
 
 def test_receipts_agree_with_an_export(shared_cluster, tmp_path):
     paths = {action: tmp_path / f"{action}.json" for action in ("revoke", "show")}
+    shared_cluster.run_json("consent", "grant", "r2")
+    shared_cluster.fit_model(iteration_count=12)
     for action, path in paths.items():
         shared_cluster.run_json("consent", action, "r2", "--receipt", path)
     export_path = shared_cluster.export_ledger()
     for path in paths.values():
         statement = shared_cluster.run_json("consent", "verify", path, "--export", export_path)
         assert statement["resident_id"] == "r2"
+
+    authority_der = Credentials.load(
+        shared_cluster.layout.get_data_directory("operator-0")
+    ).authority_der
+    confirmation, record = (
+        verify_receipt(p.read_bytes(), authority_der)[1] for p in paths.values()
+    )
+    replace, [study, *_] = msgspec.structs.replace, record.studies
+    for forgery in (
+        replace(confirmation, resident_id="r3"),
+        replace(confirmation, resident_id=None),
+        replace(record, resident_id="r3"),
+        replace(record, node="node-9"),
+        replace(record, is_expired=True),
+        replace(record, epsilon_spent=80.0),
+        replace(record, spent_fraction=1.0),
+        replace(record, revoked_at_ms=1),
+        replace(record, changes=(replace(record.changes[0], action="grant"),)),
+        replace(record, studies=(replace(study, epsilon_charged=0.0),)),
+        replace(record, studies=(replace(study, job_id="unknown"),)),
+    ):
+        with export_path.open("rb") as export, pytest.raises(ReceiptError):
+            audit_receipt("operator-0", forgery, export, authority_der)
 
 
 def test_past_expiry_is_not_granted(shared_cluster):

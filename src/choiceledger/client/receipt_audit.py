@@ -4,13 +4,22 @@ Whoever holds a revoked operator's key can sign any statement with any date, so 
 tells that operator's earlier receipts from forgeries.
 """
 
-from typing import BinaryIO
+import math
+from typing import BinaryIO, SupportsInt
 
 from choiceledger.api.receipts import ReceiptError
-from choiceledger.api.residents import Confirmation, ResidentRecord
+from choiceledger.api.request_ids import read_request_time_ms
+from choiceledger.api.residents import (
+    Change,
+    Confirmation,
+    ResidentRecord,
+    Study,
+)
 from choiceledger.ledger import entries
 from choiceledger.ledger.audit import Replay
+from choiceledger.ledger.jobs import Participation
 from choiceledger.ledger.state import LedgerState
+from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 
 
 def audit_receipt(
@@ -31,23 +40,73 @@ def audit_receipt(
             raise ReceiptError("the export is of another consortium")
         if signer_name in state.revoked_names:
             raise ReceiptError(f"operator {signer_name} was revoked before entry {index}")
-        if state.applied_hash.hex() != statement.entry_hash or not _agrees(statement, state, entry):
+        if state.applied_hash.hex() != statement.entry_hash or not (
+            _is_confirmed(statement, entry)
+            if isinstance(statement, Confirmation)
+            else _is_recorded(statement, state)
+        ):
             raise ReceiptError(f"the receipt contradicts the ledger at entry {index}")
-
-
-def _agrees(
-    statement: Confirmation | ResidentRecord, state: LedgerState, entry: entries.Entry | None
-) -> bool:
-    if isinstance(statement, Confirmation):
-        return (
-            isinstance(entry, entries.ResidentSigned)
-            and entry.public_key == statement.public_key
-            and entries.decode_resident_request(entry.message) == statement.request
+        was_enrolled = state.consent.find_resident(statement.public_key) is not None
+    # A key can be enrolled between its revocation and the statement.
+    row = state.consent.find_resident(statement.public_key)
+    resident_id = None if row is None else state.consent.resident_ids[row]
+    if statement.resident_id != resident_id and (was_enrolled or statement.resident_id is not None):
+        raise ReceiptError(
+            f"the receipt names {statement.resident_id!r}, but its key is that of {resident_id!r}"
         )
-    consent = state.consent
-    row = consent.find_resident(statement.public_key)
-    return row is not None and (statement.rule, statement.version, statement.is_revoked) == (
-        consent.get_rule(row),
-        consent["version"][row],
-        consent["is_revoked"][row],
+
+
+def _is_confirmed(confirmation: Confirmation, entry: entries.Entry | None) -> bool:
+    return (
+        isinstance(entry, entries.ResidentSigned)
+        and entry.public_key == confirmation.public_key
+        and entries.decode_resident_request(entry.message) == confirmation.request
     )
+
+
+def _is_recorded(record: ResidentRecord, state: LedgerState) -> bool:
+    """A record lists a page of its studies and changes, so each listed one is compared."""
+    consent, delta = state.consent, state.genesis.delta
+    if (row := consent.find_resident(record.public_key)) is None:
+        return False
+    rule, spent, allowance = consent.get_rule(row), consent["spent"][row], consent["allowance"][row]
+    participations = {each.job.job_id: each for each in state.jobs.list_participations(row) if each}
+    changes = {
+        Change(
+            index,
+            "grant" if kind == entries.Grant.__name__ else "revoke",
+            read_request_time_ms(request_id),
+        )
+        for (kind, request_id), index in state.request_indices.get(record.public_key, {}).items()
+    }
+    return (
+        (record.rule, record.version, record.is_revoked, record.delta)
+        == (rule, consent["version"][row], consent["is_revoked"][row], delta)
+        and record.node == state.registry.nodes[consent["node_index"][row]].name
+        and record.is_expired
+        == (rule.expires_at_ms is not None and rule.expires_at_ms <= record.time_ms)
+        and _is_epsilon_of(record.epsilon_spent, spent, delta)
+        and _is_epsilon_of(record.epsilon_left, max(0, allowance - spent), delta)
+        and math.isclose(record.spent_fraction, spent / allowance if spent < allowance else 1)
+        and changes.issuperset(record.changes)
+        and record.revoked_at_ms in (None, *(change.time_ms for change in record.changes))
+        and all(
+            _is_study_of(each, participations.get(each.job_id), delta) for each in record.studies
+        )
+    )
+
+
+def _is_study_of(study: Study, participation: Participation | None, delta: float) -> bool:
+    if participation is None:
+        return False
+    job, refusal = participation.job, participation.refusal
+    names = "name", "purpose", "researcher", "institution", "state", "submitted_at_ms"
+    return (
+        all(getattr(study, name) == getattr(job, name) for name in names)
+        and study.refused_index == (refusal.index if refusal else None)
+        and _is_epsilon_of(study.epsilon_charged, participation.charged_rho_units, delta)
+    )
+
+
+def _is_epsilon_of(epsilon: float, rho_units: SupportsInt, delta: float) -> bool:
+    return math.isclose(epsilon, convert_rho_units_to_epsilon(int(rho_units), delta))

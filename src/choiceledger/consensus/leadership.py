@@ -112,7 +112,7 @@ class Leadership:
             changes = [membership.names]
             if successor_name:
                 changes.append((*membership.names, successor_name))
-            state.lease.require_overlap(state.log, changes, state.read_wall_clock_ms())
+            state.lease.require_overlap(state.log, changes)
         entry = state.log.append(state.term, b"", membership)
         self._update_followers()
         return entry

@@ -10,7 +10,8 @@ are old, at least half of the present operators have lost data, which is outside
 """
 
 import itertools
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
+from typing import NamedTuple
 
 from choiceledger.consensus.log import Log
 from choiceledger.consensus.membership import MembershipError
@@ -23,26 +24,45 @@ MINORITY_DELAY_MS = (LEASE_DURATION_HOURS + 1) * _HOUR_MS
 _RENEWAL_INTERVAL_MS = 600_000
 
 
+class WallClocks(NamedTuple):
+    """A lease counts only in a majority, so it uses its operator's own clock.
+
+    The leader decides a change alone, so that uses the time on which a majority of the operators
+    agree. It is None while they do not.
+    """
+
+    read_own_time_ms: Callable[[], int]
+    read_agreed_time_ms: Callable[[], int | None]
+
+
 def has_lease_expired(lease_time_ms: int | None, time_ms: int) -> bool:
     return lease_time_ms is not None and time_ms > lease_time_ms + LEASE_DURATION_HOURS * _HOUR_MS
 
 
 class Lease:
-    """All times are on this operator's wall clock. See DurableState for the attributes."""
+    """See DurableState for the attributes."""
 
-    def __init__(self, stored: DurableState) -> None:
+    def __init__(self, stored: DurableState, clocks: WallClocks) -> None:
+        self._clocks = clocks
         self.time_ms = stored.lease_time_ms
         self.epoch_times_ms = stored.epoch_times_ms
 
-    def renew(self, log: Log, time_ms: int) -> None:
+    @property
+    def has_expired(self) -> bool:
+        return has_lease_expired(self.time_ms, self._clocks.read_own_time_ms())
+
+    def renew(self, log: Log) -> None:
         """Call this only while log has every entry that a leader has committed."""
+        time_ms = self._clocks.read_own_time_ms()
         if self.time_ms is None or abs(time_ms - self.time_ms) >= _RENEWAL_INTERVAL_MS:
             self.time_ms = time_ms
         epoch = log.get_active_memberships()[0].epoch
         if epoch not in self.epoch_times_ms:
-            self.epoch_times_ms = self.epoch_times_ms | {epoch: time_ms}
+            agreed_time_ms = self._clocks.read_agreed_time_ms()
+            if agreed_time_ms is not None:
+                self.epoch_times_ms = self.epoch_times_ms | {epoch: agreed_time_ms}
 
-    def require_overlap(self, log: Log, changes: Sequence[Collection[str]], time_ms: int) -> None:
+    def require_overlap(self, log: Log, changes: Sequence[Collection[str]]) -> None:
         """Raise MembershipError if changes make a minority of a membership that may hold leases.
 
         Each of changes has the operators' names after one more addition or removal.
@@ -50,12 +70,12 @@ class Lease:
         assert log.membership is not None, "a leader's log is never empty"
         sequence = [log.membership.names, *changes]
         # The latest comes first, because its leases end last.
-        recent = [(names, time_ms) for names in reversed(sequence[:-1])] + [
-            (membership.names, self._get_end_time_ms(membership.epoch, time_ms))
+        recent = [(names, 0) for names in reversed(sequence[:-1])] + [
+            (membership.names, self._compute_age_ms(membership.epoch))
             for membership in reversed(log.list_memberships())
         ]
-        for names, end_time_ms in recent:
-            remaining_ms = end_time_ms + MINORITY_DELAY_MS - time_ms
+        for names, age_ms in recent:
+            remaining_ms = MINORITY_DELAY_MS - age_ms
             if remaining_ms > 0 and any(
                 _is_minority(names, after) and not _is_minority(names, before)
                 for before, after in itertools.pairwise(sequence)
@@ -67,9 +87,12 @@ class Lease:
                     "started in that time; nothing changed"
                 )
 
-    def _get_end_time_ms(self, epoch: int, time_ms: int) -> int:
+    def _compute_age_ms(self, epoch: int) -> int:
+        """Return a lower bound on the time since epoch ended."""
+        if (time_ms := self._clocks.read_agreed_time_ms()) is None:
+            return 0
         later_times_ms = (each for key, each in self.epoch_times_ms.items() if key > epoch)
-        return min(later_times_ms, default=time_ms)
+        return max(0, time_ms - min(later_times_ms, default=time_ms))
 
 
 def _is_minority(earlier_names: Collection[str], names: Collection[str]) -> bool:

@@ -22,7 +22,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from choiceledger.consensus.entries import GENESIS_INDEX, Member, Membership
-from choiceledger.consensus.leases import LEASE_DURATION_HOURS, has_lease_expired
+from choiceledger.consensus.leases import LEASE_DURATION_HOURS
 from choiceledger.consensus.membership import (
     MembershipError,
     check_vouched_names,
@@ -333,7 +333,7 @@ def create_report(state: ReplicaState, is_recovered: bool, survey_round: int = 0
         survey_round,
         state.is_stale,
         log.commit_index,
-        has_lease_expired(state.lease.time_ms, state.read_wall_clock_ms()),
+        state.lease.has_expired,
     )
 
 

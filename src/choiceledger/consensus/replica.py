@@ -14,7 +14,7 @@ Invariants, provided that at any time only a minority has lost data and not yet 
 - no vote, acknowledgement or report leaves before the state that it describes is durable.
 """
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 from enum import StrEnum
 from random import Random
 
@@ -23,6 +23,7 @@ import msgspec
 from choiceledger.consensus.election import Campaign, can_campaign, decide_vote
 from choiceledger.consensus.entries import LogEntry, Member, Membership
 from choiceledger.consensus.leadership import Leadership
+from choiceledger.consensus.leases import WallClocks
 from choiceledger.consensus.messages import (
     AppendAccepted,
     AppendRejected,
@@ -88,14 +89,14 @@ class Replica:
         storage: LogStorage,
         random: Random,
         now_ms: float,
-        read_wall_clock_ms: Callable[[], int],
+        wall_clocks: WallClocks,
         contact_timeout_ms: float = 0,
     ) -> None:
         self.name = name
         self.leader_name: str | None = None
         self.is_lagging = False
         self._bootstrap_members = bootstrap_members
-        self._state = ReplicaState(name, genesis_hash, storage, random, now_ms, read_wall_clock_ms)
+        self._state = ReplicaState(name, genesis_hash, storage, random, now_ms, wall_clocks)
         self._reads = ReadQueue(random)
         self._leader_contact_ms = 0.0
         self._election_deadline_ms = 0.0

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from random import Random
 
 from choiceledger.consensus.entries import GENESIS_INDEX
-from choiceledger.consensus.leases import Lease
+from choiceledger.consensus.leases import Lease, WallClocks
 from choiceledger.consensus.log import Log
 from choiceledger.consensus.messages import Body, Message
 from choiceledger.consensus.storage import DurableState, LogStorage, StorageError
@@ -25,15 +25,14 @@ class ReplicaState:
         storage: LogStorage,
         random: Random,
         now_ms: float,
-        read_wall_clock_ms: Callable[[], int],
+        wall_clocks: WallClocks,
     ) -> None:
         self.name = name
         self.genesis_hash = genesis_hash
         self.random = random
         self.clock = RunningClock(now_ms)
-        self.read_wall_clock_ms = read_wall_clock_ms
         self._stored = storage.read_state()
-        self.lease = Lease(self._stored)
+        self.lease = Lease(self._stored, wall_clocks)
         self.term = self._stored.term
         self.voted_for = self._stored.voted_for
         # Replaced on change, never mutated: queued messages refer to it.
@@ -78,7 +77,7 @@ class ReplicaState:
         return list(increased)
 
     def renew_lease(self) -> None:
-        self.lease.renew(self.log, self.read_wall_clock_ms())
+        self.lease.renew(self.log)
 
     def create_message(self, body: Body) -> Message:
         return Message(self.genesis_hash, self.term, self.incarnations, body)

@@ -23,7 +23,7 @@ class DurableState(msgspec.Struct, frozen=True):
         is_stale: the log is known to be behind: it is a backup, or its operator is revoked.
         lease_time_ms: when the log was last known to be current (see `leases`). It is None before
             the first leader, and after a write by an earlier release.
-        epoch_times_ms: by membership epoch, when this operator first knew it to be committed.
+        epoch_times_ms: by membership epoch, the agreed time when this operator knew it committed.
     """
 
     term: int = 0

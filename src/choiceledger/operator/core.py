@@ -13,6 +13,7 @@ from random import Random
 import numpy as np
 
 from choiceledger.consensus.entries import Member
+from choiceledger.consensus.leases import WallClocks
 from choiceledger.consensus.messages import Message
 from choiceledger.consensus.replica import Replica
 from choiceledger.consensus.storage import LogStorage
@@ -120,7 +121,7 @@ class OperatorCore:
             environment.storage,
             random,
             now_ms,
-            environment.read_wall_clock_ms,
+            WallClocks(environment.read_wall_clock_ms, self._read_agreed_time_ms),
             environment.contact_timeout_ms,
         )
         self.ledger = LocalLedger(self.replica, environment.archive, now_ms, snapshot)
@@ -290,6 +291,11 @@ class OperatorCore:
             commands = self._commands
             tasks.coordinator.advance(not commands.is_changing_membership, commands.permits_seals)
         return self.ledger.needs_flush or self._has_local_messages
+
+    def _read_agreed_time_ms(self) -> int | None:
+        """During a replay, the state's members are not those whose clocks count."""
+        is_current = self.ledger.state.membership == self.replica.membership
+        return self.peers.compute_time_ms() if is_current else None
 
     def _handle_revocation_notice(self, sender_name: str, notice: RevocationNotice) -> None:
         # A sender that is not ahead may hold a ledger that a vouch has abandoned.

@@ -19,7 +19,12 @@ from choiceledger.consensus.sqlite_storage import SqliteLogStorage, connect_data
 from choiceledger.consensus.storage import StorageError
 from choiceledger.consortium import LEDGER_FILE_NAME
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.transport.credentials import Credentials
+from choiceledger.transport.credentials import (
+    CREDENTIALS_DIRECTORY_NAME,
+    PROFILE_FILE_NAME,
+    Credentials,
+    read_profile,
+)
 from choiceledger.transport.files import (
     DirectoryLockedError,
     inherit_owner,
@@ -44,7 +49,9 @@ class BackupSummary(msgspec.Struct, frozen=True):
 
 def back_up_ledger(directory: Path, backup_path: Path) -> BackupSummary:
     """Copy the log of the operator in directory, which may be running, to a new file."""
-    genesis_hash = Credentials.load(directory, Role.OPERATOR).genesis_hash
+    # The certificate in a disk image may have expired.
+    profile = read_profile(directory / CREDENTIALS_DIRECTORY_NAME / PROFILE_FILE_NAME)
+    genesis_hash = bytes.fromhex(profile.genesis_hash)
     return _copy_ledger(directory / LEDGER_FILE_NAME, backup_path, genesis_hash)
 
 
