@@ -20,7 +20,7 @@ answer, or a power cut during the addition blocks recovery. Recognizing a copied
 **Second fix: leases.** That left unmarked images of a whole earlier membership, cut off from every present operator.
 They have the same bytes and get the same messages as after a power cut, and the first attempt concluded that nothing
 tells the two apart. The time does. A disk now records its last contact with a leader, and recovery from all the others
-needs a majority of contacts within 24 hours. A change that makes a membership a minority waits until 25 hours after
+needs at least half of those to be within 24 hours. A change that makes a membership a minority waits until 25 hours after
 that membership ended, or needs `--vouch`. Even after `--vouch`, only images of that one day can fork. `operator replace`
 checks its addition before its removal. `local start` discards expired leases, since one person owns all its disks.
 
@@ -30,6 +30,9 @@ all operators may now include empty disks, unless those are a majority.
 The 25 hours were at first on the leader's own clock. `restore` seed 503483 with five operators and an independent model tester both
 showed one wrong clock ending the wait early. They are now on the operators' agreed time, and without one no time counts as passed
 (`test_leaders_clock_does_not_shorten_the_wait_for_leases`).
+
+Requiring a majority of current leases stalled `consensus` seeds 500908 and 501527, in which one of two operators had had a wrong clock.
+Half is enough, since a single lease by a right clock shows that the membership is recent.
 
 **Rejected on paper, the second time.** A vouch after every power cut, or after every one of three or fewer operators:
 that is the default size. A permanent bound on growth: two replacements among three already exceed it. Nodes as

@@ -116,9 +116,9 @@ def test_vouch_for_all_operators_may_include_empty_disks(operator_count, wiped_c
     assert all(entry in operator.disk.image.entries for operator in cluster.members)
 
 
-@pytest.mark.parametrize("has_wrong_clock", [False, True])
-def test_one_expired_lease_does_not_block_the_recovery_from_a_power_cut(has_wrong_clock):
-    cluster = start_leased_cluster(3)
+@pytest.mark.parametrize(("count", "has_wrong_clock"), [(2, True), (3, False), (3, True)])
+def test_one_expired_lease_does_not_block_the_recovery_from_a_power_cut(count, has_wrong_clock):
+    cluster = start_leased_cluster(count)
     cluster.members[0].crash()
     if has_wrong_clock:
         cluster.members[0].clock_offset_ms = 10**10

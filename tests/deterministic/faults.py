@@ -18,6 +18,10 @@ _LEASE_CHECK_DELAY_MS = 1000
 _MAX_OPERATOR_COUNT = 12
 
 
+def _get_log_position(entries: tuple) -> tuple[int, int]:
+    return (entries[-1].term, len(entries)) if entries else (0, 0)
+
+
 class FaultInjector:
     """Each seed draws its own mix of faults, so that rare combinations dominate some runs."""
 
@@ -83,10 +87,14 @@ class FaultInjector:
 
     def _vouch_for_expired_leases(self) -> None:
         """A majority was down at once, after its clocks had been more than a day behind."""
-        members = [operator for operator in self._cluster.members if operator.is_running]
-        names = [operator.name for operator in members if operator.disk.image.entries]
-        if any("had no leader" in o.replica.get_status().recovery_detail for o in members):
-            for operator in members:
+        operators = [each for each in self._cluster.operators.values() if each.is_running]
+        waiting = [
+            o for o in operators if "had no leader" in o.replica.get_status().recovery_detail
+        ]
+        if waiting:
+            latest_log = max((o.disk.image.entries for o in operators), key=_get_log_position)
+            names = [entry.membership.names for entry in latest_log if entry.membership][-1]
+            for operator in waiting:
                 with contextlib.suppress(MembershipError):
                     operator.vouch(names)
 

@@ -2,7 +2,7 @@
 
 No message tells those images from the disks that they were copied from, but the time does. A disk
 holds a lease, which its operator renews while it has all that a leader has committed. Operators
-recover from one another without a vouch only while a majority of their leases last. In turn, no
+recover from one another without a vouch only until most of their leases have ended. In turn, no
 change makes an earlier membership a minority until all its leases have ended.
 
 So a membership that can recover without a vouch overlaps every present majority. If all its disks
@@ -48,7 +48,9 @@ class Lease:
         self.epoch_times_ms = stored.epoch_times_ms
 
     @property
-    def has_expired(self) -> bool:
+    def has_expired(self) -> bool | None:
+        if self.time_ms is None:
+            return None
         return has_lease_expired(self.time_ms, self._clocks.read_own_time_ms())
 
     def renew(self, log: Log) -> None:

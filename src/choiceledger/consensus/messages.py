@@ -78,7 +78,10 @@ class RecoveryRequest(_Body, frozen=True):
 
 
 class RecoveryReport(_Body, frozen=True):
-    """Describes the sender's durable log. membership is None if the log is empty."""
+    """Describes the sender's durable log. membership is None if the log is empty.
+
+    has_lease_expired is None if the disk holds no lease.
+    """
 
     is_recovered: bool
     position: LogPosition
@@ -87,7 +90,7 @@ class RecoveryReport(_Body, frozen=True):
     survey_round: int = 0
     is_stale: bool = False
     commit_index: int = 0
-    has_lease_expired: bool = False
+    has_lease_expired: bool | None = None
 
 
 class FetchRequest(_Body, frozen=True):

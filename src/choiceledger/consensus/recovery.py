@@ -8,7 +8,7 @@
    that an administrator vouched for. Reports from all the others count only in a second round,
    begun after the first was complete, with no new incarnation since: otherwise an entry could
    move to an operator that has reported, and be lost by one that has yet to report. They do not
-   count if a disk is known to be stale, or without a majority of leases (see `leases`), because
+   count if a disk is known to be stale, or if most leases have expired (see `leases`), because
    their membership may now be a minority.
 3. Fetch. The replica copies the most advanced log. On a timeout it surveys again.
 
@@ -188,7 +188,7 @@ class Recovery:
                 f"needs {get_majority_size(membership)} other recovered operators, unless an "
                 "administrator vouches for a majority of disks"
             )
-        if not _has_leased_majority(reports, membership):
+        if _have_most_leases_expired(reports, membership):
             expired_names = tuple(n for n in membership.names if reports[n].has_lease_expired)
             return expired_names, (
                 f"{', '.join(expired_names)} had no leader for over {LEASE_DURATION_HOURS} h by "
@@ -269,7 +269,7 @@ class Recovery:
             has_every_report
             and not is_majority(empty_names, membership)
             and not self._list_stale_operators(reports, membership)
-            and _has_leased_majority(reports, membership)
+            and not _have_most_leases_expired(reports, membership)
         )
 
     def _list_stale_operators(
@@ -346,9 +346,9 @@ def _list_needed_empty_logs(
     return [] if is_complete and not is_majority(empty_names, membership) else empty_names
 
 
-def _has_leased_majority(reports: dict[str, RecoveryReport], membership: Membership) -> bool:
-    leased_names = [name for name, report in reports.items() if not report.has_lease_expired]
-    return is_majority(leased_names, membership)
+def _have_most_leases_expired(reports: dict[str, RecoveryReport], membership: Membership) -> bool:
+    expiries = [reports[name].has_lease_expired for name in membership.names]
+    return expiries.count(True) > expiries.count(False)
 
 
 def answer_fetch_request(state: ReplicaState, sender_name: str, request: FetchRequest) -> None:
