@@ -14,6 +14,9 @@ week of habits does not. Otherwise the import stops.
 
 A tester found that `trips.week1.csv` and `trips.week2.csv` counted as one name. Only the suffixes of formats are ignored now.
 
+A copy may have a tenth of habitual rows, since the 39 equal rows among London's 26,320 had stopped its copy. A store of an earlier
+release has no names, so any file may repeat it, unless nearly all of the repeated rows are habitual.
+
 **Rejected.** Adding the rows would double a renamed copy. Refusing every new name would stop cumulative exports.
 Refusing every renamed copy stopped an ordinary second import of 2,000 distinct trips.
 

@@ -13,6 +13,9 @@ another file of the same name, in modes and dates.
 A first version looked only at files that repeated nothing at all. A second tester changed only the bus fare, and got 3,360 trips
 for 2,800 (`test_longer_export_that_changes_the_values_of_only_some_residents_is_refused`).
 
+The same tester gave such an export a new name, and got 1,050 trips for 700. Under another name, rows now count if they
+[nearly equal](bug-corrected-rows-added-as-trips.md) the trips at their positions.
+
 **What remains.** A longer export without dates under a new unit looks like the next week's commutes.
 
 **Tests.** `test_file_that_returns_under_another_mapping_is_refused` and `test_longer_phone_export_with_new_skims_is_refused`.

@@ -105,19 +105,32 @@ def test_repeats_and_longer_exports_need_no_confirmation(host):
 
 @pytest.mark.parametrize("row_count", [250, 300])
 def test_copy_of_many_distinct_trips_needs_no_confirmation(host, row_count):
-    rows = [f"r00{1 + index % 3},bus,{100 + index}" for index in range(300)]
+    rows = ["r001,bus,100", *(f"r00{1 + index % 3},bus,{100 + index}" for index in range(299))]
     import_rows(host, "diary.csv", rows)
     assert import_rows(host, "copy.csv", rows[:row_count]) == 300
 
 
-def test_store_of_an_earlier_release_learns_its_files(host, monkeypatch):
+@pytest.mark.parametrize("is_habitual", [False, True])
+def test_store_of_an_earlier_release_learns_its_files(host, monkeypatch, is_habitual):
+    rows, mapping = WEEK[:2] if is_habitual else WEEK, 'verified = ["week1.csv"]' * is_habitual
     with monkeypatch.context() as patch:
         patch.setattr(merger.TripMerger, "_list_stored_keys", lambda self: list(self._column_names))
         patch.setattr(merger.TripMerger, "_merge_repeated_trips", lambda _, g: g.row_numbers < 0)
-        import_rows(host, "week1.csv", WEEK)
-    assert import_rows(host, "week1.csv", WEEK) == 3
+        import_rows(host, "week1.csv", rows)
+    if is_habitual:
+        with pytest.raises(InputError, match=OTHER_WEEK):
+            import_rows(host, "week2.csv", rows)
+    assert import_rows(host, "week1.csv", rows, mapping=mapping) == len(rows)
+    assert import_rows(host, "week1.csv", rows) == len(rows)
     with pytest.raises(InputError, match=OTHER_WEEK):
-        import_rows(host, "week2.csv", WEEK)
+        import_rows(host, "week2.csv", rows)
+
+
+@pytest.mark.parametrize("clock", ["", "T08:15"])
+def test_longer_export_with_a_new_name_and_another_unit_is_refused(host, clock):
+    import_rows(host, "march.csv", list_days(3, clock=clock), DATED)
+    with pytest.raises(InputError, match="a change of the skims or the mapping"):
+        import_rows(host, "april.csv", list_days(9, time=600, clock=clock), DATED)
 
 
 @pytest.mark.parametrize(

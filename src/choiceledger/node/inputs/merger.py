@@ -764,12 +764,13 @@ class TripMerger(ResidentSorter):
         own_hash, repeated_files = hash_file_name(path), np.unique(hashes[originals])
         # The trips of a file that this one does not overlap are another week's or another export's.
         omitted = rows.kept[np.isin(hashes[rows.kept], [own_hash, *repeated_files])]
-        hashes[originals[hashes[originals] == UNKNOWN_FILE_HASH]] = own_hash
         own_sources = group.columns[_SOURCE_INDEX][originals[hashes[originals] == own_hash]]
         evidence.is_known |= any(
             source == _STORE_SOURCE or Path(source).parent == path.parent
             for source in (self._sources[int(index)] for index in np.unique(own_sources))
         )
+        evidence.has_unknown_files |= UNKNOWN_FILE_HASH in repeated_files
+        hashes[originals[hashes[originals] == UNKNOWN_FILE_HASH]] = own_hash
         evidence.repeated_count += len(rows.repeated)
         evidence.distinct_count += len(rows.repeated) - len(np.unique(residents[rows.repeated]))
         content_counts = np.bincount(codes.contents[rows.repeated])
@@ -781,8 +782,6 @@ class TripMerger(ResidentSorter):
         evidence.has_omissions |= bool(np.isin(residents[rows.repeated], unexplained).any())
         evidence.has_new_period |= bool(np.isin(residents[added], residents[omitted]).any())
 
-        self._compare_versions(group, source_index, rows, is_dated)
-
         is_partial = np.isin(residents, np.intersect1d(residents[omitted], residents[rows.changed]))
         for row in rows.repeated[(is_partial & ~is_dated)[rows.repeated]][:1]:
             self._refuse_ambiguity(
@@ -792,10 +791,11 @@ class TripMerger(ResidentSorter):
                 f"its rows may be repeats, corrections or new trips; {OVERLAP_REMEDY}",
             )
         is_similar = self._find_similar_rows(group, added, rows.kept, is_dated, codes)
+        self._compare_versions(group, source_index, rows, is_dated, added[is_similar])
         evidence.similar_row_numbers += group.row_numbers[added[is_similar]].tolist()
         is_doubtful = np.isin(codes.attributes[added], codes.attributes[omitted])
         is_doubtful |= np.isin(codes.dated_modes[added], codes.dated_modes[omitted])
-        is_doubtful |= is_similar & (not evidence.is_known)
+        is_doubtful |= is_similar & (not (evidence.is_known or evidence.has_unknown_files))
         is_doubtful &= is_dated[added] & np.isin(residents[added], residents[rows.overlapping])
         for row in added[is_doubtful][:1]:
             self._refuse_ambiguity(
@@ -807,7 +807,12 @@ class TripMerger(ResidentSorter):
             )
 
     def _compare_versions(
-        self, group: TripBlock, source_index: int, rows: _FileRows, is_dated: NDArray[np.bool_]
+        self,
+        group: TripBlock,
+        source_index: int,
+        rows: _FileRows,
+        is_dated: NDArray[np.bool_],
+        similar: NDArray[np.intp],
     ) -> None:
         """Collect the signs that a file holds earlier trips whose values are derived otherwise."""
         evidence, path = self._overlaps[source_index], Path(self._sources[source_index])
@@ -817,16 +822,19 @@ class TripMerger(ResidentSorter):
         own = earlier[group.columns[FILE_HASH_COLUMN][earlier] == hash_file_name(path)]
         if len(own):
             self.changed_paths.add(path)
+        candidates, keys = rows.added, [*self._list_mode_keys(), *self._list_date_keys()]
         if self._skim_keys:
             keys = [*self._list_mode_keys(), *set(self._list_trip_keys()) - self._skim_keys]
-        else:
-            earlier, keys = own[is_dated[own]], [*self._list_mode_keys(), *self._list_date_keys()]
+        elif len(own):
+            earlier = own[is_dated[own]]
+        else:  # Another export may have the same days and modes, so its rows must be similar too.
+            earlier, candidates = earlier[is_dated[earlier]], similar
         # A diary with a repeated trip is checked row by row.
         residents = group.resident_rows
         earlier = earlier[~np.isin(residents[earlier], residents[rows.repeated])]
         if len(earlier):
             evidence.compared_count += len(earlier)
-            evidence.aligned_count += count_aligned_rows(group, earlier, rows.added, keys)
+            evidence.aligned_count += count_aligned_rows(group, earlier, candidates, keys)
             row_number = int(group.row_numbers[rows.added[0]])
             evidence.added_row_number = evidence.added_row_number or row_number
 

@@ -28,7 +28,7 @@ REREAD_REMEDY = "to change stored trips without a trip_id, import all files with
 _FORMAT_SUFFIXES = re.compile(r"(?:\.(?:csv|tsv|txt|parquet|gz|bz2|zst|lz4|xz|zip))+$")
 # With fewer columns beside the mode and the dates, any two trips differ in only a few.
 MIN_COMPARED_COLUMN_COUNT = 3
-# If this many trips differ from all others of their diaries, equal values identify a trip.
+# If this many trips, and nearly all, differ from the rest of their diaries, values identify a trip.
 _MIN_DISTINCT_TRIP_COUNT = 200
 # A longer export is recognized by its one-off trips: a busier week repeats all habitual ones too.
 _MAX_HABITUAL_SHARE = 0.9
@@ -55,7 +55,8 @@ class OverlapEvidence:
         repeated_files: the hashes of the files that first held those trips.
         distinct_count: the repeated rows that follow another of their resident.
         habitual_count: the repeated rows that equal another of them.
-        is_known: whether an earlier version of this file may be among those files.
+        is_known: whether an earlier version of this file is among those files.
+        has_unknown_files: whether an earlier release, which kept no names, stored such a trip.
         has_omissions: whether it lacks trips that those files have for one of its residents.
         has_new_period: whether it also adds trips for that resident.
         has_relabellings: whether one of its skipped rows may change an earlier trip.
@@ -72,6 +73,7 @@ class OverlapEvidence:
     distinct_count: int = 0
     habitual_count: int = 0
     is_known: bool = False
+    has_unknown_files: bool = False
     has_omissions: bool = False
     has_new_period: bool = False
     has_relabellings: bool = False
@@ -88,9 +90,12 @@ class OverlapEvidence:
             or self.has_relabellings
             or len(self.repeated_files) > 1
         )
-        is_copy = self.distinct_count >= _MIN_DISTINCT_TRIP_COUNT and not self.habitual_count
+        is_copy = self.distinct_count >= _MIN_DISTINCT_TRIP_COUNT and (
+            self.habitual_count <= (1 - _MAX_HABITUAL_SHARE) * self.repeated_count
+        )
+        is_known = self.is_known or (self.has_unknown_files and not is_habitual)
         if self.repeated_row_number and (
-            self.has_new_period or not (self.is_known or is_longer_export or is_copy)
+            self.has_new_period or not (is_known or is_longer_export or is_copy)
         ):
             return self.repeated_row_number, (
                 f"the row equals an earlier trip, as do {self.repeated_count:,} of the file's "
