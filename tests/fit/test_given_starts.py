@@ -5,6 +5,7 @@ import pytest
 
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.nonlinear_models import NonlinearCase
+from choiceledger.fit import planner
 from choiceledger.queries.records import FitTask
 
 CASE = NonlinearCase(
@@ -38,3 +39,19 @@ def test_fit_keeps_a_start_at_the_maximum():
     task = FitTask(CASE.format_model(), start_values=CASE.values)
     result = run_job(task, CASE.generate_diaries(10_000, 4, 0), 20.0, 0)
     assert find_first_move(result) == pytest.approx([*CASE.values.values()], rel=1e-6)
+
+
+def skip_check(session, scales):
+    yield from ()
+    return scales
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_search_that_stalls_at_saturated_probabilities_gives_no_usable_parameter(seed, monkeypatch):
+    monkeypatch.setattr(planner, "check_given_start", skip_check)
+    starts = CASE.values | {"b_distance": -30, "asc_bike": 60}
+    diaries = CASE.generate_diaries(20_000, 2, 0)
+    result = run_job(FitTask(CASE.format_model(), start_values=starts), diaries, 1.0, seed)
+    expected, expected_errors = CASE.maximize_likelihood(diaries)
+    is_usable = np.isfinite(result.standard_errors)
+    assert (np.abs(result.parameters - expected) < 10 * expected_errors)[is_usable].all()

@@ -15,8 +15,12 @@ from choiceledger.fit.newton import MAX_AXIS_LENGTH
 from choiceledger.fit.pooling import PooledDerivatives
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.fit.tuning import TUNING
+from choiceledger.queries.radial_code import FloatArray
 
 INTERVAL_Z = statistics.NormalDist().inv_cdf(0.975)
+# A parameter is saturated above this variance of the scores, over the curvature times the trips,
+# and this standard error in whitened units.
+_MAX_VARIANCE_RATIO, _MAX_STRAIGHT_ERROR = 8.0, 0.2
 
 
 @dataclass(frozen=True)
@@ -48,7 +52,27 @@ def check_convergence(
     step = np.maximum(inference.newton_point, scales.lowest_centre) - inference.derivatives.centre
     shifts = np.sqrt(inference.derivatives.last_change_variance * unit_variances)
     is_moving = np.abs(step) > INTERVAL_Z * np.hypot(inference.standard_errors, shifts)
-    return ConvergenceStatus(is_undetermined, is_moving & ~is_undetermined)
+    is_saturated = _find_saturated(scales, inference, unit_variances)
+    return ConvergenceStatus(
+        is_undetermined & ~is_saturated, is_moving & ~is_undetermined | is_saturated
+    )
+
+
+def _find_saturated(scales: Scales, inference: Inference, unit_variances: FloatArray) -> Mask:
+    """Find the parameters whose wide interval comes from a likelihood that is straight.
+
+    Where probabilities are saturated, the scores vary although the curvature has vanished. The
+    sandwich then gives so wide an interval that it holds any step. Correlated trips alone can raise
+    the scores' variance only to about the curvature times the number of trips.
+    """
+    derivatives = inference.derivatives
+    traces = np.linalg.solve(
+        derivatives.negative_hessian.floor_matrix(), derivatives.basis.axes.T
+    ).T
+    ratios = np.vecdot(traces @ derivatives.outer_products, traces) / unit_variances
+    is_straight = ratios > _MAX_VARIANCE_RATIO * scales.trip_count / scales.active_fraction
+    is_wide: Mask = inference.standard_errors**2 > _MAX_STRAIGHT_ERROR**2 * unit_variances
+    return is_wide & is_straight
 
 
 def _find_diverging(scales: Scales, inference: Inference) -> Mask:
