@@ -71,8 +71,9 @@ def _find_saturated(scales: Scales, inference: Inference, unit_variances: FloatA
     ).T
     ratios = np.vecdot(traces @ derivatives.outer_products, traces) / unit_variances
     is_straight = ratios > _MAX_VARIANCE_RATIO * scales.trip_count / scales.active_fraction
-    is_wide: Mask = inference.standard_errors**2 > _MAX_STRAIGHT_ERROR**2 * unit_variances
-    return is_wide & is_straight
+    is_wide = inference.standard_errors**2 > _MAX_STRAIGHT_ERROR**2 * unit_variances
+    is_saturated: Mask = is_wide & is_straight
+    return is_saturated
 
 
 def _find_diverging(scales: Scales, inference: Inference) -> Mask:

@@ -83,8 +83,10 @@ def convert_inference(
     is_unusable = bool(
         is_on_ridge.any() or (is_undetermined & _find_transform_parameters(model)).any()
     )
+    # Under the wrong sign every Newton step in mu is -1, so a smaller error leaves it moving.
+    is_falling = (inference.drift < -1 / 2) & (_find_varying_mus(model) | (errors > 1 / 3))
     is_wrong_sign, warnings = _diagnose_signs(
-        model, scales, point, is_undetermined | is_unconverged | (inference.drift < -1 / 2)
+        model, scales, point, is_undetermined | is_unconverged | is_falling
     )
     is_failed = is_undetermined | is_unconverged | is_wrong_sign | is_on_ridge
     is_sensitive = np.abs(inference.outlier_shift) > INTERVAL_Z * errors
@@ -208,6 +210,13 @@ def _find_transform_parameters(model: Model) -> Mask:
     return np.isin(
         model.parameter_names, [x.location.name for x in model.coefficients if x.name in names]
     )
+
+
+def _find_varying_mus(model: Model) -> Mask:
+    """Return the locations of the coefficients whose standard deviation is not fixed at 0."""
+    pairs = ((item.location, item.standard_deviation) for item in model.coefficients)
+    names = [mu.name for mu, sigma in pairs if sigma and (sigma.value or not sigma.is_fixed)]
+    return np.isin(model.parameter_names, names)
 
 
 def _diagnose_signs(

@@ -18,6 +18,7 @@ from choiceledger.fit.nonlinear_starts import NonlinearStarts, measure_nonlinear
 from choiceledger.fit.reported_bounds import ReportedBounds
 from choiceledger.fit.ridge_search import can_measure_ridge
 from choiceledger.fit.ridges import create_ridge_map
+from choiceledger.fit.scale_factors import ScaleFactors, find_scale_factors
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.widening import compute_skew_factors
 from choiceledger.model.families.reparameterization import (
@@ -46,6 +47,14 @@ def run_reparameterized_fit(
     model = session.model
     if not model.nonlinear_names:
         return (yield from run_fit(session, task))
+    if factors := find_scale_factors(model):
+        values = [task.start_values.get(item.name, item.value) for item in model.parameters]
+        converted = model.name_values(factors.convert_to_search(np.array(values)).tolist())
+        start_values = {x: converted[x] for x in model.parameter_names if x in task.start_values}
+        task = msgspec.structs.replace(task, start_values=start_values, start_covariance=b"")
+        inner = _create_inner_session(factors, session)
+        procedure = run_reparameterized_fit(run_fit, inner, task)
+        return (yield from _run_procedure(factors, procedure, inner, session))
     starts = yield from measure_nonlinear_starts(session, task)
     products = find_products(model)
     ridge_map = create_ridge_map(model, products) if can_measure_ridge(session) else None
@@ -55,18 +64,24 @@ def run_reparameterized_fit(
         names = {x.partition(".")[0] for x in multipliers} - {x.name for x in products}
         products += [Product(x, frozenset(), None, {}, False, False) for x in sorted(names)]
     mapping = Reparameterization(starts.model, products, starts.references, starts.argument_scales)
+    inner = _create_inner_session(mapping, session)
+    inner.ridge_map = ridge_map
+    procedure = run_fit(inner, _convert_task(mapping, starts, task))
+    return (yield from _run_procedure(mapping, procedure, inner, session))
+
+
+def _create_inner_session(
+    mapping: Reparameterization | ScaleFactors, session: FitSession
+) -> FitSession:
     rho_units = round(session.remaining_share * session.context.rho_units)
-    inner = FitSession(
+    return FitSession(
         mapping.model,
         replace(session.context, rho_units=rho_units),
         mapping.convert_to_search(session.incumbent).clip(-_MAX_MAGNITUDE, _MAX_MAGNITUDE),
         session.remaining_step_count,
         is_first_start=False,
         is_resumed=session.is_resumed,
-        ridge_map=ridge_map,
     )
-    procedure = run_fit(inner, _convert_task(mapping, starts, task))
-    return (yield from _run_procedure(mapping, procedure, inner, session))
 
 
 def _convert_task(mapping: Reparameterization, starts: NonlinearStarts, task: FitTask) -> FitTask:
@@ -78,7 +93,7 @@ def _convert_task(mapping: Reparameterization, starts: NonlinearStarts, task: Fi
 
 
 def _run_procedure(
-    mapping: Reparameterization,
+    mapping: Reparameterization | ScaleFactors,
     procedure: Procedure[Estimate],
     inner: FitSession,
     outer: FitSession,
@@ -145,9 +160,12 @@ def _convert_estimate(
     is_unknown = (jacobian != 0) @ np.isnan(errors)
     covariance = np.nan_to_num(covariance)
     factors = compute_skew_factors(convert, point, covariance, jacobian)
+    # After an inner map, the standard errors already allow for its skew.
+    inner_errors = np.array(estimate.standard_errors, float)
+    inner_factors = np.divide(inner_errors, errors, out=np.ones_like(errors), where=errors > 0)
     covariance = compute_sandwich_covariance(jacobian, covariance)
     covariance[is_unknown] = covariance[:, is_unknown] = np.nan
-    errors, warnings = factors * np.sqrt(np.diag(covariance)), estimate.warnings
+    errors, warnings = factors * inner_factors * np.sqrt(np.diag(covariance)), estimate.warnings
     if (is_skewed := (factors > _NOTABLE_SKEW_FACTOR) & ~is_unknown).any():
         warnings += (SKEWED.format(", ".join(compress(model.parameter_names, is_skewed))),)
     return msgspec.structs.replace(
