@@ -1,4 +1,4 @@
-# `b * p * cost ** p` does not converge (open)
+# `b * p * cost ** p` did not converge
 
 Found by an independent model tester, who was trying to break a fix.
 
@@ -7,7 +7,6 @@ Found by an independent model tester, who was trying to break a fix.
 **Cause.** By reading: a parameter that is both a factor and an exponent leaves its term without a transform, and the
 fit then fails the test of its information.
 
-**Fix.** None yet. `b * cost ** p` is the same model, and converges.
+**Fix.** The search now [measures the ridge](bug-unmatched-terms-never-converge.md) of every term without a transform.
 
-**Test.** The case `exponent_as_factor` of `test_power_with_a_second_inner_parameter_converges`, which is expected to
-fail.
+**Test.** The case `exponent_as_factor` of `test_term_with_a_second_inner_parameter_converges`.

@@ -39,3 +39,8 @@ The factors are empirical, and these intervals now cover more than 95%. Two seed
 
 **Tests.** `tests/fit/test_usable_parameters.py`, `test_reused_hessian_does_not_narrow_an_interval_that_late_nodes_do_not_inform`, and
 `tests/fit/test_known_issues.py` for what remains.
+
+## Ten extreme residents cannot be covered
+
+At epsilon 1, a whole fit has a rho of about 0.02. Replacing ten residents' diaries then changes its releases by at most about 2 standard deviations of their noise, even if one query had the whole
+budget and only counted them. Yet they can move the uncapped optimum by any amount. An interval that covered it with them would be unbounded in about 3 of 10 fits without them.

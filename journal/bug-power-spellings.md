@@ -15,8 +15,8 @@ This changes only the search's parameters and starts. The nodes evaluate the mod
 **Result.** With 12,000 residents at epsilon 4, each of 17 cases converged in 10 of 10 fits, at most 1.0 standard error from an independent maximum.
 `cost ** p / income ** (1 - p)` converged in 18 of 20, against 16 of 20 at 840798c. Both of the tester's scripts pass, with 5 of 5 fits.
 
-**Still open.** `time ** (p + q * (age > 50))`, `(time + v * cost) ** p` and `cost / (v * income ** p)` converged in none of 4 fits each, and said so.
-840798c reported 9 of those 12 fits as converged, 3 to 45 standard errors off. See `test_power_with_a_second_inner_parameter_converges` in `tests/fit/test_known_issues.py`.
+**Fixed later.** `time ** (p + q * (age > 50))`, `(time + v * cost) ** p` and `cost / (v * income ** p)` converged in none of 4 fits each, and said so.
+840798c reported 9 of those 12 fits as converged, 3 to 45 standard errors off. See [measured ridges](bug-unmatched-terms-never-converge.md).
 
 **Cost.** The newly matched terms take two more ladder queries, as other powers do.
 

@@ -1,0 +1,13 @@
+# `exp(mu) * (V)` and `(V) / scale` spent their budget
+
+An independent model tester found that these spellings of a model in willingness-to-pay space failed in 5 of 5 fits, although `b * (V)` converged.
+
+**Cause.** The scale counted as a parameter inside a function, so the other coefficients were not searched as products with it, and it started at a constant.
+
+**Fix.** `scale_factors.py` gives the search a model in which the factor is a multiplier: a lognormal one without a variance, or the reciprocal. Nodes evaluate the model as written.
+On London, 9 of 9 and 3 of 3 fits converged, at most 0.6 standard errors from `pooled`.
+
+**Failed attempts.** Searching exp(mu) itself with a bound of 0: probes beyond the bound reversed every utility, in 1 of 3 fits. Then 4 of 9 fits were said to have the wrong sign,
+because a small mu had drifted. Without a variance, that now also needs a standard error above a third.
+
+**Test.** `tests/fit/test_scale_factors.py`.

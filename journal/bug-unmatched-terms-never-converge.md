@@ -1,0 +1,34 @@
+# Nonlinear terms without a transform spent their budget
+
+An independent model tester found that a logistic curve, `boxcox(cost + v * time, p)`, `x ** (p + q * z)` and `b * p * x ** p` failed the information test
+from default starts, after the whole budget was spent. Of 60 fits of 20 such terms (8,000 residents, epsilon 4), 14 converged, one of them 15 standard errors off.
+
+**Cause.** Only terms that matched a transform got starts from the diaries and a straightened ridge. On any other the Hessian is mostly the gradient across the ridge times its curvature.
+
+**Fix.** The ridge is measured instead of recognized (`ridge_search.py`, `ridges.py`). The scores' outer products have no such term, so they steer, and regressing the inner
+parameters' scores on the others' gives the ridge's slope. Slopes on both sides of the top give its curvature. `argument_roles.py` gives each inner parameter a ladder and a start.
+The first version converged in 55 of those 60 fits. A fit whose outer products never resolve the ridge stops early: such fits had passed the information test 7 to 16 standard errors off.
+
+| Tried | Result |
+|---|---|
+| Calling a basis whitened below a condition number of 8 | Shrinkage hid ridges that were 100 times longer; the curvature was noise, and 2 of 90 fits were wrong. The least eigenvalue must exceed 0.45 |
+| Starting inner parameters at the bend, not at half of it | The bell curve converged in 0 of 5 fits, against 3 of 5 |
+| Holding the inner parameters until the basis is whitened | 11 of 36 of the hardest fits at epsilon 1, against 25: the rounds used up the budget |
+| Secant updates of the curvature; lengthening unresolved axes faster | 24 to 26 of 36; no gain |
+| An ordinary search with the inner parameters held, first | Nearer estimates on London, but 15 of 24 synthetic fits, against 23 |
+| Measuring the ridge with 23 parameters and 20,000 residents at epsilon 1 | 0 of 3, against 3 of 3 without. It is skipped if a round would cost over 2% |
+| Measuring the ridges of transforms too | Fewer London fits converged, and 2 of 12 with a Box-Cox term that is collinear with a linear one were 6 and 14 standard errors off |
+
+Those two had passed the information test, whose subspace omits the linear parameters. Neither the search's outer products nor the spread of the Hessians told them from
+right fits. New outer products along every axis did: ratios of 0.29 and 0.52, against at least 0.67 in 23 right synthetic fits. The limit of 0.6 was chosen on these runs, and
+also refuses 2 of the 6 right London fits.
+
+**Result.** See [Accuracy](../docs/estimation.md#nonlinear-models).
+
+**Still open.** On London (29,455 residents, epsilon 2, 13 or 14 parameters), `boxcox(1 + time + v * fare, p)` converged in 4 of 6 fits, and three terms with two inner parameters in 0 of 18.
+None was wrong. The map does not bend one inner parameter along another, and heavy tails slow the steps by outer products. See `test_bell_curve_converges_at_epsilon_1`.
+
+**Cost.** Up to half of the budget for the search, and up to 4% for the second test. Mild terms that converged before, such as `log(time + k * cost)`, take about 8 more steps,
+and had standard errors up to 15% larger.
+
+**Test.** `tests/fit/test_curved_ridges.py`.
