@@ -101,6 +101,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Exported random coefficients were correlated in ActivitySim](bug-activitysim-draws-correlated.md)
 - [Stray quotation marks in adjacent rows lost a trip](bug-adjacent-quotes-in-padded-row-lose-trip.md)
 - [Allowances restarted when a revoked node returned under a new name](bug-allowance-restarts-under-new-name.md)
+- [An appraisal's interval missed if a column had no range](bug-appraisal-without-range.md)
 - [New attributes did not reach stored trips](bug-attribute-update-not-applied.md)
 - [The audit accepted an export with added fields](bug-audit-accepts-added-fields.md)
 - [The audit's list of queries understated a job's cost](bug-audit-omits-minimum-charge.md)
@@ -120,6 +121,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Clients and `status` each ignored one source of addresses](bug-client-addresses.md)
 - [A comparison with another mode's no-service code dropped the trip](bug-code-comparison-drops-trips.md)
 - [`compare` tested the wrong restriction for a dummy of a no-service code](bug-compare-ignores-service-code.md)
+- [`compare` missed a restriction on a multiplier, and trusted a Wald test at a bound](bug-compare-multipliers-and-bounds.md)
 - [A comparison tested the wrong restriction, or missed the right one](bug-compare-wrong-restriction.md)
 - [Composite identifiers collided on a hyphen](bug-composite-ids-collide.md)
 - [One of two simultaneous submissions of a job ID was refused](bug-concurrent-job-identifier-rejected.md)
@@ -146,6 +148,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Files were applied in another order than the given one](bug-explicit-file-order-reversed.md)
 - [`b * p * cost ** p` does not converge (open)](bug-exponent-as-factor-never-converges.md)
 - [ActivitySim rejected a nest with the name of a mode](bug-export-duplicate-nest-name.md)
+- [A mean missed extreme values in long diaries](bug-extreme-values-in-long-diaries.md)
 - [A refused export had already replaced the coefficient file](bug-failed-export-replaces-main-file.md)
 - [Noise gave a false warning about long diaries](bug-false-long-diary-warning.md)
 - [`tabulate count` warned that no dictionary applies](bug-false-no-dictionary-warning.md)
@@ -165,8 +168,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A portable kernel cache gave wrong likelihoods on another processor](bug-generic-cache-lane-mismatch.md)
 - [A generous `max_weight` shrank the log-likelihood](bug-generous-max-weight.md)
 - [Half of an even number of operators could remove a mask](bug-half-of-the-operators-unmask.md)
+- [Floods of handshakes made revocations fail (partly open)](bug-handshake-floods.md)
 - [Calibration, screening and comparison ignored a few huge weights](bug-huge-weights-in-model-analyses.md)
 - [A longer export needed 3.6 times the store's size](bug-import-needs-more-space.md)
+- [Missing or undefined values selected a few residents without the count of 500](bug-invalid-values-select-residents.md)
 - [Job identifiers revealed other researchers' jobs, and could not start with an underscore](bug-job-identifiers.md)
 - [keep did not apply to the residents' attributes](bug-keep-ignores-resident-attributes.md)
 - [A killed backup or restore left a hidden copy of the ledger](bug-killed-backup-leaves-copy.md)
@@ -178,6 +183,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A late import hid that a third of the residents were left out](bug-late-import-hides-omitted-residents.md)
 - [Stopping or removing the leader was allowed while its followers were disconnected](bug-leader-removal-stops-ledger.md)
 - [A revocation by link gave up after one dropped handshake](bug-link-client-does-not-reconnect.md)
+- [A surplus over a wide lognormal cost coefficient was half its value, with too narrow an interval](bug-lognormal-surplus.md)
 - [Queries dropped the trips before a diary's last 8,192](bug-long-diaries-truncated.md)
 - [A long file's trip column was lost unless the chosen row held it](bug-long-trip-column-lost.md)
 - [A long trip in two files lost a mode or vanished](bug-long-trip-split-across-files.md)
@@ -195,9 +201,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Two spellings of a negative offset stored a trip twice](bug-negative-offset-duplicates-trips.md)
 - [The new client could not change limits on old operators](bug-new-client-rejected-by-old-operators.md)
 - [A node under a new name answered from an outdated store, or without its residents](bug-new-name-accepts-outdated-store.md)
+- [New skims or a new mapping stored trips without identifiers twice](bug-new-skims-duplicate-trips.md)
 - [Analyses of an earlier fit dropped the trips with a newly declared code](bug-new-unavailable-code-drops-trips.md)
 - [A note with line breaks and commas was refused](bug-note-with-commas-refused.md)
 - [`cars != 0` dropped every trip whose label was `3+`](bug-numeric-label-drops-trips.md)
+- [An earlier release's record of the trip capacity stopped imports](bug-old-capacity-file-blocks-import.md)
 - [The upgrade changed the ratios and exports of a finished fit](bug-old-correlated-fit-reinterpreted.md)
 - [An old job claimed that its intervals were widened](bug-old-job-outage-warning.md)
 - [The earlier release adopted new caches, and then restarted](bug-old-operator-adopts-new-caches.md)
@@ -218,7 +226,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A frozen leader voided its sealed query](bug-paused-leader-voids-query.md)
 - [A 4 KB model took 1.8 GB to check](bug-plan-exhausts-operator.md)
 - [`pooled` doubled the standard error of an exponent](bug-pooled-exponent-error.md)
+- [`pooled` gave a mixed logit narrow errors on a flat ridge, or did not converge there](bug-pooled-mixed-ridge.md)
 - [`pooled` crashed or stayed at its start on valid nonlinear models](bug-pooled-nonlinear-crash.md)
+- [`pooled` failed on a normal coefficient of an attribute of 99,999](bug-pooled-normal-coefficient-on-code.md)
 - [`pooled` reported an unidentified nest parameter as converged at 1](bug-pooled-unidentified-nest-converges.md)
 - [A fit pooled rounds over different populations](bug-population-changes.md)
 - [Powers that the fit did not recognize](bug-power-spellings.md)
@@ -229,6 +239,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A real value was stored as the dictionary's code](bug-real-values-read-as-codes.md)
 - [`consent verify` accepted receipts of expired and revoked operators](bug-receipt-ignores-certificate.md)
 - [`--receipt` and `audit export` replaced any file](bug-receipt-replaces-any-file.md)
+- [The history test timed out on overloaded cores](bug-recorder-backlog.md)
 - [A recovery undid corrections and removals](bug-recovery-keeps-stale-trips.md)
 - [The saved keys were refused after a weekly import on an empty disk](bug-recovery-refused-after-weekly-import.md)
 - [A recovery in alphabetical order returned removed trips](bug-recovery-returns-removed-trips.md)
@@ -241,12 +252,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A relay that was cut off with a minority paused jobs](bug-relay-with-minority.md)
 - [An operator that was down at its removal kept its epoch key](bug-removed-operator-keeps-epoch-key.md)
 - [A repeated submission was refused after the dictionary changed](bug-repeated-submission-refused.md)
+- [Replay had not been compared across processor architectures](bug-replay-across-architectures.md)
 - [A replayed request blocked its signer's revocation](bug-replay-blocks-revocation.md)
 - [A mode's time was divided by another mode's cost](bug-report-divides-by-other-mode-cost.md)
 - [Notes and labels of reports and job lists were false](bug-report-notes.md)
 - [`job report --ratio` used the second fit](bug-report-ratio-uses-other-fit.md)
 - [A ratio to income was printed as a value of time](bug-report-takes-income-for-cost.md)
 - [A report converted a value of time with a later dictionary's units](bug-report-uses-later-units.md)
+- [One resident's link could fill every operator's disk](bug-resident-grants-fill-log.md)
 - [Three ordinary actions failed on the resident's page](bug-resident-page-small-failures.md)
 - [The resident's page showed an old consent as current](bug-resident-page-stale-consent.md)
 - [The resident's page omitted studies, and gave costs in epsilon](bug-resident-page-studies.md)
@@ -268,6 +281,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Files that numbered their trips anew overwrote each other](bug-reused-trip-ids-overwrite.md)
 - [A revocation got a receipt from a ledger that was rolled back](bug-revoke-accepts-rolled-back-ledger.md)
 - [One caller used up the rate limits of the others](bug-revoked-credential-blocks-others.md)
+- [A write could be reported as forbidden although it had taken effect](bug-revoked-credential-hides-write.md)
 - [A revoked name was served until its revocation was applied again](bug-revoked-name-served-before-replay.md)
 - [A command run as root locked the service out](bug-root-command-locks-out-service.md)
 - [Forecasts omitted the error of sampling long diaries](bug-sampled-long-diaries.md)
@@ -281,10 +295,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a vouch, a removal timed out with a false cause](bug-sealed-query-blocks-operator-removal.md)
 - [A weight above the maximum was 0 if the job also read its column](bug-second-table-uncaps-weight.md)
 - [A second vouch for an older backup did not outrank the first](bug-second-vouch-not-counted.md)
+- [Error components with one standard deviation were refused as unidentified](bug-shared-error-component-refused.md)
 - [A column read as 0 where an unrelated alternative was unavailable](bug-shared-feature-zeroed.md)
 - [Two stored columns with one source kept only the last](bug-shared-source-column-dropped.md)
 - [Offline residents without a history biased a result](bug-short-presence-history.md)
 - [One cell of a skipped row kept other residents' removed trips](bug-skipped-row-keeps-other-trips.md)
+- [A skipped row removed the trip of another day that had its number](bug-skipped-row-removes-other-days-trip.md)
 - [A skipped row was stored if its resident had no other trip](bug-skipped-row-stored.md)
 - [A small cohort's count of trips was far too low, with a narrow interval](bug-small-cohort-trip-total.md)
 - [A file of five corrections was refused](bug-small-corrections-refused.md)
@@ -294,11 +310,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A stray quotation mark dropped the following rows](bug-stray-quote-drops-rows.md)
 - [A misspelt label gave a wrong surplus](bug-surplus-unknown-label.md)
 - [A tiny range looked like an outage, and 150 labels were refused](bug-table-limits.md)
+- [Long table descriptions made revocations fail](bug-table-parsing-blocks-revocations.md)
 - [`job table --output` replaced a researcher's own file](bug-table-replaces-foreign-files.md)
 - [The limit on texts counted the store](bug-text-limit-counts-store.md)
 - [Texts that spell one number merged two trips](bug-text-zones-merge-trips.md)
 - [08.45 was read as a fraction of a second](bug-time-of-day-misread.md)
 - [An interrupted erasure could make the store unreadable](bug-torn-label-in-erasure.md)
+- [A segment's count of trips could be 5 standard errors too low](bug-total-of-uncertain-factors.md)
 - [Identifiers that differ in letter case overwrote each other](bug-trip-id-case-overwrites.md)
 - [A respelled identifier stored a trip twice](bug-trip-id-spelling-duplicates-trips.md)
 - [An identifier's suffix was read as a UTC offset](bug-trip-id-suffix-read-as-offset.md)
@@ -311,6 +329,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Requests that no rate limit covered made revocations fail](bug-unlimited-errors-block-revocations.md)
 - [A calibration returned a model for an unreachable target](bug-unreachable-calibration-target.md)
 - [An optional column with a no-service code removed trips from models that did not read it](bug-unread-optional-column-drops-trips.md)
+- [Unread responses and unfinished headers took memory without a bound](bug-unread-responses-exhaust-memory.md)
+- [A high weight cap made values noisy although no weight was near it](bug-unused-weight-cap.md)
 - [During an upgrade, `job continue` needs an old operator](bug-upgrade-blocks-job-continue.md)
 - [A cell that was read differently stored its trip twice](bug-upgrade-duplicates-recoded-trips.md)
 - [An upgrade wasted jobs](bug-upgrade-wastes-jobs.md)
@@ -321,6 +341,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A column that was also the weight lost its maximum](bug-weight-column-loses-maximum.md)
 - [Withdrawals of made-up requests grew the log by 7 GB a day](bug-withdrawals-fill-log.md)
 - [An expected error in a worker hung `multiprocessing.Pool`](bug-worker-error-hangs-pool.md)
+- [A worker's timeout only ever doubled](bug-worker-timeout-never-recovers.md)
 - [Nonlinear fits that converged on the wrong branch](bug-wrong-branch.md)
 - [A missing path in a later matrix of a sum was read as a time](bug-zero-in-later-skim.md)
 - [Trips got another zone's skim values](bug-zones-misidentified.md)

@@ -147,7 +147,8 @@ def test_ratio_and_report_commands(shared_cluster, result, tmp_path):
 
 
 def test_restrict_table_and_export_spend_nothing(shared_cluster, client, result, tmp_path):
-    equation = f"b_cost = {result.estimates['b_cost'] + result.standard_errors['b_cost']:.6f}"
+    target = round(result.estimates["b_cost"] + result.standard_errors["b_cost"], 4)
+    equation = f"b_cost = {target}"
     arguments = ("job", "restrict", result.job_id, "--equate", equation)
     shared_cluster.run_json(*arguments, "--output", tmp_path / "restricted.toml")
     refit = client.fit(tmp_path / "restricted.toml", **BUDGET)
@@ -169,7 +170,7 @@ def test_restrict_table_and_export_spend_nothing(shared_cluster, client, result,
     )
     assert "2 different values of --label" in get_error_line(mislabelled)
     shared_cluster.run_json("job", "export", reference, tmp_path / "coefficients.csv")
-    assert "b_cost,-0.6,T" in (tmp_path / "coefficients.csv").read_text().splitlines()
+    assert f"b_cost,{target},T" in (tmp_path / "coefficients.csv").read_text().splitlines()
     assert shared_cluster.get_consent("r0")["epsilon_spent"] == spent
 
 
