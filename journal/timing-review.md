@@ -263,3 +263,14 @@ only `filter` on `length` in both. For first steps alone, 5 of the 12 pooled bou
 
 That pair was repeated at 08422e7 on the otherwise idle machine, at a load of at most 9: 16 consortia for 420 s, fixed beforehand. With 29,472 queries its
 advantage was -0.02 (bound 0.80), and its shift 0.11 ± 0.54 ms. So the earlier figure was chance, or the documented channel of a machine that is short of cores.
+
+## At 8b03591, with a fixed capacity and padding that consumes CPU time
+
+The benchmark now replaces its cluster's node by `node run`, and its longest diary has 8,192 trips, which an import accepts. The runs' lengths were
+fixed beforehand, at 18 and 19 minutes. They had 4 cores of a machine whose other 28 were at a load of about 50.
+
+Two consortia, each on one core, ran seven cases on three pairs of diaries for 18 rounds. With 288 to 432 queries a pair, advantages were -5.1 to 8.7 points, and 18 of 21
+bounds exceeded 3, up to 20.5 (`extreme_start` on `length`). Every mean shift was within its margin. That excludes only a large leak.
+
+Six consortia on two cores, beside a test run for half of the time, repeated `filter` on `length`, the pair that had failed under load. With 4,200 queries, its advantage was -3.4
+(bound -0.3) and its shift 5 ± 36 ms of 450. First steps alone had 0.8 (5.3). The sleeping rule was not run under the same load, so this does not show that the test would have detected its leak.
