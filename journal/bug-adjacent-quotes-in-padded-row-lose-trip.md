@@ -8,9 +8,13 @@ without a warning.
 **Cause.** The first line of the merged value has a space after every comma, and so looks like prose.
 
 **Fix.** No rule on commas can settle both this and [the refusal of a valid note](bug-valid-multiline-note-refused.md),
-so the three rules on prose and the one on a file's last cell are gone. A record is refused if two of its lines are
+so the three rules on prose are gone. A record is refused if two of its lines are
 rows: they have the header's number of fields, and in the identifier's position a text that has digits, letters and
 spaces as one of the file's identifiers has.
+
+A tester then lost 300 of 330 rows, whose identifiers were of another kind than those before the mark. So a line with exactly
+the header's fields and no space after a separator is a row too, and the check for a mark that is never closed is back. It
+now reads the file's last character, so that a last row may have a note.
 
 **Rejected.** Refusing every line break unless the mapping permits it would stop ordinary addresses and notes.
 

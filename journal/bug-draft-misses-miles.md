@@ -8,21 +8,25 @@ Found by the project's developers.
 
 **Fix.** A column that is named like a distance is compared, in logarithms of medians, with a constant and with every other
 column. A comparison counts if the other files agree within a fifth of log 1.609. A file is refused if one counts, and all that
-count put it within a quarter of that factor. A node with longer trips passes, because its times are longer too.
+count put it within a quarter of that factor. A comparison that agrees within half of it can still clear a file, so a node whose times are
+longer too passes.
 
 **Measured** on 100 draws of files with 200 residents, whose trip lengths and speeds vary between nodes by these standard
 deviations of their logarithms:
 
 | Length, speed | Found, of 5 files | Of 20 | Falsely refused, of 5 | Of 20 |
 |---|---|---|---|---|
-| 0, 0 | 100 | 100 | 0 | 0 |
-| 0.3, 0 | 94 | 100 | 0 | 0 |
-| 0.3, 0.05 | 86 | 94 | 0 | 0 |
-| 0.3, 0.15 | 14 | 3 | 3 | 0 |
+| 0, 0 | 96 | 100 | 0 | 0 |
+| 0.3, 0.05 | 55 | 72 | 0 | 0 |
+| 0.3, 0.15 | 15 | 0 | 1 | 1 |
 
-**Failed.** A median absolute deviation, with a window that grew with it, falsely refused 11 of 100 in the last row.
+On 200 random splits of the MTC survey into 4 to 8 ranges of home zones, it refuses none falsely, and finds a planted
+factor only once: real districts differ too much. The limits were chosen on these same draws.
 
-**What remains.** Under four files, small files, nodes whose speeds differ much, and an error that all files share. The data
+**Failed.** A median absolute deviation, with a window that grew with it, falsely refused 11 of 100 in the last row. Without the rough
+comparisons, a tester's real districts were refused, as were 20 of those 200 splits, for 59 planted factors found.
+
+**What remains.** Under four files, small files, nodes that differ as real districts do, and an error that all files share. The data
 then hold no evidence, and only a declared unit and `median_range` help.
 
 **Tests.** `test_draft_notices_one_file_in_miles` and `test_draft_tells_longer_trips_from_another_unit`;

@@ -87,6 +87,14 @@ def test_stray_quote_loses_no_row_in_any_layout(host, names, separator, is_close
         host.import_files(text, mapping='ignore = ["note"]')
 
 
+@pytest.mark.parametrize(("separator", "last_note"), [(",", "x"), (", ", "x"), (",", 'wheel 26"')])
+def test_stray_quote_before_identifiers_of_another_kind_is_refused(host, separator, last_note):
+    rows = [separator.join(["ann", "bus", note]) for note in ("x", last_note)]
+    text = "\n".join(["resident_id,choice,note", 'r001,bus,"late', *rows])
+    with pytest.raises(InputError, match=r"row 2.*: a quotation mark is not closed"):
+        host.import_files(text, mapping='ignore = ["note"]')
+
+
 def test_last_row_may_have_a_note_with_lines_and_commas(host):
     text = 'resident_id,choice,note\nr001,bus,"Late\nwet, cold"\n'
     assert host.import_files(text, mapping='ignore = ["note"]').trip_count == 1

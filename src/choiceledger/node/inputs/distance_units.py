@@ -22,6 +22,8 @@ _LOG_MILE_FACTOR = math.log(compute_unit_factor("miles", "kilometres"))
 _MIN_FILE_COUNT = 4
 # The factor's logarithm must be this many standard deviations of the other files.
 _MIN_SIGNIFICANCE = 5
+_MIN_REFUTING_SIGNIFICANCE = 2
+_MIN_DEVIATION_SHARE = 0.75
 # A file's deviation must equal it within this share.
 _RELATIVE_TOLERANCE = 0.25
 _NORMAL_QUARTILE = statistics.NormalDist().inv_cdf(0.75)
@@ -50,6 +52,9 @@ def check_distance_units(profiles: Sequence[FileProfile]) -> None:
             is_precise = np.isfinite(ratios) & (_MIN_SIGNIFICANCE * scales <= _LOG_MILE_FACTOR)
             is_tested |= is_precise
             is_refuted |= is_precise & ~is_suspect
+            # Among many columns one is precise by chance, so a rough one may contradict it.
+            is_rough = _MIN_REFUTING_SIGNIFICANCE * scales <= _LOG_MILE_FACTOR
+            is_refuted |= is_rough & (np.abs(deviations) < _MIN_DEVIATION_SHARE * _LOG_MILE_FACTOR)
         for index in np.flatnonzero(is_tested & ~is_refuted)[:1]:
             name = profiles[index].columns[key].source_name
             raise InputError(

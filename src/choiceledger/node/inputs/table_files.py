@@ -1,5 +1,6 @@
 """Streams a delimited text file or a Parquet file as batches that know their row numbers."""
 
+import collections
 import csv
 import io
 import itertools
@@ -354,7 +355,7 @@ class TableFile:
                 ),
             ) as reader,
         ):
-            next_row = self._header_row + 1
+            next_row, last_value = self._header_row + 1, None
             for records in reader:
                 self._check_field_counts(irregular_rows)
                 if not len(records):
@@ -365,15 +366,26 @@ class TableFile:
                 next_row = int(row_numbers[-1]) + 1
                 for row_number in [number for number in irregular_rows if number < next_row]:
                     del irregular_rows[row_number]
+                last_value = records.column(names[-1])[-1].as_py()
                 self._check_quotes(records, row_numbers)
                 yield self._drop_blank_rows(Batch(self, records, row_numbers))
         self._check_field_counts(irregular_rows)
+        # The parser accepts a quote that is never closed, and takes the rest of the file as text.
+        later_lines = (last_value or "").splitlines()[1:]
+        if any(self.delimiter in line for line in later_lines) and not self._ends_with_quote():
+            raise InputError(f"{self.path}, row {next_row - 1}: a quotation mark is not closed")
+
+    def _ends_with_quote(self) -> bool:
+        with io.TextIOWrapper(self._open_stream(), self._encoding) as file:
+            [line] = collections.deque(filter(str.strip, file), 1)
+        return (len(line.rstrip()) - len(line.rstrip().rstrip('"'))) % 2 == 1
 
     def _check_quotes(self, records: pa.RecordBatch, row_numbers: NDArray[np.int64]) -> None:
         """Raise InputError for a record that spans lines of which two are rows by themselves.
 
         A stray quotation mark makes one value of everything up to the next mark or the file's end.
-        A line is a row if it has the header's number of fields, and an identifier like the file's.
+        A line is a row if it has the header's number of fields, and an identifier like the file's
+        or delimiters unlike prose.
         """
         delimiter, field_count = str(self.delimiter), len(self._header)
         columns_by_row: dict[int, int] = {}
@@ -390,6 +402,8 @@ class TableFile:
 
         def is_row(line: str, note_index: int) -> bool:
             fields = line.split(delimiter)
+            if len(fields) == field_count and not any(each.startswith(" ") for each in fields):
+                return True
             # A note's own delimiters shift the fields after it.
             index = id_index - field_count if id_index > note_index else id_index
             return len(fields) >= field_count and _classify_identifier(fields[index]) in classes
