@@ -20,3 +20,6 @@ profile, a search that began far from the ridge did not return to it, and passed
 600 diaries take 72 more, about 30 s on one loaded core.
 
 **Test.** `tests/model/test_pooled_mixed_profiles.py` and `tests/model/test_pooled_wide_coefficients.py`.
+
+**Still open.** Five or more wide coefficients on diaries of 2 or 3 trips take a minute or more, since their profiles need 4,096 draws
+(`tests/model/test_pooled_known_issues.py`).

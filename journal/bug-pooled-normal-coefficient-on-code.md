@@ -9,6 +9,8 @@ across it. Its whole contribution then comes from the rare draw that lands on it
 
 **Fix.** For a resident whose attribute times the standard deviation is well over 20, the draws move so that the coefficient stays constant,
 and one remaining term is integrated by parts. The errors are now stable from 64 draws on. The general evaluator, for nests, nonlinear
-terms and correlations, has no such treatment. **Cost.** None measured.
+terms and correlations, has no such treatment, and still takes minutes (`tests/model/test_pooled_known_issues.py`).
+
+**Cost.** None measured.
 
 **Test.** `test_normal_coefficient_on_a_code_for_no_path_converges`.

@@ -140,6 +140,21 @@ def test_bound_against_the_sign_of_a_willingness_to_pay_is_not_taken_for_the_max
     assert result.log_likelihood > local.log_likelihood + 100
 
 
+@pytest.mark.parametrize("seed", [2, 4])
+def test_bell_curve_of_age_is_not_taken_for_a_dip_elsewhere(seed):
+    case = NonlinearCase(
+        {"b_cost": -0.4, "b_time": -0.08, "b": 1.5, "m": 35.0, "s": 15.0},
+        "b_cost * cost_{0} + b_time * time_{0}",
+        "b * exp(-((age - m) / s) ** 2)",
+    )
+    diaries = case.generate_diaries(2500, 4, seed)
+    result = fit_pooled(parse_model(case.format_model()), diaries, thread_count=1)
+    expected, errors = case.maximize_likelihood(diaries)
+    assert result.converged
+    # The sign of s has no effect.
+    assert (np.abs(np.abs(result.estimates) - np.abs(expected)) < 0.1 * errors).all()
+
+
 def test_logistic_curve_reaches_the_independent_maximum():
     case = NonlinearCase(
         {"b_cost": -0.4, "b": 3.0, "k": 0.15, "midpoint": 20.0},

@@ -25,6 +25,7 @@ _DIFFERENCE_STEP = 1e-3
 _MAX_RELATIVE_UNIT = 1e3
 _SAMPLE_TRIP_COUNT = 20_000
 _STARTS_PER_COEFFICIENT, _MAX_START_COUNT = 8, 24
+_START_QUANTILES = 0.1, 0.3, 0.5, 0.7, 0.9
 _REFINED_START_COUNT, _MAX_RESTART_COUNT = 2, 3
 # Log-likelihoods this close belong to one maximum, or to equivalent ones.
 _TIE_TOLERANCE = 0.1
@@ -131,6 +132,9 @@ def _find_starts(model: Model, objective: Objective, units: Array) -> list[Array
     own_values = {item.name: item.value for item in model.parameters if item.value}
     held_values = dict(zip(model.parameter_names, model.start_values * is_inner, strict=True))
     tables = [draw_values(0) | own_values, *map(draw_values, range(count))]
+    for quantile in _START_QUANTILES:
+        if (table := draw_values(0, quantile)) and table not in tables:
+            tables.append(table)
     starts = np.clip(
         [[*(held_values | table).values()] for table in tables],
         model.lower_bounds,

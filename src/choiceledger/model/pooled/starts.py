@@ -41,9 +41,16 @@ def find_inner_names(model: Model) -> frozenset[str]:
 
 
 def draw_inner_values(
-    model: Model, design: Design, generator: np.random.Generator, index: int
+    model: Model,
+    design: Design,
+    generator: np.random.Generator,
+    index: int,
+    quantile: float | None = None,
 ) -> dict[str, float]:
-    """Return start number index of each inner coefficient. The first few take no random choice."""
+    """Return start number index of each inner coefficient. The first few take no random choice.
+
+    With a quantile, every factor is 1, and a sum such as `age - peak` is zero at that quantile.
+    """
     inner_names, terms = find_inner_names(model), build_terms(model)
     factors = {}
     for item in model.parameters:
@@ -52,7 +59,9 @@ def draw_inner_values(
         factors[item.name] = (
             generator.choice(choices) if is_random else choices[index % len(choices)]
         )
-    drawer = _StartDrawer(model, factors, inner_names)
+    if quantile is not None:
+        factors = dict.fromkeys(factors, 1.0)
+    drawer = _StartDrawer(model, factors, inner_names, quantile)
     for j, alternative in enumerate(model.alternatives):
         trips = np.flatnonzero(design.available[j] & design.is_usable)
         trips = trips[:: 1 + len(trips) // _MAX_TRIP_COUNT]
@@ -68,8 +77,13 @@ class _StartDrawer:
     """values holds the coefficients assigned so far, with 1 for the outer ones."""
 
     def __init__(
-        self, model: Model, factors: Mapping[str, float], inner_names: Collection[str]
+        self,
+        model: Model,
+        factors: Mapping[str, float],
+        inner_names: Collection[str],
+        quantile: float | None,
     ) -> None:
+        self._quantile = quantile
         self._parameters, self._factors = {x.name: x for x in model.parameters}, factors
         self.features: Mapping[Expression, Array] = {}
         self.values: dict[str, float] = {
@@ -93,8 +107,11 @@ class _StartDrawer:
                 self.values[name] = min(max(value, item.lower), item.upper)
             case Operation("add", operands):
                 sizes = [self._measure_size(x) for x in operands if self._is_assigned(x)]
+                names = set(iterate_references(expression)) - self.values.keys()
                 for operand in operands:
                     self.assign_values(operand, max(sizes, default=target))
+                if self._quantile is not None and len(names) == 1:
+                    self._centre_sum(expression, names.pop(), self._quantile)
             case Operation("multiply", operands):
                 # A coefficient that is a factor itself adapts to the other factor.
                 other, last = sorted(
@@ -112,13 +129,29 @@ class _StartDrawer:
                 for operand in operands:
                     self.assign_values(operand, 1.0)
 
+    @np.errstate(all="ignore")
+    def _centre_sum(self, expression: Expression, name: str, quantile: float) -> None:
+        """Move name to a quantile of the trips' roots of expression, as if that were linear."""
+        value, item = self.values[name], self._parameters[name]
+        at_value = self._evaluate_expression(expression, self.values)
+        at_zero = self._evaluate_expression(expression, self.values | {name: 0.0})
+        roots = value * at_zero / (at_zero - at_value)
+        if len(roots := roots[np.isfinite(roots)]):
+            self.values[name] = min(
+                max(float(np.quantile(roots, quantile)), item.lower), item.upper
+            )
+
+    def _evaluate_expression(self, expression: Expression, values: Mapping[str, float]) -> Array:
+        arrays = {name: np.array([value]) for name, value in values.items()}
+        result: Array = evaluate_term(apply_operator, expression, self.features.__getitem__, arrays)
+        return result
+
     def _is_assigned(self, expression: Expression) -> bool:
         return all(name in self.values for name in iterate_references(expression))
 
     def _measure_size(self, expression: Expression) -> float:
         """Return the median of the magnitudes that are finite and not 0, or 1 without any."""
-        values = {name: np.array([value]) for name, value in self.values.items()}
-        sizes = np.abs(evaluate_term(apply_operator, expression, self.features.__getitem__, values))
+        sizes = np.abs(self._evaluate_expression(expression, self.values))
         sizes = sizes[(sizes > 0) & (sizes < np.inf)]
         return float(np.median(sizes)) if len(sizes) else 1.0
 
