@@ -34,6 +34,10 @@ showed one wrong clock ending the wait early. They are now on the operators' agr
 Requiring a majority of current leases stalled `consensus` seeds 500908 and 501527, in which one of two operators had had a wrong clock.
 Half is enough, since a single lease by a right clock shows that the membership is recent.
 
+The same tester found a change refused 30 days after the last one, because a rebuilt or upgraded leader dated every membership to
+its own start. Operators now take the earliest time that a peer knows, and do not wait for memberships that ended under an earlier
+release. The tester also showed that skipping 25 hours in the tests' helper let leases mask three older guards, so it now vouches instead.
+
 **Rejected on paper, the second time.** A vouch after every power cut, or after every one of three or fewer operators:
 that is the default size. A permanent bound on growth: two replacements among three already exceed it. Nodes as
 witnesses: a partition can separate the images together with nodes that know nothing later, and a revocation after a

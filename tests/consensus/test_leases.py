@@ -39,7 +39,7 @@ def cut_power(cluster, duration_ms):
 @pytest.mark.parametrize(("founder_count", "operator_count"), [(1, 2), (2, 4), (3, 6)])
 def test_founders_become_a_minority_only_after_their_leases(founder_count, operator_count):
     cluster = start_leased_cluster(founder_count)
-    grow_cluster(cluster, operator_count)
+    grow_cluster(cluster, operator_count, is_vouched=False)
     assert cluster.skipped_ms == 0
     names = [*cluster.log.memberships[-1].names, "Z"]
     with pytest.raises(MembershipError, match="in 25 h, or pass --vouch"):
@@ -67,13 +67,25 @@ def test_second_replacement_of_a_day_is_refused_before_its_removal():
     assert cluster.wait_for_leader().replica.membership.names == tuple("ABD")
 
 
+def test_memberships_that_ended_under_an_earlier_release_are_not_waited_for():
+    cluster = start_leased_cluster(3)
+    replace_operator(cluster, cluster.members[2])
+    cluster.run_for(1000)
+    for operator in cluster.members:
+        state, entries = operator.disk.image
+        state = msgspec.structs.replace(state, lease_time_ms=None, epoch_times_ms=None)
+        operator.restore_disk(DiskImage(state, entries))
+    cut_power(cluster, MINORITY_DELAY_MS)
+    assert propose_names(cluster, "AD", successor_name="E")
+
+
 def test_every_operator_may_change_its_address_on_one_day():
     cluster = start_leased_cluster(3)
     for operator in cluster.members:
         others = [each for each in cluster.members if each is not operator]
         entry = propose_names(cluster, [each.name for each in others], successor_name=operator.name)
         cluster.wait_until(lambda entry=entry: cluster.is_committed(entry), "removal")
-        change_members(cluster, [*others, operator])
+        change_members(cluster, [*others, operator], is_vouched=False)
         cluster.wait_for_convergence()
     assert cluster.skipped_ms == 0
 
@@ -134,6 +146,6 @@ def test_images_without_a_lease_do_not_recover_from_one_another():
     """They are from before the first start, or from an earlier release."""
     cluster = start_leased_cluster(3)
     founders, (state, entries) = cluster.members, cluster.members[0].disk.image
-    grow_cluster(cluster, 7)
+    grow_cluster(cluster, 7, is_vouched=False)
     image = DiskImage(msgspec.structs.replace(state, lease_time_ms=None), entries)
     check_restored_minority_waits(cluster, founders, image)

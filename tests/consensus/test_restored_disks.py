@@ -16,11 +16,11 @@ from tests.deterministic.restore_run import create_backup
 from tests.deterministic.scheduler import InvariantError
 
 
-def grow_cluster(cluster, operator_count):
+def grow_cluster(cluster, operator_count, is_vouched=True):
     while len(cluster.members) < operator_count:
         joiner = cluster.create_operator()
         joiner.start()
-        change_members(cluster, [*cluster.members, joiner])
+        change_members(cluster, [*cluster.members, joiner], is_vouched)
         cluster.wait_for_convergence()
 
 
@@ -61,7 +61,8 @@ def test_restored_minority_does_not_recover_from_a_retired_operator(is_backup):
 def test_restored_founders_of_seven_do_not_recover_from_one_another(is_backup):
     cluster, leader, _ = start_cluster(3)
     founders, image = cluster.members, create_backup(leader) if is_backup else leader.disk.image
-    grow_cluster(cluster, 7)
+    # A backup's mark must suffice. An image is recognized only by its lease.
+    grow_cluster(cluster, 7, is_vouched=is_backup)
     check_restored_minority_waits(cluster, founders, image)
 
 

@@ -10,6 +10,7 @@ from choiceledger.operator.divergence import StateDivergedError
 from choiceledger.operator.messages import MembershipChange
 from tests.deterministic import fixtures
 from tests.deterministic.cluster import create_member
+from tests.deterministic.disk import EMPTY_IMAGE
 from tests.deterministic.system import System
 from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
 
@@ -50,7 +51,7 @@ def test_two_wrong_clocks_of_five_do_not_set_the_time_while_two_operators_are_do
     assert [operator.core.peers.compute_time_ms() for operator in running] == [None] * 3
 
 
-def test_jobs_wait_and_revocations_commit_while_no_majority_agrees_on_the_time():
+def test_jobs_wait_and_revocations_commit_while_no_majority_agrees_on_the_time(caplog):
     system = start_system()
     job, leader = submit_job(system, step_count=50), system.find_leader()
     for sign, follower in zip((1, 2), system.get_followers(leader), strict=True):
@@ -65,6 +66,8 @@ def test_jobs_wait_and_revocations_commit_while_no_majority_agrees_on_the_time()
     assert outcomes[0].error is ErrorCode.REFUSED
     assert len(system.list_entries(entries.QueryOpened)) == query_count
     assert job.state is JobState.RUNNING
+    system.run_for(30_000)
+    assert "synchronize the clocks" in caplog.text
 
 
 def test_pause_that_fast_clocks_recorded_expires():
@@ -114,5 +117,9 @@ def test_leaders_clock_does_not_shorten_the_wait_for_leases(recorded_offset_ms, 
     [outcome] = system.wait_until(lambda: outcomes, "outcome")
     assert "in 25 h" in outcome.message
     system.skipped_ms += MINORITY_DELAY_MS
-    system.run_for(2000)
+    # A rebuilt operator learns from its peers when the earlier memberships ended.
+    for operator in system.members:
+        operator.restore_disk(EMPTY_IMAGE)
+        operator.start()
+        system.run_for(4000)
     system.commit_command(create_change([leader, joiner], successor_name="Z"))

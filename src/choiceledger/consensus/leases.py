@@ -42,10 +42,13 @@ def has_lease_expired(lease_time_ms: int | None, time_ms: int) -> bool:
 class Lease:
     """See DurableState for the attributes."""
 
-    def __init__(self, stored: DurableState, clocks: WallClocks) -> None:
+    def __init__(self, stored: DurableState, log: Log, clocks: WallClocks) -> None:
         self._clocks = clocks
         self.time_ms = stored.lease_time_ms
-        self.epoch_times_ms = stored.epoch_times_ms
+        self.epoch_times_ms = stored.epoch_times_ms or {}
+        if stored.epoch_times_ms is None and log.membership:
+            # A membership that ended under an earlier release has no leases to wait for.
+            self.epoch_times_ms = {log.get_active_memberships()[0].epoch: 0}
 
     @property
     def has_expired(self) -> bool | None:
@@ -63,6 +66,12 @@ class Lease:
             agreed_time_ms = self._clocks.read_agreed_time_ms()
             if agreed_time_ms is not None:
                 self.epoch_times_ms = self.epoch_times_ms | {epoch: agreed_time_ms}
+
+    def merge_epoch_times(self, times_ms: dict[int, int]) -> None:
+        """Take the earlier times of a peer that has the same history. It may have joined sooner."""
+        known = self.epoch_times_ms
+        if earlier := {k: v for k, v in times_ms.items() if v < known.get(k, v + 1)}:
+            self.epoch_times_ms = known | earlier
 
     def require_overlap(self, log: Log, changes: Sequence[Collection[str]]) -> None:
         """Raise MembershipError if changes make a minority of a membership that may hold leases.

@@ -97,6 +97,7 @@ class Replica:
         self.is_lagging = False
         self._bootstrap_members = bootstrap_members
         self._state = ReplicaState(name, genesis_hash, storage, random, now_ms, wall_clocks)
+        self.lease = self._state.lease
         self._reads = ReadQueue(random)
         self._leader_contact_ms = 0.0
         self._election_deadline_ms = 0.0

@@ -32,13 +32,13 @@ class ReplicaState:
         self.random = random
         self.clock = RunningClock(now_ms)
         self._stored = storage.read_state()
-        self.lease = Lease(self._stored, wall_clocks)
         self.term = self._stored.term
         self.voted_for = self._stored.voted_for
         # Replaced on change, never mutated: queued messages refer to it.
         self.incarnations = self._stored.incarnations
         self.is_stale = self._stored.is_stale
         self.log = Log(storage, self._stored.commit_index)
+        self.lease = Lease(self._stored, self.log, wall_clocks)
         self._written_ms = 0.0
         self._outbox: list[tuple[str, Message]] = []
         if self.log.get_hash(GENESIS_INDEX) not in (None, genesis_hash):

@@ -23,7 +23,8 @@ class DurableState(msgspec.Struct, frozen=True):
         is_stale: the log is known to be behind: it is a backup, or its operator is revoked.
         lease_time_ms: when the log was last known to be current (see `leases`). It is None before
             the first leader, and after a write by an earlier release.
-        epoch_times_ms: by membership epoch, the agreed time when this operator knew it committed.
+        epoch_times_ms: by membership epoch, an agreed time at which it had committed. It is None
+            after a write by an earlier release.
     """
 
     term: int = 0
@@ -32,7 +33,7 @@ class DurableState(msgspec.Struct, frozen=True):
     commit_index: int = 0
     is_stale: bool = False
     lease_time_ms: int | None = None
-    epoch_times_ms: dict[int, int] = {}
+    epoch_times_ms: dict[int, int] | None = None
 
 
 class LogStorage(Protocol):

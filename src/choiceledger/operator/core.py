@@ -218,6 +218,8 @@ class OperatorCore:
                 self.peers.record_heartbeat(sender_name, message)
                 if message.decisions:
                     self._divergence.compare_digest(sender_name, *message.decisions)
+                    if message.decisions[0] == self.ledger.get_checkpoint():
+                        self._merge_epoch_times(message.epoch_times_ms)
             case RevocationNotice():
                 self._handle_revocation_notice(sender_name, message)
             case ForwardedCommand():
@@ -297,6 +299,11 @@ class OperatorCore:
         is_current = self.ledger.state.membership == self.replica.membership
         return self.peers.compute_time_ms() if is_current else None
 
+    def _merge_epoch_times(self, times_ms: dict[int, int]) -> None:
+        """The sender has applied the same entries. Its later epochs may be of an abandoned log."""
+        last_epoch = self.ledger.state.membership.epoch
+        self.replica.lease.merge_epoch_times({k: v for k, v in times_ms.items() if k <= last_epoch})
+
     def _handle_revocation_notice(self, sender_name: str, notice: RevocationNotice) -> None:
         # A sender that is not ahead may hold a ledger that a vouch has abandoned.
         membership = self.replica.membership
@@ -340,6 +347,7 @@ class OperatorCore:
             ready_nodes,
             tuple(self.peers.list_reachable_peers()),
             (self.ledger.get_checkpoint(), self.ledger.state.decision_digest),
+            self.replica.lease.epoch_times_ms,
         )
 
     def _send_heartbeats(self, now_ms: float) -> None:

@@ -32,6 +32,7 @@ class PeerHeartbeat(WireMessage, frozen=True):
         ready_nodes: from a leader whose roster is stable, a Roaring bitmap of node indexes.
         reachable_names: the operators that the sender hears, or None from an earlier release.
         decisions: the position of the sender's state, and its decision_digest.
+        epoch_times_ms: as in DurableState.
     """
 
     time_ms: int
@@ -42,6 +43,7 @@ class PeerHeartbeat(WireMessage, frozen=True):
     ready_nodes: bytes | None = None
     reachable_names: tuple[str, ...] | None = None
     decisions: tuple[Checkpoint, bytes] | None = None
+    epoch_times_ms: dict[int, int] = {}
 
     @property
     def is_fleet_known(self) -> bool:

@@ -19,6 +19,7 @@ logger = logging.getLogger(__name__)
 
 # A leader tries a paused job for this long, on its monotonic clock, before the job can expire.
 _EXPIRY_GRACE_MS = 600_000
+_CLOCK_REPORT_INTERVAL_MS = 30_000
 _MAX_REASON_LENGTH = 10_000
 _EARLIER_RELEASE_REASON = (
     "upgrade: only the earlier release can finish this job. Start one operator, the relays and "
@@ -41,6 +42,7 @@ class Coordinator:
         self._peers = context.peers
         self._runs: dict[str, _JobRun] = {}
         self._upgrade_index = 0
+        self._clock_report_ms = context.ledger.now_ms + _CLOCK_REPORT_INTERVAL_MS
         self._absences = AbsenceRecorder(context.ledger, context.fleet)
 
     def record_reply(self, relay_name: str, reply: QueryProgress | PartialSum) -> None:
@@ -54,6 +56,7 @@ class Coordinator:
     def tick(self) -> None:
         self._upgrade_format_if_ready()
         self._absences.tick(self._peers.compute_time_ms)
+        self._report_disagreeing_clocks()
         for job_id, run in list(self._runs.items()):
             if job_id in self._ledger.state.jobs.active:
                 run.pipeline.tick()
@@ -87,6 +90,17 @@ class Coordinator:
             if reason:
                 reason = reason[:_MAX_REASON_LENGTH]
                 run.pipeline.propose_entry(entries.JobFailed(job.job_id, reason, time_ms))
+
+    def _report_disagreeing_clocks(self) -> None:
+        now_ms = self._ledger.now_ms
+        if not self._ledger.state.jobs.active or self._peers.compute_time_ms() is not None:
+            self._clock_report_ms = now_ms + _CLOCK_REPORT_INTERVAL_MS
+        elif now_ms >= self._clock_report_ms:
+            self._clock_report_ms = now_ms + _CLOCK_REPORT_INTERVAL_MS
+            logger.error(
+                "Jobs wait, because no majority of the operators' clocks agrees on the time; "
+                "synchronize the clocks, or start or remove the absent operators"
+            )
 
     def _pause_held_job(self, job: Job, run: _JobRun, time_ms: int) -> None:
         """A held job does not expire, because its researcher may not know of the restore."""
