@@ -77,7 +77,7 @@ def test_stray_quote_in_a_row_with_a_right_aligned_number_is_refused(host, heade
 
 @pytest.mark.parametrize("is_closed", [False, True])
 @pytest.mark.parametrize("separator", [",", ", ", ";", "\t"])
-@pytest.mark.parametrize("names", itertools.permutations(["resident_id", "choice", "note"]))
+@pytest.mark.parametrize("names", list(itertools.permutations(["resident_id", "choice", "note"])))
 def test_stray_quote_loses_no_row_in_any_layout(host, names, separator, is_closed):
     notes = ["", '"late, wet', "x", 'wheel 26"' if is_closed else "y", ""]
     rows = [{"resident_id": "r001", "choice": "bus", "note": note} for note in notes]
