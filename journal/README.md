@@ -146,7 +146,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Erased diaries returned after a lost disk](bug-erased-diary-returns.md)
 - [An expiry under another name was ignored](bug-expiry-column-ignored.md)
 - [Files were applied in another order than the given one](bug-explicit-file-order-reversed.md)
-- [`b * p * cost ** p` does not converge (open)](bug-exponent-as-factor-never-converges.md)
+- [`b * p * cost ** p` did not converge](bug-exponent-as-factor-never-converges.md)
 - [ActivitySim rejected a nest with the name of a mode](bug-export-duplicate-nest-name.md)
 - [A mean missed extreme values in long diaries](bug-extreme-values-in-long-diaries.md)
 - [A refused export had already replaced the coefficient file](bug-failed-export-replaces-main-file.md)
@@ -183,6 +183,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A late import hid that a third of the residents were left out](bug-late-import-hides-omitted-residents.md)
 - [Stopping or removing the leader was allowed while its followers were disconnected](bug-leader-removal-stops-ledger.md)
 - [A revocation by link gave up after one dropped handshake](bug-link-client-does-not-reconnect.md)
+- [A bound against the true sign gave a local maximum](bug-local-maximum-at-bound.md)
 - [A surplus over a wide lognormal cost coefficient was half its value, with too narrow an interval](bug-lognormal-surplus.md)
 - [Queries dropped the trips before a diary's last 8,192](bug-long-diaries-truncated.md)
 - [A long file's trip column was lost unless the chosen row held it](bug-long-trip-column-lost.md)
@@ -198,11 +199,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Numeric missing-value codes were stored as labels](bug-missing-codes-ignored-in-text.md)
 - [The dictionary's label n/a was read as missing](bug-missing-text-label-unreachable.md)
 - [Missing-value codes were stored as identifiers](bug-missing-values-skip-identifiers.md)
+- [Linear mixed logits took no information test](bug-mixed-logit-information-test.md)
 - [Two spellings of a negative offset stored a trip twice](bug-negative-offset-duplicates-trips.md)
 - [The new client could not change limits on old operators](bug-new-client-rejected-by-old-operators.md)
 - [A node under a new name answered from an outdated store, or without its residents](bug-new-name-accepts-outdated-store.md)
 - [New skims or a new mapping stored trips without identifiers twice](bug-new-skims-duplicate-trips.md)
 - [Analyses of an earlier fit dropped the trips with a newly declared code](bug-new-unavailable-code-drops-trips.md)
+- [Nodes' memory grew over back-to-back fits (bounded)](bug-node-memory-grows.md)
 - [A note with line breaks and commas was refused](bug-note-with-commas-refused.md)
 - [`cars != 0` dropped every trip whose label was `3+`](bug-numeric-label-drops-trips.md)
 - [An earlier release's record of the trip capacity stopped imports](bug-old-capacity-file-blocks-import.md)
@@ -225,12 +228,15 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A waiting job did not notice expiries or enrolments](bug-paused-job-stale-counts.md)
 - [A frozen leader voided its sealed query](bug-paused-leader-voids-query.md)
 - [A 4 KB model took 1.8 GB to check](bug-plan-exhausts-operator.md)
+- [`plan` overstated the steps of a large fit](bug-plan-overstates-steps.md)
+- [`pooled` took a dip for a bell curve](bug-pooled-bell-curve-local-maximum.md)
 - [`pooled` doubled the standard error of an exponent](bug-pooled-exponent-error.md)
 - [`pooled` gave a mixed logit narrow errors on a flat ridge, or did not converge there](bug-pooled-mixed-ridge.md)
 - [`pooled` crashed or stayed at its start on valid nonlinear models](bug-pooled-nonlinear-crash.md)
 - [`pooled` failed on a normal coefficient of an attribute of 99,999](bug-pooled-normal-coefficient-on-code.md)
 - [`pooled` reported an unidentified nest parameter as converged at 1](bug-pooled-unidentified-nest-converges.md)
 - [A fit pooled rounds over different populations](bug-population-changes.md)
+- [A small power of a cost that is often 0 fails in half of its fits (open)](bug-power-of-cost-often-fails.md)
 - [Powers that the fit did not recognize](bug-power-spellings.md)
 - [One damaged file stopped all of a simulated host's nodes](bug-presence-file-stops-all-nodes.md)
 - [The public host name accepted TLS 1.2](bug-public-name-accepts-tls12.md)
@@ -285,6 +291,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A revoked name was served until its revocation was applied again](bug-revoked-name-served-before-replay.md)
 - [A command run as root locked the service out](bug-root-command-locks-out-service.md)
 - [Forecasts omitted the error of sampling long diaries](bug-sampled-long-diaries.md)
+- [`exp(mu) * (V)` and `(V) / scale` spent their budget](bug-scale-factor-never-converges.md)
 - [A fare scenario created transit service](bug-scenario-creates-service.md)
 - [Rounded identifiers merged residents](bug-scientific-ids-merge-residents.md)
 - [`screen` found false effects after the diaries had changed](bug-screen-changed-diaries.md)
@@ -326,7 +333,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A revocation can be unconfirmed](bug-unconfirmed-revocations.md)
 - [A fit converged where most residents' utilities were undefined](bug-undefined-utility-drops-residents.md)
 - [Operators on different Python versions derived different consent](bug-unicode-version-forks-state.md)
+- [Perfect prediction and a duplicated column passed for converged](bug-unidentified-parameters-converge.md)
 - [Requests that no rate limit covered made revocations fail](bug-unlimited-errors-block-revocations.md)
+- [Nonlinear terms without a transform spent their budget](bug-unmatched-terms-never-converge.md)
 - [A calibration returned a model for an unreachable target](bug-unreachable-calibration-target.md)
 - [An optional column with a no-service code removed trips from models that did not read it](bug-unread-optional-column-drops-trips.md)
 - [Unread responses and unfinished headers took memory without a bound](bug-unread-responses-exhaust-memory.md)
@@ -337,6 +346,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A valid note of two lines stopped an import](bug-valid-multiline-note-refused.md)
 - [Vuong's test preferred the worse model](bug-vuong-sign-reversed.md)
 - [`job wait` never ended on a stopped cluster](bug-wait-never-ends.md)
+- [A start that was ten times too large gave a wrong, converged logit](bug-warm-start-saturates.md)
 - [A weekly import returned a node with a lost disk to queries](bug-weekly-import-readmits-lost-store.md)
 - [A column that was also the weight lost its maximum](bug-weight-column-loses-maximum.md)
 - [Withdrawals of made-up requests grew the log by 7 GB a day](bug-withdrawals-fill-log.md)

@@ -3,6 +3,7 @@
 import re
 
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.cases.families import FAMILIES
 from choiceledger.dictionary.files import create_dictionary
@@ -74,10 +75,10 @@ def test_unidentified_model_is_refused_but_remains_readable(task, name):
     ],
 )
 def test_identified_model_is_accepted(task):
-    assert resolve_task(task, DICTIONARY) == task
+    assert replace(resolve_task(task, DICTIONARY), can_omit_trips=False) == task
 
 
 @pytest.mark.parametrize("family", FAMILIES.values(), ids=FAMILIES)
 def test_every_family_is_accepted(family):
     task = FitTask(family.model_text)
-    assert resolve_task(task, None) == task
+    assert replace(resolve_task(task, None), can_omit_trips=False) == task
