@@ -10,6 +10,6 @@ No level can be 0: a private release from no opposing resident has the same rang
 
 **Failed attempt.** A stricter level only after a drift of over a unit. Rare modes drift as far, and `canada` converged in 9 of 12 fits.
 
-**Cost.** In a marginal case, the fourth query takes half of what is left. On new seeds `canada` converged in 37 of 40 fits, `canada_rich` in 39 and `optima_rich` in 36, against 96%, 98% and 93% before.
+**Cost.** In a marginal case, the fourth query takes half of what is left. On new seeds `canada` converged in 37 of 40 fits, `canada_rich` in 39 and `optima_rich` in 182 of 200, against 96%, 98% and 93% before.
 
 **Tests.** `test_noise_along_the_longest_axis_does_not_identify_a_duplicated_column` and `test_noise_at_the_level_of_one_percent_does_not_hide_perfect_prediction`.
