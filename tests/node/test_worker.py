@@ -34,6 +34,17 @@ def test_jobs_get_equal_time_whichever_ran_alone_before(earlier_job_id):
     assert totals["small"] == pytest.approx(totals["large"], abs=100)
 
 
+def test_stream_of_new_jobs_does_not_starve_a_running_one():
+    """A researcher can submit and cancel jobs for free, each of which gets one step."""
+    queue, new_job_count, small_turn_count = FairQueue(), 0, 0
+    while new_job_count < 100:
+        job_id = queue.select_job([f"new-{new_job_count}", "small"])
+        queue.record_duration(job_id, 10 if job_id == "small" else 100)
+        small_turn_count += job_id == "small"
+        new_job_count += job_id != "small"
+    assert small_turn_count >= 900
+
+
 class Node:
     """Stands in for the core and the scorer. A task carries its own steps."""
 
