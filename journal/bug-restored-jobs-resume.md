@@ -16,7 +16,7 @@ release cannot decode.
 that exist nowhere. An operator that still has them [keeps them](bug-fork-error-misses-last-commit.md).
 
 **Disk images.** They have no mark, so their jobs still resumed. The leader now compares each node's checkpoint with the
-vouched log. If the log lacks it, the leader commits `RollbackDetected`, which holds the active jobs, before it answers
+vouched log. If the log lacks it, the leader commits `RollbackDetected`, which holds the active jobs and ends their unsealed queries, before it answers
 that node. A node's checkpoint advances with every query and at least every two minutes, so only a loss that no node has
 seen goes unnoticed. Holding the jobs after every vouch was rejected: most vouches are for intact disks.
 

@@ -22,7 +22,7 @@ They have the same bytes and get the same messages as after a power cut, and the
 tells the two apart. The time does. A disk now records its last contact with a leader, and recovery from all the others
 needs at least half of those to be within 24 hours. A change that makes a membership a minority waits until 25 hours after
 that membership ended, or needs `--vouch`. Even after `--vouch`, only images of that one day can fork. `operator replace`
-checks its addition before its removal. `local start` discards expired leases, since one person owns all its disks.
+checks its addition before its removal, and not again, since another leader might then refuse it. `local start` discards expired leases, since one person owns all its disks.
 
 The leases at first blocked two operators for good if one disk was empty, because a vouch needed a majority of logs. A vouch for
 all operators may now include empty disks, unless those are a majority.

@@ -14,6 +14,14 @@ from tests.deterministic.system import System
 from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
 
 EARLIER_VERSION = entries.FORMAT_VERSION - 1
+FORMAT_1_JOB_ENTRY = (
+    entries.JobSubmitted
+    | entries.QueryOpened
+    | entries.CohortSealed
+    | entries.StepCommitted
+    | entries.JobPaused
+    | entries.JobFailed
+)
 
 
 @pytest.fixture
@@ -24,9 +32,12 @@ def earlier_version():
 @pytest.fixture
 def system(earlier_version, monkeypatch):
     """Its one job has spent budget in the earlier format, and the leader has just been upgraded."""
-    # The random seeds have no job of format 1, so their checker expects none of a job's entries.
-    monkeypatch.setattr(promise_checker, "_FORMAT_1_ENTRY", object)
-    monkeypatch.setattr(promise_checker, "_EXPECTED_FAILURE_REASONS", "cancelled by administrator")
+    if earlier_version == 1:
+        # The random seeds have no job of format 1, so their checker expects none of its entries.
+        entry_types = promise_checker._FORMAT_1_ENTRY | FORMAT_1_JOB_ENTRY
+        reasons = (*promise_checker._EXPECTED_FAILURE_REASONS, "cancelled by administrator")
+        monkeypatch.setattr(promise_checker, "_FORMAT_1_ENTRY", entry_types)
+        monkeypatch.setattr(promise_checker, "_EXPECTED_FAILURE_REASONS", reasons)
     with pytest.MonkeyPatch.context() as patch:
         for module in (entries, commands, core, peers, planners):
             patch.setattr(module, "FORMAT_VERSION", earlier_version)

@@ -7,6 +7,8 @@ from tests.history.checker import check_history
 from tests.history.driver import run_faults
 from tests.history.history import History
 
+# The recorder's rate for the least duration of a fault.
+MIN_READS_PER_FAULT = 200 * 4
 FAULT_NAMES = (
     "kill_leader",
     "pause_leader",
@@ -30,6 +32,11 @@ def test_promises_hold_under_faults(tmp_path):
     assert len(history.faults) == len(FAULT_NAMES)
     assert list(history.exports) == history.operators
     assert any(request.outcome == "refused" for request in history.select_requests("revoke"))
+    # The recorder skips the reads that its own lag delays, which must not remove the load.
+    reads = list(history.select_requests("read"))
+    for fault in history.faults:
+        read_count = sum(fault["start"] <= read.start <= fault["end"] for read in reads)
+        assert read_count >= MIN_READS_PER_FAULT, fault["name"]
 
 
 def test_documented_tests_and_checks_exist():

@@ -98,7 +98,8 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         if member.name != name:
             commands += f" and `consortium revoke {name}`"
         with _report_partial_removal(name, commands):
-            self._change_membership(membership, [*remaining, member], is_vouched)
+            # The removal was checked for both steps, so no other leader may refuse the second.
+            self._change_membership(membership, [*remaining, member], is_vouched=True)
             if member.name != name:
                 self.revoke_credential(name)
             return self.get_membership()

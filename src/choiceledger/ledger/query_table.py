@@ -61,6 +61,7 @@ class QueryTable:
         require(
             len(job.queries) < self._jobs.compute_query_limit(job)
             and not job.is_queued
+            and not (job.is_held and job.rules.records_rollbacks)
             and not self._jobs.is_rate_limited(job, entry.time_ms)
             and entry.step == len(job.steps) + len(job.queries) + 1
             and entry.quorum_percent >= self._jobs.limits.search_quorum_percent

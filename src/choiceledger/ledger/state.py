@@ -313,6 +313,10 @@ class LedgerState:
         self.rollback_vouch_number = vouch_number
         for job in self.jobs.active.values():
             job.is_held = True
+            if job.query and job.query.seal:
+                del job.queries[1:]
+            else:
+                job.clear_queries()
 
     def _change_membership(self, membership: Membership, is_vouch: bool) -> None:
         """End all operator keys, sessions and queries. A sealed query keeps its charge.

@@ -1,0 +1,25 @@
+"""The two steps of `operator replace`."""
+
+from unittest import mock
+
+from choiceledger.api.administration import MembershipDocument
+from choiceledger.client.administration import Administrator
+from choiceledger.client.connection import Connection
+from choiceledger.consensus.entries import Member
+
+FIRST, SECOND, THIRD = (
+    Member(f"operator-{index}", f"127.0.0.1:{index}1", f"127.0.0.1:{index}2") for index in (1, 2, 3)
+)
+
+
+def test_only_the_removal_is_checked_against_leases():
+    """Another leader judges the addition if the first has removed itself."""
+    with mock.patch.object(Connection, "from_config") as create_connection:
+        request_document = create_connection.return_value.request_document
+        request_document.return_value = MembershipDocument(1, 0, (FIRST, SECOND), ())
+        Administrator(mock.Mock()).replace_operator(FIRST.name, THIRD)
+    calls = request_document.call_args_list
+    assert [call.kwargs["query"] for call in calls if "query" in call.kwargs] == [
+        {"vouch": 0, "successor": THIRD.name},
+        {"vouch": 1, "successor": ""},
+    ]

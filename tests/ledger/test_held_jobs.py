@@ -1,0 +1,29 @@
+"""Once a node has shown that a vouch lost entries, a job is charged for nothing more."""
+
+from choiceledger.ledger import entries
+from choiceledger.ledger.outcomes import ErrorCode
+from tests.ledger.harness import Ledger
+
+
+def test_rollback_ends_the_open_queries_and_keeps_the_paid_one():
+    ledger = Ledger()
+    ledger.submit_job("job")
+    job = ledger.state.jobs.get_job("job")
+    ledger.open_query("job", 1)
+    ledger.commit_entry(ledger.create_seal("job"))
+    ledger.open_query("job", 1)
+    assert len(job.queries) == 2
+    ledger.commit_entry(entries.RollbackDetected("node-0", 99))
+    ledger.commit_entry(ledger.create_step("job"))
+    assert (len(job.steps), job.queries) == (1, [])
+    assert ledger.open_query("job", 1).error is ErrorCode.STALE
+
+
+def test_seal_that_follows_a_rollback_charges_nothing():
+    ledger = Ledger()
+    ledger.submit_job("job")
+    ledger.open_query("job", 1)
+    seal = ledger.create_seal("job")
+    ledger.commit_entry(entries.RollbackDetected("node-0", 99))
+    assert ledger.apply_entry(seal).error is ErrorCode.STALE
+    assert not ledger.spent.any()
