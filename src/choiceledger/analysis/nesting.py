@@ -90,6 +90,8 @@ def _restrict_locations(
     if (errors > _TOLERANCE * np.maximum(np.linalg.norm(required, axis=0), 1)).any():
         return None
     rows = scipy.linalg.null_space(mapping[:, :-1].T, _TOLERANCE).T
+    # Callers take a nonzero column for a tested parameter, so rounding errors must not remain.
+    rows *= np.linalg.norm(rows, axis=0) > _TOLERANCE
     coefficients = [item for item in larger.coefficients if not item.location.is_fixed]
     indexes = [larger.parameters.index(item.location) for item in coefficients]
     signs = [item.exponential_sign for item in coefficients]
