@@ -115,3 +115,38 @@ def test_estimate_at_a_bound_gets_vuongs_test():
     statistics = run_analysis(ComparisonTask((smaller, larger)), travel.diaries).statistics
     assert statistics["log_likelihood_difference"][0] > 200
     assert "wald_statistic" not in statistics and statistics["p_value"][0] < 1e-6
+
+
+def test_bound_of_an_untested_parameter_keeps_the_wald_test():
+    travel = Travel(2000)
+    travel.draw_choices(transit=travel.columns["rain"])
+    terms = {"transit": "b * rain", "walk": "c * distance"}
+    smaller_text = format_model(["b = { upper = 0.1 }"], transit=terms["transit"])
+    larger_text = format_model(["b = { upper = 0.1 }", "c"], **terms)
+    covariance = 0.05**2 * (np.eye(6) + 1) / 2
+    smaller = create_fit(smaller_text, (*TRUE_VALUES, 0.1), covariance[:5, :5])
+    larger = create_fit(larger_text, (*TRUE_VALUES, 0.1, 0.2), covariance)
+    statistics = run_analysis(ComparisonTask((smaller, larger)), travel.diaries).statistics
+    assert statistics["wald_statistic"][0] == pytest.approx(16)
+
+
+@pytest.mark.parametrize(
+    ("smaller", "larger", "shared_names", "added_names"),
+    [
+        ("b * (1 + m * rain) * km", "b * (1 + m * rain + n * x) * km", "bm", "n"),
+        ("b * (1 + m * rain) * km", "b * (1 - n * x + m * rain) * km", "bm", "n"),
+        ("b * (1 + m * rain) * km", "b * (1 + m * rain) * (1 + n * x / 9) * km", "bm", "n"),
+        ("b * km ** p", "b * (1 + m * rain) * km ** p", "bp", "m"),
+        ("b * km", "b * (1 + m * rain + n * x + o * y + p * z) * km", "b", "mnop"),
+    ],
+)
+def test_added_multipliers_are_restricted_to_zero(smaller, larger, shared_names, added_names):
+    texts = (
+        format_model(shared_names, walk=smaller),
+        format_model(shared_names + added_names, walk=larger),
+    )
+    models = list(map(parse_model, texts))
+    values = np.ones(len(models[1].parameters))
+    matrix, targets = find_model_restrictions(*models, values, DOMAINS)
+    expected = [[name == x for x in models[1].parameter_names] for name in added_names]
+    assert np.array_equal(matrix, expected) and not targets.any()

@@ -66,7 +66,7 @@ def _try_values(
         return matrix, np.r_[found[1], list(exponents.values())]
 
     trials = itertools.product([*stated_values, *_list_trial_values(smaller)], repeat=len(names))
-    for trial in itertools.islice(trials, _MAX_TRIAL_COUNT):
+    for trial in dict.fromkeys([*itertools.islice(trials, _MAX_TRIAL_COUNT), (0.0,) * len(names)]):
         exponents = dict(zip(names, trial, strict=True))
         if (restrictions := restrict(exponents)) is not None:
             # If any exponent would do, the restricted model has no such term, and no Wald test.
@@ -127,7 +127,20 @@ def _substitute_values(expression: Expression, values: Mapping[str, float]) -> E
     if not isinstance(expression, Operation):
         return expression
     operands = tuple(_substitute_values(operand, values) for operand in expression.operands)
-    return Operation(expression.operator, operands)
+    result = Operation(expression.operator, operands)
+    return expression if result == expression else _remove_neutral_operands(result)
+
+
+def _remove_neutral_operands(operation: Operation) -> Expression:
+    """Simplify 0 * x, x + 0 and 1 * x, since nonlinear terms are compared by their structure."""
+    match operation.operator, operation.operands:
+        case ("multiply" | "divide", (Number(0), _)) | ("multiply", (_, Number(0))):
+            return Number(0.0)
+        case "add", operands if terms := tuple(x for x in operands if x != Number(0.0)):
+            return Operation("add", terms) if len(terms) > 1 else terms[0]
+        case "multiply", (Number(1), x) | (x, Number(1)):
+            return x
+    return operation
 
 
 def _linearize(expression: Expression) -> LinearForm:
