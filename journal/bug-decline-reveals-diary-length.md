@@ -21,4 +21,8 @@ that used 104. Memory that other programs take, and the kernels' scratch arrays 
 
 Before Python 3.12.5, each trace leaks about 10 KiB (CPython issue 121390), so equal work is traced once and its result is kept.
 
+**Regressions of this fix,** found by an independent model tester. Three fits were admitted on the need of their builds, and then declined one another's larger
+queries for ever. A declined job now frees its arrays, and no job is admitted that would displace a known query. And each shard needs about 100 MiB of its own, so a
+node with many cores declined a fit at the documented memory. The limit now bounds the number of shards.
+
 **Tests.** `test_running_out_of_memory_does_not_depend_on_one_diary`, under a real limit, and its neighbours.

@@ -1,5 +1,6 @@
 """A shortage of memory or cores, and a cancellation, show nothing of a node's diaries."""
 
+import contextlib
 import resource
 import subprocess
 import sys
@@ -24,10 +25,12 @@ from choiceledger.node.capacity import MINIMUM_TRIP_CAPACITY
 from choiceledger.node.host import MemorySizes
 from choiceledger.node.memory import MemoryLimitError
 from choiceledger.node.padding import PaddedSource, PaddingContext, run_padded
+from choiceledger.node.scoring import JobSummers
 from choiceledger.queries.records import FitTask
 from choiceledger.simulation.populations import generate_node
 from tests.node.test_padding import SECONDS_PER_TRIP, create_diaries, create_plan
 from tests.node.test_padding import clock as clock
+from tests.node.test_shards import create_task
 
 SHORT_DIARIES, LONG_DIARIES = [100] * 100 + [1], [100] * 100 + [7000]
 
@@ -106,6 +109,40 @@ def test_repeated_refusal_needs_no_new_trace(limited_context, trip_bytes):
         with pytest.raises(MemoryLimitError):
             PaddedSource(create_source, create_diaries([1]), 2**16, 1, limited_context, b"job")
     assert trip_counts == [4096, 16_384]
+
+
+def test_jobs_whose_queries_do_not_fit_together_run_one_after_another(limited_context):
+    def create_source(diaries):
+        def compute_vectors(_plan, rows):
+            np.empty((diaries.trip_count, 1000), np.uint8)
+            return np.ones((len(rows), 1))
+
+        design = np.empty((diaries.trip_count, 500), np.uint8)
+        return SimpleNamespace(compute_vectors=compute_vectors, design=design)
+
+    def create_summer(_job, diaries):
+        return PaddedSource(create_source, diaries, 2**16, 1, limited_context, b"fit").sum_slices
+
+    def is_answered(job_id):
+        with contextlib.suppress(MemoryLimitError):
+            return bool(list(summers.sum_slices(create_task([1], job_id=job_id))))
+        return False
+
+    summers = JobSummers(create_summer)
+    for job_id in "abc":
+        summers._get_job(create_task([1], job_id=job_id))
+    for _ in range(2):
+        assert [is_answered(job_id) for job_id in "abc"] == [False, True, True]
+    summers.discard_jobs(["a", "c"], 1)
+    assert is_answered("a")
+
+
+def test_shards_are_limited_by_the_memory_that_one_job_leaves(limited_context, monkeypatch):
+    budget = limited_context.memory
+    assert budget.count_affordable_processes(10**6) == 1
+    limits = MemorySizes(np.inf, budget._initial_sizes.physical_bytes + 2**30)
+    monkeypatch.setattr(memory, "read_memory_limits", lambda: limits)
+    assert [budget.count_affordable_processes(count) for count in (10**5, 10**6)] == [3, 2]
 
 
 def test_temporary_array_of_a_fixed_size_does_not_refuse_a_job(limited_context):

@@ -25,6 +25,8 @@ _NEED_MARGIN = 1.25
 # This part of the free memory is kept for the sample of the next job.
 _SAMPLE_FRACTION = 1 / 8
 _MAX_CACHED_NEED_COUNT = 256
+# What an ordinary job needs: for each trip of capacity, and for each process that works on it.
+_TYPICAL_TRIP_BYTES, _TYPICAL_PROCESS_BYTES = 320, 2**28
 
 
 class MemoryLimitError(ChoiceLedgerError):
@@ -54,7 +56,16 @@ class MemoryBudget:
         self._initial_sizes = MemorySizes(usage.vms, usage.rss - getattr(usage, "shared", 0))
         self._retained_bytes = weakref.WeakKeyDictionary[object, float]()
         self._needs: dict[Hashable, MemoryNeed] = {}
+        # The largest temporary need of a query so far, by job key, and each owner's job key.
+        self._query_peak_bytes: dict[Hashable, float] = {}
+        self._job_keys = weakref.WeakKeyDictionary[object, Hashable]()
         self.process_count = 1
+
+    def count_affordable_processes(self, trip_capacity: int) -> int:
+        """Return how many shards leave room for one ordinary job, and at least 1."""
+        free_bytes = read_memory_limits().physical_bytes - self._initial_sizes.physical_bytes
+        spare_bytes = free_bytes - _TYPICAL_TRIP_BYTES * trip_capacity
+        return max(1, int(spare_bytes // _TYPICAL_PROCESS_BYTES))
 
     def measure_need(
         self, key: Hashable, compute: Callable[[], object], scale: float
@@ -72,7 +83,7 @@ class MemoryBudget:
         if len(self._needs) > _MAX_CACHED_NEED_COUNT:
             del self._needs[next(iter(self._needs))]
         if not need.is_complete:
-            raise _create_error(need.peak_bytes, self._compute_unreserved_bytes())
+            raise self._create_error(need.peak_bytes, self._compute_unreserved_bytes())
         return need
 
     def _trace_need(self, compute: Callable[[], object], scale: float) -> MemoryNeed:
@@ -102,12 +113,26 @@ class MemoryBudget:
             if _NEED_MARGIN * total_bytes <= (1 - _SAMPLE_FRACTION) * free_bytes:
                 return
             gc.collect()  # A cycle may still refer to an ended job.
-        raise _create_error(total_bytes, free_bytes)
+        raise self._create_error(total_bytes, free_bytes)
 
-    def reserve_memory(self, owner: object, need: MemoryNeed) -> None:
-        """Check need, and count its retained_bytes for as long as owner exists."""
+    def check_query_need(self, job_key: Hashable, need: MemoryNeed) -> None:
+        """Check need, and keep room for it from now on whenever that job is admitted."""
+        peaks = self._query_peak_bytes
+        peaks[job_key] = max(need.peak_bytes, peaks.pop(job_key, 0))
+        if len(peaks) > _MAX_CACHED_NEED_COUNT:
+            del peaks[next(iter(peaks))]
         self.check_need(need)
-        self._retained_bytes[owner] = need.retained_bytes
+
+    def reserve_memory(self, owner: object, job_key: Hashable, need: MemoryNeed) -> None:
+        """Check need, and count its retained_bytes for as long as owner exists.
+
+        A job is not admitted if its arrays would displace a query of its own or of another job.
+        """
+        keys = job_key, *self._job_keys.values()
+        query_bytes = max(self._query_peak_bytes.get(key, 0) for key in keys)
+        peak_bytes = max(need.peak_bytes, need.retained_bytes + query_bytes)
+        self.check_need(need._replace(peak_bytes=peak_bytes))
+        self._retained_bytes[owner], self._job_keys[owner] = need.retained_bytes, job_key
 
     def has_reservation(self, owner: object) -> bool:
         return owner in self._retained_bytes
@@ -120,10 +145,10 @@ class MemoryBudget:
         shared_bytes = (limits.physical_bytes - used.physical_bytes) / self.process_count
         return min(limits.virtual_bytes - used.virtual_bytes, shared_bytes) - _OVERHEAD_BYTES
 
-
-def _create_error(need_bytes: float, free_bytes: float) -> MemoryLimitError:
-    required_mib = math.ceil(_NEED_MARGIN * need_bytes / (1 - _SAMPLE_FRACTION) / 2**20)
-    return MemoryLimitError(
-        f"at the trip capacity, this process's jobs need at least {required_mib} MiB, and its "
-        f"limit leaves {max(free_bytes, 0) / 2**20:.0f} MiB; add memory or lower --trip-capacity"
-    )
+    def _create_error(self, need_bytes: float, free_bytes: float) -> MemoryLimitError:
+        missing_bytes = _NEED_MARGIN * need_bytes / (1 - _SAMPLE_FRACTION) - free_bytes
+        missing_mib = max(1, math.ceil(self.process_count * missing_bytes / 2**20))
+        return MemoryLimitError(
+            f"at the trip capacity, this job needs at least {missing_mib} MiB more than the node's "
+            "limit and its other jobs leave; add memory or lower --trip-capacity"
+        )

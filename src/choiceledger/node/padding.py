@@ -167,7 +167,7 @@ class PaddedSource:
                     lambda: create_source(create_sample(factor)),
                     self._sample_divisor / factor,
                 )
-            context.memory.reserve_memory(self, need)
+            context.memory.reserve_memory(self, self._memory_key, need)
 
         with contextlib.suppress(MemoryLimitError):
             reserve_memory(1)
@@ -234,7 +234,7 @@ class PaddedSource:
                 lambda: sum_vectors(self._sample_source, plan, self._sample_rows, weighting),
                 self._sample_divisor,
             )
-        self._context.memory.check_need(need)
+        self._context.memory.check_query_need(self._memory_key, need)
 
     def _measure_budget(self, calibrate: Callable[[], _Result]) -> tuple[_Result, float]:
         start_seconds, fixed_start_seconds = time.thread_time(), read_fixed_cost_seconds()

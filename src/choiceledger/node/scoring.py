@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from choiceledger.ledger.entries import JobSubmitted, QueryOpened, decode_entry
 from choiceledger.model.diaries import Diaries
+from choiceledger.node.memory import MemoryLimitError
 from choiceledger.node.store import StoreSnapshot
 from choiceledger.privacy.noise import compute_node_noise_scale
 from choiceledger.queries.absence import Weighting
@@ -58,8 +59,13 @@ class JobSummers:
         self._jobs: dict[str, _JobState] = {}
 
     def sum_slices(self, task: ScoringTask) -> Iterator[NDArray[np.int64]]:
-        if len(task.rows):
-            yield from self._get_job(task).summer(task.entry.plan, task.rows, task.weighting)
+        try:
+            if len(task.rows):
+                yield from self._get_job(task).summer(task.entry.plan, task.rows, task.weighting)
+        except MemoryLimitError:
+            # Otherwise jobs that each fit alone would hold their arrays, and wait for one another.
+            self._jobs.pop(task.entry.job_id, None)
+            raise
 
     def discard_jobs(self, active_job_ids: Collection[str], import_counter: int) -> None:
         self._jobs = {
