@@ -8,6 +8,7 @@ An independent model tester found that these spellings of a model in willingness
 On London, 9 of 9 and 3 of 3 fits converged, at most 0.6 standard errors from `pooled`.
 
 **Failed attempts.** Searching exp(mu) itself with a bound of 0: probes beyond the bound reversed every utility, in 1 of 3 fits. Then 4 of 9 fits were said to have the wrong sign,
-because a small mu had drifted. Without a variance, that now also needs a standard error above a third.
+because a small mu had drifted. Requiring a standard error above a third as well left 5 of 12 such fits at epsilon 1, as a second model tester found.
+Without a variance, the drift no longer counts: 6 of 6 fits of the wrong sign were undetermined anyway.
 
 **Test.** `tests/fit/test_scale_factors.py`.

@@ -42,3 +42,14 @@ def test_exponential_scale_of_the_wrong_sign_is_not_usable(seed):
     result = run_job(FitTask(model_text), diaries, 2.0, seed)
     assert not result.estimate.converged
     assert np.isnan(result.standard_errors[-2:]).all()
+
+
+def test_small_exponential_scale_is_not_withheld_for_its_drift():
+    """The scale is about two standard errors from zero, so some fits cannot determine it."""
+    case = NonlinearCase({"w": -2.0, "s": np.log(0.035)}, "exp(s) * (w * time_{0} - cost_{0})")
+    diaries = case.generate_diaries(8000, 5, 0)
+    expected = case.maximize_likelihood(diaries)[0]
+    results = [run_job(FitTask(case.format_model()), diaries, 2.0, seed) for seed in range(6)]
+    assert sum(result.estimate.converged for result in results) >= 3
+    for result in results:
+        assert not (np.abs(result.parameters - expected) > 3 * result.standard_errors).any()

@@ -83,8 +83,8 @@ def convert_inference(
     is_unusable = bool(
         is_on_ridge.any() or (is_undetermined & _find_transform_parameters(model)).any()
     )
-    # Under the wrong sign every Newton step in mu is -1, so a smaller error leaves it moving.
-    is_falling = (inference.drift < -1 / 2) & (_find_varying_mus(model) | (errors > 1 / 3))
+    # Without a variance, a coefficient of the wrong sign falls until it fails the test itself.
+    is_falling = (inference.drift < -1 / 2) & _find_varying_mus(model)
     is_wrong_sign, warnings = _diagnose_signs(
         model, scales, point, is_undetermined | is_unconverged | is_falling
     )
