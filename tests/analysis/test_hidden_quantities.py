@@ -8,6 +8,7 @@ from choiceledger.analysis.long_diaries import SizeEstimate
 from choiceledger.analysis.registry import describe_task
 from choiceledger.analysis.rows import create_row, create_total_row
 from choiceledger.analysis.table_syntax import parse_table
+from choiceledger.dictionary.constraints import apply_constraints
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.dictionary.tasks import resolve_task
 from choiceledger.model.errors import ModelError
@@ -245,3 +246,47 @@ def test_term_that_concerns_few_residents_is_withheld():
     travel.columns["zone"] = 3.0 * (travel.owners < 100)
     task = ScreeningTask((travel.create_fit(),), {"b": {"transit": "zone == 3"}})
     assert not compute_rows(task, travel.diaries)
+
+
+def create_fee_survey(**definition):
+    """Return a survey in which 100 of 2,000 residents have a valid `fee`, and its dictionary."""
+    travel = Travel(2000)
+    travel.draw_choices()
+    travel.columns["fee"] = np.where(travel.owners < 100, travel.columns["rain"], 999)
+    columns = tuple(
+        ColumnDefinition(name, **(definition if name == "fee" else {})) for name in travel.columns
+    )
+    return apply_constraints(travel.diaries, columns), Dictionary((), columns)
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        {"missing_values": (999,)},
+        {"unavailable_values": (999,)},
+        {"optional": True, "maximum": 1},
+    ],
+)
+def test_analyses_of_a_fit_that_omits_trips_need_the_minimum_count(definition):
+    diaries, dictionary = create_fee_survey(**definition)
+    text = format_model(["b"], walk="b * fee")
+    fit = create_fit(text, (*TRUE_VALUES, 0), 0.01 * np.eye(5))
+    tasks = (
+        FitTask(text),
+        PredictionTask((fit,), {}),
+        CalibrationTask((fit,)),
+        ScreeningTask((fit,), {"c": {"bike": "distance"}}),
+        ComparisonTask((FIT, fit)),
+    )
+    for task in tasks:
+        with pytest.raises(JobStoppedError, match="too few residents"):
+            run_analysis(resolve_task(task, dictionary), diaries, 100)
+    assert not describe_task(resolve_task(PredictionTask((FIT,), {}), dictionary)).selects_residents
+
+
+@pytest.mark.xfail(strict=True, reason="a dictionary does not show that stored values violate it")
+def test_narrowed_range_that_selects_residents_needs_the_minimum_count():
+    diaries, dictionary = create_fee_survey(maximum=1)
+    fit = FittedModel(format_model(["b"], walk="b * fee"), (*TRUE_VALUES, 0))
+    with pytest.raises(JobStoppedError, match="too few residents"):
+        run_analysis(resolve_task(PredictionTask((fit,), {}), dictionary), diaries, 100)

@@ -82,6 +82,7 @@ class Comparison(Analysis):
         self.parameter_values = task.fits[0].values + task.fits[1].values
         self.column_names = merge_column_names(first.column_names + second.column_names)
         self.selects_residents = has_selection(first) or has_selection(second)
+        self.selects_residents |= any(fit.can_omit_trips is True for fit in task.fits)
 
     def find_usable_trips(self, diaries: Diaries) -> Flags:
         first, second = (find_choice_trips(model, diaries) for model in self._models)

@@ -56,7 +56,7 @@ class ModelAnalysis(Analysis):
         self.parameter_names, self.parameter_values = model.parameter_names, fit.values
         self.covariance_root = compute_covariance_root(fit)
         self.column_names = merge_column_names(model.column_names)
-        self.selects_residents = has_selection(model)
+        self.selects_residents = has_selection(model) or fit.can_omit_trips is True
         self.max_weight = model.max_weight if model.weight_column else None
 
     def find_usable_trips(self, diaries: Diaries) -> Flags:

@@ -22,7 +22,7 @@ def can_omit_trips(model: Model, dictionary: Dictionary | None) -> bool:
     columns = [get_column(name, dictionary) for name in model.column_names]
     modes = get_column(model.choice_column, dictionary).labels
     return len(model.alternatives) < len(modes) or any(
-        column.optional or column.missing_values for column in columns
+        column.optional or column.missing_values or column.unavailable_values for column in columns
     )
 
 

@@ -4,6 +4,7 @@ import contextlib
 import math
 from collections.abc import Iterable
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from choiceledger.dictionary.constraints import compute_label_key
@@ -42,9 +43,7 @@ def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
         check_redundant_parameters(model, list_column_labels(dictionary))
         return replace(task, can_omit_trips=can_omit_trips(model, dictionary))
     if not isinstance(task, records.TabulationTask):
-        # Nodes apply today's codes and ranges, so an earlier fit needs today's conditions.
-        fits = (replace(x, model_text=resolve_model(x.model_text, dictionary)) for x in task.fits)
-        task = replace(task, fits=tuple(fits))
+        task = replace(task, fits=tuple(_resolve_fit(fit, dictionary) for fit in task.fits))
     if isinstance(task, records.ComparisonTask | records.ScreeningTask):
         for fit in task.fits:
             _check_weight_level(fit.model_text, dictionary)
@@ -121,6 +120,13 @@ def list_weight_columns(task: Task) -> list[str]:
         return [weight.column]
     fits = [task] if isinstance(task, records.FitTask) else getattr(task, "fits", ())
     return [name for fit in fits if (name := parse_model(fit.model_text).weight_column)]
+
+
+def _resolve_fit(fit: records.FittedModel, dictionary: Dictionary | None) -> records.FittedModel:
+    """Nodes apply today's codes and ranges, so an earlier fit needs today's conditions."""
+    model_text = resolve_model(fit.model_text, dictionary)
+    is_selective = can_omit_trips(parse_model(model_text), dictionary)
+    return replace(fit, model_text=model_text, can_omit_trips=is_selective or UNSET)
 
 
 def _check_weight_level(

@@ -43,6 +43,7 @@ class FittedModel(msgspec.Struct, frozen=True):
             estimates' log-likelihood below the maximum.
         covariance: the fit's `Estimate.covariance`. If it is empty, values count as exact.
         cohort_size: that of the fit's last step, or 0. Nodes choose their draw counts from it.
+        can_omit_trips: as in `FitTask`. It is unset if false, so older jobs keep their encoding.
     """
 
     model_text: str
@@ -51,6 +52,7 @@ class FittedModel(msgspec.Struct, frozen=True):
     covariance: bytes = b""
     job_id: str = ""
     cohort_size: int = 0
+    can_omit_trips: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 class Weight(msgspec.Struct, frozen=True):
