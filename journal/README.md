@@ -122,6 +122,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A comparison with another mode's no-service code dropped the trip](bug-code-comparison-drops-trips.md)
 - [`compare` tested the wrong restriction for a dummy of a no-service code](bug-compare-ignores-service-code.md)
 - [`compare` missed a restriction on a multiplier, and trusted a Wald test at a bound](bug-compare-multipliers-and-bounds.md)
+- [`compare` gave no Wald test for a second multiplier](bug-compare-second-multiplier.md)
+- [`compare` lost its Wald test to a bound of an untested parameter](bug-compare-untested-bound.md)
 - [A comparison tested the wrong restriction, or missed the right one](bug-compare-wrong-restriction.md)
 - [Composite identifiers collided on a hyphen](bug-composite-ids-collide.md)
 - [One of two simultaneous submissions of a job ID was refused](bug-concurrent-job-identifier-rejected.md)

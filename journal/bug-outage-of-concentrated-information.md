@@ -40,7 +40,13 @@ and one other node were absent. Cells show the misses of a share's interval in 4
 One of ten nodes is absent a quarter of the time, so the last row's misses are about 5% of such jobs. Fits (12 seeds) missed 2, 6 and 3 times before, and never after.
 An evenly spread filter's fit was 10, 7 and 1.2 times wider at m = 2, 5 and 15 (worst 19). With 8 of 300 nodes of 200, the median was at most 1.2 (worst 2.9).
 
+**Larger districts.** An independent model tester found that a district of a tenth of the residents got no allowance: its Hessians stay within the
+near layers. With one of its five nodes frozen, its coefficient was 3.3 standard errors off. A fit now also uses the share of the residents who have each
+attribute, which its ladders measure, and the error is 0.9. A dummy that is 1 for all but the district is still missed (3.5): nothing measures the size of a
+reference group. The variance inflation factor would, but it is as large for attributes that are merely correlated.
+
 Considered: replicates of the flag for usable trips would show that a filter is evenly spread over the present nodes, and spare it that width.
 They cannot show that the absent node is like them, as a university's is not for a filter on students.
 
-**Tests.** `test_fit_covers_a_district_that_has_lost_half_of_its_residents` and the table's beside it.
+**Tests.** `test_fit_covers_a_district_that_has_lost_half_of_its_residents` and the table's beside it, and
+`test_coefficient_covers_a_district_with_a_tenth_of_the_residents`.

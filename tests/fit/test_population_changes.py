@@ -148,6 +148,21 @@ def test_fit_covers_a_district_that_has_lost_half_of_its_residents(model_text, c
     assert (compute_z_scores(result, model_text, diaries) < 1.96).all()
 
 
+OTHER_DISTRICTS_BUG = pytest.mark.xfail(reason="a reference group's size is not measured")
+
+
+@pytest.mark.parametrize(
+    "term", ["district", pytest.param("(1 - district)", marks=OTHER_DISTRICTS_BUG)]
+)
+@with_either_absence
+def test_coefficient_covers_a_district_with_a_tenth_of_the_residents(term, create_nodes):
+    model_text = MODEL_TEXT.replace("b_time * time", f"b_time * time + b_district * {term}")
+    model_text = model_text.replace("b_time = {}", "b_time = {}\nb_district = {}")
+    task, diaries = FitTask(model_text), create_diaries(600, district_count=3000)
+    result = run_job(task, create_nodes(task, diaries, 600), 3.0, 0, offline_fraction=0)
+    assert (compute_z_scores(result, model_text, diaries) < 1.96).all()
+
+
 @pytest.mark.parametrize("statistic", ["share", "count"])
 @pytest.mark.parametrize("is_filtered", [True, False])
 @with_either_absence

@@ -96,7 +96,7 @@ def infer_optimum(
     covariance += derivatives.node_absence.compute_covariance(
         unit_covariance,
         basis.axes @ inverse * basis.score_scales,
-        active_fractions.clip(max=scales.active_fraction),
+        active_fractions.clip(max=scales.active_fraction * scales.nonzero_fractions),
     )
     errors = np.sqrt(np.diag(covariance))
     return Inference(

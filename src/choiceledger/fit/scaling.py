@@ -56,6 +56,7 @@ class Scales:
         is_logarithmic: whether the coordinate is a logarithm.
         is_scale_known: whether the attribute showed through the noise, or the model has a scale.
         is_rare: whether so few residents have the attribute that it would dominate their vectors.
+        nonzero_fractions: of the active residents, those who have the attribute.
         basis: a guess of the axes, as columns, along which the mean negative Hessian is I.
         trip_count: the mean over the cohort.
         active_fraction: the share of the cohort that has usable trips, erring high.
@@ -74,6 +75,7 @@ class Scales:
     is_logarithmic: Mask
     is_scale_known: Mask
     is_rare: Mask
+    nonzero_fractions: FloatArray
     basis: FloatArray
     trip_count: float
     active_fraction: float
@@ -193,6 +195,7 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
         is_logarithmic=is_lognormal | is_stddev | (kinds == "exponent"),
         is_scale_known=is_scale_known,
         is_rare=is_rare,
+        nonzero_fractions=nonzero_fractions,
         basis=np.sqrt(variances)[:, None] * _decorrelate_parameters(model.parameter_names, task),
         trip_count=trip_count,
         active_fraction=active_fraction,
