@@ -13,7 +13,8 @@ which probably explains the slow ones.
 
 **Fix.** The recorder skips the reads that its own lag has made over 0.25 s late. Without lag its load is the same, and
 the residents' requests, the limits and the seeds are unchanged. The fault test now also requires 800 reads during each fault, which is the least
-that the earlier recorder sent. A floor of 150 reads a second was tried first. It measures the machine: a run on two overloaded
+that the earlier recorder sent. The driver waits for them before the next fault, since one fault of a run on overloaded cores had
+only 741. A floor of 150 reads a second was tried first. It measures the machine: a run on two overloaded
 cores kept every promise at 146.
 
 **Result.** The same faults and seed then passed, with 187 reads a second and at most 1.5 s of lag. The cores were somewhat less busy
