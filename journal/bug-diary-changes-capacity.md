@@ -15,4 +15,7 @@ length: 2.3 million trips at epsilon 0.1. A coarser ladder, or one that is chose
 **Cost.** A host whose diaries average over 200 trips must declare a capacity. A large node with short diaries is slower unless its host declares
 one: 2,000 residents with 30 trips each are padded to 414,000 trips instead of about 90,000. Simulated nodes keep the old rule, since they have no host.
 
+**Regressions of this fix,** found by an independent model tester. An upgraded node above the default exited; it now gets a power of 2 once, which is
+coarser than what it had already shown. And diaries within a declared capacity could exceed one shard's part, which now has a margin of 1.5.
+
 **Tests.** `tests/node/test_fixed_capacity.py`.

@@ -8,8 +8,15 @@ import pytest
 
 from choiceledger.consensus.entries import Member
 from choiceledger.consortium import create_consortium
+from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.node import process
-from choiceledger.node.capacity import MAX_DIARY_TRIP_COUNT, CapacityError, FixedCapacity
+from choiceledger.node.capacity import (
+    MAX_DIARY_TRIP_COUNT,
+    CapacityError,
+    FixedCapacity,
+    load_fixed_capacity,
+    weigh_diaries,
+)
 from choiceledger.node.importer import erase_diary
 from choiceledger.node.residents import ResidentRow
 from choiceledger.transport.identity import Role
@@ -121,7 +128,28 @@ def test_diaries_above_the_default_capacity_need_the_hosts_declaration(host):
 def test_every_shard_must_fit_its_own_capacity(trip_capacity):
     capacity = FixedCapacity(trip_capacity, shard_count=2)
     capacity.check_diaries(np.cumsum([0, *[200] * 1000]))
-    uneven_offsets = np.cumsum([0, *[300, 1] * 500])
-    with pytest.raises(CapacityError, match="capacity of 300000 trips"):
+    uneven_offsets = np.cumsum([0, *[390, 1] * 500])
+    with pytest.raises(CapacityError, match="capacity of 390000 trips"):
         capacity.check_diaries(uneven_offsets)
-    FixedCapacity(300_000, shard_count=2).check_diaries(uneven_offsets)
+    FixedCapacity(390_000, shard_count=2).check_diaries(uneven_offsets)
+
+
+@pytest.mark.parametrize("shard_count", [2, 3])
+def test_uneven_diaries_that_fill_a_declared_capacity_fit_its_shards(shard_count):
+    for seed in range(200):
+        lengths = np.random.default_rng(seed).exponential(1000, 400).astype(int).clip(1, 8192)
+        offsets = np.cumsum([0, *lengths])
+        FixedCapacity(int(weigh_diaries(offsets).sum()), shard_count).check_diaries(offsets)
+
+
+def test_upgraded_node_above_the_default_starts_and_keeps_its_first_capacity(host, monkeypatch):
+    import_diaries(host, [2000] * 40)
+    with pytest.raises(CapacityError, match="default"):
+        start_node(host, None)
+    monkeypatch.setattr(process, "_read_checkpoint", lambda _: Checkpoint(1, bytes(32), 0))
+    for trip_counts in ([2000] * 40, [2000] * 65, [1] * 65):
+        import_diaries(host, trip_counts)
+        start_node(host, None)
+        assert load_fixed_capacity(host.directory).trip_capacity == 2**17
+    with pytest.raises(CapacityError, match="131072"):
+        import_diaries(host, [2048] * 65)

@@ -13,6 +13,8 @@ from choiceledger.node import cancellation, padding
 from choiceledger.node.capacity import (
     MAX_DIARY_TRIP_COUNT,
     MINIMUM_TRIP_CAPACITY,
+    CapacityError,
+    FixedCapacity,
     compute_trip_capacity,
     weigh_diaries,
 )
@@ -148,12 +150,28 @@ def test_every_trip_of_an_overlong_stored_diary_counts(clock):
     assert lengths[-1] == diaries.trip_count
 
 
-def test_overlong_diary_within_the_capacity_does_not_change_a_querys_duration(clock):
-    def measure_seconds(trip_count):
-        diaries = create_diaries([trip_count, *[100] * 511])
-        return time_query(clock, diaries, range(512), 8 * MINIMUM_TRIP_CAPACITY)[-1]
+@pytest.mark.parametrize("resident_count", [200, 4000])
+def test_overlong_diary_within_the_capacity_does_not_change_a_querys_duration(
+    clock, monkeypatch, resident_count
+):
+    def measure_seconds(trip_count, first_row):
+        diaries = create_diaries([trip_count, *[100] * (resident_count - 1)])
+        capacity.check_diaries(diaries.offsets)
+        rows = range(first_row, resident_count)
+        return time_query(clock, diaries, rows, capacity.trip_capacity)[-1]
 
-    assert measure_seconds(200_000) == pytest.approx(measure_seconds(1))
+    monkeypatch.setattr(padding, "_consume_cpu", lambda: clock.compute(100 * SECONDS_PER_TRIP))
+    capacity = FixedCapacity(2_500_000)
+    expected = pytest.approx(measure_seconds(1, 0), rel=1e-12)
+    assert measure_seconds(10**6, 0) == expected
+    assert measure_seconds(10**6, 1) == expected
+
+
+def test_overlong_diary_never_exceeds_a_capacity_unnoticed():
+    offsets = np.cumsum([0, 10**6, *[160] * 300])
+    assert list_capacities(np.diff(offsets)).min() >= weigh_diaries(offsets).sum()
+    with pytest.raises(CapacityError):
+        FixedCapacity().check_diaries(offsets)
 
 
 def test_fixed_cost_is_padded_but_not_scaled_to_the_capacity(clock):

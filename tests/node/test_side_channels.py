@@ -109,6 +109,10 @@ def test_repeated_refusal_needs_no_new_trace(limited_context, trip_bytes):
         with pytest.raises(MemoryLimitError):
             PaddedSource(create_source, create_diaries([1]), 2**16, 1, limited_context, b"job")
     assert trip_counts == [4096, 16_384]
+    limited_context.memory._cache_expiry_seconds = 0
+    with pytest.raises(MemoryLimitError):
+        PaddedSource(create_source, create_diaries([1]), 2**16, 1, limited_context, b"job")
+    assert trip_counts == [4096, 16_384] * 2
 
 
 def test_jobs_whose_queries_do_not_fit_together_run_one_after_another(limited_context):

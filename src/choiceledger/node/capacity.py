@@ -6,6 +6,7 @@ public. No diary changes it: an import or a start is refused if the diaries woul
 The nodes of a local cluster have no host who could declare one, so theirs follows the store.
 """
 
+import contextlib
 import math
 from collections.abc import Sequence
 from pathlib import Path
@@ -24,6 +25,9 @@ _CACHED_TRIP_COUNT = 2**11
 RESERVED_TRIP_COUNT = 2 * MAX_DIARY_TRIP_COUNT - _CACHED_TRIP_COUNT
 MINIMUM_TRIP_CAPACITY = 2**16
 DEFAULT_TRIPS_PER_RESIDENT = 200
+# Shards get equal numbers of residents, and so unequal numbers of trips.
+_SHARD_MARGIN = 1.5
+_INHERITED_CAPACITY_MARGIN = 1.25
 _CAPACITIES_PER_DOUBLING = 4
 # The grid is geometric in the total plus this, so its boundaries are over 17,000 trips apart.
 _GRID_OFFSET = 2**16 - RESERVED_TRIP_COUNT
@@ -57,10 +61,14 @@ def compute_trip_capacity(offsets: NDArray[np.int64], dither: float) -> int:
 
 
 class FixedCapacity(msgspec.Struct, frozen=True):
-    """A capacity that no diary changes. trip_capacity is the host's, or None for the default."""
+    """A capacity that no diary changes. trip_capacity is the host's, or None for the default.
+
+    If is_inherited, `choose_fixed_capacity` has chosen trip_capacity in place of the host.
+    """
 
     trip_capacity: int | None = None
     shard_count: int = 1
+    is_inherited: bool = False
 
     def compute_node_capacity(self, resident_count: int) -> int:
         default = RESERVED_TRIP_COUNT + DEFAULT_TRIPS_PER_RESIDENT * resident_count
@@ -70,7 +78,9 @@ class FixedCapacity(msgspec.Struct, frozen=True):
         """resident_count is the shard's. Each shard has its own reserve for one long diary."""
         if self.shard_count == 1 or self.trip_capacity is None:
             return self.compute_node_capacity(resident_count)
-        return math.ceil(self.trip_capacity / self.shard_count) + RESERVED_TRIP_COUNT
+        return (
+            math.ceil(_SHARD_MARGIN * self.trip_capacity / self.shard_count) + RESERVED_TRIP_COUNT
+        )
 
     def check_diaries(self, offsets: ArrayLike) -> None:
         """Raise CapacityError if the diaries with these offsets, or one shard's, do not fit."""
@@ -87,6 +97,30 @@ class FixedCapacity(msgspec.Struct, frozen=True):
             "node with `node run --trip-capacity TRIPS`, and a round number that will suffice "
             "until the study ends"
         )
+
+
+def choose_fixed_capacity(
+    directory: Path, trip_capacity: int | None, offsets: ArrayLike, has_run: bool
+) -> FixedCapacity:
+    """Return the capacity for a start with the option trip_capacity.
+
+    A node that has run under an earlier release may exceed the default. It then gets a power of 2
+    once, which is coarser than what its answer times have already shown, and keeps that.
+    """
+    if trip_capacity is None:
+        with contextlib.suppress(CapacityError):  # The start rewrites a corrupt file.
+            if recorded := load_fixed_capacity(directory):
+                if recorded.is_inherited:
+                    return FixedCapacity(recorded.trip_capacity, is_inherited=True)
+                return FixedCapacity()
+        weights = weigh_diaries(offsets)
+        total = int(_INHERITED_CAPACITY_MARGIN * weights.sum())
+        # A node just below the default could have a shard above it.
+        default = FixedCapacity().compute_node_capacity(len(weights))
+        limit = max(MINIMUM_TRIP_CAPACITY, default - RESERVED_TRIP_COUNT)
+        if has_run and weights.sum() > limit:
+            return FixedCapacity(1 << total.bit_length(), is_inherited=True)
+    return FixedCapacity(trip_capacity)
 
 
 def check_diary_lengths(resident_ids: Sequence[str], trip_counts: NDArray[np.int64]) -> None:

@@ -7,6 +7,7 @@ scales the result to its trip capacity, and declines unless all of its jobs woul
 
 import gc
 import math
+import time
 import tracemalloc
 import weakref
 from collections.abc import Callable, Hashable
@@ -25,6 +26,8 @@ _NEED_MARGIN = 1.25
 # This part of the free memory is kept for the sample of the next job.
 _SAMPLE_FRACTION = 1 / 8
 _MAX_CACHED_NEED_COUNT = 256
+# A trace also counts what other threads allocate meanwhile, so a decline's traces expire.
+_CACHE_SECONDS = 600
 # What an ordinary job needs: for each trip of capacity, and for each process that works on it.
 _TYPICAL_TRIP_BYTES, _TYPICAL_PROCESS_BYTES = 320, 2**28
 
@@ -59,6 +62,8 @@ class MemoryBudget:
         # The largest temporary need of a query so far, by job key, and each owner's job key.
         self._query_peak_bytes: dict[Hashable, float] = {}
         self._job_keys = weakref.WeakKeyDictionary[object, Hashable]()
+        self._cache_expiry_seconds = time.monotonic() + _CACHE_SECONDS
+        self._has_declined = False
         self.process_count = 1
 
     def count_affordable_processes(self, trip_capacity: int) -> int:
@@ -75,6 +80,9 @@ class MemoryBudget:
         Equal keys share one trace. A declined query is repeated every few seconds, and before
         Python 3.12.5 each trace leaks about 10 KiB.
         """
+        if self._has_declined and time.monotonic() > self._cache_expiry_seconds:
+            self._cache_expiry_seconds = time.monotonic() + _CACHE_SECONDS
+            self._needs, self._query_peak_bytes, self._has_declined = {}, {}, False
         if need := self._needs.get(key):
             if need.is_complete:
                 return need
@@ -146,6 +154,7 @@ class MemoryBudget:
         return min(limits.virtual_bytes - used.virtual_bytes, shared_bytes) - _OVERHEAD_BYTES
 
     def _create_error(self, need_bytes: float, free_bytes: float) -> MemoryLimitError:
+        self._has_declined = True
         missing_bytes = _NEED_MARGIN * need_bytes / (1 - _SAMPLE_FRACTION) - free_bytes
         missing_mib = max(1, math.ceil(self.process_count * missing_bytes / 2**20))
         return MemoryLimitError(

@@ -24,6 +24,7 @@ from choiceledger.model.diaries import Diaries
 from choiceledger.node.capacity import (
     MAX_DIARY_TRIP_COUNT,
     FixedCapacity,
+    choose_fixed_capacity,
     compute_trip_capacity,
     save_fixed_capacity,
 )
@@ -90,7 +91,11 @@ class _NodeDriver:
         self._checkpoint_due_ms = self._poll_due_ms = 0.0
         self._link: Link | None = None
         self._dictionary_monitor = DictionaryMonitor(directory)
-        self._fixed_capacity = None if is_simulated else FixedCapacity(trip_capacity)
+        self._fixed_capacity: FixedCapacity | None = None
+        if not is_simulated:
+            offsets = self._store.load_snapshot().diaries.offsets
+            has_run = self._saved_checkpoint is not None
+            self._fixed_capacity = choose_fixed_capacity(directory, trip_capacity, offsets, has_run)
         self._capacity_dither = _derive_capacity_dither(credentials)
         self.shards = shards = self._start_shards(core_share)
         self._core = NodeCore(
@@ -224,7 +229,9 @@ class _NodeDriver:
         )
         self._padding_context.memory.process_count = shard_count
         if self._fixed_capacity:
-            self._fixed_capacity = FixedCapacity(self._fixed_capacity.trip_capacity, shard_count)
+            self._fixed_capacity = msgspec.structs.replace(
+                self._fixed_capacity, shard_count=shard_count
+            )
             self._fixed_capacity.check_diaries(diaries.offsets)
         del diaries  # A shard would keep its copy even after an erasure.
         if shard_count == 1:
