@@ -20,7 +20,12 @@ residents by a plain import. An erasure that the old name had not reported never
 known key are enrolled again. And a revocation could commit between the leader's check for open queries and the enrolment, so the
 state machine repeats that check.
 
-**Cost.** A node with skipped residents reads
+Another tester found two more. A rebuilt directory, or a node that was stopped just after its enrolment, knew no keys, and so still lost an
+erasure. Once any node is revoked, every erased resident is now enrolled, and then erased; and a node saves its keys when it stops. And one
+resident who was enrolled before the revocation let a backup answer (a mean of 59.9 for 20). A node now takes the counter whenever one
+enrolment moves more residents to it than it has. An enrolment has at most 1,000, so a backup that has enrolled as many new ones still answers.
+
+**Cost.** After any node's revocation, the identifier of a resident who was erased before being enrolled reaches the ledger. A node with skipped residents reads
 its record every 5 to 10 seconds.
 
 **Tests.** `tests/deterministic/test_renamed_node.py` and `test_erasures_and_the_import_counter_follow_the_residents`.

@@ -47,8 +47,10 @@ def test_outdated_store_stays_out_and_learns_its_erasures(system):
     assert count_moved_residents(system) == len(RESIDENTS) - 1
 
 
-def test_erasure_that_the_earlier_name_never_reported_reaches_the_ledger(system):
-    system.nodes[5].core.sync.enrolled_keys = system.nodes[4].core.sync.enrolled_keys
+@pytest.mark.parametrize("has_enrolled_keys", [False, True])
+def test_erasure_that_the_earlier_name_never_reported_reaches_the_ledger(system, has_enrolled_keys):
+    if has_enrolled_keys:
+        system.nodes[5].core.sync.enrolled_keys = system.nodes[4].core.sync.enrolled_keys
     revoke_earlier_name(system)
     erased = msgspec.structs.replace(RESIDENTS[0], is_erased=True)
     system.nodes[5].import_store(fixtures.Store(2, (erased, *RESIDENTS[1:])))

@@ -59,6 +59,16 @@ def test_erasures_and_the_import_counter_follow_the_residents():
     assert sorted(registry.get_erased_rows()) == [1, 2]
 
 
+def test_new_name_that_enrolled_a_resident_first_gets_the_import_counter():
+    ledger = Ledger()
+    ledger.apply_statement(0, entries.DiariesImported(7, ("choice", "cost")))
+    replace_first_node(ledger)
+    ledger.enrol_residents(2, [len(ledger.state.consent)])
+    ledger.enrol_residents(2, [0, 1])
+    assert len(ledger.state.consent.get_roster(2)) == 3
+    assert ledger.state.registry.nodes[2].import_counter == 7
+
+
 def test_node_with_residents_of_its_own_keeps_its_import_counter():
     ledger = Ledger()
     expected = ledger.state.registry.nodes[1].import_counter

@@ -212,8 +212,8 @@ class NodeRegistry:
     ) -> None:
         """Give node the erasures of its residents' earlier nodes.
 
-        A successor, which had no residents, also gets their import counter. Its store must then
-        descend from theirs, as after a lost disk under one name.
+        A successor, which had fewer residents than it takes over, also gets their import counter.
+        Its store must then descend from theirs, as after a lost disk under one name.
         """
         for index, rows in rows_by_node.items():
             earlier = self.nodes[index]

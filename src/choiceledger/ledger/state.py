@@ -370,7 +370,7 @@ class LedgerState:
         if self.is_in_open_query(rows):
             return
         node_indices, moved_rows = self.consent["node_index"], dict[int, set[int]]()
-        is_successor = not self.consent.get_roster(node.index)
+        is_successor = len(rows) > len(self.consent.get_roster(node.index))
         for row in rows:
             earlier_index = int(node_indices[row])
             self.consent.move_resident(row, node.index)

@@ -140,6 +140,7 @@ class _NodeDriver:
             self.save_state()
 
     def save_state(self) -> None:
+        self._save_ledger_records()
         self._save_checkpoint()
         with _log_write_error(self._presence_path):
             write_presence(self._presence_path, self._core.presence_history.create_record())

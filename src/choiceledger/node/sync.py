@@ -269,9 +269,10 @@ class LedgerSync:
         known_ids = self._submitted_ids.union(name for name, _, _ in self._roster)
 
         def is_missing(resident: StoredResident) -> bool:
-            # An erased resident of an earlier name must move here for the erasure to be recorded.
+            # An erased resident of a revoked node must move here for the erasure to be recorded.
+            # No local record shows reliably whether such a node has enrolled the resident.
             is_erased = resident.is_erased or resident.resident_id in self.erased_ids
-            is_enrollable = not is_erased or resident.resident_id in self.enrolled_keys
+            is_enrollable = not is_erased or self._revoked_node_count > 0
             return is_enrollable and resident.resident_id not in known_ids
 
         unenrolled = (
