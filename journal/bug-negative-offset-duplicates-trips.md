@@ -14,7 +14,9 @@ one source has both, and otherwise the import stops until the mapping says which
 Another tester's trip numbers `001` to `010`, saved again by a spreadsheet as `1` to `10`, gave 1,100 trips for 600.
 Leading zeros now go into the same bits (`test_trip_numbers_may_gain_or_lose_leading_zeros`).
 
-An earlier release's hashes of the numbers up to 9,999, with up to eight digits, are converted through a table.
+An earlier release's hashes were first converted through a table of the numbers up to 9,999. A tester then got 780 trips for 480 with
+`["date", "number"]`, and with longer numbers. An import now looks in the store for each identifier's other paddings, of up to ten digits,
+in any one part or in all alike (`test_any_number_in_an_earlier_releases_identifier_may_change_its_zeros`).
 
 **Rejected.** Keeping the reading as a timestamp as a variant, as for letter case, covers only one order of the files.
 

@@ -16,6 +16,13 @@ for 2,800 (`test_longer_export_that_changes_the_values_of_only_some_residents_is
 The same tester gave such an export a new name, and got 1,050 trips for 700. Under another name, rows now count if they
 [nearly equal](bug-corrected-rows-added-as-trips.md) the trips at their positions.
 
-**What remains.** A longer export without dates under a new unit looks like the next week's commutes.
+A third tester sorted the export newest first, and got 4,200 trips for 2,800; a moving window gave 3,600. Positions now serve only for undated
+phone files. Dated trips are compared as multisets, on the dates that a resident has in both files, and separately for each earlier file
+(`test_export_in_another_unit_is_refused_in_any_order_and_period`). Under another name, rows also count if all their values agree up to known units.
+
+**Cost.** A file that continues a day of its earlier version by the same modes, and has no times of day, needs `verified`.
+
+**What remains.** A longer export without dates under a new unit looks like the next week's commutes. With days but no times, a renamed
+export with recomputed values looks like a second diary of those days.
 
 **Tests.** `test_file_that_returns_under_another_mapping_is_refused` and `test_longer_phone_export_with_new_skims_is_refused`.

@@ -10,3 +10,6 @@ Found by an independent model tester.
 file's trip without a chosen row, which now keeps its dates too.
 
 **Test.** `test_skipped_row_of_another_day_removes_no_trip` in `tests/node/test_trip_identity.py`.
+
+A later tester showed the same loss for a long file whose date is not under `trip_columns`, and so is stored once for each mode. A skipped
+long trip now carries its date under each of those keys (`test_long_trip_of_another_day_without_a_choice_removes_no_trip`).

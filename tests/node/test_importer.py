@@ -112,6 +112,40 @@ def test_appends_match_a_multiset_union(host, seed):
 
 @pytest.mark.usefixtures("small_buffers")
 @pytest.mark.parametrize("seed", range(3))
+def test_cumulative_or_disjoint_appends_match_a_multiset_union_unverified(host, seed):
+    """Each file repeats and extends its residents' diaries, or has only new trips."""
+    generator = random.Random(seed)
+    residents = [ResidentRow(f"r{index}", (), 1.0) for index in range(30)]
+    diaries = {each.resident_id: [] for each in residents}
+
+    def write_export(time_offset):
+        rows, is_cumulative = [], generator.random() < 0.5
+        for resident_id, diary in generator.sample(list(diaries.items()), 20):
+            added = [
+                (resident_id, generator.choice("abc"), time_offset + generator.randrange(3))
+                for _ in range(generator.randrange(12))
+            ]
+            rows += diary * is_cumulative + added
+            diary += added
+        generator.shuffle(rows)
+        return HEADER + "".join("{},{},{}\n".format(*row) for row in rows)
+
+    def check_store():
+        for resident_id, trips in host.read_trips().items():
+            actual = [(resident_id, trip["choice"], trip["time"]) for trip in trips]
+            assert sorted(actual) == sorted(diaries[resident_id])
+
+    for index in range(3):
+        host.import_files(write_export(6 * index), write_export(6 * index + 3), residents=residents)
+        check_store()
+    row = max(diaries.values(), key=len)[0]
+    with pytest.raises(InputError, match="does not repeat that whole diary"):
+        host.import_files(HEADER + "{0},{1},{2}\n{0},a,20\n".format(*row), residents=residents)
+    check_store()
+
+
+@pytest.mark.usefixtures("small_buffers")
+@pytest.mark.parametrize("seed", range(3))
 def test_unverified_appends_match_a_multiset_union_or_change_nothing(host, seed):
     """Each file repeats and extends a diary, has an excerpt of it, or has only new trips."""
     generator = random.Random(seed)

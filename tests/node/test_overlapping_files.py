@@ -133,6 +133,31 @@ def test_longer_export_with_a_new_name_and_another_unit_is_refused(host, clock):
         import_rows(host, "april.csv", list_days(9, time=600, clock=clock), DATED)
 
 
+@pytest.mark.parametrize("clock", ["", "T08:15"])
+@pytest.mark.parametrize("name", ["week2.csv", "export.csv"])
+@pytest.mark.parametrize("selection", [slice(None, None, -1), slice(3, None), slice(13, None)])
+def test_export_in_another_unit_is_refused_in_any_order_and_period(host, clock, name, selection):
+    import_rows(host, "week1.csv", list_days(7, clock=clock), DATED)
+    import_rows(host, "week2.csv", list_days(14, clock=clock)[7:], DATED)
+    with pytest.raises(InputError, match="a change of the skims or the mapping"):
+        import_rows(host, name, list_days(31, time=600, clock=clock)[selection], DATED)
+    assert import_rows(host, name, list_days(31, clock=clock)[selection], DATED) == 31
+
+
+def test_renamed_export_with_several_columns_in_other_units_is_refused(host):
+    def list_rows(days, factor):
+        return [
+            f"r001,bus,2026-03-{day:02},{factor * (day + trip)},{factor * (40 - trip)},3"
+            for day in days
+            for trip in (0, 5)
+        ]
+
+    import_rows(host, "week1.csv", list_rows(range(1, 8), 60), DATED)
+    with pytest.raises(InputError, match="a change of the skims or the mapping"):
+        import_rows(host, "export.csv", list_rows(range(4, 29), 1)[::-1], DATED)
+    assert import_rows(host, "other.csv", list_rows(range(4, 8), 7), DATED) == 22
+
+
 @pytest.mark.parametrize(
     ("header", "rows", "correction"),
     [
@@ -255,3 +280,17 @@ def test_corrected_value_without_an_identifier_or_a_date_is_not_added(host):
     with contextlib.suppress(InputError):
         import_rows(host, "fixes.csv", ["r002,car,21"])
     assert len(host.read_column("time")) == 3
+
+
+@pytest.mark.xfail(strict=True, reason="it is the same input as other trips of these residents")
+@pytest.mark.parametrize("is_dated", [False, True])
+def test_renamed_export_with_recomputed_values_and_no_times_is_not_added(host, is_dated):
+    def list_rows(day_count, time):
+        date = ",2026-03-0{}" * is_dated
+        return [f"r001,bus,{time + day}" + date.format(day + 1) for day in range(day_count)]
+
+    header = UNDATED + ",date" * is_dated
+    import_rows(host, "march.csv", list_rows(3, 10), header)
+    with contextlib.suppress(InputError):
+        import_rows(host, "april.csv", list_rows(6, 20), header)
+    assert len(host.read_column("time")) in (3, 6)

@@ -402,12 +402,16 @@ def test_skipped_row_of_another_day_removes_no_trip(host, cells):
     assert summary.removed_trip_count == 1
 
 
-def test_long_trip_of_another_day_without_a_choice_removes_no_trip(host):
-    text = "resident_id,trip_id,mode,chosen,date\nr002,1,bus,1,2026-03-01\nr001,1,bus,{}\n"
-    mapping = LONG_MAPPING.replace('"chosen"}', '"chosen", trip_columns = ["date"]}')
-    host.import_files(text.format("1,2026-03-01"), mapping=mapping)
+@pytest.mark.parametrize("trip_columns", [["date"], []])
+@pytest.mark.parametrize("cells", ["bus,0", ",1"])
+def test_long_trip_of_another_day_without_a_choice_removes_no_trip(host, trip_columns, cells):
+    text = "resident_id,trip_id,mode,chosen,date\nr002,1,bus,1,2026-03-01\nr001,1,{},{}\n"
+    mapping = LONG_MAPPING.replace('"chosen"}', f'"chosen", trip_columns = {trip_columns}}}')
+    host.import_files(text.format("bus,1", "2026-03-01"), mapping=mapping)
     with pytest.raises(InputError, match="remove a trip of another day"):
-        host.import_files(text.format("0,2026-03-20"), mapping=mapping)
+        host.import_files(text.format(cells, "2026-03-20"), mapping=mapping)
+    summary = host.import_files(text.format(cells, "2026-03-01"), mapping=mapping)
+    assert summary.removed_trip_count == 1
 
 
 def test_padded_numbers_of_an_earlier_release_may_lose_their_zeros(host, monkeypatch):
@@ -415,6 +419,28 @@ def test_padded_numbers_of_an_earlier_release_may_lose_their_zeros(host, monkeyp
         patch.setattr(diary_files, "normalize_trip_id_part", str)
         host.import_files(format_trips(["001", "002"]))
     assert host.import_files(format_trips([1, 2, 3])).trip_count == 9
+
+
+@pytest.mark.parametrize(
+    ("columns", "former", "current"),
+    [
+        ("number", "001200{}", "1200{}"),
+        ("date,number", "2026-03-01,0{}", "2026-03-01,{}"),
+        ("date,number", "2026-03-01,{}", "2026-03-01,00{}"),
+        ("day,number", "01,0{}", "1,{}"),
+    ],
+)
+def test_any_number_in_an_earlier_releases_identifier_may_change_its_zeros(
+    host, monkeypatch, columns, former, current
+):
+    def import_trips(template, numbers):
+        text = format_trips(list(map(template.format, numbers))).replace("trip_id", columns)
+        return host.import_files(text, mapping=f"trip_id = {columns.split(',')}").trip_count
+
+    with monkeypatch.context() as patch:
+        patch.setattr(diary_files, "normalize_trip_id_part", str)
+        import_trips(former, [1, 2])
+    assert [import_trips(current, [1, 2, 3]) for _ in range(2)] == [9, 9]
 
 
 def test_file_with_a_number_in_two_paddings_has_two_trips(host):

@@ -52,6 +52,12 @@ def is_same_unit(first: str, second: str) -> bool:
         return False
 
 
+def list_unit_factors() -> list[float]:
+    """Return the factors between any two different units of one quantity."""
+    ratios = {a / b for sizes in _QUANTITIES for a in sizes.values() for b in sizes.values()}
+    return sorted(map(float, ratios - {1}))
+
+
 def _find_size(sizes: dict[str, Fraction], unit: str) -> Fraction | None:
     name = unit.strip().casefold()
     singular = name.removesuffix("s") if len(name) > 2 else name

@@ -28,6 +28,7 @@ from choiceledger.node.inputs.identifiers import (
     encode_trip_id,
     is_reusable,
     list_case_variants,
+    list_former_paddings,
     normalize_trip_id_part,
     parse_identifier,
 )
@@ -122,6 +123,7 @@ class ImportContext:
         find_resident_row: returns a resident's row or ERASED_ROW, or raises ValueError.
         encoders: by stored column key; it creates missing ones.
         resident_id_parts: the parts of each composite resident identifier that has been read.
+        stored_hashes: the store's trip identifiers that are not serial numbers.
     """
 
     settings: ImportSettings
@@ -129,6 +131,7 @@ class ImportContext:
     encoders: Mapping[str, ColumnEncoder]
     spill_directory: Path | None
     resident_id_parts: dict[str, tuple[str, ...]] = field(default_factory=dict)
+    stored_hashes: Collection[float] = ()
 
 
 class DiaryFile:
@@ -290,6 +293,8 @@ class DiaryFile:
         self, batch: Batch, resident_rows: NDArray[np.int64]
     ) -> NDArray[np.float64]:
         columns = [batch.get_cells(key) for key in self.trip_id_keys]
+        if self.context.stored_hashes:
+            self._record_former_paddings(columns, resident_rows)
         # Nearly every cell is distinct, so a Python call for each would dominate the import.
         if len(columns) == 1 and (numbers := columns[0].cast_matching(SERIAL_NUMBER)) is not None:
             return numbers
@@ -317,6 +322,22 @@ class DiaryFile:
         self.case_variant_ids.append(np.array(variant_rows, np.float64).reshape(-1, 3).T)
         self.former_trip_ids.append(table[:, table[1] != table[2]])
         return np.array(table[2], np.float64)
+
+    def _record_former_paddings(
+        self, columns: Iterable[Cells], resident_rows: NDArray[np.int64]
+    ) -> None:
+        @functools.cache
+        def list_pairs(*parts: str) -> list[tuple[int, float]]:
+            return list_former_paddings(parts, self.context.stored_hashes)
+
+        pairs = map(list_pairs, *(cells.parse_values(parse_identifier) for cells in columns))
+        rows = [
+            (row, *pair)
+            for row, each in zip(resident_rows.tolist(), pairs, strict=True)
+            for pair in each
+            if pair[0] != pair[1]
+        ]
+        self.former_trip_ids.append(np.array(rows, np.float64).reshape(-1, 3).T)
 
     def encode_column(self, batch: Batch, key: str, encoder: ColumnEncoder) -> NDArray[np.float64]:
         """Return the stored values, or NaN after adding the column to problems."""

@@ -2,11 +2,10 @@
 
 import contextlib
 import datetime
-import functools
 import hashlib
 import itertools
 import re
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -38,7 +37,7 @@ _PADDED_NUMBER = re.compile("(0+)([0-9]+)")
 _SPELLING_MARK = "\0"
 _SPELLING_CODE = re.compile(rf"{_SPELLING_MARK}(\d+)")
 _SPELLING_CODE_COUNT = 32
-_MAX_FORMER_NUMBER, _MAX_FORMER_WIDTH = 9999, 8
+_MAX_FORMER_WIDTH = 10
 # A date, a timestamp or a generated code, none of which starts again in another file.
 _UNIQUE_PART = re.compile(
     r"\d{4}\W+\d\d\W+\d\d|20\d\d[01]\d[0-3]\d|^1\d{9}|(?:-[0-9a-f]{12}|[^\W_]{16}(?<!0{4}....))$"
@@ -136,25 +135,25 @@ def strip_spelling_codes(trip_ids: NDArray[np.float64]) -> NDArray[np.float64]:
     return hashes // _SPELLING_CODE_COUNT
 
 
-def upgrade_padded_numbers(trip_ids: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Replace the hashes that earlier releases stored for numbers such as 001 by current ones."""
-    if not (trip_ids < 0).any():
-        return trip_ids
-    former, current = _tabulate_padded_numbers()
-    positions = np.searchsorted(former, trip_ids) % len(former)
-    return np.where(former[positions] == trip_ids, current[positions], trip_ids)
+def list_former_paddings(
+    parts: Sequence[str], stored_hashes: Container[float]
+) -> list[tuple[int, float]]:
+    """Return the former and current hashes of the stored identifiers that pad parts otherwise.
 
-
-@functools.cache
-def _tabulate_padded_numbers() -> NDArray[np.float64]:
-    """Return, in shape (2, count), former hashes in ascending order and their current ones."""
-    texts = (
-        str(number).zfill(width)
-        for number in range(_MAX_FORMER_NUMBER + 1)
-        for width in range(len(str(number)) + 1, _MAX_FORMER_WIDTH + 1)
-    )
-    pairs = ((_hash_text(text), encode_trip_id([normalize_trip_id_part(text)])) for text in texts)
-    return np.array(sorted(pairs), np.float64).T
+    Earlier releases hashed parts as they were spelled. Any one number, or all of them to one width,
+    may have had other leading zeros.
+    """
+    numbers = {i: part.lstrip("0") or "0" for i, part in enumerate(parts) if part.isdecimal()}
+    selections = [*([index] for index in numbers), *([list(numbers)] if len(numbers) > 1 else [])]
+    pairs = []
+    for indices in selections:
+        padded = list(parts)
+        for width in range(min(len(numbers[index]) for index in indices), _MAX_FORMER_WIDTH + 1):
+            for index in indices:
+                padded[index] = numbers[index].zfill(width)
+            if (former := _hash_text("-".join(padded))) in stored_hashes:
+                pairs.append((former, encode_trip_id(list(map(normalize_trip_id_part, padded)))))
+    return pairs
 
 
 def _hash_text(text: str) -> int:

@@ -90,6 +90,21 @@ class LongDiaryFile(DiaryFile):
             unavailable_values=sum((each.unavailable_values for each in definitions), ()),
         )
 
+    def list_time_keys(self) -> list[str]:
+        wide_keys = (each for key in self._list_mode_time_keys() for each in self._wide_keys[key])
+        return [*super().list_time_keys(), *wide_keys]
+
+    def _list_mode_time_keys(self) -> list[str]:
+        """Return the long keys of the dates that are stored once for each mode."""
+        return [key for key in self._wide_keys if self._encoders[key].kind == "time"]
+
+    def _add_mode_times(self, group: TripBlock, trip_indices: NDArray[np.intp]) -> None:
+        """Give all rows of a trip its dates under their stored keys, in case it is skipped."""
+        for key in self._list_mode_time_keys():
+            times = np.full(len(group), np.nan)
+            np.fmax.at(times, trip_indices, group.columns[key])
+            group.columns.update(dict.fromkeys(self._wide_keys[key], times[trip_indices]))
+
     def read_blocks(self) -> Iterator[TripBlock]:
         with ResidentSorter(self.context.spill_directory) as sorter:
             for batch, resident_rows in self.read_batches():
@@ -192,6 +207,7 @@ class LongDiaryFile(DiaryFile):
         """Return one row per trip, from the rows of whole residents."""
         trip_indices, first_rows = _number_trips(group)
         self._fill_trip_columns(group, trip_indices)
+        self._add_mode_times(group, trip_indices)
         is_usable = self._find_usable_rows(group, trip_indices, first_rows)
         if not is_usable.all():
             group = group.select_rows(is_usable)

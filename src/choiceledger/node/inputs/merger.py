@@ -26,7 +26,6 @@ from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.model.weights import find_varying_diaries
 from choiceledger.node.inputs.diary_files import DiaryFile, ImportContext
 from choiceledger.node.inputs.errors import InputError
-from choiceledger.node.inputs.identifiers import upgrade_padded_numbers
 from choiceledger.node.inputs.inspection import FileInspector
 from choiceledger.node.inputs.long_format import LongDiaryFile
 from choiceledger.node.inputs.mapping import CHOICE_COLUMN
@@ -34,9 +33,10 @@ from choiceledger.node.inputs.overlaps import (
     OVERLAP_REMEDY,
     UNKNOWN_FILE_HASH,
     OverlapEvidence,
-    count_aligned_rows,
     find_similar_rows,
     hash_file_name,
+    match_versions,
+    select_rescaled_rows,
 )
 from choiceledger.node.inputs.phone_files import PERIOD_COLUMN, PhoneDiaryFile
 from choiceledger.node.inputs.profiles import FileProfile
@@ -153,6 +153,7 @@ class TripMerger(ResidentSorter):
         self._attribute_updates: TripBlock | None = None
         self._resident_id_parts: dict[str, tuple[str, ...]] = {}
         self._former_trip_ids = [np.zeros((3, 0))]
+        self._stored_hashes: set[float] = set()
         # Both by source index. The second holds, by row number, what a row changes.
         self._repeated_counts = collections.Counter[int]()
         self._changes = collections.defaultdict[int, dict[int, TripChange]](dict)
@@ -187,6 +188,8 @@ class TripMerger(ResidentSorter):
         trip_counts = np.zeros(len(snapshot.residents), np.int64)
         for block in read_blocks():
             trip_counts += np.bincount(block.resident_rows, minlength=len(trip_counts))
+            if settings and (trip_ids := block.columns.get(TRIP_ID_COLUMN)) is not None:
+                self._stored_hashes.update(trip_ids[trip_ids < 0].tolist())
         self._column_names = {key: names[key] for key in names if key != FILE_HASH_COLUMN}
         self._column_source = _STORE_SOURCE
         self._resident_id_parts = {"-".join(parts): parts for parts in snapshot.resident_id_parts}
@@ -218,6 +221,7 @@ class TripMerger(ResidentSorter):
             self._encoders,
             self._spill_directory,
             self._resident_id_parts,
+            self._stored_hashes,
         )
         for encoder in self._encoders.values():
             encoder.start_file()
@@ -291,6 +295,7 @@ class TripMerger(ResidentSorter):
     def read_groups(self) -> Iterator[TripBlock]:
         """Yield the distinct trips by resident, with the columns of describe_stored_columns."""
         self._case_variant_ids = [np.hstack(self._case_variant_ids)]
+        self._stored_hashes.clear()
         self._missing_label_indices = self._index_missing_labels()
         for group in super().read_groups():
             if TRIP_ID_COLUMN in self._column_names:
@@ -373,8 +378,6 @@ class TripMerger(ResidentSorter):
             for key, values in updates.columns.items():
                 block.columns[key][is_listed] = values[indices]
             self.updated_trip_count += int((before != block.pack_rows(updates.columns)).sum())
-        if TRIP_ID_COLUMN in block.columns:
-            block.columns[TRIP_ID_COLUMN] = upgrade_padded_numbers(block.columns[TRIP_ID_COLUMN])
         self._former_trip_ids = [table := np.hstack(self._former_trip_ids)]
         if (table := table[:, np.isin(table[0], residents)]).size:
             # A complex number is a pair that NumPy can sort and search.
@@ -791,7 +794,7 @@ class TripMerger(ResidentSorter):
                 f"its rows may be repeats, corrections or new trips; {OVERLAP_REMEDY}",
             )
         is_similar = self._find_similar_rows(group, added, rows.kept, is_dated, codes)
-        self._compare_versions(group, source_index, rows, is_dated, added[is_similar])
+        self._compare_versions(group, source_index, rows, is_dated, codes, added[is_similar])
         evidence.similar_row_numbers += group.row_numbers[added[is_similar]].tolist()
         is_doubtful = np.isin(codes.attributes[added], codes.attributes[omitted])
         is_doubtful |= np.isin(codes.dated_modes[added], codes.dated_modes[omitted])
@@ -812,6 +815,7 @@ class TripMerger(ResidentSorter):
         source_index: int,
         rows: _FileRows,
         is_dated: NDArray[np.bool_],
+        codes: _RowCodes,
         similar: NDArray[np.intp],
     ) -> None:
         """Collect the signs that a file holds earlier trips whose values are derived otherwise."""
@@ -819,24 +823,36 @@ class TripMerger(ResidentSorter):
         earlier = rows.kept[
             np.isin(group.resident_rows[rows.kept], group.resident_rows[rows.added])
         ]
-        own = earlier[group.columns[FILE_HASH_COLUMN][earlier] == hash_file_name(path)]
-        if len(own):
+        hashes, residents = group.columns[FILE_HASH_COLUMN], group.resident_rows
+        is_own = hashes == hash_file_name(path)
+        if is_own[earlier].any():
             self.changed_paths.add(path)
-        candidates, keys = rows.added, [*self._list_mode_keys(), *self._list_date_keys()]
+        keys = [*self._list_mode_keys(), *self._list_date_keys()]
+        dated, undated = earlier[is_dated[earlier]], earlier[:0]
+        # Only the dates that both have are compared, so neither order nor period matters.
+        dated = dated[np.isin(codes.dates[dated], codes.dates[rows.added])]
         if self._skim_keys:
             keys = [*self._list_mode_keys(), *set(self._list_trip_keys()) - self._skim_keys]
-        elif len(own):
-            earlier = own[is_dated[own]]
-        else:  # Another export may have the same days and modes, so its rows must be similar too.
-            earlier, candidates = earlier[is_dated[earlier]], similar
-        # A diary with a repeated trip is checked row by row.
-        residents = group.resident_rows
-        earlier = earlier[~np.isin(residents[earlier], residents[rows.repeated])]
-        if len(earlier):
-            evidence.compared_count += len(earlier)
-            evidence.aligned_count += count_aligned_rows(group, earlier, candidates, keys)
-            row_number = int(group.row_numbers[rows.added[0]])
-            evidence.added_row_number = evidence.added_row_number or row_number
+            # An undated diary with a repeated trip is checked row by row.
+            undated = earlier[
+                ~is_dated[earlier] & ~np.isin(residents[earlier], residents[rows.repeated])
+            ]
+        # Another export may have the same days and modes, so its rows must be similar too.
+        is_other = ~is_own[dated] & (not self._skim_keys)
+        rescaled = select_rescaled_rows(
+            group, dated[is_other], rows.added, codes.dated_modes, self._list_trip_keys()
+        )
+        for trips, candidates, is_ordered in (
+            (dated[~is_other], rows.added, False),
+            (dated[is_other], np.union1d(similar, rescaled), False),
+            (undated, rows.added, True),
+        ):
+            if len(trips):
+                matched = trips[match_versions(group, trips, candidates, keys, is_ordered)]
+                evidence.compared_counts.update(hashes[trips].tolist())
+                evidence.matched_counts.update(hashes[matched].tolist())
+                row_number = int(group.row_numbers[rows.added[0]])
+                evidence.added_row_number = evidence.added_row_number or row_number
 
     def _find_similar_rows(
         self,

@@ -6,6 +6,7 @@ collected for the whole file. A finding only ever stops an import, so all reside
 """
 
 import re
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -13,9 +14,11 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.dictionary.units import list_unit_factors
 from choiceledger.node.inputs.identifiers import encode_trip_id
 from choiceledger.node.inputs.relabelling import count_earlier_occurrences
 from choiceledger.node.inputs.sorter import TripBlock
+from choiceledger.node.store import FILE_HASH_COLUMN
 
 # The file hash of a trip that an earlier release stored.
 UNKNOWN_FILE_HASH = 0.0
@@ -33,7 +36,9 @@ _MIN_DISTINCT_TRIP_COUNT = 200
 # A longer export is recognized by its one-off trips: a busier week repeats all habitual ones too.
 _MAX_HABITUAL_SHARE = 0.9
 # New skims may leave a few trips without a path.
-_MIN_ALIGNED_SHARE = 0.8
+_MIN_MATCHED_SHARE = 0.8
+# The relative error of a converted value that was rounded.
+_UNIT_TOLERANCE = 0.05
 # Every time zone's midnight, except Nepal's and two others', is a multiple of this.
 _TIME_ZONE_STEP_SECONDS = 1800
 
@@ -60,8 +65,9 @@ class OverlapEvidence:
         has_omissions: whether it lacks trips that those files have for one of its residents.
         has_new_period: whether it also adds trips for that resident.
         has_relabellings: whether one of its skipped rows may change an earlier trip.
-        compared_count: the earlier trips of the diaries that it adds to and repeats nothing of.
-        aligned_count: those whose position, mode and dates one of its rows has.
+        compared_counts: by file hash, the earlier trips that it omits while it adds a row with
+            their resident and, if they are dated, their dates.
+        matched_counts: those of them of which such a row may be another version.
         added_row_number: the first of those rows, or 0.
         similar_row_numbers: its rows that nearly equal a trip that it does not repeat.
     """
@@ -77,8 +83,8 @@ class OverlapEvidence:
     has_omissions: bool = False
     has_new_period: bool = False
     has_relabellings: bool = False
-    compared_count: int = 0
-    aligned_count: int = 0
+    compared_counts: Counter[float] = field(default_factory=Counter)
+    matched_counts: Counter[float] = field(default_factory=Counter)
     added_row_number: int = 0
     similar_row_numbers: list[int] = field(default_factory=list)
 
@@ -109,23 +115,65 @@ class OverlapEvidence:
                 "without a trip_id, make corrections in the earlier files and import all files "
                 "with --replace; if the rows are other trips"
             )
-        if self.aligned_count > _MIN_ALIGNED_SHARE * self.compared_count:
+        if any(
+            count > _MIN_MATCHED_SHARE * self.compared_counts[file_hash]
+            for file_hash, count in self.matched_counts.items()
+        ):
             return self.added_row_number, (
-                "the file has the modes of earlier trips in the same order, but other values, as "
+                "the file has earlier trips' modes and their dates or order, but other values, as "
                 f"after a change of the skims or the mapping; {REREAD_REMEDY}; if the rows are "
                 "other trips"
             )
         return None
 
 
-def count_aligned_rows(
-    group: TripBlock, earlier: NDArray[np.intp], rows: NDArray[np.intp], keys: Sequence[str]
-) -> int:
-    """Count the earlier rows that equal, at keys, the one of rows at their position in a diary."""
+def match_versions(
+    group: TripBlock,
+    earlier: NDArray[np.intp],
+    rows: NDArray[np.intp],
+    keys: Sequence[str],
+    is_ordered: bool,
+) -> NDArray[np.bool_]:
+    """Return which of earlier equal, at keys, one of rows that no other trip of their file takes.
+
+    If is_ordered, the two must also have the same position in their diaries.
+    """
     codes = group.select_rows(np.append(earlier, rows)).encode_rows(keys)
-    positions = [count_earlier_occurrences(group.resident_rows[each]) for each in (earlier, rows)]
-    codes = codes * len(codes) + np.concatenate(positions)
-    return int(np.isin(codes[: len(earlier)], codes[len(earlier) :]).sum())
+    earlier_codes, row_codes = codes[: len(earlier)], codes[len(earlier) :]
+    if is_ordered:
+        partitions = [group.resident_rows[earlier], group.resident_rows[rows]]
+    else:
+        files = np.unique(group.columns[FILE_HASH_COLUMN][earlier], return_inverse=True)[1]
+        partitions = [earlier_codes * len(earlier) + files, row_codes]
+    codes = codes * len(codes) + np.concatenate(list(map(count_earlier_occurrences, partitions)))
+    return np.isin(codes[: len(earlier)], codes[len(earlier) :])
+
+
+def select_rescaled_rows(
+    group: TripBlock,
+    earlier: NDArray[np.intp],
+    rows: NDArray[np.intp],
+    codes: NDArray[np.int64],
+    value_keys: Sequence[str],
+) -> NDArray[np.intp]:
+    """Return those of rows that have an earlier row's code, and its values in any known units."""
+
+    def sort_rows(indices: NDArray[np.intp]) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
+        # A change of units keeps this order, so it pairs the rows that share a code.
+        indices = indices[np.lexsort([indices, *(group.columns[k][indices] for k in value_keys)])]
+        return indices, codes[indices] * len(codes) + count_earlier_occurrences(codes[indices])
+
+    rows = rows[np.isin(codes[rows], codes[earlier])]
+    (earlier, earlier_codes), (rows, row_codes) = sort_rows(earlier), sort_rows(rows)
+    _, first, second = np.intersect1d(earlier_codes, row_codes, return_indices=True)
+    earlier, rows = earlier[first], rows[second]
+    for key in value_keys:
+        before, after = group.columns[key][earlier], group.columns[key][rows]
+        is_rescaled = np.isclose(after, before, atol=0, equal_nan=True)
+        for factor in list_unit_factors():
+            is_rescaled |= np.isclose(after, factor * before, rtol=_UNIT_TOLERANCE, atol=0)
+        earlier, rows = earlier[is_rescaled], rows[is_rescaled]
+    return rows
 
 
 def find_similar_rows(
