@@ -15,7 +15,7 @@ deviation or a nest's parameter to its bound, and 5 of 8 jobs gave no value, one
 value in all 20 jobs of five families, within 1.1 standard errors of the refit. Stepping in the unbounded parameters first was no better.
 
 **Cost.** At epsilon 1, standard errors on those surveys are 1.15, 1.25 and 1.4 times as large, and 97% of the intervals cover.
-After a step they are about twice as large.
+After a step they are about twice as large. Large models at a small epsilon [lose more](bug-screen-wide-intervals.md).
 
 **Tests.** `test_term_has_the_refit_coefficient_after_the_diaries_change` and
 `test_screened_term_matches_the_refitted_model_after_the_diaries_change`.

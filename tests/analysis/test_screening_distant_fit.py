@@ -1,13 +1,16 @@
 """Screening against a fit that is far from the maximum on the term's trips."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import InProcessNodes
-from choiceledger.analysis import score_tests
+from choiceledger.analysis import bounds, score_tests
+from choiceledger.analysis.base_scores import NORM_BLOCK_NAME, SCORE_BLOCK_NAME, read_base_score
 from choiceledger.queries.records import ScreeningTask
-from tests.analysis.support import compute_rows, run_analysis
-from tests.analysis.travel import Travel
+from tests.analysis.support import compute_rows, create_fit, run_analysis
+from tests.analysis.travel import Travel, format_model
 
 
 def create_commute_survey():
@@ -62,3 +65,53 @@ def test_term_has_no_result_unless_the_maximum_is_reached(monkeypatch):
     estimate = run_analysis(ScreeningTask((fit,), {"b": {"drive": "commute"}}), travel.diaries, 4)
     assert not estimate.tables
     assert score_tests.NO_MAXIMUM_NOTE in estimate.warnings[-1]
+
+
+def create_bounded_survey(bound_name, bound_offset, effect):
+    """Return a survey whose fit has asc_transit at a bound, the fit, and a refit's term."""
+    travel = Travel(trip_count=4)
+    travel.draw_choices(transit=effect * travel.columns["rain"])
+    values, covariance = travel.fit_logit()
+    bound = values[0] + bound_offset
+    text = format_model().replace("asc_transit = {}", f"asc_transit = {{ {bound_name} = {bound} }}")
+
+    def impose_bound(values, covariance):
+        if (values[0] < bound) == (bound_name == "lower"):
+            values = values + covariance[0] / covariance[0, 0] * (bound - values[0])
+        return values
+
+    refit = travel.fit_logit({"transit": travel.columns["rain"]})
+    # One Newton step misses a large effect by a few percent, with or without a bound.
+    task = ScreeningTask((travel.create_fit(),), {"b": {"transit": "rain"}})
+    step_error = compute_rows(task, travel.diaries)["b"].value - refit[0][-1]
+    expected = impose_bound(*refit)[-1] + step_error
+    return travel, create_fit(text, impose_bound(values, covariance), covariance), expected
+
+
+@pytest.mark.parametrize(
+    ("bound_name", "bound_offset", "effect"),
+    [("lower", 0.06, 0.0), ("upper", -0.06, 0.0), ("upper", -0.01, 0.3), ("lower", 0.01, 0.3)],
+)
+def test_term_has_the_refit_coefficient_with_a_parameter_at_a_bound(
+    bound_name, bound_offset, effect
+):
+    travel, fit, expected = create_bounded_survey(bound_name, bound_offset, effect)
+    task = ScreeningTask((fit,), {"b": {"transit": "rain"}})
+    nodes = InProcessNodes(task, [travel.diaries], 0)
+    rows = [compute_rows(task, nodes, 3, seed)["b"] for seed in range(6)]
+    assert max(abs(row.value - expected) / row.standard_error for row in rows) < 1.5
+    assert max(row.standard_error for row in rows) < 0.04
+
+
+def test_allowance_for_a_hidden_distance_follows_the_measured_score(monkeypatch):
+    """With 32 parameters, the noise's squared length is 32, and its standard deviation is 8."""
+    monkeypatch.setattr(bounds, "choose_bound", lambda _: 1.0)
+    monkeypatch.setattr(bounds, "estimate_mean_norm", lambda _: 1.0)
+    release = SimpleNamespace(knots=[1.0])
+    releases = dict.fromkeys([SCORE_BLOCK_NAME, NORM_BLOCK_NAME], release)
+    answer = SimpleNamespace(releases=releases, cohort_size=10**12)
+    for square, expected in (1.0, 8), (2.0, 40):
+        score = np.full(32, square**0.5)
+        monkeypatch.setattr(bounds, "sum_to_bound", lambda *_, score=score: (score, 1.0))
+        base = read_base_score(answer, np.eye(32), np.eye(32))
+        assert (base.distance, base.noise**2) == pytest.approx((0, expected))

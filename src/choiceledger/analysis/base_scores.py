@@ -33,8 +33,10 @@ class BaseScore(NamedTuple):
         step: a damped Newton step, in the basis of the query's probes.
         distance: the length of the undamped step, or 0 if the score may be noise.
         scale: the mean magnitude of a resident's score along one direction.
-        noise: the length of the score's noise, which may hide a distance of that size.
+        noise: the further distance that the score's noise may hide.
         is_hidden: whether noise hides even the scores' norms, so that nothing bounds the distance.
+        mean: the score in the basis of the query's probes, unless it is hidden.
+        entry_noise: the standard deviation of each entry of mean.
     """
 
     step: FloatArray
@@ -42,6 +44,8 @@ class BaseScore(NamedTuple):
     scale: float = 1.0
     noise: float = 0.0
     is_hidden: bool = False
+    mean: FloatArray | None = None
+    entry_noise: float = 0.0
 
     def compute_bias(self, distance: float) -> float:
         """Return the order of the second-order term that distance leaves in a candidate's score."""
@@ -62,10 +66,13 @@ def read_base_score(answer: Answer, hessian: FloatArray, basis: FloatArray) -> B
     eigenvectors = basis @ eigenvectors
     components = score @ eigenvectors
     if np.square(components / deviation).sum() < scipy.special.chdtri(size, _MAX_P_VALUE):
-        return BaseScore(no_step, 0.0, scale, noise * math.sqrt(size))
+        # An estimate of the squared distance, plus one standard deviation of its noise.
+        square = max(components @ components - size * deviation**2, 0)
+        square += math.sqrt(2 * size) * noise**2
+        return BaseScore(no_step, 0.0, scale, math.sqrt(square), False, score, noise)
     components *= np.abs(components) > _MIN_COMPONENT * deviation
     distance = float(np.linalg.norm(components / np.sqrt(eigenvalues)))
     ridge = _RIDGE_FACTOR * np.linalg.norm(components) / scale
     step = eigenvectors @ (components / (eigenvalues + ridge))
     step *= scale / max(math.sqrt(step @ hessian @ step), scale)
-    return BaseScore(step, distance, scale, noise * math.sqrt(size))
+    return BaseScore(step, distance, scale, noise * math.sqrt(size), False, score, noise)

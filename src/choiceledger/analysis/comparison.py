@@ -14,6 +14,7 @@ import math
 import numpy as np
 
 from choiceledger.analysis import bounds, long_diaries, rows
+from choiceledger.analysis.active_bounds import find_inward_signs
 from choiceledger.analysis.exponent_nesting import find_model_restrictions
 from choiceledger.analysis.handlers import (
     TOO_NOISY_ESTIMATE,
@@ -60,8 +61,8 @@ _DEFAULT_BOUND = 0.5
 _MAX_TRIP_DIFFERENCE = 1.5
 # In standard deviations of its noise, the gap that is added to the difference.
 _DETECTION_THRESHOLD = 3
-# In standard errors, the distance within which an estimate is at its bound.
-_BOUND_TOLERANCE = 0.01
+# In standard errors, the change by which a restriction moves an estimate off its bound.
+_MIN_CHANGE = 0.02
 _SIZE_BLOCKS = long_diaries.create_pilot_blocks(cost=0.3)
 _SHARED_COLUMN = "\0is_shared"
 
@@ -193,10 +194,9 @@ class Comparison(Analysis):
             return {}
         result = impose_restrictions(larger, values, covariance, *restrictions)
         # At a bound the score is not 0, so a Wald test would miss most of the likelihood's gain.
-        tolerances = _BOUND_TOLERANCE * np.sqrt(np.diag(covariance))
-        distances = np.minimum(values - larger.lower_bounds, larger.upper_bounds - values)
-        is_moved = restrictions[0].any(axis=0) & (np.abs(result.values - values) > 2 * tolerances)
-        if ((distances < tolerances) & is_moved).any():
+        errors, changes = np.sqrt(np.diag(covariance)), np.abs(result.values - values)
+        is_moved = restrictions[0].any(axis=0) & (changes > _MIN_CHANGE * errors)
+        if find_inward_signs(larger, values, errors)[is_moved].any():
             return {}
         test = result.test
         return {"wald_statistic": (test.statistic, 0.0), "p_value": (test.p_value, 0.0)}

@@ -18,6 +18,7 @@ import numpy as np
 import scipy
 
 from choiceledger.analysis import bounds, rows
+from choiceledger.analysis.active_bounds import ActiveBounds, find_inward_signs
 from choiceledger.analysis.base_scores import (
     NORM_BLOCK_NAME,
     SCORE_BLOCK_NAME,
@@ -50,6 +51,9 @@ _BASE_NORM_COST = 0.1
 # Relative to the whole Hessian, in the earlier queries and in the last. The last one's noise may
 # hide a distance from the maximum, which widens every interval.
 _BASE_SCORE_COSTS = 0.1, 0.5
+# The last query's share and that cost if a parameter is at a bound, since the fit's score then
+# enters each result to first order.
+_BOUNDED_SHARE, _BOUNDED_COST = 0.45, 1.5
 _MAX_STEP_COUNT = 6
 # Of a candidate's score, relative to its error: the bias that needs a Newton step, and the bias
 # that leaves the candidate without a result.
@@ -103,6 +107,9 @@ class ScoreTests:
         self._first_steps = np.ones(len(names))
         # The relative error of the Hessian's block of the fit's parameters.
         self._base_error = 1.0
+        # The last change of the basis of the fit's probes.
+        self._whitening = np.eye(self._size)
+        self._active_bounds: ActiveBounds | None = None
 
     def run_queries(self, resident_count: int) -> QuerySequence[dict[str, ResultRow]]:
         """Return the rows of the candidates that vary by more than the noise."""
@@ -118,7 +125,9 @@ class ScoreTests:
         first_share, middle_share, last_share = _HESSIAN_SHARES
         if not (yield from self._measure_hessian(first_share)):
             yield from self._measure_hessian(middle_share)
+        last_share = _BOUNDED_SHARE if self._find_inward_rows().any() else last_share
         yield from self._measure_hessian(last_share, measures_scores=True)
+        self._hold_active_bounds()
         blocks = [
             _create_score_block(part, name, scale)
             for name, scale in zip(self._names, self._score_scales.tolist(), strict=True)
@@ -153,7 +162,9 @@ class ScoreTests:
         base = _create_hessian_block(
             "hessian", entry_count, size, MAX_WORD_COUNT // 2, _BASE_COST * count**0.5
         )
-        cost = _BASE_SCORE_COSTS[measures_scores] * (base.cost + count)
+        is_bounded = measures_scores and self._find_inward_rows().any()
+        cost = _BOUNDED_COST if is_bounded else _BASE_SCORE_COSTS[measures_scores]
+        cost *= base.cost + count
         base_score = _create_hessian_block(SCORE_BLOCK_NAME, size, size, MAX_WORD_COUNT // 16, cost)
         score_blocks = [
             msgspec.structs.replace(
@@ -206,7 +217,7 @@ class ScoreTests:
         transform = scipy.linalg.block_diag(whitening, np.eye(len(self._names)))
         transform[:size, size:] = adjustments
         transform[:, size:] /= np.sqrt(information)
-        self._probes = self._probes @ transform
+        self._probes, self._whitening = self._probes @ transform, whitening
         squares = [
             bounds.estimate_mean_norm(releases[key]) if key in releases else 0.0
             for key in (f"squares {name}" for name in self._names)
@@ -255,6 +266,25 @@ class ScoreTests:
         self._probes, self._size = np.hstack([base @ basis, candidates]), basis.shape[1]
         self._probes[indexes] = 0
 
+    def _find_inward_rows(self) -> FloatArray:
+        """Return each parameter's change away from its active bound along each probe, or zeros."""
+        errors = np.linalg.norm(self._covariance_root, axis=1)
+        signs = find_inward_signs(self._model, self._values, errors)
+        return np.asarray((signs / errors)[:, np.newaxis] * self._probes[: len(signs)])
+
+    def _hold_active_bounds(self) -> None:
+        """Hold the parameters at their bounds that are too near the maximum for `_take_step`."""
+        rows, base = self._find_inward_rows(), self._base_score
+        is_held = np.asarray(rows.any(axis=1))
+        if base.mean is None or not 0 < is_held.sum() < self._size:
+            return
+        normals, slopes = np.split(rows[is_held], [self._size], axis=1)
+        noise = base.entry_noise * float(np.linalg.norm(self._whitening, 2))
+        self._active_bounds = ActiveBounds(normals, slopes, base.mean @ self._whitening, noise)
+        lengths = np.sqrt(1 + np.square(self._active_bounds.compute_loadings()).sum(axis=0))
+        self._hold_parameters(is_held)
+        self._probes[:, self._size :] /= lengths
+
     def _estimate_distance(self) -> float:
         """The diaries may have changed, so the fit's covariance does not bound what noise hides."""
         return math.hypot(self._base_score.distance, self._base_score.noise)
@@ -280,7 +310,11 @@ class ScoreTests:
             np.array([variance]), fraction
         )
         noise, base = math.hypot(noise, self._direction_errors[index]), self._base_score
-        error = math.sqrt(variance / answer.cohort_size + absence_variance + noise**2)
+        deviation = math.sqrt(variance / answer.cohort_size + absence_variance)
+        if self._active_bounds:
+            score, factor, added_noise = self._active_bounds.adjust_score(index, score)
+            noise, deviation = math.hypot(factor**2 * noise, added_noise), factor * deviation
+        error = math.hypot(deviation, noise)
         if base.is_hidden:
             return ResultRow(name, (name,), None, note=rows.TOO_NOISY_NOTE)
         if base.compute_bias(base.distance) > _MAX_BIAS * error:
