@@ -101,6 +101,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Exported random coefficients were correlated in ActivitySim](bug-activitysim-draws-correlated.md)
 - [Stray quotation marks in adjacent rows lost a trip](bug-adjacent-quotes-in-padded-row-lose-trip.md)
 - [Allowances restarted when a revoked node returned under a new name](bug-allowance-restarts-under-new-name.md)
+- [Analyses of a fit with an optional column skipped the count of 500](bug-analyses-skip-minimum-count.md)
 - [An appraisal's interval missed if a column had no range](bug-appraisal-without-range.md)
 - [New attributes did not reach stored trips](bug-attribute-update-not-applied.md)
 - [The audit accepted an export with added fields](bug-audit-accepts-added-fields.md)
@@ -204,6 +205,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Linear mixed logits took no information test](bug-mixed-logit-information-test.md)
 - [Two spellings of a negative offset stored a trip twice](bug-negative-offset-duplicates-trips.md)
 - [The new client could not change limits on old operators](bug-new-client-rejected-by-old-operators.md)
+- [A stream of new jobs starved another researcher's fit](bug-new-jobs-starve-running-job.md)
 - [A node under a new name answered from an outdated store, or without its residents](bug-new-name-accepts-outdated-store.md)
 - [New skims or a new mapping stored trips without identifiers twice](bug-new-skims-duplicate-trips.md)
 - [Analyses of an earlier fit dropped the trips with a newly declared code](bug-new-unavailable-code-drops-trips.md)
@@ -296,11 +298,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`exp(mu) * (V)` and `(V) / scale` spent their budget](bug-scale-factor-never-converges.md)
 - [A fare scenario created transit service](bug-scenario-creates-service.md)
 - [Rounded identifiers merged residents](bug-scientific-ids-merge-residents.md)
+- [`screen` treated a parameter at its bound as free](bug-screen-active-bound.md)
 - [`screen` found false effects after the diaries had changed](bug-screen-changed-diaries.md)
 - [Screening reported coefficients many times too large](bug-screen-clip-bounds.md)
 - [One screened term's missing values changed the other terms](bug-screen-shared-trips.md)
 - [`screen` found false effects for a small, unusual subgroup at a small epsilon](bug-screen-small-subgroup-false-positive.md)
 - [`screen` found significant effects for an irrelevant term that only some trips have](bug-screen-subset-false-positive.md)
+- [`screen`'s intervals were three times too wide for a large model at a small epsilon](bug-screen-wide-intervals.md)
 - [After a vouch, a removal timed out with a false cause](bug-sealed-query-blocks-operator-removal.md)
 - [A weight above the maximum was 0 if the job also read its column](bug-second-table-uncaps-weight.md)
 - [A second vouch for an older backup did not outrank the first](bug-second-vouch-not-counted.md)
