@@ -17,6 +17,7 @@ Leading zeros now go into the same bits (`test_trip_numbers_may_gain_or_lose_lea
 An earlier release's hashes were first converted through a table of the numbers up to 9,999. A tester then got 780 trips for 480 with
 `["date", "number"]`, and with longer numbers. An import now looks in the store for each identifier's other paddings, of up to ten digits,
 in any one part or in all alike (`test_any_number_in_an_earlier_releases_identifier_may_change_its_zeros`).
+Repeating 300,000 trips with distinct composite identifiers takes 15.2 s instead of 6.6 s (one run each).
 
 **Rejected.** Keeping the reading as a timestamp as a variant, as for letter case, covers only one order of the files.
 

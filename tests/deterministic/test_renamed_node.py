@@ -81,3 +81,28 @@ def test_move_counts_even_if_the_leader_never_sees_the_node_unready(system):
     system.filter_message = lambda *_: True
     system.run_for(3000)
     assert system.find_leader().core.get_status().ready_resident_count == sum(fixtures.NODE_SIZES)
+
+
+@pytest.mark.parametrize(
+    "new_count",
+    [
+        1,
+        pytest.param(
+            len(RESIDENTS),
+            marks=pytest.mark.xfail(strict=True, reason="the node counts as an unrelated one"),
+        ),
+    ],
+)
+def test_backup_that_enrolled_new_residents_before_the_revocation_stays_out(system, new_count):
+    added = [
+        msgspec.structs.replace(
+            each, resident_id=f"new-{each.resident_id}", public_key=each.public_key[::-1]
+        )
+        for each in RESIDENTS[:new_count]
+    ]
+    system.nodes[4].import_store(fixtures.Store(5, RESIDENTS))
+    system.nodes[5].import_store(fixtures.Store(2, (*RESIDENTS, *added)))
+    system.run_for(3000)
+    revoke_earlier_name(system)
+    system.run_for(12_000)
+    assert system.nodes[5].core.sync.missing_import_counter == 5
