@@ -10,7 +10,8 @@ is of second order, but freeing the parameter changes the term to first order.
 within the bounds, so a term that frees a parameter gets the free value, with the noise of the fit's score.
 
 **Cost and limits.** Only such fits pay. In four cases with 20,000 residents, median standard errors were 0.9 to 1.15 times the
-earlier ones at epsilon 3, and 0.9 to 1.7 times at epsilon 0.7. All 96 intervals covered the refit, where 73 did. A bound that the
+earlier ones at epsilon 3, and 0.9 to 1.7 times at epsilon 0.7. All 96 intervals covered the refit, where 73 did. On the
+tester's survey, errors at epsilon 3 were 0.04 to 0.11 instead of 0.034 to 0.06, and 8 of 8 intervals covered. A bound that the
 fit does not reach is still ignored, even if a refit would reach it.
 
 **Test.** `test_term_has_the_refit_coefficient_with_a_parameter_at_a_bound`.

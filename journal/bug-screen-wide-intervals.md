@@ -8,7 +8,7 @@ parameters, 23,564 residents and epsilon 0.7, a term's standard error grew from 
 **Fix.** It is now the measured score's estimate of the squared distance, plus one standard deviation of that estimate's noise.
 
 **Cost.** On that survey, the median standard error of 20 jobs fell from 0.46 to 0.24, and the largest stayed 0.62. Their actual
-error was 0.19. So it is still about 1.8 times that before the first fix: a job cannot know that the diaries are unchanged. After a
+error was 0.19. So it is still 1.8 times that before the first fix, and 2.1 times in six jobs on a cluster: a job cannot know that the diaries are unchanged. After a
 change that is too small to detect, the median is up to 2.1 times as large as with the fixed allowance. Of 236 intervals, for
 changes of 0 to 0.6 in one utility, 233 covered the refit.
 

@@ -8,7 +8,8 @@ from benchmarks.accuracy.harness import run_job
 from choiceledger.analysis.registry import describe_task
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
-from choiceledger.queries.records import CalibrationTask, FittedModel, PredictionTask
+from choiceledger.queries.records import CalibrationTask, FittedModel, PredictionTask, Weight
+from tests.analysis import support
 from tests.analysis.support import compute_rows, create_fit, run_analysis
 
 MODEL_TEXT = """
@@ -93,3 +94,15 @@ def test_target_above_the_modes_availability_gives_no_model():
 def test_invalid_calibration_names_its_cause(model_text, targets, message):
     with pytest.raises(ModelError, match=message):
         describe_task(CalibrationTask((FittedModel(model_text, tuple(TRUTH)),), targets))
+
+
+@pytest.mark.xfail(strict=True, reason="clipping hides a few large weights in the availabilities")
+def test_target_that_a_few_large_weights_make_unreachable_is_withheld():
+    diaries = support.create_diaries(np.full(10_000, 4))
+    columns = diaries.columns
+    columns["has_car"] = 1.0 * (columns["row"] >= 2000)
+    columns["choice"] = np.maximum(columns["choice"], 1 - columns["has_car"])
+    columns["weight"] = np.where(columns["row"] < 40, 50.0, 1.0)
+    # The car is available on 67% of the weighted trips.
+    task = CalibrationTask((support.FIT,), {"drive": 0.74, "bus": 0.26}, Weight("weight", 50))
+    assert not run_analysis(task, diaries, 1).tables
