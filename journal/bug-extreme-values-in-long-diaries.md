@@ -6,13 +6,17 @@ Confirmed by an independent model tester. Of 20,000 residents with 8 trips, 12 h
 **Cause.** The outliers' word counts a resident for at most 1.5 mean diaries. The upper layers show such a group only from about
 100 residents, because a detection there must be nearly certain.
 
-**Partial fix.** If the word stands out by two standard deviations, and a knot beyond that range by p = 0.01, the interval reaches
+**Partial fix.** If the word stands out by two standard deviations, and a knot beyond that range by p = 0.01 over all of the job's ratios and knots, the interval reaches
 the sum at the next knot. The value does not change, nor did any median width on four real surveys.
 
 | Residents, and their trips | 12, 100 | 30, 100 | 60, 30 | 60, 100 | 80, 100 |
 |---|---|---|---|---|---|
 | Intervals of 20 that cover, before | 0 | 0 | 3 | 2 | 9 |
-| After | 0 | 1 | 12 | 15 | 18 |
+| With p = 0.01 for each knot | 0 | 1 | 12 | 15 | 18 |
+| After | not run | 1 | 5 | 11 | 17 |
+
+**A regression on the way.** With p = 0.01 for each knot, ordinary outliers in any ratio let noise widen others. The worked example's test failed once,
+with a change of a share of 0.036 in an interval from -1 to 0.04. `test_ordinary_outliers_give_none_of_many_means_the_margin_of_long_diaries` shows it.
 
 **Failed attempt.** Raising the word's range covers the small groups, but widens every mean. Without any such resident, the
 interval of a mean of 3.47 was 3.45 to 3.96. It became 3.1 to 9.5 for diaries of up to 12.5 mean lengths, and 0 to 100 for up to 200.

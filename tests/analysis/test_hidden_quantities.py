@@ -290,3 +290,14 @@ def test_narrowed_range_that_selects_residents_needs_the_minimum_count():
     fit = FittedModel(format_model(["b"], walk="b * fee"), (*TRUE_VALUES, 0))
     with pytest.raises(JobStoppedError, match="too few residents"):
         run_analysis(resolve_task(PredictionTask((fit,), {}), dictionary), diaries, 100)
+
+
+def test_ordinary_outliers_give_none_of_many_means_the_margin_of_long_diaries():
+    travel = Travel(trip_count=8)
+    travel.columns["distance"][travel.owners < 150] = 200
+    names = [f"distance_{index}" for index in range(12)]
+    travel.columns.update(dict.fromkeys(names, travel.columns["distance"]))
+    task = create_tabulation(*(f"mean {name}(0, 200)" for name in names))
+    for estimate in run_seeds(task, travel.diaries, 10, epsilon=10):
+        widths = [row.upper - row.lower for table in estimate.tables for row in table.rows]
+        assert len(widths) == len(names) and max(widths) < 5 * np.median(widths)

@@ -87,11 +87,17 @@ class ResidualRange:
 
 
 def compute_long_outlier_margins(
-    means: FloatArray, noise: float, max_norm: float, residuals: Release, outliers: Release
+    means: FloatArray,
+    noise: float,
+    max_norm: float,
+    residuals: Release,
+    outliers: Release,
+    ratio_count: int,
 ) -> FloatArray:
     """Return margins for outliers beyond max_norm, whose diaries are long, or else zeros.
 
     Neither the word nor the upper layers can show a few dozen of them alone, but both together do.
+    The job's ratio_count ratios share the word, and noise at any of their knots is a false alarm.
     """
     [word], word_noise = outliers.sum_layers()
     margins, knots = np.zeros((len(means), 2)), residuals.knots
@@ -102,7 +108,8 @@ def compute_long_outlier_margins(
     chi_squares = [np.square((x - means) / error).sum() * (error > noise) for x, error in sums]
     index = int(np.argmax(chi_squares))
     p_value = scipy.special.chdtrc(len(means), chi_squares[index])
-    if knots[index] > max_norm and p_value < _LONG_TAIL_P_VALUE:
+    test_count = ratio_count * np.count_nonzero(knots > max_norm)
+    if knots[index] > max_norm and test_count * p_value < _LONG_TAIL_P_VALUE:
         # Noise may shift that maximum by a knot.
         tail_means, tail_noise = sums[min(index + 1, len(knots) - 1)]
         margins += np.outer(tail_means - means, [-1, 1])

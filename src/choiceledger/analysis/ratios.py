@@ -237,7 +237,7 @@ class RatioSurvey:
             word = answer.releases[outliers.OUTLIER_BLOCK_NAME]
             means, noise, margins = residual_range.correct_means(means, noise, release, word)
             long_margins = outliers.compute_long_outlier_margins(
-                means, noise, residual_range.max_norm, release, word
+                means, noise, residual_range.max_norm, release, word, len(self._ranges)
             )
             margins = np.maximum(margins, long_margins)
         if self._max_weight is None:
