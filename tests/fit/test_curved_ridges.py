@@ -78,3 +78,10 @@ def test_ridge_map_is_invertible_and_has_its_slopes_at_the_anchor(distribution):
     changes = new.bend_parameters(new.anchor + 1e-7 * np.eye(len(bent))[-1]) - bent
     expected = 2e-7 * slopes[:, -1] * np.where(new.is_scaled, bent, 1)
     assert changes[new.is_follower] == pytest.approx(expected[new.is_follower], rel=1e-4)
+
+
+def test_exponent_whose_ridge_the_budget_cannot_measure_stops_the_fit_before_its_search():
+    case = UNMATCHED_CASES["varying_exponent"]
+    result = run_job(FitTask(case.format_model()), case.generate_diaries(8000, 5, 0), 0.8, 0)
+    assert "stopped early, before the search; this model needs" in result.estimate.warnings[0]
+    assert result.spent_share < 0.05

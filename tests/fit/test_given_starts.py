@@ -1,5 +1,7 @@
 """A given start may shorten a fit, but never changes its result."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -55,3 +57,22 @@ def test_search_that_stalls_at_saturated_probabilities_gives_no_usable_parameter
     expected, expected_errors = CASE.maximize_likelihood(diaries)
     is_usable = np.isfinite(result.standard_errors)
     assert (np.abs(result.parameters - expected) < 10 * expected_errors)[is_usable].all()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_one_saturating_start_of_a_rare_attribute_is_replaced(seed):
+    case = replace(
+        CASE, truth=CASE.truth | {"b_old": -1.0}, bike_term=f"{CASE.bike_term} + b_old * (age > 77)"
+    )
+    task = FitTask(case.format_model(), start_values=case.values | {"b_old": -15.0})
+    result = run_job(task, case.generate_diaries(10_000, 4, 0), 4.0, seed)
+    assert find_first_move(result)[-1] > -5
+    assert result.estimate.converged
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_bound_that_saturates_the_probabilities_is_no_stall(seed):
+    task = FitTask(CASE.format_model(b_distance="{ upper = -8 }"))
+    estimate = run_job(task, CASE.generate_diaries(20_000, 2, 0), 2.0, seed).estimate
+    assert estimate.converged, estimate.warnings
+    assert estimate.warnings[0].startswith("at a bound: b_distance")

@@ -66,11 +66,14 @@ def _find_saturated(scales: Scales, inference: Inference, unit_variances: FloatA
     the scores' variance only to about the curvature times the number of trips.
     """
     derivatives = inference.derivatives
-    traces = np.linalg.solve(
-        derivatives.negative_hessian.floor_matrix(), derivatives.basis.axes.T
-    ).T
-    ratios = np.vecdot(traces @ derivatives.outer_products, traces) / unit_variances
-    is_straight = ratios > _MAX_VARIANCE_RATIO * scales.trip_count / scales.active_fraction
+    axes, matrix = derivatives.basis.axes, derivatives.negative_hessian.floor_matrix()
+    # A bound may hold a parameter at saturated probabilities, so those at bounds count as fixed.
+    held = axes[inference.is_at_bound]
+    free = scipy.linalg.null_space(held / np.linalg.norm(held, axis=1, keepdims=True))
+    traces = axes @ free @ np.linalg.solve(free.T @ matrix @ free, free.T)
+    limit = _MAX_VARIANCE_RATIO * scales.trip_count / scales.active_fraction
+    variances = np.vecdot(traces @ derivatives.outer_products, traces)
+    is_straight = (variances > limit * np.vecdot(traces, axes)) & ~inference.is_at_bound
     is_wide = inference.standard_errors**2 > _MAX_STRAIGHT_ERROR**2 * unit_variances
     is_saturated: Mask = is_wide & is_straight
     return is_saturated

@@ -43,6 +43,7 @@ UNRESOLVED_RIDGE = (
     "not converged: {} (stopped early, because the likelihood hardly changes along a curved ridge; "
     "fix a parameter of the nonlinear term, give start values or raise epsilon)"
 )
+UNMEASURED_RIDGE = "too noisy to interpret: {} (stopped early, before the search; {})"
 LOCAL_MAXIMUM = (
     "not converged: {} (a bound contradicts the data, and the values are a local maximum at it; "
     "the likelihood is higher with the other sign of {}, so remove the bound or bound that too)"

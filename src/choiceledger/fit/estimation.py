@@ -67,6 +67,9 @@ def estimate_optimum(
             ratios = compute_mixing_ratios(inference, is_free & is_mixing)
             if session.ridge_map and (is_inner := is_free & session.ridge_map.is_inner).any():
                 ratios *= yield from measure_ridge_ratios(session, scales, inference, is_inner)
+                # The map is a quadratic, so it holds only over a part of a unit.
+                errors = np.nan_to_num(np.array(estimate.standard_errors, float))
+                ratios[is_inner & (errors > TUNING.max_conditional_error * scales.units)] = 0
             if (is_curved := is_free & find_curved_parameters(session.model)).any():
                 measured = yield from measure_information_ratios(
                     session, scales, inference, is_curved

@@ -17,6 +17,7 @@ from choiceledger.queries.blocks import Block
 
 # The start is compared with the point at this fraction of its distance from the default start.
 _FRACTION = 0.7
+_MAX_UNIT_COUNT = 4.0
 # The noise that the comparison aims for, in log-likelihood per trip.
 _GAIN_NOISE = 0.001
 
@@ -26,6 +27,9 @@ def check_given_start(session: FitSession, scales: Scales) -> Procedure[Scales]:
     offset = scales.start - scales.default_start
     if session.is_resumed or not offset.any():
         return scales
+    # Among right starts, the loss from one that few trips inform may not show in the total.
+    if (np.abs(offset) > _MAX_UNIT_COUNT * scales.units).any():
+        return replace(scales, start=scales.default_start)
     points = scales.default_start + np.outer([1, _FRACTION], offset)
     candidates = map(session.round_parameters, scales.coordinates.convert_to_parameters(points))
     share = session.compute_share(1.0, _GAIN_NOISE)

@@ -31,6 +31,8 @@ _IGNORED_SCORE_SCALE = 1e3
 _MAX_NOISE_ALLOWANCE = 0.1
 # Noise hides a vanishing outer product, so wrong estimates have had ratios of up to 0.52.
 _MIN_RIDGE_RATIO = 0.6
+# Of the mean ratio over all axes, which is well above 1 in a misspecified model.
+_MIN_RELATIVE_RIDGE_RATIO = 0.4
 _RIDGE_TEST_ERROR = 0.08
 
 
@@ -133,7 +135,8 @@ def measure_ridge_ratios(
     ratios[is_tested] = variance / (
         (directions @ products.vectors) ** 2 @ (1 / products.floor_values())
     )
-    return np.where(ratios < _MIN_RIDGE_RATIO, 0.0, 1.0)
+    is_refuted = is_tested & (ratios < max(_MIN_RIDGE_RATIO, _MIN_RELATIVE_RIDGE_RATIO * variance))
+    return np.where(is_refuted, 0.0, 1.0)
 
 
 def _find_ridges(

@@ -47,7 +47,7 @@ _SINGULAR_RATE_FRACTION = 0.03
 
 @dataclass(frozen=True)
 class NonlinearStarts:
-    """The arguments of a `Reparameterization`.
+    """The arguments of a `Reparameterization`, and what else the ladders found.
 
     Attributes:
         model: its starts are the origin of the fit's own ladders.
@@ -58,6 +58,7 @@ class NonlinearStarts:
     references: dict[str, FloatArray]
     argument_scales: dict[str, ArgumentScale]
     given_values: dict[str, float]
+    exponent_names: frozenset[str]
 
 
 def create_first_incumbent(model: Model) -> FloatArray:
@@ -222,7 +223,8 @@ class _Scaler:
             scales[name] = ArgumentScale(magnitude * (fraction or 1), fraction is not None)
         given_values = {x: y for x, y in self._given_values.items() if x not in self._arguments}
         model = self._model.replace_parameters(replace_start)
-        return NonlinearStarts(model, references, scales, given_values)
+        names = frozenset(x for x, item in self._arguments.items() if item.role == "exponent")
+        return NonlinearStarts(model, references, scales, given_values, names)
 
     def _scale_coefficient(self, name: str, stddev: float, is_multiplier: bool) -> None:
         location, product = self._locations[name], self._products.get(name)

@@ -63,13 +63,15 @@ class SearchResult:
     is_regular: bool = False
 
 
-def search_optimum(session: FitSession, scales: Scales) -> Procedure[SearchResult]:
+def search_optimum(
+    session: FitSession, scales: Scales, max_share: float = _MAX_SEARCH_SHARE
+) -> Procedure[SearchResult]:
     """Run rounds until one ends where it began, with a Hessian near the identity."""
     point, size = scales.start, len(scales.start)
     # The mean of t random matrices of rank 1 has a squared norm near size + size**2 / t.
     hessian_norm = min(math.sqrt(size + size**2 / scales.trip_count), size)
     basis = WhiteningBasis(scales.basis, np.ones(size), hessian_norm)
-    budget = _SearchBudget(session, scales, hessian_norm)
+    budget = _SearchBudget(session, scales, hessian_norm, max_share)
     point, basis = yield from _approach_optimum(session, scales, point, basis, budget)
     while True:
         blocks = budget.start_round(basis)
@@ -223,9 +225,11 @@ def _compute_hessian_share(session: FitSession, size: int, norm: float) -> float
 class _SearchBudget:
     """Decides what the search's iterations cost, and whether the job can pay for more."""
 
-    def __init__(self, session: FitSession, scales: Scales, min_hessian_norm: float) -> None:
+    def __init__(
+        self, session: FitSession, scales: Scales, min_hessian_norm: float, max_share: float
+    ) -> None:
         self._session, self._scales, self._min_hessian_norm = session, scales, min_hessian_norm
-        self._size = len(scales.start)
+        self._size, self._max_share = len(scales.start), max_share
         self._share = session.precision.min_round_share / TUNING.round_share_growth
         # The norm is predicted too high and too low in alternate rounds.
         self._recent_norms: deque[float] = deque(maxlen=2)
@@ -285,7 +289,7 @@ class _SearchBudget:
 
     def is_exhausted(self, has_hessian: bool) -> bool:
         session = self._session
-        is_spent = session.spent_share > _MAX_SEARCH_SHARE
+        is_spent = session.spent_share > self._max_share
         return is_spent or not has_spare_iterations(session, has_hessian)
 
     def check_funding(self, surrogate: Surrogate, is_done: bool) -> float:

@@ -12,11 +12,16 @@ from itertools import compress
 import msgspec
 import numpy as np
 
-from choiceledger.fit.diagnostics import SKEWED
+from choiceledger.fit.diagnostics import (
+    SKEWED,
+    UNMEASURED_RIDGE,
+    advise_epsilon,
+    create_failed_estimate,
+)
 from choiceledger.fit.matrices import unpack_triangle
 from choiceledger.fit.nonlinear_starts import NonlinearStarts, measure_nonlinear_starts
 from choiceledger.fit.reported_bounds import ReportedBounds
-from choiceledger.fit.ridge_search import can_measure_ridge
+from choiceledger.fit.ridge_search import compute_ridge_deficit
 from choiceledger.fit.ridges import create_ridge_map
 from choiceledger.fit.scale_factors import ScaleFactors, find_scale_factors
 from choiceledger.fit.session import FitSession, Procedure
@@ -57,7 +62,13 @@ def run_reparameterized_fit(
         return (yield from _run_procedure(factors, procedure, inner, session))
     starts = yield from measure_nonlinear_starts(session, task)
     products = find_products(model)
-    ridge_map = create_ridge_map(model, products) if can_measure_ridge(session) else None
+    ridge_map = create_ridge_map(model, products)
+    if ridge_map and (deficit := compute_ridge_deficit(session)) > 1:
+        if starts.exponent_names.intersection(compress(model.parameter_names, ridge_map.is_inner)):
+            # Beside so curved a ridge, a wrong point can pass the information test.
+            advice = advise_epsilon(session.context.rho_units, deficit)
+            return create_failed_estimate(model, UNMEASURED_RIDGE.format("{}", advice))
+        ridge_map = None
     if ridge_map:
         # A multiplier is scaled as a product is, so its bounds too are curved.
         multipliers = compress(model.parameter_names, ridge_map.is_multiplier)

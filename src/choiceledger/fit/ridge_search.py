@@ -26,7 +26,9 @@ from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.queries.radial_code import FloatArray
 
 _MAX_APPROACH_ROUND_COUNT, _MAX_PRECISE_ROUND_COUNT = 60, 12
-# The three stages end once the fit has spent these shares.
+# The most for the first, ordinary search, which may only stall on the ridge.
+_MAX_FIRST_SHARE = 0.1
+# The three stages end once the fit has spent these shares, and half of that search's.
 _MAX_APPROACH_SHARE, _MAX_PRECISE_SHARE, _MAX_CURVATURE_SHARE = 0.25, 0.32, 0.5
 _MIN_QUERY_SHARE = 0.0005
 # The noise that the outer products aim for, far from the top and near it.
@@ -50,7 +52,11 @@ def search_ridge(session: FitSession, scales: Scales) -> Procedure[SearchResult 
     Returns None if no basis has resolved the ridge. The estimation would not resolve it either,
     and might take the curvature across it for the curvature along it.
     """
-    ridge = _RidgeSearch(session, scales)
+    # On heavy-tailed diaries, only Hessians whiten the linear parameters at a moderate cost.
+    search = yield from search_optimum(session, scales, _MAX_FIRST_SHARE)
+    if search.budget_deficit > 1:
+        return search
+    ridge = _RidgeSearch(session, scales, search)
     yield from ridge.approach_top()
     if ridge.has_whitened:
         yield from ridge.measure_curvatures(_FIRST_PROBE_DISTANCE)
@@ -67,9 +73,9 @@ def search_ridge(session: FitSession, scales: Scales) -> Procedure[SearchResult 
     return SearchResult(ridge.point, ridge.basis)
 
 
-def can_measure_ridge(session: FitSession) -> bool:
-    """Return whether the budget pays for the outer products of enough rounds."""
-    return _compute_product_share(session, _FAR_PRODUCT_ERROR) < TUNING.max_round_share
+def compute_ridge_deficit(session: FitSession) -> float:
+    """Return the factor by which the budget is too small to measure a ridge, if above 1."""
+    return _compute_product_share(session, _FAR_PRODUCT_ERROR) / TUNING.max_round_share
 
 
 class _RidgeSearch:
@@ -79,9 +85,11 @@ class _RidgeSearch:
         has_whitened: whether any measured outer products have been near the identity.
     """
 
-    def __init__(self, session: FitSession, scales: Scales) -> None:
+    def __init__(self, session: FitSession, scales: Scales, search: SearchResult) -> None:
         self._session, self._scales, size = session, scales, len(scales.start)
-        self.point, self.basis = scales.start, WhiteningBasis(scales.basis, np.ones(size), size)
+        axes = search.basis.axes / search.basis.score_scales
+        self.point, self.basis = search.point, WhiteningBasis(axes, np.ones(size), size)
+        self._allowance = session.spent_share / 2
         self.has_whitened = False
 
     def approach_top(self) -> Procedure[None]:
@@ -146,7 +154,9 @@ class _RidgeSearch:
 
     def _can_continue(self, max_spent_share: float) -> bool:
         session = self._session
-        return session.spent_share < max_spent_share and has_spare_iterations(session)
+        return session.spent_share < max_spent_share + self._allowance and has_spare_iterations(
+            session
+        )
 
     def _take_step(
         self, radius: float, fraction: float, is_precise: bool
