@@ -12,3 +12,8 @@ because a small mu had drifted. Requiring a standard error above a third as well
 Without a variance, the drift no longer counts: 6 of 6 fits of the wrong sign were undetermined anyway.
 
 **Test.** `tests/fit/test_scale_factors.py`.
+
+## A factor within noise of zero
+
+The second tester also found that 10 of 17 converged fits of `b * exp(mu) * x` missed, where the factor was a third of its error. Only fits that stopped high converged, with an interval that is symmetric in mu.
+Such a mu is now withheld above a standard error of a third: in 12 of 12 fits. The same limit for the scale of whole utilities would withhold most right fits, so that has about a half, and 11 of 12 converge.

@@ -23,10 +23,19 @@ Those two had passed the information test, whose subspace omits the linear param
 right fits. New outer products along every axis did: ratios of 0.29 and 0.52, against at least 0.67 in 23 right synthetic fits. The limit of 0.6 was chosen on these runs, and
 also refuses 2 of the 6 right London fits.
 
+**A regression.** A second model tester found that mild terms, such as a scale `1 - female + female * exp(s)`, now failed on London: 3 of 8 fits converged, against 8 of 8 without the ridge search.
+Outer products whiten heavy-tailed linear parameters too slowly. With the ordinary search first, for a tenth of the budget, 20 of 24 such fits converge. That costs the weakest synthetic terms
+budget: 16 of 24 converged at epsilon 1, against 23. Skipping the rest after two confirming rounds gave 32 of 32, but failed for `cost / (v * income ** p)`, and one such fit was wrong.
+
+**Wrong fits on London.** With `x ** (p + q * female)`, 2 of 24 fits were then 24 and 26 standard errors off, and without the ridge search 11 of 24, by 24 to 160. The outer products of that misspecified model
+are 2.3 times its Hessian, so the limit is now also 0.4 of their mean ratio. The other fit lay on the wrong side of p = 0, with a standard error of 0.8 units; the limit is now 0.6. Both limits were chosen on those two fits, and leave 1 of 6
+fits of `boxcox(1 + time + v * fare, p)`. If the ridge cannot be measured, no ratio separated wrong fits (0.55 to 1.6) from right ones (1.0 to 2.0), so a model with an exponent now stops before its search.
+
 **Result.** See [Accuracy](../docs/estimation.md#nonlinear-models).
 
-**Still open.** On London (29,455 residents, epsilon 2, 13 or 14 parameters), `boxcox(1 + time + v * fare, p)` converged in 4 of 6 fits, and three terms with two inner parameters in 0 of 18.
-None was wrong. The map does not bend one inner parameter along another, and heavy tails slow the steps by outer products. See `test_bell_curve_converges_at_epsilon_1`.
+**Still open.** On London (29,455 residents, epsilon 2, 13 or 14 parameters), terms with two inner parameters seldom converge. Nor does `(V) / (1 + s * female)`, in 0 of 6 fits, and
+`(V) * (1 - female + female / s)` has once ended in a numerical error. The regression has no test of its own: no synthetic case reproduced it.
+The map does not bend one inner parameter along another, and heavy tails slow the steps by outer products. See `test_bell_curve_converges_at_epsilon_1`.
 
 **Cost.** Up to half of the budget for the search, and up to 4% for the second test. Mild terms that converged before, such as `log(time + k * cost)`, take about 8 more steps,
 and had standard errors up to 15% larger.

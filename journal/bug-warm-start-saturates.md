@@ -13,3 +13,8 @@ passed because the likelihood is straight there: the scores' variance was 160 to
 **Cost.** One query of 0.25% to 1% for a fit with starts. At epsilon 1, noise discarded 1 of 6 right starts, which took 55 steps instead of 39.
 
 **Test.** `tests/fit/test_given_starts.py`.
+
+## Two faults of that fix
+
+A second model tester found both. One start of 8 times its size, for an attribute of few trips, did not show in the total. Starts beyond 4 units are now replaced without a query; at 6 units, 1 of 6 such fits still failed.
+That also discards London's right starts, at a cost of about 12 steps. And a bound that saturated the probabilities was taken for a stall, so parameters at bounds now count as fixed in that test.

@@ -73,3 +73,15 @@ def test_small_power_of_a_cost_that_is_often_zero_converges():
     )
     task, diaries = FitTask(case.format_model()), case.generate_diaries(10_000, 4, 0)
     assert all(run_job(task, diaries, 2.0, seed).estimate.converged for seed in range(6))
+
+
+@expect_failure(reason="the search often ends with the divisor's parameter undetermined")
+def test_divisor_of_whole_utilities_converges_on_heavy_tailed_diaries():
+    truth = {"b_cost": -0.4, "b_time": -0.08, "b_distance": -0.3, "b_income": -2e-5, "s": 0.2}
+    case = NonlinearCase(
+        truth,
+        "(b_cost * cost_{0} + b_time * time_{0}) / (1 + s * (age > 50))",
+        "(b_distance * distance ** 2 + b_income * income) / (1 + s * (age > 50))",
+    )
+    task, diaries = FitTask(case.format_model()), case.generate_diaries(20_000, 3, 0)
+    assert all(run_job(task, diaries, 1.0, seed).estimate.converged for seed in range(4))

@@ -44,12 +44,26 @@ def test_exponential_scale_of_the_wrong_sign_is_not_usable(seed):
     assert np.isnan(result.standard_errors[-2:]).all()
 
 
-def test_small_exponential_scale_is_not_withheld_for_its_drift():
-    """The scale is about two standard errors from zero, so some fits cannot determine it."""
+def test_small_exponential_scale_is_usable_only_if_its_interval_excludes_zero():
+    """The scale is about two standard errors from zero. Its drift alone is no wrong sign."""
     case = NonlinearCase({"w": -2.0, "s": np.log(0.035)}, "exp(s) * (w * time_{0} - cost_{0})")
     diaries = case.generate_diaries(8000, 5, 0)
     expected = case.maximize_likelihood(diaries)[0]
     results = [run_job(FitTask(case.format_model()), diaries, 2.0, seed) for seed in range(6)]
-    assert sum(result.estimate.converged for result in results) >= 3
+    assert any(result.estimate.converged for result in results)
     for result in results:
+        assert result.estimate.converged or "not identified" in " ".join(result.estimate.warnings)
         assert not (np.abs(result.parameters - expected) > 3 * result.standard_errors).any()
+
+
+def test_exponent_of_a_factor_within_noise_of_zero_is_withheld():
+    truth = {"b_cost": -0.4, "b_time": -0.08, "s": np.log(0.2)}
+    case = NonlinearCase(
+        truth, "b_cost * cost_{0} + b_time * time_{0}", "b_cost * exp(s) * (age > 50)"
+    )
+    for seed in range(12):
+        result = run_job(
+            FitTask(case.format_model()), case.generate_diaries(6000, 4, seed), 2.0, seed
+        )
+        # A larger error means that the interval of the factor itself includes 0.
+        assert not result.standard_errors[-1] > 0.5

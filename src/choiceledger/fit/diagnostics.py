@@ -13,7 +13,7 @@ from choiceledger.fit.scaling import LOGNORMAL_UTILITY_RANGE, Mask, Scales
 from choiceledger.fit.tails import estimate_mean
 from choiceledger.fit.tuning import TUNING
 from choiceledger.fit.widening import compute_widening_factors, widen_covariance
-from choiceledger.model.families.reparameterization import list_terms
+from choiceledger.model.families.reparameterization import find_products, list_terms
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.model.structure import Model
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_rho_units_to_epsilon
@@ -89,6 +89,8 @@ def convert_inference(
     is_wrong_sign, warnings = _diagnose_signs(
         model, scales, point, is_undetermined | is_unconverged | is_falling
     )
+    factors = compute_widening_factors(scales, inference)
+    is_undetermined = is_undetermined | _find_vanishing_factors(model, errors, factors)
     is_failed = is_undetermined | is_unconverged | is_wrong_sign | is_on_ridge
     is_sensitive = np.abs(inference.outlier_shift) > INTERVAL_Z * errors
     for is_affected, template in [
@@ -106,7 +108,6 @@ def convert_inference(
 
     # A parameter that is still moving would take the others with it.
     is_unknown = is_failed | (is_unconverged & ~is_wrong_sign).any() | is_unusable
-    factors = compute_widening_factors(scales, inference)
     factors /= np.clip(information_ratios, TUNING.min_information_ratio, 1)
     factors[is_unknown] = 1
     covariance = widen_covariance(inference.covariance, factors)
@@ -218,6 +219,19 @@ def _find_varying_mus(model: Model) -> Mask:
     pairs = ((item.location, item.standard_deviation) for item in model.coefficients)
     names = [mu.name for mu, sigma in pairs if sigma and (sigma.value or not sigma.is_fixed)]
     return np.isin(model.parameter_names, names)
+
+
+def _find_vanishing_factors(model: Model, errors: FloatArray, factors: FloatArray) -> Mask:
+    """Find each mu without a variance whose exp(mu) may be 0, which leaves mu no lower limit.
+
+    A search lags as it falls toward 0. So only the scale of other coefficients, which a researcher
+    knows to be positive, may come as near as its own interval.
+    """
+    is_mu = ~_find_varying_mus(model) & [item.kind == "mu" for item in model.parameters]
+    products = find_products(model) if is_mu.any() and model.nonlinear_names else []
+    is_scale = np.isin(model.parameter_names, [name for x in products for name in x.multipliers])
+    is_vanishing: Mask = is_mu & (np.where(is_scale, INTERVAL_Z, 3 * factors) * errors > 1)
+    return is_vanishing
 
 
 def _diagnose_signs(

@@ -39,9 +39,15 @@ def solve_capped_scores(
     """
     is_selected = _compute_factors(evaluate(values), space, capped_fraction)[0] < 1
     tolerance = max(_TOLERANCE_FACTOR * tolerance, _MIN_TOLERANCE)
-    distances, previous_change, damping = [], np.zeros_like(values), 1.0
+    distances: list[float] = []
+    previous_change, damping = np.zeros_like(values), 1.0
     for _ in range(_MAX_ITERATION_COUNT):
-        plain = evaluate(values, is_selected)
+        if not (trial := evaluate(values, is_selected)).is_finite and distances:
+            # The step has crossed into undefined utilities.
+            previous_change, damping = previous_change / 2, damping / 2
+            values = values - previous_change
+            continue
+        plain, last_values = trial, values
         factors, norm_gradients = _compute_factors(plain, space, capped_fraction)
         capped = _apply_factors(plain, is_selected, factors, norm_gradients)
         step = compute_step(space, values, capped, 1.0)
@@ -53,7 +59,7 @@ def solve_capped_scores(
         damping = damping / 2 if has_overshot else min(2 * damping, 1.0)
         previous_change = damping * (step.target - values)
         values, is_selected = values + previous_change, factors < 1
-    return Optimum(values, capped, plain.log_likelihood, False, distances[0], factors)
+    return Optimum(last_values, capped, plain.log_likelihood, False, distances[0], factors)
 
 
 def hold_factors(plain: Derivatives, factors: Array) -> Derivatives:
