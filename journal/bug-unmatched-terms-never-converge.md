@@ -35,9 +35,9 @@ fits of `boxcox(1 + time + v * fare, p)`. If the ridge cannot be measured, no ra
 
 **Still open.** On London (29,455 residents, epsilon 2, 13 or 14 parameters), terms with two inner parameters seldom converge. Nor does `(V) / (1 + s * female)`, in 0 of 6 fits, and
 `(V) * (1 - female + female / s)` has once ended in a numerical error. The regression has no test of its own: no synthetic case reproduced it.
-The map does not bend one inner parameter along another, and heavy tails slow the steps by outer products. See `test_bell_curve_converges_at_epsilon_1`.
+The map does not bend one inner parameter along another, and heavy tails slow the steps by outer products. See `test_shifted_power_converges_at_epsilon_1`.
 
-**Cost.** Up to half of the budget for the search, and up to 4% for the second test. Mild terms that converged before, such as `log(time + k * cost)`, take about 8 more steps,
-and had standard errors up to 15% larger.
+**Cost.** Up to 55% of the budget for the search, and up to 4% for the second test. Mild terms that converged before, such as `log(time + k * cost)`, took about 8 more steps,
+and had standard errors up to 15% larger, before the ordinary search was put first.
 
 **Test.** `tests/fit/test_curved_ridges.py`.

@@ -59,8 +59,8 @@ def test_mode_with_30_users_is_estimated():
 
 
 @expect_failure(reason="the search cannot resolve a ridge that bends between two inner parameters")
-def test_bell_curve_converges_at_epsilon_1():
-    case = UNMATCHED_CASES["bell_curve"]
+def test_shifted_power_converges_at_epsilon_1():
+    case = UNMATCHED_CASES["shifted_power"]
     task, diaries = FitTask(case.format_model()), case.generate_diaries(20_000, 5, 0)
     assert all(run_job(task, diaries, 1.0, seed).estimate.converged for seed in range(3))
 
