@@ -119,6 +119,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Cancellations still used residents' limit on grants](bug-cancellations-share-grant-limit.md)
 - [One accepted fit held every node, also after its cancellation](bug-cancelled-fit-blocks-nodes.md)
 - [Submitting and cancelling jobs grew the log without bound](bug-cancelled-jobs-fill-log.md)
+- [`pooled --epsilon` ended in a traceback beside an undefined utility](bug-capped-fit-crosses-domain.md)
 - [An earlier fit was applied to a column in another unit](bug-changed-unit.md)
 - [Clients and `status` each ignored one source of addresses](bug-client-addresses.md)
 - [A comparison with another mode's no-service code dropped the trip](bug-code-comparison-drops-trips.md)
@@ -175,6 +176,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Floods of handshakes made revocations fail (partly open)](bug-handshake-floods.md)
 - [Calibration, screening and comparison ignored a few huge weights](bug-huge-weights-in-model-analyses.md)
 - [A longer export needed 3.6 times the store's size](bug-import-needs-more-space.md)
+- [A return trip on the day of the last export stopped an import](bug-incremental-export-refused.md)
 - [Missing or undefined values selected a few residents without the count of 500](bug-invalid-values-select-residents.md)
 - [Job identifiers revealed other researchers' jobs, and could not start with an underscore](bug-job-identifiers.md)
 - [keep did not apply to the residents' attributes](bug-keep-ignores-resident-attributes.md)
@@ -204,12 +206,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The dictionary's label n/a was read as missing](bug-missing-text-label-unreachable.md)
 - [Missing-value codes were stored as identifiers](bug-missing-values-skip-identifiers.md)
 - [Linear mixed logits took no information test](bug-mixed-logit-information-test.md)
+- [A move to another node enrols erased residents, or stops a running node](bug-moves-lack-lineage.md)
 - [Two spellings of a negative offset stored a trip twice](bug-negative-offset-duplicates-trips.md)
 - [The new client could not change limits on old operators](bug-new-client-rejected-by-old-operators.md)
 - [A stream of new jobs starved another researcher's fit](bug-new-jobs-starve-running-job.md)
 - [A node under a new name answered from an outdated store, or without its residents](bug-new-name-accepts-outdated-store.md)
 - [New skims or a new mapping stored trips without identifiers twice](bug-new-skims-duplicate-trips.md)
 - [Analyses of an earlier fit dropped the trips with a newly declared code](bug-new-unavailable-code-drops-trips.md)
+- [A no-service code made a small cohort's fit take the count of 500](bug-no-service-code-fails-small-cohort.md)
 - [Nodes' memory grew over back-to-back fits (bounded)](bug-node-memory-grows.md)
 - [A note with line breaks and commas was refused](bug-note-with-commas-refused.md)
 - [`cars != 0` dropped every trip whose label was `3+`](bug-numeric-label-drops-trips.md)

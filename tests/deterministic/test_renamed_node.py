@@ -106,3 +106,14 @@ def test_backup_that_enrolled_new_residents_before_the_revocation_stays_out(syst
     revoke_earlier_name(system)
     system.run_for(12_000)
     assert system.nodes[5].core.sync.missing_import_counter == 5
+
+
+@pytest.mark.xfail(strict=True, reason="a node cannot ask whether a key is on a revoked node")
+def test_revocation_of_an_unrelated_node_enrols_no_erased_resident(system):
+    erased = msgspec.structs.replace(
+        RESIDENTS[0], resident_id="new", public_key=RESIDENTS[0].public_key[::-1], is_erased=True
+    )
+    system.nodes[5].import_store(fixtures.Store(2, (erased,)))
+    revoke_earlier_name(system)
+    system.run_for(12_000)
+    assert len(system.promises.reference.consent) == sum(fixtures.NODE_SIZES)

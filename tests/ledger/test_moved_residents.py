@@ -107,3 +107,14 @@ def test_resident_with_a_new_key_keeps_the_allowance():
     replace_first_node(ledger)
     ledger.enrol_residents(2, [0], key_offset=1000)
     assert len(ledger.state.consent) == 2 * NODE_SIZE
+
+
+@pytest.mark.xfail(strict=True, reason="the ledger cannot tell this node from a backup")
+def test_running_node_that_takes_over_more_residents_keeps_its_import_counter():
+    ledger = Ledger()
+    ledger.apply_statement(0, entries.DiariesImported(7, ("choice", "cost")))
+    replace_first_node(ledger)
+    ledger.enrol_residents(2, [len(ledger.state.consent)])
+    ledger.apply_statement(2, entries.DiariesImported(9, ("choice", "cost")))
+    ledger.enrol_residents(2, [0, 1])
+    assert ledger.state.registry.nodes[2].import_counter == 9

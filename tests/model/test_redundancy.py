@@ -82,3 +82,19 @@ def test_identified_model_is_accepted(task):
 def test_every_family_is_accepted(family):
     task = FitTask(family.model_text)
     assert replace(resolve_task(task, None), can_omit_trips=False) == task
+
+
+@pytest.mark.parametrize(
+    ("walk_utility", "expected"), [("b * time_walk", False), ("b * time_bus", True)]
+)
+def test_no_service_code_needs_the_count_only_if_it_can_drop_a_trip(walk_utility, expected):
+    columns = {"time_walk": {}, "time_bus": {"mode": "bus", "unavailable_values": [9999]}}
+    modes = {"drive": {}, "walk": {}, "bus": {}}
+    text = f"""choice = "choice"
+    parameters.b = {{}}
+    alternatives.drive.utility = "0"
+    alternatives.walk.utility = "{walk_utility}"
+    alternatives.bus.utility = "b * time_bus"
+    """
+    dictionary = create_dictionary({"modes": modes, "columns": columns})
+    assert resolve_task(FitTask(text), dictionary).can_omit_trips == expected

@@ -294,3 +294,14 @@ def test_renamed_export_with_recomputed_values_and_no_times_is_not_added(host, i
     with contextlib.suppress(InputError):
         import_rows(host, "april.csv", list_rows(6, 20), header)
     assert len(host.read_column("time")) in (3, 6)
+
+
+@pytest.mark.parametrize("name", ["export.csv", "week2.csv"])
+def test_return_trip_on_the_day_of_the_last_sync_is_added(host, name):
+    rows = [
+        f"r001,bus,2026-03-{day:02},{20 + day + 4 * is_return},2,3"
+        for day in range(1, 15)
+        for is_return in (0, 1)
+    ]
+    import_rows(host, "export.csv", rows[:13], DATED)
+    assert import_rows(host, name, rows[13:], DATED) == 28

@@ -21,9 +21,19 @@ def can_omit_trips(model: Model, dictionary: Dictionary | None) -> bool:
         return False
     columns = [get_column(name, dictionary) for name in model.column_names]
     modes = get_column(model.choice_column, dictionary).labels
-    return len(model.alternatives) < len(modes) or any(
-        column.optional or column.missing_values or column.unavailable_values for column in columns
+    if len(model.alternatives) < len(modes) or any(x.optional or x.missing_values for x in columns):
+        return True
+    # A no-service code only removes its mode, unless another mode reads it or under two remain.
+    coded_modes = {x.name.casefold(): x.mode for x in columns if x.unavailable_values}
+    is_read_elsewhere = any(
+        coded_modes[name.casefold()] != alternative.name
+        for alternative in model.alternatives
+        for expression in list_expressions([alternative])
+        for name in iterate_column_names(expression)
+        if name.casefold() in coded_modes
     )
+    unconditional_count = sum(x.available is None for x in model.alternatives)
+    return is_read_elsewhere or (bool(coded_modes) and unconditional_count < 2)
 
 
 def _can_be_undefined(expression: Expression) -> bool:

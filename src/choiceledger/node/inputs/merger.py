@@ -31,6 +31,7 @@ from choiceledger.node.inputs.long_format import LongDiaryFile
 from choiceledger.node.inputs.mapping import CHOICE_COLUMN
 from choiceledger.node.inputs.overlaps import (
     OVERLAP_REMEDY,
+    TIME_ZONE_STEP_SECONDS,
     UNKNOWN_FILE_HASH,
     OverlapEvidence,
     find_similar_rows,
@@ -839,12 +840,21 @@ class TripMerger(ResidentSorter):
             ]
         # Another export may have the same days and modes, so its rows must be similar too.
         is_other = ~is_own[dated] & (not self._skim_keys)
+        # An incremental export continues one day and omits the others, so only units are evidence.
+        first_rows = dated[np.unique(codes.dates[dated], return_index=True)[1]]
+        is_continued = np.bincount(residents[first_rows])[residents[dated]] == 1
+        is_continued &= np.isin(residents[dated], residents[np.setdiff1d(earlier, dated)])
+        is_continued &= not self._skim_keys
+        for key in self._list_date_keys():
+            is_continued &= group.columns[key][dated] % TIME_ZONE_STEP_SECONDS == 0
+        is_other |= is_continued
         rescaled = select_rescaled_rows(
             group, dated[is_other], rows.added, codes.dated_modes, self._list_trip_keys()
         )
         for trips, candidates, is_ordered in (
             (dated[~is_other], rows.added, False),
-            (dated[is_other], np.union1d(similar, rescaled), False),
+            (dated[is_other & ~is_continued], np.union1d(similar, rescaled), False),
+            (dated[is_continued], rescaled, False),
             (undated, rows.added, True),
         ):
             if len(trips):

@@ -40,7 +40,7 @@ _MIN_MATCHED_SHARE = 0.8
 # The relative error of a converted value that was rounded.
 _UNIT_TOLERANCE = 0.05
 # Every time zone's midnight, except Nepal's and two others', is a multiple of this.
-_TIME_ZONE_STEP_SECONDS = 1800
+TIME_ZONE_STEP_SECONDS = 1800
 
 
 def hash_file_name(path: Path) -> float:
@@ -191,7 +191,7 @@ def find_similar_rows(
         return np.isin(codes[: len(rows)], codes[len(rows) :])
 
     block = group.select_rows(np.append(rows, earlier))
-    if any((block.columns[key] % _TIME_ZONE_STEP_SECONDS > 0).any() for key in date_keys):
+    if any((block.columns[key] % TIME_ZONE_STEP_SECONDS > 0).any() for key in date_keys):
         return match_rows([])
     is_similar = np.zeros(len(rows), np.bool_)
     if len(value_keys) >= MIN_COMPARED_COLUMN_COUNT:
