@@ -18,6 +18,9 @@ the sum at the next knot. The value does not change, nor did any median width on
 **A regression on the way.** With p = 0.01 for each knot, ordinary outliers in any ratio let noise widen others. The worked example's test failed once,
 with a change of a share of 0.036 in an interval from -1 to 0.04. `test_ordinary_outliers_give_none_of_many_means_the_margin_of_long_diaries` shows it.
 
+A tester then showed that this correction hid 100 such residents in a job of 12 means (3 of 15 intervals covered). A tabulated mean omits it if the job has
+detected long diaries, and 9 of 15 cover: `test_one_of_many_means_allows_for_extreme_values_in_detected_long_diaries`, whose limit is that measured count.
+
 **Failed attempt.** Raising the word's range covers the small groups, but widens every mean. Without any such resident, the
 interval of a mean of 3.47 was 3.45 to 3.96. It became 3.1 to 9.5 for diaries of up to 12.5 mean lengths, and 0 to 100 for up to 200.
 Changes of shares, appraisals and elasticities use the same word.

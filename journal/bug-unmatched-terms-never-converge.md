@@ -31,6 +31,9 @@ budget: 16 of 24 converged at epsilon 1, against 23. Skipping the rest after two
 are 2.3 times its Hessian, so the limit is now also 0.4 of their mean ratio. The other fit lay on the wrong side of p = 0, with a standard error of 0.8 units; the limit is now 0.6. Both limits were chosen on those two fits, and leave 1 of 6
 fits of `boxcox(1 + time + v * fare, p)`. If the ridge cannot be measured, no ratio separated wrong fits (0.55 to 1.6) from right ones (1.0 to 2.0), so a model with an exponent now stops before its search.
 
+Those limits did not hold on new seeds. Of 24 fits of `b_km * km ** (p + q * female)` (seeds from 72000, epsilon 2), 3 converged, and they were 4.3, 6.7 and 15.6 standard errors
+from `pooled`, which itself gives that model's constants no errors. None of 24 fits with such an exponent on every travel time converged.
+
 **Result.** See [Accuracy](../docs/estimation.md#nonlinear-models).
 
 **Still open.** On London (29,455 residents, epsilon 2, 13 or 14 parameters), terms with two inner parameters seldom converge. Nor does `(V) / (1 + s * female)`, in 0 of 6 fits, and

@@ -301,3 +301,13 @@ def test_ordinary_outliers_give_none_of_many_means_the_margin_of_long_diaries():
     for estimate in run_seeds(task, travel.diaries, 10, epsilon=10):
         widths = [row.upper - row.lower for table in estimate.tables for row in table.rows]
         assert len(widths) == len(names) and max(widths) < 5 * np.median(widths)
+
+
+def test_one_of_many_means_allows_for_extreme_values_in_detected_long_diaries():
+    travel = Travel(trip_count=np.where(np.arange(20_000) < 100, 200, 4))
+    travel.columns["distance"][travel.owners < 100] = 200
+    names = [f"other_{index}" for index in range(11)]
+    travel.columns.update({name: travel.generator.uniform(0, 10, travel.size) for name in names})
+    task = create_tabulation(*(f"mean {name}(0, 200)" for name in ["distance", *names]))
+    rows = [each.tables[0].rows[0] for each in run_seeds(task, travel.diaries, 15, epsilon=2)]
+    assert sum(row.lower <= travel.columns["distance"].mean() <= row.upper for row in rows) >= 9

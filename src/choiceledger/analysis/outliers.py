@@ -98,6 +98,7 @@ def compute_long_outlier_margins(
 
     Neither the word nor the upper layers can show a few dozen of them alone, but both together do.
     The job's ratio_count ratios share the word, and noise at any of their knots is a false alarm.
+    A ratio_count of 0 omits the correction for that.
     """
     [word], word_noise = outliers.sum_layers()
     margins, knots = np.zeros((len(means), 2)), residuals.knots
@@ -108,7 +109,7 @@ def compute_long_outlier_margins(
     chi_squares = [np.square((x - means) / error).sum() * (error > noise) for x, error in sums]
     index = int(np.argmax(chi_squares))
     p_value = scipy.special.chdtrc(len(means), chi_squares[index])
-    test_count = ratio_count * np.count_nonzero(knots > max_norm)
+    test_count = max(ratio_count * int(np.count_nonzero(knots > max_norm)), 1)
     if knots[index] > max_norm and test_count * p_value < _LONG_TAIL_P_VALUE:
         # Noise may shift that maximum by a knot.
         tail_means, tail_noise = sums[min(index + 1, len(knots) - 1)]

@@ -236,8 +236,11 @@ class RatioSurvey:
         if residual_range and residual_range.permits_outliers:
             word = answer.releases[outliers.OUTLIER_BLOCK_NAME]
             means, noise, margins = residual_range.correct_means(means, noise, release, word)
+            # A column's extreme values are likely enough once long diaries are known to exist.
+            is_mean = ratio.total is None and not ratio.gradient_count
+            ratio_count = 0 if is_mean and self.sizes.detected_excess else len(self._ranges)
             long_margins = outliers.compute_long_outlier_margins(
-                means, noise, residual_range.max_norm, release, word, len(self._ranges)
+                means, noise, residual_range.max_norm, release, word, ratio_count
             )
             margins = np.maximum(margins, long_margins)
         if self._max_weight is None:
