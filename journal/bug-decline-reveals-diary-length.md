@@ -25,4 +25,9 @@ Before Python 3.12.5, each trace leaks about 10 KiB (CPython issue 121390), so e
 queries for ever. A declined job now frees its arrays, and no job is admitted that would displace a known query. And each shard needs about 100 MiB of its own, so a
 node with many cores declined a fit at the documented memory. The limit now bounds the number of shards.
 
+The same tester then blocked two jobs across two nodes: after an import, one node admitted the waiting job first, and each node kept the arrays of a different job.
+A job that does not fit now evicts the arrays of all newer jobs, by submission time and identifier, which are public and the same on all nodes. An evicted query is
+declined. A job that still does not fit evicts again only after one of the older jobs has freed its arrays, so that it cannot make the others rebuild at each retry.
+The cost: an older job that starts or resumes late can pause a running one. See `test_older_job_evicts_a_newer_job_that_was_admitted_first`.
+
 **Tests.** `test_running_out_of_memory_does_not_depend_on_one_diary`, under a real limit, and its neighbours.

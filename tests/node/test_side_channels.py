@@ -1,6 +1,7 @@
 """A shortage of memory or cores, and a cancellation, show nothing of a node's diaries."""
 
 import contextlib
+import dataclasses
 import resource
 import subprocess
 import sys
@@ -9,11 +10,13 @@ import time
 from pathlib import Path
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 
 from benchmarks.cases.populations import CASES
 from choiceledger.analysis.resident_vectors import create_vector_source
+from choiceledger.ledger.entries import encode_entry
 from choiceledger.model.interruptions import (
     allow_interruption,
     check_interruptions,
@@ -30,7 +33,7 @@ from choiceledger.queries.records import FitTask
 from choiceledger.simulation.populations import generate_node
 from tests.node.test_padding import SECONDS_PER_TRIP, create_diaries, create_plan
 from tests.node.test_padding import clock as clock
-from tests.node.test_shards import create_task
+from tests.node.test_shards import JOB, create_task
 
 SHORT_DIARIES, LONG_DIARIES = [100] * 100 + [1], [100] * 100 + [7000]
 
@@ -136,9 +139,60 @@ def test_jobs_whose_queries_do_not_fit_together_run_one_after_another(limited_co
     for job_id in "abc":
         summers._get_job(create_task([1], job_id=job_id))
     for _ in range(2):
-        assert [is_answered(job_id) for job_id in "abc"] == [False, True, True]
+        assert [is_answered(job_id) for job_id in "abc"] == [True, True, False]
     summers.discard_jobs(["a", "c"], 1)
-    assert is_answered("a")
+    assert is_answered("c")
+
+
+def create_submitted_task(job_id, time_ms, trip_bytes):
+    """The job's seed is the size of its design for each trip."""
+    job = msgspec.structs.replace(JOB, job_id=job_id, time_ms=time_ms, seed=trip_bytes)
+    return dataclasses.replace(create_task([1], job_id=job_id), job_payload=encode_entry(job))
+
+
+@pytest.fixture
+def sized_summers(limited_context):
+    def create_summer(job, diaries):
+        def create_source(diaries):
+            return SimpleNamespace(
+                compute_vectors=lambda _plan, rows: np.ones((len(rows), 1)),
+                design=np.empty((diaries.trip_count, job.seed), np.uint8),
+            )
+
+        return PaddedSource(create_source, diaries, 2**16, 1, limited_context).sum_slices
+
+    return JobSummers(create_summer)
+
+
+@pytest.mark.parametrize("is_in_query", [False, True])
+def test_older_job_evicts_a_newer_job_that_was_admitted_first(sized_summers, is_in_query):
+    older, newer = create_submitted_task("z", 1, 1500), create_submitted_task("a", 2, 1500)
+    slices = sized_summers.sum_slices(newer)
+    assert next(slices) if is_in_query else list(slices)
+    for _ in range(2):
+        assert list(sized_summers.sum_slices(older))
+        with pytest.raises(MemoryLimitError):
+            list(sized_summers.sum_slices(newer))
+    if is_in_query:
+        with pytest.raises(MemoryLimitError):  # Ending normally would give a partial sum.
+            list(slices)
+    sized_summers.discard_jobs(["a"], 1)
+    assert list(sized_summers.sum_slices(newer))
+
+
+def test_older_job_that_never_fits_evicts_only_once(sized_summers):
+    older, newer = create_submitted_task("z", 1, 5000), create_submitted_task("a", 2, 1500)
+
+    def decline_older_job():
+        with pytest.raises(MemoryLimitError):
+            list(sized_summers.sum_slices(older))
+
+    assert list(sized_summers.sum_slices(newer))
+    decline_older_job()
+    slices = sized_summers.sum_slices(newer)
+    next(slices)
+    decline_older_job()
+    assert list(slices) == []
 
 
 def test_shards_are_limited_by_the_memory_that_one_job_leaves(limited_context, monkeypatch):

@@ -1,6 +1,7 @@
 """Turns diaries into a clipped, noised sum. Nothing else derived from a diary leaves a node."""
 
-from collections.abc import Callable, Collection, Iterable, Iterator
+import weakref
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -21,6 +22,7 @@ SliceSummer = Callable[
     [QueryPlan, NDArray[np.int64], Weighting | None], Iterable[NDArray[np.int64]]
 ]
 SliceSummerFactory = Callable[[JobSubmitted, Diaries], SliceSummer]
+_SliceGenerator = Generator[NDArray[np.int64], None, None]
 
 
 @dataclass(frozen=True, eq=False)
@@ -51,21 +53,49 @@ class _JobState:
     summer: SliceSummer
 
 
+def _decode_submission(job_payload: bytes) -> JobSubmitted:
+    submission = decode_entry(job_payload)
+    assert isinstance(submission, JobSubmitted)
+    return submission
+
+
+def _compute_job_order(job_id: str, job_payload: bytes) -> tuple[int, str]:
+    return _decode_submission(job_payload).time_ms, job_id
+
+
 class JobSummers:
-    """A `SliceSource` that keeps each job's design arrays between queries."""
+    """A `SliceSource` that keeps each job's design arrays between queries.
+
+    A job that does not fit evicts the arrays of newer jobs. The order comes from the ledger and is
+    the same on all nodes, so two jobs never wait for one another's memory.
+    """
 
     def __init__(self, create_summer: SliceSummerFactory) -> None:
         self._create_summer = create_summer
         self._jobs: dict[str, _JobState] = {}
+        self._job_ids_by_query = weakref.WeakKeyDictionary[_SliceGenerator, str]()
+        # For a job that did not fit even after an eviction, the older jobs that then held arrays.
+        self._blocking_job_ids: dict[str, set[str]] = {}
 
     def sum_slices(self, task: ScoringTask) -> Iterator[NDArray[np.int64]]:
-        try:
-            if len(task.rows):
-                yield from self._get_job(task).summer(task.entry.plan, task.rows, task.weighting)
-        except MemoryLimitError:
-            # Otherwise jobs that each fit alone would hold their arrays, and wait for one another.
-            self._jobs.pop(task.entry.job_id, None)
-            raise
+        job_id, has_yielded = task.entry.job_id, False
+        while len(task.rows):
+            slices = self._generate_slices(task)
+            self._job_ids_by_query[slices] = job_id
+            try:
+                for slice_sum in slices:
+                    has_yielded = True
+                    self._blocking_job_ids.pop(job_id, None)
+                    yield slice_sum
+            except MemoryLimitError:
+                # Otherwise jobs that each fit alone would hold their arrays, and wait for ever.
+                self._jobs.pop(job_id, None)
+                if has_yielded or not self._evict_newer_jobs(task):
+                    raise
+                continue
+            if slices not in self._job_ids_by_query:
+                raise MemoryLimitError(f"an older job needs the memory of job {job_id!r}")
+            return
 
     def discard_jobs(self, active_job_ids: Collection[str], import_counter: int) -> None:
         self._jobs = {
@@ -73,13 +103,36 @@ class JobSummers:
             for job_id, job in self._jobs.items()
             if job_id in active_job_ids and job.import_counter == import_counter
         }
+        for job_id in self._blocking_job_ids.keys() - active_job_ids:
+            del self._blocking_job_ids[job_id]
+
+    def _generate_slices(self, task: ScoringTask) -> _SliceGenerator:
+        yield from self._get_job(task).summer(task.entry.plan, task.rows, task.weighting)
+
+    def _evict_newer_jobs(self, task: ScoringTask) -> bool:
+        """Return False if there is none, or if eviction has failed beside the same older jobs."""
+        order = _compute_job_order(task.entry.job_id, task.job_payload)
+        newer_ids = {
+            job_id
+            for job_id, job in self._jobs.items()
+            if _compute_job_order(job_id, job.payload) > order
+        }
+        blocking_ids = self._blocking_job_ids.get(task.entry.job_id)
+        if not newer_ids or (blocking_ids is not None and blocking_ids <= self._jobs.keys()):
+            return False
+        for job_id in newer_ids:
+            del self._jobs[job_id]
+        for slices, job_id in list(self._job_ids_by_query.items()):
+            if job_id in newer_ids:  # A suspended query refers to its job's arrays too.
+                del self._job_ids_by_query[slices]
+                slices.close()
+        self._blocking_job_ids[task.entry.job_id] = set(self._jobs)
+        return True
 
     def _get_job(self, task: ScoringTask) -> _JobState:
         job, key = self._jobs.get(task.entry.job_id), (task.job_payload, task.store.import_counter)
         if job is None or (job.payload, job.import_counter) != key:
-            submission = decode_entry(task.job_payload)
-            assert isinstance(submission, JobSubmitted)
-            summer = self._create_summer(submission, task.store.diaries)
+            summer = self._create_summer(_decode_submission(task.job_payload), task.store.diaries)
             job = self._jobs[task.entry.job_id] = _JobState(*key, summer)
         return job
 
