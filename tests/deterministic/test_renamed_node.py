@@ -117,3 +117,13 @@ def test_revocation_of_an_unrelated_node_enrols_no_erased_resident(system):
     revoke_earlier_name(system)
     system.run_for(12_000)
     assert len(system.promises.reference.consent) == sum(fixtures.NODE_SIZES)
+
+
+@pytest.mark.xfail(strict=True, reason="a deleted copy looks like a resident's requested erasure")
+def test_node_that_erased_its_copy_leaves_the_resident_to_the_node_with_the_diary(system):
+    erased = msgspec.structs.replace(RESIDENTS[0], is_erased=True)
+    system.nodes[3].import_store(fixtures.Store(2, (*fixtures.get_residents(3), erased)))
+    revoke_earlier_name(system)
+    system.run_for(12_000)
+    system.nodes[5].import_store(fixtures.Store(2, RESIDENTS))
+    assert count_moved_residents(system) == len(RESIDENTS)
