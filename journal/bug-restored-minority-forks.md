@@ -38,6 +38,12 @@ The same tester found a change refused 30 days after the last one, because a reb
 its own start. Operators now take the earliest time that a peer knows, and do not wait for memberships that ended under an earlier
 release. The tester also showed that skipping 25 hours in the tests' helper let leases mask three older guards, so it now vouches instead.
 
+That exemption let another independent model tester fork the ledger. An upgraded disk dates its epoch to time 0, and the earliest time won,
+so an operator that was upgraded after a replacement ended everyone's wait. Time 0 now counts only for the earliest epoch that
+an operator or its peers have dated, since an earlier one shows that leases already existed
+(`test_late_upgrade_does_not_shorten_the_wait_for_leases`). Never sending time 0 would have made a disk that is rebuilt after an upgrade wait again.
+The cost is one needless wait of 25 hours if an operator is upgraded with a log that lacks the latest change.
+
 **Rejected on paper, the second time.** A vouch after every power cut, or after every one of three or fewer operators:
 that is the default size. A permanent bound on growth: two replacements among three already exceed it. Nodes as
 witnesses: a partition can separate the images together with nodes that know nothing later, and a revocation after a

@@ -1,5 +1,7 @@
 """Leases tell old disk images from a power cut, and delay the changes that would outrun them."""
 
+import itertools
+
 import msgspec
 import pytest
 
@@ -65,6 +67,52 @@ def test_second_replacement_of_a_day_is_refused_before_its_removal():
     with pytest.raises(MembershipError, match="earlier membership A, B would become a minority"):
         propose_names(cluster, "AD", successor_name="E")
     assert cluster.wait_for_leader().replica.membership.names == tuple("ABD")
+
+
+def upgrade_operator(operator):
+    state, entries = operator.disk.image
+    state = msgspec.structs.replace(state, lease_time_ms=None, epoch_times_ms=None)
+    operator.crash()
+    operator.restore_disk(DiskImage(state, entries))
+    operator.start()
+
+
+def exchange_epoch_times(operators):
+    for sender, recipient in itertools.permutations(operators, 2):
+        recipient.replica.lease.merge_epoch_times(sender.replica.lease.epoch_times_ms)
+
+
+@pytest.mark.parametrize("late_index", range(3))
+def test_late_upgrade_does_not_shorten_the_wait_for_leases(late_index):
+    cluster = start_leased_cluster(3)
+    cluster.skipped_ms += 2 * MINORITY_DELAY_MS
+    replace_operator(cluster, cluster.members[2])
+    cluster.run_for(1000)
+    upgrade_operator(cluster.members[late_index])
+    cluster.run_for(5000)
+    exchange_epoch_times(cluster.members)
+    with pytest.raises(MembershipError, match=r"earlier membership A, B .* in 25 h"):
+        propose_names(cluster, "AD", successor_name="E")
+    cluster.skipped_ms += MINORITY_DELAY_MS
+    assert propose_names(cluster, "AD", successor_name="E")
+
+
+def test_disk_rebuilt_after_an_upgrade_does_not_start_a_wait_for_leases():
+    cluster = start_leased_cluster(3)
+    cluster.skipped_ms += 2 * MINORITY_DELAY_MS
+    replace_operator(cluster, cluster.members[2])
+    cluster.run_for(1000)
+    for operator in cluster.members:
+        upgrade_operator(operator)
+        cluster.run_for(5000)
+    rebuilt = cluster.members[0]
+    rebuilt.crash()
+    rebuilt.restore_disk(EMPTY_IMAGE)
+    rebuilt.start()
+    cluster.run_for(5000)
+    exchange_epoch_times(cluster.members)
+    assert list(rebuilt.replica.lease.epoch_times_ms.values()) == [0]
+    assert propose_names(cluster, "AD", successor_name="E")
 
 
 def test_memberships_that_ended_under_an_earlier_release_are_not_waited_for():

@@ -69,9 +69,17 @@ class Lease:
 
     def merge_epoch_times(self, times_ms: dict[int, int]) -> None:
         """Take the earlier times of a peer that has the same history. It may have joined sooner."""
+        self.discard_late_upgrade(times_ms)
         known = self.epoch_times_ms
+        times_ms = _drop_late_upgrades(times_ms, known)
         if earlier := {k: v for k, v in times_ms.items() if v < known.get(k, v + 1)}:
             self.epoch_times_ms = known | earlier
+
+    def discard_late_upgrade(self, peer_epochs: Collection[int]) -> None:
+        """This can only lengthen a wait, so the peer need not have the same history."""
+        times_ms = _drop_late_upgrades(self.epoch_times_ms, peer_epochs)
+        if times_ms != self.epoch_times_ms:
+            self.epoch_times_ms = times_ms
 
     def require_overlap(self, log: Log, changes: Sequence[Collection[str]]) -> None:
         """Raise MembershipError if changes make a minority of a membership that may hold leases.
@@ -104,6 +112,12 @@ class Lease:
             return 0
         later_times_ms = (each for key, each in self.epoch_times_ms.items() if key > epoch)
         return max(0, time_ms - min(later_times_ms, default=time_ms))
+
+
+def _drop_late_upgrades(times_ms: dict[int, int], other_epochs: Collection[int]) -> dict[int, int]:
+    """An upgrade's time 0 is invalid if an operator could hold a lease in an earlier epoch."""
+    first_epoch = min([*times_ms, *other_epochs], default=0)
+    return {epoch: each for epoch, each in times_ms.items() if each or epoch == first_epoch}
 
 
 def _is_minority(earlier_names: Collection[str], names: Collection[str]) -> bool:

@@ -216,6 +216,7 @@ class OperatorCore:
                 self.replica.receive(sender_name, message, now_ms)
             case PeerHeartbeat():
                 self.peers.record_heartbeat(sender_name, message)
+                self.replica.lease.discard_late_upgrade(message.epoch_times_ms)
                 if message.decisions:
                     self._divergence.compare_digest(sender_name, *message.decisions)
                     if message.decisions[0] == self.ledger.get_checkpoint():
