@@ -20,7 +20,13 @@ cores kept every promise at 146.
 **Result.** The same faults and seed then passed, with 187 reads a second and at most 1.5 s of lag. The cores were somewhat less busy
 in that run, so the two do not isolate the change.
 
+**The floor held by construction.** An independent model tester noticed that the driver waited for the 800 reads after the repair,
+so reads of the healthy cluster could supply them all. A fault is now held until its reads have been sent, and the test counts
+only the logged reads that started during each hold. The recorder counts reads as it sends them, since waiting for the answers of
+paused operators would lengthen faults even without lag. `wipe_operator` and `kill_all_operators` restart at once and have no hold,
+so their count still includes the recovery. `/readyz` reads and dictionary revisions have no floor.
+
 **Leaked launchers.** Nodes are forked from the launcher and keep its command line, so a running node looks like one. Every cluster test starts
 its processes in a workspace. The run above was interrupted, and left none.
 
-**Test.** `test_recorder_skips_the_reads_that_its_own_lag_delayed`.
+**Test.** `test_recorder_skips_the_reads_that_its_own_lag_delayed` and `test_fault_is_repaired_only_after_its_reads_were_sent`.

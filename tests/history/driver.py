@@ -15,11 +15,11 @@ from pathlib import Path
 from typing import TextIO
 
 from choiceledger.simulation.workspace import open_workspace
-from tests.cluster.harness import run_command, wait_until
+from tests.cluster.harness import run_command
 from tests.cluster.population import write_small_population
 from tests.history.cluster import FaultyCluster, open_cluster
 from tests.history.faults import FAULTS, Scenario
-from tests.history.recorder import Workload
+from tests.history.recorder import READ_COUNTER_NAME
 
 # Preset -> (offline fraction, the recorder's options). With nobody offline, the checker requires
 # each cohort to be exactly the eligible residents of the nodes that answered.
@@ -65,25 +65,12 @@ def run_faults(
                 start_new_session=True,
             )
             names = generator.sample(fault_names, len(fault_names))
-            _inject_faults(
-                cluster, names, generator, fault_seconds, log, output_directory / "requests.jsonl"
-            )
+            read_counter_path = output_directory / READ_COUNTER_NAME
+            _inject_faults(cluster, names, generator, fault_seconds, log, read_counter_path)
             recorder.terminate()
             exit_status = recorder.wait()
             shutil.copytree(cluster.layout.directory / "logs", output_directory / "logs")
             assert exit_status == 0, f"the recorder ended with {exit_status=}"
-
-
-def _wait_for_reads(path: Path, offset: int, start_time: float, fault_seconds: float) -> None:
-    """A recorder that lags skips reads, so a fault's record lasts until it has had its share."""
-
-    def count_reads() -> int:
-        with path.open("rb") as file:
-            file.seek(offset)
-            lines = [line for line in file if line.startswith(b'{"kind": "read",')]
-        return sum(json.loads(line)["start"] >= start_time for line in lines if line[-1:] == b"\n")
-
-    wait_until(lambda: count_reads() >= Workload.reads_per_second * fault_seconds)
 
 
 def _write_population(preset: str, directory: Path) -> Path:
@@ -107,17 +94,18 @@ def _inject_faults(
     generator: random.Random,
     fault_seconds: float,
     log: TextIO,
-    requests_path: Path,
+    read_counter_path: Path,
 ) -> None:
-    scenario = Scenario(cluster, generator, fault_seconds)
+    scenario = Scenario(cluster, generator, fault_seconds, read_counter_path)
     for name in fault_names:
         time.sleep(generator.uniform(0, fault_seconds / 4))  # Any phase of a query may be hit.
         record = {"name": name, "leader": scenario.leader, "term": scenario.term, "error": None}
-        offset, record["start"] = requests_path.stat().st_size, time.time()
+        record |= {"start": time.time(), "hold_intervals": scenario.hold_intervals}
+        read_count = scenario.count_sent_reads()
         try:
             FAULTS[name](scenario)
-            _wait_for_reads(requests_path, offset, record["start"], fault_seconds)
-            scenario = Scenario(cluster, generator, fault_seconds)
+            scenario.wait_for_reads(read_count)  # For faults that never call hold_fault.
+            scenario = Scenario(cluster, generator, fault_seconds, read_counter_path)
         except AssertionError:
             record["error"] = traceback.format_exc()
         record["end"] = time.time()

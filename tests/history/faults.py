@@ -7,19 +7,27 @@ import random
 import signal
 import time
 from collections.abc import Callable, Sequence
+from pathlib import Path
 
 from tests.cluster.harness import wait_until
 from tests.history.cluster import FaultyCluster
+from tests.history.recorder import Workload
 
 
 class Scenario:
     """A healthy cluster and its leader. duration_seconds is the least duration of a fault."""
 
     def __init__(
-        self, cluster: FaultyCluster, generator: random.Random, duration_seconds: float
+        self,
+        cluster: FaultyCluster,
+        generator: random.Random,
+        duration_seconds: float,
+        read_counter_path: Path,
     ) -> None:
         self.cluster, self.generator = cluster, generator
         self.duration_seconds = duration_seconds
+        self._read_counter_path = read_counter_path
+        self.hold_intervals: list[tuple[float, float]] = []
         status = wait_until(self._find_healthy_leader)
         self.leader, self.term = status["name"], status["term"]
         followers = [name for name in cluster.operators if name != self.leader]
@@ -41,12 +49,24 @@ class Scenario:
 
         wait_until(has_node_count)
 
+    def count_sent_reads(self) -> int:
+        return self._read_counter_path.stat().st_size
+
+    def wait_for_reads(self, initial_count: int) -> None:
+        """Wait for the reads of duration_seconds, which take longer if the recorder lags."""
+        expected_count = initial_count + Workload.reads_per_second * self.duration_seconds
+        # The last counted read may not have its start time yet.
+        wait_until(lambda: self.count_sent_reads() > expected_count)
+
     def hold_fault(self, serving_operator: str | None) -> None:
         """Let the fault last. Steps must commit at serving_operator, if there is one."""
+        start_time, read_count = time.time(), self.count_sent_reads()
         end_time = time.monotonic() + self.duration_seconds
         if serving_operator:
             self.wait_for_steps(serving_operator)
         time.sleep(max(0, end_time - time.monotonic()))
+        self.wait_for_reads(read_count)
+        self.hold_intervals.append((start_time, time.time()))
 
     def kill_temporarily(self, names: Sequence[str]) -> None:
         self.cluster.kill_processes(*names)

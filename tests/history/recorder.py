@@ -15,13 +15,15 @@ import time
 import tomllib
 import uuid
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 from tests.history.export import decode_payload, write_export
 from tests.history.read_bursts import run_read_bursts
 from tests.history.residents import run_residents
 from tests.history.session import EMPTY_FILTER_JOB_NAME, OK, Response, Session
 
+# This file grows by one byte per job read sent. The log has a read only once it has ended.
+READ_COUNTER_NAME = "read-counter"
 _RECOVERY_TIMEOUT_SECONDS = 120.0
 _RETRY_DELAY_SECONDS = 0.25
 # Each read of a backlog opens a connection, whose handshake makes the next backlog longer.
@@ -71,7 +73,10 @@ async def record_history(
             operators=list(session.addresses),
             offline_fraction=workload.offline_fraction,
         )
-        await _Recorder(session, workload).run_workload(
+        read_counter = session.enter_context(
+            (output_directory / READ_COUNTER_NAME).open("xb", buffering=0)
+        )
+        await _Recorder(session, workload, read_counter).run_workload(
             config_path, output_directory / "requests-residents.jsonl", duration_seconds
         )
         await asyncio.gather(
@@ -88,8 +93,8 @@ async def _export_ledger(session: Session, operator: str, output_directory: Path
 
 
 class _Recorder:
-    def __init__(self, session: Session, workload: Workload) -> None:
-        self._session, self._workload = session, workload
+    def __init__(self, session: Session, workload: Workload, read_counter: BinaryIO) -> None:
+        self._session, self._workload, self._read_counter = session, workload, read_counter
         self._generator = random.Random(workload.seed)
         self._operators = list(session.addresses)
         self._stop_event = asyncio.Event()
@@ -228,6 +233,7 @@ class _Recorder:
         if not job_ids or self._generator.random() < 0.02:
             job_ids = list(self._steps)
         job_id = self._generator.choice(job_ids)
+        self._read_counter.write(b".")
         response = await self._session.send_request(
             "researcher", operator, f"/v1/jobs/{job_id}", kind="read", job_id=job_id
         )

@@ -21,6 +21,7 @@ FAULT_NAMES = (
     "wipe_operator",
     "kill_all_operators",
 )
+IMMEDIATE_RESTART_NAMES = ("wipe_operator", "kill_all_operators")
 
 
 def test_promises_hold_under_faults(tmp_path):
@@ -35,8 +36,10 @@ def test_promises_hold_under_faults(tmp_path):
     # The recorder skips the reads that its own lag delays, which must not remove the load.
     reads = list(history.select_requests("read"))
     for fault in history.faults:
-        read_count = sum(fault["start"] <= read.start <= fault["end"] for read in reads)
-        assert read_count >= MIN_READS_PER_FAULT, fault["name"]
+        assert fault["hold_intervals"] or fault["name"] in IMMEDIATE_RESTART_NAMES, fault["name"]
+        for start, end in fault["hold_intervals"] or [(fault["start"], fault["end"])]:
+            read_count = sum(start <= read.start <= end for read in reads)
+            assert read_count >= MIN_READS_PER_FAULT, fault["name"]
 
 
 def test_documented_tests_and_checks_exist():
