@@ -11,6 +11,8 @@ from tests.history.replay import ABSENCE_CAUSES, OUTAGE_TOLERANCE_PERCENT, Job, 
 _COVERAGE_FIELDS = ("included", *ABSENCE_CAUSES)
 # A frozen node counts as ready until its link has been silent for 3 s.
 _POLL_MARGIN_SECONDS = 5.0
+# The nodes of a killed relay move to another within this, which can be between two polls.
+_RELAY_CHANGE_SECONDS = 0.5
 
 
 def check_coverage(history: History, replay: Replay, violations: Violations) -> None:
@@ -35,7 +37,11 @@ def check_coverage(history: History, replay: Replay, violations: Violations) -> 
 
 
 def check_unreachable_nodes(history: History, replay: Replay, violations: Violations) -> None:
-    """A step may count residents as unreachable only if some poll shows a node as not ready."""
+    """A step may count residents as unreachable only if some poll shows a node as not ready.
+
+    The exception is a query that ran while nodes moved from a relay that had just been killed.
+    """
+    kill_times = [fault["start"] for fault in history.faults if fault["name"] == "kill_relay"]
     polls = history.select_successes("status")
     node_count = len(np.unique(replay.columns["node"]))
     outage_times = [poll.start for poll in polls if poll.body["ready_node_count"] < node_count]
@@ -44,6 +50,9 @@ def check_unreachable_nodes(history: History, replay: Replay, violations: Violat
         before = bisect.bisect_left(commit_indices, step.opened_index) - 1
         after = bisect.bisect_left(commit_indices, step.entry.index)
         if step.absent_counts["unreachable"] and before >= 0 and after < len(polls):
+            start, end = polls[before].start - _RELAY_CHANGE_SECONDS, polls[after].end
+            if any(start <= kill_time <= end for kill_time in kill_times):
+                continue
             violations.require(
                 bisect.bisect(outage_times, polls[before].start - _POLL_MARGIN_SECONDS)
                 < bisect.bisect(outage_times, polls[after].end + _POLL_MARGIN_SECONDS),
