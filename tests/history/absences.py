@@ -11,8 +11,6 @@ from tests.history.replay import ABSENCE_CAUSES, OUTAGE_TOLERANCE_PERCENT, Job, 
 _COVERAGE_FIELDS = ("included", *ABSENCE_CAUSES)
 # A frozen node counts as ready until its link has been silent for 3 s.
 _POLL_MARGIN_SECONDS = 5.0
-# The nodes of a killed relay move to another within this, which can be between two polls.
-_RELAY_CHANGE_SECONDS = 0.5
 
 
 def check_coverage(history: History, replay: Replay, violations: Violations) -> None:
@@ -36,23 +34,39 @@ def check_coverage(history: History, replay: Replay, violations: Violations) -> 
         )
 
 
+def _list_relay_changes(history: History, node_count: int) -> list[tuple[int, int]]:
+    """Return the commit indices before each kill of a relay, and once its nodes had all moved."""
+    polls, changes = history.select_successes("status"), []
+    for time in (fault["start"] for fault in history.faults if fault["name"] == "kill_relay"):
+        first_index = max((p.body["commit_index"] for p in polls if p.end < time), default=0)
+        last_indices = (
+            poll.body["commit_index"]
+            for poll in polls
+            if poll.start > time
+            and poll.body["role"] == "leader"
+            and poll.body["relay_count"] < poll.body["expected_relay_count"]
+            and poll.body["ready_node_count"] == node_count
+        )
+        changes.append((first_index, next(last_indices, 0)))
+    return changes
+
+
 def check_unreachable_nodes(history: History, replay: Replay, violations: Violations) -> None:
     """A step may count residents as unreachable only if some poll shows a node as not ready.
 
-    The exception is a query that ran while nodes moved from a relay that had just been killed.
+    The exception is a query that was open while nodes changed relays, which no poll may show.
     """
-    kill_times = [fault["start"] for fault in history.faults if fault["name"] == "kill_relay"]
     polls = history.select_successes("status")
     node_count = len(np.unique(replay.columns["node"]))
     outage_times = [poll.start for poll in polls if poll.body["ready_node_count"] < node_count]
     commit_indices = list(itertools.accumulate((p.body["commit_index"] for p in polls), max))
+    changes = _list_relay_changes(history, node_count)
     for step in (step for job in replay.jobs.values() for step in job.steps):
+        if any(first < step.entry.index and step.opened_index <= last for first, last in changes):
+            continue
         before = bisect.bisect_left(commit_indices, step.opened_index) - 1
         after = bisect.bisect_left(commit_indices, step.entry.index)
         if step.absent_counts["unreachable"] and before >= 0 and after < len(polls):
-            start, end = polls[before].start - _RELAY_CHANGE_SECONDS, polls[after].end
-            if any(start <= kill_time <= end for kill_time in kill_times):
-                continue
             violations.require(
                 bisect.bisect(outage_times, polls[before].start - _POLL_MARGIN_SECONDS)
                 < bisect.bisect(outage_times, polls[after].end + _POLL_MARGIN_SECONDS),
