@@ -314,6 +314,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a vouch, a removal timed out with a false cause](bug-sealed-query-blocks-operator-removal.md)
 - [A weight above the maximum was 0 if the job also read its column](bug-second-table-uncaps-weight.md)
 - [A second vouch for an older backup did not outrank the first](bug-second-vouch-not-counted.md)
+- [The test of a shared allowance had lost its lower bound](bug-shared-allowance-test-lost-its-bound.md)
 - [Error components with one standard deviation were refused as unidentified](bug-shared-error-component-refused.md)
 - [A column read as 0 where an unrelated alternative was unavailable](bug-shared-feature-zeroed.md)
 - [Two stored columns with one source kept only the last](bug-shared-source-column-dropped.md)

@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 
+from choiceledger.api.tasks import TabulationRequest
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
 from choiceledger.simulation.processes import format_command
@@ -26,8 +27,8 @@ def cluster(start_shared_cluster, tmp_path_factory):
     """Residents r0 to r499 consent to purpose "of500", and all of them but r499 to "of499"."""
     purposes = dict.fromkeys(range(499), f"{PURPOSE};of500;of499")
     purposes[499] = f"{PURPOSE};of500"
-    purposes |= dict.fromkeys([600, 601], "unused")
-    allowances = {600: SMALL_ALLOWANCE, 601: SHARED_ALLOWANCE}
+    purposes |= dict.fromkeys([600, 601, 603], "unused")
+    allowances = {600: SMALL_ALLOWANCE, 601: SHARED_ALLOWANCE, 603: SHARED_ALLOWANCE}
     population = write_small_population(
         tmp_path_factory.mktemp("input"), purposes=purposes, allowances=allowances
     )
@@ -124,6 +125,22 @@ def test_concurrent_jobs_share_an_allowance_without_overspending(cluster):
     assert len(queries) == 40 and complete[-1] == queries[-1]
     assert all(query["included"] for query in complete)
     assert cluster.connect_resident("r0").get_record().epsilon_spent < DEFAULT_ALLOWANCE
+
+
+def test_one_of_three_concurrent_tabulations_spends_most_of_a_shared_allowance(cluster):
+    """Unlike a fit, a tabulation spends its whole budget, so a second one would overspend."""
+    resident = cluster.connect_resident("r603")
+    resident.change_rule(purposes=(PURPOSE,))
+    task = TabulationRequest(("share choice",))
+    job_ids = [
+        cluster.client.submit_task(task, purpose=PURPOSE, epsilon=50).job_id for _ in range(3)
+    ]
+    jobs = [cluster.wait_for_result(job_id) for job_id in job_ids]
+    record = resident.get_record()
+    resident.revoke_consent()
+
+    assert [job["refused_count"] for job in jobs] == [0, 1, 1]
+    assert 0.5 < record.spent_fraction <= 1
 
 
 def test_job_outlives_its_client(cluster):
