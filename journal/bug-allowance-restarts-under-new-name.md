@@ -14,9 +14,13 @@ says, and later gave the node a new name. All 700 residents were enrolled again 
 A node now saves the keys of its roster in its directory. Enrolments, imports and `node residents` prefer those to the store's, so
 such a recovery issues no links either. An import counts the keys that it replaces or ignores.
 
+**A third way.** A saved residents file or a backup lacks the residents who joined later, so they got new keys under the new name.
+A node now enrols no identifier that is on one of its sources, or on a node with which its store shares a resident. It leaves
+those residents out and says so. Adopting the old key instead could put another person's diary under that key's consent.
+
 **What remains.** A host that has lost its whole directory and its saved residents, and starts under a new name, still creates
 second allowances, as do two hosts of one person. Identifiers are local to a node, so stopping every node whose identifiers match a
 revoked node's would stop each new host that numbers from 1.
 
-**Tests.** `tests/ledger/test_moved_residents.py`, `test_store_with_new_keys_enrols_nobody_twice` and
+**Tests.** `tests/ledger/test_moved_residents.py`, `test_resident_whom_the_saved_keys_lack_gets_no_second_record`, `test_store_with_new_keys_enrols_nobody_twice` and
 `test_recovery_keeps_the_keys_that_the_node_has_seen_on_the_ledger`.

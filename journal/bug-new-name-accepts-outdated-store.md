@@ -25,12 +25,8 @@ erasure. Once any node is revoked, every erased resident is now enrolled, and th
 resident who was enrolled before the revocation let a backup answer (a mean of 59.9 for 20). A node now takes the counter whenever one
 enrolment moves more residents to it than it has. An enrolment has at most 1,000, so a backup that has enrolled as many new ones still answers.
 
-**Still open,** found by an independent model tester. A host who divides a revoked node's residents by importing all and erasing the others' takes those residents,
-as erased, from the node that has their diaries. Revoking that host's node would move the erasures on, and delete the diaries. Letting a live enrolment override an erasure that
-arrived with a move was rejected: the ledger sees the same statements when a renamed node reports a requested erasure and a backup then enrols the resident. A fix needs
-a removal that is distinct from an erasure. See `test_node_that_erased_its_copy_leaves_the_resident_to_the_node_with_the_diary`.
+These rules caused four more faults, and were [replaced by lookups and explicit moves](bug-moves-lack-lineage.md).
 
-**Cost.** After any node's revocation, the identifier of a resident who was erased before being enrolled reaches the ledger. A node with skipped residents reads
-its record every 5 to 10 seconds.
+**Cost.** A node with skipped residents reads its record every 5 to 10 seconds.
 
-**Tests.** `tests/deterministic/test_renamed_node.py` and `test_erasures_and_the_import_counter_follow_the_residents`.
+**Tests.** `tests/deterministic/test_renamed_node.py` and `tests/node/test_moves.py`.

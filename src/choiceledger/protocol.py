@@ -18,12 +18,14 @@ from choiceledger.consensus.entries import Member
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.entries import (
+    PUBLIC_KEY_SIZE,
     NodeRegistered,
     NodeSigned,
     QueryOpened,
     decode_entry,
     encode_entry,
 )
+from choiceledger.ledger.moves import ResidentLocation
 from choiceledger.ledger.outcomes import Outcome
 from choiceledger.privacy.word_packing import UNPACKED_FORMAT, WordFormat
 from choiceledger.queries.candidate_packing import pack_candidates, unpack_candidates
@@ -40,7 +42,7 @@ PRESENCE_INTERVAL_MS = 5000
 _OUTAGE_SHARE = 0.1
 # The limit on a node's signed statement.
 MAX_STATEMENT_BYTES = 1024 * 1024
-# The most residents in one NodeRecord. A relay's link carries one for each of about 128 nodes.
+# The most residents in one NodeRecord or lookup. A relay's link carries those of about 128 nodes.
 ROSTER_PAGE_SIZE = 1000
 
 
@@ -143,14 +145,42 @@ class RelayStatus(WireMessage, frozen=True):
     absence_percents: bytes = b""
 
 
+class ResidentLookup(msgspec.Struct, frozen=True, array_like=True):
+    """Asks where public_keys are enrolled, and which of resident_ids are taken.
+
+    An identifier is taken if it is enrolled on the asking node, on the node of one of public_keys,
+    or on a source of those nodes.
+    """
+
+    public_keys: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=ROSTER_PAGE_SIZE)]
+    resident_ids: Annotated[tuple[str, ...], msgspec.Meta(max_length=ROSTER_PAGE_SIZE)] = ()
+
+
+class LookupResult(msgspec.Struct, frozen=True, array_like=True):
+    locations: tuple[ResidentLocation, ...]
+    taken_ids: tuple[str, ...]
+
+
 class SyncRequest(WireMessage, frozen=True):
-    """Asks the leader to append entry, if any, and then to report the node's ledger record."""
+    """Asks the leader to append entry, if any, and then to report the node's ledger record.
+
+    The node already has roster_size residents and erased_copy_count erased copies of its record.
+    """
 
     request_id: bytes
     checkpoint: Checkpoint | None
     roster_size: int
     entry: NodeRegistered | NodeSigned | None
     dictionary_version: int = 0
+    erased_copy_count: int = 0
+    lookup: ResidentLookup | None = None
+
+    @property
+    def lookup_size(self) -> int:
+        if self.lookup is None:
+            return 0
+        key_bytes = sum(max(len(key), PUBLIC_KEY_SIZE) for key in self.lookup.public_keys)
+        return key_bytes + sum(map(len, self.lookup.resident_ids))
 
     @property
     def entry_size(self) -> int:
@@ -171,7 +201,11 @@ class NodeRecord(msgspec.Struct, frozen=True, array_like=True):
         dictionary: the data dictionary, or None if the request named dictionary_version.
         erased_indices: a bitmap of the residents whose diaries are erased, or None if the ledger's
             format does not record erasures.
-        revoked_node_count: when it grows, an enrolment that the ledger skipped may move residents.
+        location_revision: advances when an earlier lookup may be outdated; None if the ledger's
+            format does not move residents.
+        erased_copies: (identifier, public key) of the other nodes' residents whose copies the node
+            has erased; none if the request named their number.
+        lookup_result: the answer to the request's lookup.
     """
 
     genesis_hash: bytes
@@ -189,7 +223,9 @@ class NodeRecord(msgspec.Struct, frozen=True, array_like=True):
     dictionary: Dictionary | None = None
     roster_size: int = 0
     erased_indices: bytes | None = None
-    revoked_node_count: int = 0
+    location_revision: int | None = None
+    erased_copies: tuple[tuple[str, bytes], ...] = ()
+    lookup_result: LookupResult | None = None
 
 
 class SyncReply(WireMessage, frozen=True):

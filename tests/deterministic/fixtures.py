@@ -115,6 +115,7 @@ class Store:
     residents: tuple[StoredResident, ...]
     column_names: tuple[str, ...] = COLUMN_NAMES
     diary_counter: int = 1
+    additions: tuple[tuple[int, int], ...] = ()
 
     @property
     def lineage(self) -> tuple[tuple[int, int], ...]:

@@ -55,7 +55,11 @@ def test_erasure_that_the_earlier_name_never_reported_reaches_the_ledger(system,
     erased = msgspec.structs.replace(RESIDENTS[0], is_erased=True)
     system.nodes[5].import_store(fixtures.Store(2, (erased, *RESIDENTS[1:])))
     assert count_moved_residents(system) == len(RESIDENTS) - 1
-    assert len(system.promises.reference.registry.get_erased_rows()) == 1
+    system.nodes[5].crash()
+    system.nodes[5].store = fixtures.Store(3, RESIDENTS)
+    system.nodes[5].start()
+    assert count_moved_residents(system) == len(RESIDENTS) - 1
+    assert system.nodes[5].core.sync.erased_ids == {erased.resident_id}
 
 
 def test_store_with_new_keys_enrols_nobody_twice(system):
@@ -83,16 +87,7 @@ def test_move_counts_even_if_the_leader_never_sees_the_node_unready(system):
     assert system.find_leader().core.get_status().ready_resident_count == sum(fixtures.NODE_SIZES)
 
 
-@pytest.mark.parametrize(
-    "new_count",
-    [
-        1,
-        pytest.param(
-            len(RESIDENTS),
-            marks=pytest.mark.xfail(strict=True, reason="the node counts as an unrelated one"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("new_count", [1, len(RESIDENTS)])
 def test_backup_that_enrolled_new_residents_before_the_revocation_stays_out(system, new_count):
     added = [
         msgspec.structs.replace(
@@ -106,9 +101,9 @@ def test_backup_that_enrolled_new_residents_before_the_revocation_stays_out(syst
     revoke_earlier_name(system)
     system.run_for(12_000)
     assert system.nodes[5].core.sync.missing_import_counter == 5
+    assert (system.nodes[5].core.sync.readiness.rows >= 0).sum() == new_count
 
 
-@pytest.mark.xfail(strict=True, reason="a node cannot ask whether a key is on a revoked node")
 def test_revocation_of_an_unrelated_node_enrols_no_erased_resident(system):
     erased = msgspec.structs.replace(
         RESIDENTS[0], resident_id="new", public_key=RESIDENTS[0].public_key[::-1], is_erased=True
@@ -119,7 +114,6 @@ def test_revocation_of_an_unrelated_node_enrols_no_erased_resident(system):
     assert len(system.promises.reference.consent) == sum(fixtures.NODE_SIZES)
 
 
-@pytest.mark.xfail(strict=True, reason="a deleted copy looks like a resident's requested erasure")
 def test_node_that_erased_its_copy_leaves_the_resident_to_the_node_with_the_diary(system):
     erased = msgspec.structs.replace(RESIDENTS[0], is_erased=True)
     system.nodes[3].import_store(fixtures.Store(2, (*fixtures.get_residents(3), erased)))

@@ -23,6 +23,8 @@ _FIELD_NAMES = {
     "DiariesImported": "import_counter column_names keeps_diaries",
     "DiariesErased": "resident_ids",
     "ResidentsEnrolled": "resident_ids public_keys rule_indices rules allowances",
+    "ResidentsMoved": "source_index source_import_counter public_keys",
+    "CopiesErased": "public_keys",
     "NodeSessionStarted": "replaces_index key_version sealed_keys",
     "JobSubmitted": "job_id researcher institution name purpose task parameter_names column_names "
     "epsilon delta rho_units seed time_ms timeout_ms participation_percent "

@@ -3,9 +3,9 @@
 import pytest
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.outcomes import RejectedError
+from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.ledger.verification import validate_node_statement
-from tests.ledger.harness import ALLOWANCE, CERTIFICATES, NODE_SIZE, RULE, Ledger, get_key
+from tests.ledger.harness import CERTIFICATES, NODE_SIZE, Ledger, get_key
 
 
 def replace_first_node(ledger):
@@ -15,13 +15,17 @@ def replace_first_node(ledger):
     ledger.start_session(2)
 
 
+def create_move(residents, source_index=0, import_counter=1):
+    return entries.ResidentsMoved(source_index, import_counter, tuple(map(get_key, residents)))
+
+
 def test_charges_and_revocations_follow_the_residents():
     ledger = Ledger()
     ledger.submit_job("first")
     ledger.run_step("first", progress=1.0)
     ledger.revoke_consent(7)
     replace_first_node(ledger)
-    ledger.enrol_residents(2, range(NODE_SIZE))
+    ledger.apply_statement(2, create_move(range(NODE_SIZE)))
     assert ledger.submit_job("second").error is None
     ledger.run_step("second", progress=1.0)
     assert len(ledger.state.consent) == 2 * NODE_SIZE
@@ -32,6 +36,7 @@ def test_snapshot_keeps_the_order_of_a_roster_with_moved_residents():
     ledger = Ledger()
     replace_first_node(ledger)
     for batch in ([900], [5, 901, 3], [1], [902, 0]):
+        ledger.apply_statement(2, create_move(batch))
         ledger.enrol_residents(2, batch)
     expected = [list(ledger.state.consent.get_roster(index).items()) for index in range(3)]
     assert [name for name, _ in expected[2]] == ["r900", "r5", "r3", "r901", "r1", "r0", "r902"]
@@ -39,52 +44,51 @@ def test_snapshot_keeps_the_order_of_a_roster_with_moved_residents():
     assert [list(ledger.state.consent.get_roster(index).items()) for index in range(3)] == expected
 
 
-def test_only_a_revoked_nodes_resident_with_the_same_identifier_moves():
+def test_only_a_revoked_nodes_resident_with_a_free_identifier_moves():
     ledger = Ledger()
     replace_first_node(ledger)
-    ledger.enrol_residents(2, [NODE_SIZE])
-    ledger.enrol_residents(2, [0], id_prefix="other")
+    ledger.enrol_residents(2, [0], key_offset=1000)
+    ledger.enrol_residents(2, [1, NODE_SIZE])
+    ledger.apply_statement(2, create_move([0, NODE_SIZE]))
+    assert ledger.apply_statement(2, create_move([NODE_SIZE], 1)).error is ErrorCode.STALE
+    assert ledger.state.consent.get_roster(2) == {"r0": 2 * NODE_SIZE}
+
+
+@pytest.mark.parametrize("source_index", [-1, 0, 3])
+@pytest.mark.parametrize("import_counter", [1, 7])
+def test_move_needs_an_import_since_the_revoked_nodes_last(source_index, import_counter):
+    ledger = Ledger()
+    ledger.apply_statement(0, entries.DiariesImported(7, ("choice", "cost")))
+    replace_first_node(ledger)
+    outcome = ledger.apply_statement(2, create_move([0], source_index, import_counter))
+    assert outcome.error is ErrorCode.STALE
     assert not ledger.state.consent.get_roster(2)
 
 
-def test_erasures_and_the_import_counter_follow_the_residents():
+def test_erased_resident_never_moves():
     ledger = Ledger()
-    ledger.apply_statement(0, entries.DiariesImported(7, ("choice", "cost")))
-    ledger.apply_statement(0, entries.DiariesErased(("r1", "r2")))
+    ledger.apply_statement(0, entries.DiariesErased(("r1",)))
     replace_first_node(ledger)
-    ledger.enrol_residents(2, [0, 1])
+    ledger.apply_statement(2, entries.CopiesErased((get_key(2), get_key(1000))))
     ledger.restore_from_snapshot()
-    registry = ledger.state.registry
-    assert (registry.nodes[2].import_counter, registry.nodes[2].erased_indices) == (7, (1,))
-    assert sorted(registry.get_erased_rows()) == [1, 2]
+    ledger.apply_statement(2, create_move([0, 1, 2]))
+    assert list(ledger.state.consent.get_roster(2)) == ["r0"]
+    assert list(ledger.state.registry.get_erased_rows()) == [1]
 
 
-def test_new_name_that_enrolled_a_resident_first_gets_the_import_counter():
-    ledger = Ledger()
-    ledger.apply_statement(0, entries.DiariesImported(7, ("choice", "cost")))
+@pytest.mark.parametrize("statement", [create_move([0]), entries.CopiesErased((get_key(0),))])
+def test_earlier_format_has_no_moves(statement):
+    ledger = Ledger(format_version=3)
     replace_first_node(ledger)
-    ledger.enrol_residents(2, [len(ledger.state.consent)])
-    ledger.enrol_residents(2, [0, 1])
-    assert len(ledger.state.consent.get_roster(2)) == 3
-    assert ledger.state.registry.nodes[2].import_counter == 7
+    assert ledger.apply_statement(2, statement).error is ErrorCode.INVALID
 
 
-def test_node_with_residents_of_its_own_keeps_its_import_counter():
-    ledger = Ledger()
-    expected = ledger.state.registry.nodes[1].import_counter
-    ledger.apply_statement(0, entries.DiariesImported(expected + 7, ("choice", "cost")))
-    replace_first_node(ledger)
-    ledger.enrol_residents(1, [0])
-    assert "r0" in ledger.state.consent.get_roster(1)
-    assert ledger.state.registry.nodes[1].import_counter == expected
-
-
-def test_enrolment_that_commits_after_the_revocation_moves_nobody_out_of_an_open_query():
+def test_move_that_commits_after_the_revocation_takes_nobody_out_of_an_open_query():
     ledger = Ledger()
     ledger.submit_job()
     ledger.open_query()
     replace_first_node(ledger)
-    ledger.enrol_residents(2, [0])
+    ledger.apply_statement(2, create_move([0]))
     assert not ledger.state.consent.get_roster(2)
 
 
@@ -93,8 +97,7 @@ def test_move_waits_for_the_queries_that_may_include_the_resident():
     ledger.submit_job()
     index = ledger.open_query().index
     replace_first_node(ledger)
-    batch = entries.ResidentsEnrolled(("r0",), (get_key(0),), (0,), (RULE,), (ALLOWANCE,))
-    entry = entries.NodeSigned("node-2", entries.encode_entry(batch), b"")
+    entry = entries.NodeSigned("node-2", entries.encode_entry(create_move([0])), b"")
     with pytest.raises(RejectedError, match="still open"):
         validate_node_statement(ledger.state, entry)
     ledger.commit_entry(entries.QueryAbandoned(index, ""))
@@ -109,12 +112,12 @@ def test_resident_with_a_new_key_keeps_the_allowance():
     assert len(ledger.state.consent) == 2 * NODE_SIZE
 
 
-@pytest.mark.xfail(strict=True, reason="the ledger cannot tell this node from a backup")
 def test_running_node_that_takes_over_more_residents_keeps_its_import_counter():
     ledger = Ledger()
     ledger.apply_statement(0, entries.DiariesImported(7, ("choice", "cost")))
     replace_first_node(ledger)
     ledger.enrol_residents(2, [len(ledger.state.consent)])
     ledger.apply_statement(2, entries.DiariesImported(9, ("choice", "cost")))
-    ledger.enrol_residents(2, [0, 1])
+    ledger.apply_statement(2, create_move([0, 1], import_counter=7))
+    assert len(ledger.state.consent.get_roster(2)) == 3
     assert ledger.state.registry.nodes[2].import_counter == 9

@@ -202,8 +202,10 @@ def status_command(directory: Path, as_json: bool) -> None:
         f"Columns: {', '.join(columns)}\n"
         f"Import counter: {status.import_counter}"
     ) + "".join(f"\nData dictionary: {violation}" for violation in violations)
-    if is_outdated := ImportHistoryGuard(directory, snapshot).is_outdated:
-        text += f"\nThe store is outdated; {OUTDATED_STORE_REMEDY}"
+    guard = ImportHistoryGuard(directory, snapshot)
+    if is_outdated := guard.is_outdated or guard.has_outdated_diaries:
+        extent = "" if guard.is_outdated else " for the residents of a revoked node"
+        text += f"\nThe store is outdated{extent}; {OUTDATED_STORE_REMEDY}"
     problems = {"dictionary_violations": violations, "is_outdated": is_outdated}
     print_result(msgspec.to_builtins(status) | problems, text, as_json)
 

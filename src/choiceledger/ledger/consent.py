@@ -208,19 +208,13 @@ class ConsentTable:
         for row, rule_index in enumerate(rule_indices.values(), first_row):
             self._write_rule(row, batch.rules[rule_index], batch.allowances[rule_index])
 
-    def list_enrolled_rows(self, batch: ResidentsEnrolled) -> list[int]:
-        """Return the rows, on any node, that have the key and the identifier of one of batch."""
-        pairs = zip(batch.resident_ids, map(self.find_resident, batch.public_keys), strict=True)
-        return [row for name, row in pairs if row is not None and self.resident_ids[row] == name]
-
     def move_resident(self, row: int, node_index: int) -> None:
-        """Append row to a node's roster, unless that has its identifier. All else is kept."""
+        """Append row to the roster of a node that lacks its identifier. All else is kept."""
         roster, resident_id = self._rows_by_node.setdefault(node_index, {}), self.resident_ids[row]
-        if resident_id not in roster:
-            roster[resident_id] = self._rows_by_node[int(self["node_index"][row])].pop(resident_id)
-            self["node_index"][row] = node_index
-            self.moved_rows.pop(row, None)
-            self.moved_rows[row] = len(self)
+        roster[resident_id] = self._rows_by_node[int(self["node_index"][row])].pop(resident_id)
+        self["node_index"][row] = node_index
+        self.moved_rows.pop(row, None)
+        self.moved_rows[row] = len(self)
 
     def revoke_consent(self, public_key: bytes) -> None:
         """Revoke unconditionally. An unknown key is remembered, in case it is enrolled later."""

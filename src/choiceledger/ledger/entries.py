@@ -181,6 +181,23 @@ class ResidentsEnrolled(_Record, frozen=True):
     allowances: tuple[int, ...]
 
 
+class ResidentsMoved(_Record, frozen=True):
+    """The node takes over residents of the revoked node with source_index, with their records.
+
+    Its diaries of them are no older than that node's last import, which has source_import_counter.
+    """
+
+    source_index: int
+    source_import_counter: int
+    public_keys: tuple[bytes, ...]
+
+
+class CopiesErased(_Record, frozen=True):
+    """The node has erased its copies of these diaries, whose residents are on other nodes."""
+
+    public_keys: tuple[bytes, ...]
+
+
 class NodeSessionStarted(_Record, frozen=True):
     """Fresh mask keys, sealed to each operator's key as of key_version.
 
@@ -193,7 +210,14 @@ class NodeSessionStarted(_Record, frozen=True):
     sealed_keys: tuple[bytes, ...]
 
 
-NodeStatement = DiariesImported | DiariesErased | ResidentsEnrolled | NodeSessionStarted
+NodeStatement = (
+    DiariesImported
+    | DiariesErased
+    | CopiesErased
+    | ResidentsEnrolled
+    | ResidentsMoved
+    | NodeSessionStarted
+)
 
 
 class NodeSigned(_Record, frozen=True):

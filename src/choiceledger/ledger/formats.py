@@ -34,7 +34,7 @@ class FormatRules:
         records_change_indices: the state has the log indexes of the latest limits and pauses.
         has_fixed_folding: names are compared as in Unicode 14, instead of by the interpreter.
         records_erasures: nodes report the diaries that they have erased.
-        moves_residents: enrolling a revoked node's resident again moves the resident's record.
+        moves_residents: a node can take over a revoked node's residents, with their records.
         keeps_seals_at_vouch: a vouch for disks that were not restored ends no sealed query.
         records_rollbacks: the leader records a node's proof that a vouch has lost entries.
         has_decision_digest: the state has a digest of its decisions, which operators compare.

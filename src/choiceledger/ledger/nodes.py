@@ -40,6 +40,8 @@ class Node:
     Attributes:
         erased_indices: in ascending order, the residents whose diaries the node has erased.
         diary_index: the log index of the latest import that may have changed a stored diary.
+        erased_copy_indices: in ascending order, other nodes' residents whose copies it has erased.
+        source_indices: the nodes whose residents it has taken over, and their sources.
     """
 
     index: int
@@ -51,6 +53,8 @@ class Node:
     last_session_index: int = 0
     erased_indices: tuple[int, ...] = ()
     diary_index: int = 0
+    erased_copy_indices: tuple[int, ...] = ()
+    source_indices: tuple[int, ...] = ()
 
 
 class NodeAvailability(IntEnum):
@@ -72,6 +76,7 @@ class NodeRegistry:
         session_revision: a counter that advances whenever sessions changes or residents move.
         counts_revoked_nodes: whether revoked nodes raise the collusion bound, as in format 1.
         absence_times_ms: by node index, since when the ledger has listed a node as absent.
+        location_revision: a counter that advances with each revocation, move and erased copy.
     """
 
     nodes: list[Node] = field(default_factory=list)
@@ -81,6 +86,7 @@ class NodeRegistry:
     session_revision: int = 0
     counts_revoked_nodes: bool = False
     absence_times_ms: dict[int, int] = field(default_factory=dict)
+    location_revision: int = 0
 
     def __post_init__(self) -> None:
         self.nodes_by_name = {node.name: node for node in self.nodes}
@@ -113,10 +119,6 @@ class NodeRegistry:
         if self._max_diary_index <= index:
             return None
         return np.array([node.diary_index > index for node in self.nodes])
-
-    @property
-    def revoked_node_count(self) -> int:
-        return self._revoked_node_count
 
     @property
     def counted_node_count(self) -> int:
@@ -200,6 +202,7 @@ class NodeRegistry:
         self._revoked_node_count += not node.is_revoked
         node.is_revoked = True
         self.sessions.pop(node.index, None)
+        self.location_revision += 1
         self.session_revision += 1
         self._availability.clear()
 
@@ -207,20 +210,14 @@ class NodeRegistry:
         node.erased_indices = tuple(sorted({*node.erased_indices, *rows}))
         self._erased_rows = None
 
-    def record_move(
-        self, node: Node, rows_by_node: dict[int, set[int]], is_successor: bool
-    ) -> None:
-        """Give node the erasures of its residents' earlier nodes.
+    def record_erased_copies(self, node: Node, rows: Iterable[int]) -> None:
+        node.erased_copy_indices = tuple(sorted({*node.erased_copy_indices, *rows}))
+        self.location_revision += 1
 
-        A successor, which had fewer residents than it takes over, also gets their import counter.
-        Its store must then descend from theirs, as after a lost disk under one name.
-        """
-        for index, rows in rows_by_node.items():
-            earlier = self.nodes[index]
-            self.record_erasures(node, rows.intersection(earlier.erased_indices))
-            earlier.erased_indices = tuple(row for row in earlier.erased_indices if row not in rows)
-        if is_successor:
-            node.import_counter = max(self.nodes[index].import_counter for index in rows_by_node)
+    def record_move(self, node: Node, source: Node) -> None:
+        indices = {source.index, *source.source_indices, *node.source_indices}
+        node.source_indices = tuple(sorted(indices))
+        self.location_revision += 1
         self.session_revision += 1
 
     def record_import(self, node: Node, statement: DiariesImported, index: int) -> None:

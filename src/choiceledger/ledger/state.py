@@ -19,10 +19,11 @@ from choiceledger.dictionary.unit_history import UnitHistory
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
 from choiceledger.ledger.case_folding import fold_name
-from choiceledger.ledger.consent import ConsentTable, validate_enrolment
+from choiceledger.ledger.consent import ConsentTable
 from choiceledger.ledger.formats import get_format_rules
 from choiceledger.ledger.job_table import JobTable
 from choiceledger.ledger.jobs import Job, JobState, Query
+from choiceledger.ledger.moves import list_movable_rows
 from choiceledger.ledger.nodes import Node, NodeRegistry
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.query_table import QueryTable
@@ -134,19 +135,26 @@ class LedgerState:
         )
         self.consent.require_replaced_version(public_key, grant)
 
-    def list_movable_rows(self, batch: entries.ResidentsEnrolled) -> list[int]:
-        """Return the residents of revoked nodes whom batch enrols again."""
-        nodes, node_indices = self.registry.nodes, self.consent["node_index"]
-        if not (get_format_rules(self.format_version).moves_residents and self.revoked_names):
-            return []
-        rows = self.consent.list_enrolled_rows(batch)
-        return [row for row in rows if nodes[node_indices[row]].is_revoked]
+    def require_moves(self) -> None:
+        require(
+            get_format_rules(self.format_version).moves_residents,
+            ErrorCode.INVALID,
+            f"format version {self.format_version} does not move residents",
+        )
 
-    def is_in_open_query(self, rows: list[int]) -> bool:
-        """A seal must find its residents on the nodes that they had when its query opened."""
+    def validate_move(self, node: Node, statement: entries.ResidentsMoved) -> list[int]:
+        """Return the residents that statement moves to node, or raise RejectedError."""
+        self.require_moves()
+        rows = list_movable_rows(self.consent, self.registry, node, statement)
+        # A seal must find its residents on the nodes that they had when its query opened.
         indices = np.array(rows, np.intp)
         queries = (query for job in self.jobs.active.values() for query in job.unsealed_queries)
-        return any(each.eligible[indices[indices < len(each.eligible)]].any() for each in queries)
+        require(
+            not any(each.eligible[indices[indices < len(each.eligible)]].any() for each in queries),
+            ErrorCode.REFUSED,
+            "a query from before the revocation of these residents' earlier node is still open",
+        )
+        return rows
 
     def get_node(self, node_name: str) -> Node:
         """Return a registered node whose credential is not revoked."""
@@ -365,32 +373,25 @@ class LedgerState:
             self.request_indices[entry.public_key] = indices
         return indices[request_key]
 
-    def _move_residents(self, node: Node, rows: list[int]) -> None:
-        # The leader checks this too, but a revocation may commit after its check.
-        if self.is_in_open_query(rows):
-            return
-        node_indices, moved_rows = self.consent["node_index"], dict[int, set[int]]()
-        is_successor = len(rows) > len(self.consent.get_roster(node.index))
-        for row in rows:
-            earlier_index = int(node_indices[row])
-            self.consent.move_resident(row, node.index)
-            if node_indices[row] == node.index != earlier_index:
-                moved_rows.setdefault(earlier_index, set()).add(row)
-        if moved_rows:
-            self.registry.record_move(node, moved_rows, is_successor)
-
     def _apply_node_statement(self, entry: entries.NodeSigned) -> None:
         node = self.get_node(entry.node_name)
         match statement := entries.decode_node_statement(entry.message):
             case entries.NodeSessionStarted():
                 self.registry.start_session(node, statement, self.applied_index)
             case entries.ResidentsEnrolled():
-                validate_enrolment(statement)
-                self._move_residents(node, self.list_movable_rows(statement))
                 self.consent.enrol_residents(node.index, statement)
                 for rule in statement.rules:
                     _record_names(self.known_purposes, rule.purposes)
                     _record_names(self.known_institutions, rule.institutions or ())
+            case entries.ResidentsMoved():
+                if rows := self.validate_move(node, statement):
+                    for row in rows:
+                        self.consent.move_resident(row, node.index)
+                    self.registry.record_move(node, self.registry.nodes[statement.source_index])
+            case entries.CopiesErased():
+                self.require_moves()
+                copies = map(self.consent.find_resident, statement.public_keys)
+                self.registry.record_erased_copies(node, (row for row in copies if row is not None))
             case entries.DiariesImported():
                 is_counted = get_format_rules(self.format_version).fixes_population
                 require(

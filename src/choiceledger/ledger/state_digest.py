@@ -26,6 +26,7 @@ def compute_state_digest(state: LedgerState) -> bytes:
         sorted(consent.tombstones),
         consent.resident_ids,
         [(node.name, node.is_revoked, node.erased_indices) for node in state.registry.nodes],
+        [(node.erased_copy_indices, node.source_indices) for node in state.registry.nodes],
         [
             (job.job_id, job.state, job.step_count, job.charged_rho_units, job.refused_count)
             for job in jobs.list_summaries()

@@ -54,11 +54,10 @@ def validate_node_statement(state: LedgerState, entry: entries.NodeSigned) -> No
     statement, registry = entries.decode_node_statement(entry.message), state.registry
     if isinstance(statement, entries.ResidentsEnrolled):
         validate_enrolment(statement)
-        require(
-            not state.is_in_open_query(state.list_movable_rows(statement)),
-            ErrorCode.REFUSED,
-            "a query from before the revocation of these residents' earlier node is still open",
-        )
+    elif isinstance(statement, entries.ResidentsMoved):
+        state.validate_move(state.get_node(entry.node_name), statement)
+    elif isinstance(statement, entries.CopiesErased):
+        state.require_moves()
     elif isinstance(statement, entries.NodeSessionStarted):
         require(
             (statement.key_version, len(statement.sealed_keys))

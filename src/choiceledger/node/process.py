@@ -82,7 +82,7 @@ class _NodeDriver:
         self._presence_path = directory / PRESENCE_FILE_NAME
         self._store = DiaryStore(directory)
         self._records = StoreRecords(directory)
-        self._saved_ledger_counter: int | None = None
+        self._saved_ledger_counter: tuple[int, bool] | None = None
         self._saved_erased_ids = frozenset[str]()
         self._pending_erasure_ids: set[str] = set()
         self._checkpoint_path = directory / CHECKPOINT_FILE_NAME
@@ -193,9 +193,10 @@ class _NodeDriver:
     def _save_ledger_records(self) -> None:
         """Tell imports what the ledger knows of the store."""
         sync = self._core.sync
-        if sync.missing_import_counter not in (None, self._saved_ledger_counter):
-            self._saved_ledger_counter = sync.missing_import_counter
-            self._records.save_ledger_counter(sync.missing_import_counter or 0)
+        counter = sync.missing_import_counter or 0, sync.has_current_diaries
+        if sync.missing_import_counter is not None and counter != self._saved_ledger_counter:
+            self._saved_ledger_counter = counter
+            self._records.save_ledger_counter(*counter)
         keys = sync.enrolled_keys
         if keys != self._saved_keys and self._records.save_enrolled_keys(keys):
             self._saved_keys = dict(keys)

@@ -20,6 +20,7 @@ class ImportHistoryGuard:
 
     Attributes:
         is_outdated: whether the store lacks an import or an erasure that was confirmed.
+        has_outdated_diaries: whether it lacks an import of this node or of a revoked one.
         latest_counter: the highest import counter that the node is known to have had.
     """
 
@@ -27,10 +28,12 @@ class ImportHistoryGuard:
         self._records = StoreRecords(directory)
         self._store = store
         self._history = history = self._records.read_history()
-        self._ledger_counter = self._records.read_ledger_counter()
+        ledger = self._records.read_ledger_counter()
+        self._ledger_counter = 0 if ledger.has_current_diaries else ledger.import_counter
         counters = history.import_counter, self._ledger_counter
         self.is_outdated = not all(descends_from(store.lineage, each) for each in counters)
-        self.latest_counter = max(counters)
+        self.has_outdated_diaries = not descends_from(store.lineage, ledger.import_counter)
+        self.latest_counter = max(history.import_counter, ledger.import_counter)
         self._positions = {file: position for position, file in enumerate(history.files)}
 
     def requires_replacement(self, paths: Sequence[Path]) -> bool:

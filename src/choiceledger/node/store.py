@@ -133,6 +133,7 @@ class StoreSnapshot:
         self.residents = manifest.residents
         self.columns = manifest.columns
         self.resident_id_parts = manifest.resident_id_parts or ()
+        self.additions = manifest.additions or ()
         self.diaries = Diaries(np.zeros(1, np.int64), {})
         self.lineage: Lineage = ()
         if file:
@@ -196,7 +197,10 @@ class StoreWriter:
         lineage = (*self._earlier_lineage, (self.import_counter, self.import_counter))
         diary_counter = self.previous.diary_counter if keeps_diaries else self.import_counter
         fields = residents, trip_counts, columns, self._row_groups, lineage, resident_id_parts
-        data = msgspec.msgpack.encode(Manifest(*fields, diary_counter))
+        additions, first_row = self.previous.additions, len(self.previous.residents)
+        if 0 < first_row < len(residents):
+            additions = (*additions, (first_row, self.import_counter))
+        data = msgspec.msgpack.encode(Manifest(*fields, diary_counter, additions))
         header = Header(self.import_counter, self._file.tell(), zlib.crc32(data))
         self._file.write(data)
         self._file.seek(0)

@@ -43,6 +43,8 @@ ColumnKind = Literal["number", "time", "text"]
 # first. Each file has an inclusive range, since an erasure in place adds 1 to its counter.
 # A first import that replaces nothing follows counter 0, that of a node without a store.
 Lineage = tuple[tuple[int, int], ...]
+# The first new row and the counter of each import that added residents to an existing store.
+Additions = tuple[tuple[int, int], ...]
 
 
 class StoreError(ChoiceLedgerError):
@@ -104,7 +106,7 @@ class Manifest(msgspec.Struct, frozen=True):
 
     lineage is as of the file's creation. resident_id_parts has the composite identifiers that
     other parts could spell too. diary_counter is that of the latest import that changed the diary
-    of an earlier resident. Older files lack all three, and must keep their layout.
+    of an earlier resident. Older files lack all three and additions, and must keep their layout.
     """
 
     residents: Sequence[StoredResident] = ()
@@ -114,6 +116,7 @@ class Manifest(msgspec.Struct, frozen=True):
     lineage: Lineage | msgspec.UnsetType = msgspec.UNSET
     resident_id_parts: Sequence[tuple[str, ...]] | msgspec.UnsetType = msgspec.UNSET
     diary_counter: int | msgspec.UnsetType = msgspec.UNSET
+    additions: Additions | msgspec.UnsetType = msgspec.UNSET
 
     def locate_row_groups(self) -> Iterator[tuple[RowGroup, NDArray[np.int64]]]:
         """Yield each row group with its resident rows, one per trip."""
@@ -139,6 +142,14 @@ def descends_from(lineage: Lineage, import_counter: int) -> bool:
     return import_counter < lineage[0][0] or any(
         first <= import_counter <= last for first, last in lineage
     )
+
+
+def get_addition_counter(additions: Additions, row: int) -> int:
+    """Return the counter of the import that added row, or 0 if that was the first or is unknown.
+
+    A first import may be one week's file on an empty disk, so it claims no complete diaries.
+    """
+    return max((counter for first_row, counter in additions if first_row <= row), default=0)
 
 
 class _RawColumn(msgspec.Struct):

@@ -37,8 +37,16 @@ class ImportHistory(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
-class _LedgerCounter(msgspec.Struct, frozen=True):
+class LedgerCounter(msgspec.Struct, frozen=True):
+    """An import on the ledger that the store lacks, or 0.
+
+    Attributes:
+        has_current_diaries: whether only residents of a revoked node are outdated, and the node
+            answers for others.
+    """
+
     import_counter: int = 0
+    has_current_diaries: bool = False
     format_version: Literal[1] = 1
 
 
@@ -64,16 +72,14 @@ class StoreRecords:
         with contextlib.suppress(OSError):
             write_file_atomically(self._history_path, msgspec.json.encode(history))
 
-    def read_ledger_counter(self) -> int:
-        """Return the ledger's import counter if the node found its store outdated, or else 0."""
-        return _read_record(self._counter_path, _LedgerCounter()).import_counter
+    def read_ledger_counter(self) -> LedgerCounter:
+        return _read_record(self._counter_path, LedgerCounter())
 
-    def save_ledger_counter(self, import_counter: int) -> None:
+    def save_ledger_counter(self, import_counter: int, has_current_diaries: bool = False) -> None:
         with contextlib.suppress(OSError):
             if import_counter:
-                write_file_atomically(
-                    self._counter_path, msgspec.json.encode(_LedgerCounter(import_counter))
-                )
+                record = LedgerCounter(import_counter, has_current_diaries)
+                write_file_atomically(self._counter_path, msgspec.json.encode(record))
             else:
                 self._counter_path.unlink()
 

@@ -1,11 +1,10 @@
 """Brings the ledger's record of this node up to date, one statement at a time.
 
 Each reply from the leader shows the record, and the node sends the first statement that is still
-missing: its certificate, its erasures, its import counter, new residents, then a session. With none
-missing, the node is ready for that view.
+missing: its certificate, its erasures, its import counter, moved and new residents, then a session.
+With none missing, the node is ready for that view.
 """
 
-import itertools
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -20,11 +19,17 @@ from choiceledger.dictionary.records import Dictionary
 from choiceledger.ledger import entries
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.outcomes import ErrorCode
-from choiceledger.node.store import StoredResident, StoreSnapshot
+from choiceledger.node.roster_plan import ON_OTHER_NODE, RosterPlan, RosterPlanner
+from choiceledger.node.store import StoreSnapshot
 from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from
-from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
 from choiceledger.privacy.masks import Keystream, create_session_keys
-from choiceledger.protocol import MAX_STATEMENT_BYTES, NodeRecord, SyncReply, SyncRequest
+from choiceledger.protocol import (
+    ROSTER_PAGE_SIZE,
+    NodeRecord,
+    ResidentLookup,
+    SyncReply,
+    SyncRequest,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -32,7 +37,6 @@ _RETRY_INTERVAL_MS = 1500
 _BLOCKED_INTERVAL_MS = 5000
 # A ready node syncs now and then, to notice that another process has replaced its session.
 _REFRESH_INTERVAL_MS = 60_000
-_ENROLMENT_BATCH_SIZE = 1000
 
 
 class Signer(Protocol):
@@ -100,7 +104,8 @@ class LedgerSync:
         enrolled_keys: by identifier, the key under which this node, under any name, has enrolled a
             resident. A store that was rebuilt from the original residents file has other keys.
         missing_import_counter: the ledger's counter if store does not descend from that import,
-            and otherwise 0; None before the first reply.
+            and otherwise 0; None before the first reply. It may be that of a revoked node.
+        has_current_diaries: whether the node has residents to answer for despite that counter.
     """
 
     def __init__(
@@ -118,6 +123,7 @@ class LedgerSync:
         self.erased_ids = frozenset[str]()
         self.enrolled_keys: dict[str, bytes] = {}
         self.missing_import_counter: int | None = None
+        self.has_current_diaries = False
         self._dictionary_version = 0
         self._name = name
         self._signer = signer
@@ -129,10 +135,10 @@ class LedgerSync:
         self._due_ms = 0.0
         self._session: NodeSession | None = None
         self._roster: list[tuple[str, int, bytes]] = []
-        # Residents that an enrolment has covered. The ledger skips one whose key it knows already.
-        self._submitted_ids: set[str] = set()
-        self._batch_ids: tuple[str, ...] = ()
-        self._revoked_node_count = 0
+        self._erased_copies: dict[str, bytes] = {}
+        self._planner: RosterPlanner | None = None
+        # The plan's list whose first statement the request carries.
+        self._sent_statements: list[entries.NodeStatement] = []
         self._last_warning = ""
 
     def set_view(self, view_id: bytes, now_ms: float) -> None:
@@ -141,7 +147,7 @@ class LedgerSync:
             self._start_request(None, now_ms)
 
     def set_store(self, store: StoreSnapshot, now_ms: float) -> None:
-        self.store, self.readiness = store, None
+        self.store, self.readiness, self._planner = store, None, None
         self._start_request(None, now_ms)
 
     def record_commit(self, index: int, entry_hash: bytes) -> None:
@@ -166,35 +172,43 @@ class LedgerSync:
         try:
             record = self._accept_record(reply)
             has_roster = len(self._roster) >= record.roster_size
-            entry = self._create_missing_entry(record) if has_roster else None
+            missing = self._find_missing_part(record) if has_roster else None
         except _BlockedError as error:
             self._warn(f"Staying out of queries: {error}")
             self.readiness, self._due_ms = None, now_ms + _BLOCKED_INTERVAL_MS
             return
-        if entry or not has_roster:
+        if isinstance(missing, ResidentLookup):
+            self._start_request(None, now_ms, missing)
+        elif missing or not has_roster:
             self.readiness = None
-            self._start_request(entry, now_ms)
+            self._start_request(missing, now_ms)
         elif self._session and record.sealed_keys == self._session.statement.sealed_keys:
             self.readiness = self._create_readiness(record.last_session_index, self._session)
             jitter = 1 + self._random_bytes(1)[0] / 256
-            # A skipped resident can move here as soon as the node that has them is revoked.
-            has_skipped = self._submitted_ids.difference(name for name, _, _ in self._roster)
-            interval_ms = _BLOCKED_INTERVAL_MS if has_skipped else _REFRESH_INTERVAL_MS
+            # A resident who is left out can move here as soon as their node is revoked.
+            is_waiting = self._get_plan().left_out_counts
+            interval_ms = _BLOCKED_INTERVAL_MS if is_waiting else _REFRESH_INTERVAL_MS
             self._due_ms = now_ms + interval_ms * jitter
         else:
             self.readiness, self._due_ms = None, now_ms + _RETRY_INTERVAL_MS
 
     def _start_request(
-        self, entry: entries.NodeRegistered | entries.NodeSigned | None, now_ms: float
+        self,
+        entry: entries.NodeRegistered | entries.NodeSigned | None,
+        now_ms: float,
+        lookup: ResidentLookup | None = None,
     ) -> None:
-        if entry is None:
-            self._batch_ids = ()
+        if entry is None and self._sent_statements:
+            # Only a new lookup shows whether that statement has committed.
+            self._planner, self._sent_statements = None, []
         self._request = SyncRequest(
             self._random_bytes(8),
             self.checkpoint,
             len(self._roster),
             entry,
             self._dictionary_version,
+            len(self._erased_copies),
+            lookup,
         )
         self._due_ms = now_ms
         self.tick(now_ms)
@@ -206,50 +220,98 @@ class LedgerSync:
         if record.genesis_hash != self._signer.genesis_hash:
             raise _BlockedError("the ledger's genesis hash is not the one in the credentials")
         if not self.checkpoint or self.checkpoint.vouch_count != record.checkpoint.vouch_count:
-            self.checkpoint, self._submitted_ids, self._session = record.checkpoint, set(), None
-            self._dictionary_version = 0
+            self.checkpoint, self._planner, self._session = record.checkpoint, None, None
+            self._dictionary_version, self._erased_copies = 0, {}
         if record.dictionary:
             self.dictionary, self._dictionary_version = record.dictionary, record.dictionary_version
         self.record_commit(record.checkpoint.index, record.checkpoint.hash)
-        if outcome.error is None:
-            self._submitted_ids.update(self._batch_ids)
-        if record.revoked_node_count != self._revoked_node_count:
-            self._revoked_node_count, self._submitted_ids = record.revoked_node_count, set()
-        self._batch_ids = ()
         self._roster[record.roster_start :] = record.roster
+        self._erased_copies.update(record.erased_copies)
+        self.enrolled_keys.update(record.erased_copies)
         self.enrolled_keys.update((name, key) for name, _, key in record.roster)
+        self._advance_plan(record, is_committed=outcome.error is None)
         return record
 
-    def _create_missing_entry(
+    def _advance_plan(self, record: NodeRecord, is_committed: bool) -> None:
+        """Discard the plan if it may be outdated, but finish one whose statements commit."""
+        statements, self._sent_statements = self._sent_statements, []
+        if self._planner is None:
+            return
+        planner, plan = self._planner, self._planner.plan
+        if statements and is_committed:
+            del statements[0]
+            # Without lookups, a second plan would repeat the enrolments that the ledger skipped.
+            if not (plan.erasures or plan.additions) and record.location_revision is not None:
+                self._planner = None
+        elif not is_committed or planner.location_revision != record.location_revision:
+            self._planner = None
+        elif planner.lookup and record.lookup_result:
+            planner.record_result(record.lookup_result)
+
+    def _get_plan(self) -> RosterPlan:
+        assert self._planner
+        return self._planner.plan
+
+    def _find_missing_part(
         self, record: NodeRecord
-    ) -> entries.NodeRegistered | entries.NodeSigned | None:
-        store = self.store
+    ) -> entries.NodeRegistered | entries.NodeSigned | ResidentLookup | None:
         if self._signer.certificate_der not in record.certificates:
             return entries.NodeRegistered(self._signer.certificate_der)
-        is_current = descends_from(store.lineage, record.import_counter)
-        self.missing_import_counter = 0 if is_current else record.import_counter
-        statement: entries.NodeStatement | None
-        if erasure := self._merge_erasures(record):
-            statement = erasure
-        elif not is_current:
-            raise _BlockedError(
-                f"the diary store (import {store.import_counter}) is behind the ledger "
-                f"(import {record.import_counter}); {OUTDATED_STORE_REMEDY}"
-            )
-        elif store.import_counter > record.import_counter:
-            # A ledger that records no erasures predates keeps_diaries too.
-            keeps_diaries = (
-                record.erased_indices is not None and store.diary_counter <= record.import_counter
-            )
-            statement = entries.DiariesImported(
-                store.import_counter, tuple(store.column_names), keeps_diaries
-            )
-        else:
-            statement = self._create_enrolment(record.delta) or self._create_session(record)
+        statement: entries.NodeStatement | None = self._merge_erasures(record)
+        if statement is None:
+            self._planner = self._planner or self._create_planner(record)
+            if self._planner.lookup:
+                return self._planner.lookup
+            statement = self._create_statement(record, self._planner.plan)
         if statement is None:
             return None
         message = entries.encode_entry(statement)
         return entries.NodeSigned(self._name, message, self._signer.sign(message))
+
+    def _create_planner(self, record: NodeRecord) -> RosterPlanner:
+        known_ids = {*self._erased_copies, *(name for name, _, _ in self._roster)}
+        residents = {
+            row: replace(
+                each,
+                public_key=self.enrolled_keys.get(each.resident_id, each.public_key),
+                is_erased=each.is_erased or each.resident_id in self.erased_ids,
+            )
+            for row, each in enumerate(self.store.residents)
+            if each.resident_id not in known_ids
+        }
+        return RosterPlanner(self.store, residents, record)
+
+    def _create_statement(
+        self, record: NodeRecord, plan: RosterPlan
+    ) -> entries.NodeStatement | None:
+        store = self.store
+        if not plan.erasures:
+            self._require_current_store(record, plan)
+            if store.import_counter > record.import_counter:
+                # A ledger that records no erasures predates keeps_diaries too.
+                keeps_diaries = (
+                    record.erased_indices is not None
+                    and store.diary_counter <= record.import_counter
+                )
+                return entries.DiariesImported(
+                    store.import_counter, tuple(store.column_names), keeps_diaries
+                )
+        if statements := plan.erasures or plan.additions:
+            self._sent_statements = statements
+            return statements[0]
+        return self._create_session(record)
+
+    def _require_current_store(self, record: NodeRecord, plan: RosterPlan) -> None:
+        """A node answers for its other residents, even if those of a revoked node are outdated."""
+        is_current = descends_from(self.store.lineage, record.import_counter)
+        counter = max(plan.missing_import_counter, 0 if is_current else record.import_counter)
+        self.missing_import_counter = counter
+        self.has_current_diaries = is_current and bool(self._roster or plan.additions)
+        if counter and not self.has_current_diaries:
+            raise _BlockedError(
+                f"the diary store (import {self.store.import_counter}) is behind the ledger "
+                f"(import {counter}); {OUTDATED_STORE_REMEDY}"
+            )
 
     def _merge_erasures(self, record: NodeRecord) -> entries.DiariesErased | None:
         """Adopt the ledger's erasures, and return a statement of some that it lacks, if any."""
@@ -257,38 +319,14 @@ class LedgerSync:
             return None
         indices = BitMap.deserialize(record.erased_indices)
         self.erased_ids |= {name for name, index, _ in self._roster if index in indices}
+        self.erased_ids |= self._erased_copies.keys() - {name for name, _, _ in self._roster}
         erased_ids = self.erased_ids | {
             each.resident_id for each in self.store.residents if each.is_erased
         }
         new_ids = [
             name for name, index, _ in self._roster if name in erased_ids and index not in indices
         ]
-        return entries.DiariesErased(tuple(new_ids[:_ENROLMENT_BATCH_SIZE])) if new_ids else None
-
-    def _create_enrolment(self, delta: float) -> entries.ResidentsEnrolled | None:
-        known_ids = self._submitted_ids.union(name for name, _, _ in self._roster)
-
-        def is_missing(resident: StoredResident) -> bool:
-            # An erased resident of a revoked node must move here for the erasure to be recorded.
-            # No local record shows reliably whether such a node has enrolled the resident.
-            is_erased = resident.is_erased or resident.resident_id in self.erased_ids
-            is_enrollable = not is_erased or self._revoked_node_count > 0
-            return is_enrollable and resident.resident_id not in known_ids
-
-        unenrolled = (
-            replace(
-                resident,
-                public_key=self.enrolled_keys.get(resident.resident_id, resident.public_key),
-            )
-            for resident in self.store.residents
-            if is_missing(resident)
-        )
-        batch = list(itertools.islice(unenrolled, _ENROLMENT_BATCH_SIZE))
-        if not batch:
-            return None
-        statement = _create_enrolment_prefix(batch, delta)
-        self._batch_ids = statement.resident_ids
-        return statement
+        return entries.DiariesErased(tuple(new_ids[:ROSTER_PAGE_SIZE])) if new_ids else None
 
     def _create_session(self, record: NodeRecord) -> entries.NodeSessionStarted | None:
         """Return None if this process's session is current, or if none can be started yet."""
@@ -314,16 +352,20 @@ class LedgerSync:
             row >= 0 and residents[row].public_key != public_key
             for row, (_, _, public_key) in zip(rows, self._roster, strict=True)
         )
-        if skipped_count := len(rows_by_id) - sum(row >= 0 for row in rows):
-            self._warn(
-                f"{skipped_count} residents are left out, because their keys were enrolled before; "
-                "those of another node move to this one once an administrator revokes that node"
-            )
-        elif rekeyed_count:
-            self._warn(
+        skipped_count = len(rows_by_id) - sum(row >= 0 for row in rows)
+        counts = self._get_plan().left_out_counts or {ON_OTHER_NODE: skipped_count}
+        problems = [
+            f"{count} residents are left out, because {reason}"
+            for reason, count in counts.items()
+            if count
+        ]
+        if rekeyed_count:
+            problems.append(
                 f"{rekeyed_count} residents were enrolled before with other keys; their original "
                 "links and rules stay valid, and links from this store do not work"
             )
+        if problems:
+            self._warn(". ".join(problems))
         return Readiness(
             self._view_id,
             session_index,
@@ -337,31 +379,3 @@ class LedgerSync:
         if message != self._last_warning:
             self._last_warning = message
             logger.warning("%s", message)
-
-
-def _create_enrolment_prefix(
-    residents: list[StoredResident], delta: float
-) -> entries.ResidentsEnrolled:
-    """Enrol residents, or as long a prefix of them as halving fits into one statement."""
-    rules: dict[entries.Rule, int] = {}
-    rule_indices = [rules.setdefault(_create_rule(each), len(rules)) for each in residents]
-    statement = entries.ResidentsEnrolled(
-        tuple(resident.resident_id for resident in residents),
-        tuple(resident.public_key for resident in residents),
-        tuple(rule_indices),
-        tuple(rules),
-        tuple(convert_epsilon_to_rho_units(rule.epsilon_allowance, delta) for rule in rules),
-    )
-    if len(residents) > 1 and len(entries.encode_entry(statement)) > MAX_STATEMENT_BYTES:
-        return _create_enrolment_prefix(residents[: len(residents) // 2], delta)
-    return statement
-
-
-def _create_rule(resident: StoredResident) -> entries.Rule:
-    return entries.Rule(
-        resident.purposes,
-        resident.epsilon_allowance,
-        resident.institutions,
-        resident.columns,
-        resident.expires_at_ms,
-    )

@@ -48,4 +48,4 @@ class SyncWindow:
 
 
 def _measure_request(request: SyncRequest) -> int:
-    return _REQUEST_OVERHEAD_BYTES + request.entry_size
+    return _REQUEST_OVERHEAD_BYTES + request.entry_size + request.lookup_size

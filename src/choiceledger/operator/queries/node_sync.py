@@ -13,8 +13,10 @@ from pyroaring import BitMap
 
 from choiceledger.ledger.entries import NodeRegistered, NodeSigned
 from choiceledger.ledger.formats import get_format_rules
+from choiceledger.ledger.moves import locate_residents, select_taken_ids
 from choiceledger.ledger.nodes import Node
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
+from choiceledger.ledger.state import LedgerState
 from choiceledger.ledger.verification import validate_node_statement, verify_entry
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.queries.fleet import Fleet
@@ -22,9 +24,11 @@ from choiceledger.operator.queries.witnesses import SealWitnesses
 from choiceledger.protocol import (
     MAX_STATEMENT_BYTES,
     ROSTER_PAGE_SIZE,
+    LookupResult,
     NodeRecord,
     OperatorToRelay,
     RelayedSyncRequest,
+    ResidentLookup,
     SyncReply,
     SyncRequest,
 )
@@ -148,7 +152,7 @@ class NodeSyncServer:
 
     def _send_record(self, queued: _Queued, outcome: Outcome) -> None:
         state, request = self._ledger.state, queued.request
-        registry, checkpoint = state.registry, self._ledger.get_checkpoint()
+        consent, registry, checkpoint = state.consent, state.registry, self._ledger.get_checkpoint()
         node = registry.nodes_by_name.get(queued.node_name) or Node(-1, queued.node_name, [])
         session = registry.sessions.get(node.index)
         # A roster only grows, unless vouching has discarded the end of the log.
@@ -159,7 +163,9 @@ class NodeSyncServer:
         if is_same_history:
             roster_start = min(max(0, request.roster_size), len(roster))
         new_residents = _list_roster_page(roster, roster_start)
-        records_erasures = get_format_rules(state.format_version).records_erasures
+        rules, copy_rows = get_format_rules(state.format_version), node.erased_copy_indices
+        if is_same_history and request.erased_copy_count == len(copy_rows):
+            copy_rows = ()
         record = NodeRecord(
             state.genesis_hash,
             checkpoint,
@@ -175,8 +181,10 @@ class NodeSyncServer:
             state.dictionary_version,
             None if request.dictionary_version == state.dictionary_version else state.dictionary,
             len(roster),
-            BitMap(node.erased_indices).serialize() if records_erasures else None,
-            registry.revoked_node_count,
+            BitMap(node.erased_indices).serialize() if rules.records_erasures else None,
+            registry.location_revision if rules.moves_residents else None,
+            tuple((consent.resident_ids[row], consent.public_keys[row]) for row in copy_rows),
+            _answer_lookup(state, node, request.lookup) if node.certificates else None,
         )
         self._send_reply(queued, outcome, record)
 
@@ -187,6 +195,18 @@ class NodeSyncServer:
         )
 
 
+def _answer_lookup(
+    state: LedgerState, node: Node, lookup: ResidentLookup | None
+) -> LookupResult | None:
+    if lookup is None:
+        return None
+    locations = locate_residents(state.consent, state.registry, node, lookup.public_keys).values()
+    node_indices = {node.index, *(each.node_index for each in locations)}
+    resident_ids = set(lookup.resident_ids)
+    taken_ids = select_taken_ids(state.consent, state.registry, node_indices, resident_ids)
+    return LookupResult(tuple(locations), taken_ids)
+
+
 def _list_roster_page(roster: dict[str, int], start: int) -> list[tuple[str, int]]:
     if len(roster) - start > ROSTER_PAGE_SIZE:
         return list(itertools.islice(roster.items(), start, start + ROSTER_PAGE_SIZE))
@@ -195,6 +215,6 @@ def _list_roster_page(roster: dict[str, int], start: int) -> list[tuple[str, int
 
 
 def _estimate_work_bytes(request: SyncRequest) -> int:
-    return max(
+    return request.lookup_size + max(
         request.entry_size, _MINIMUM_ENTRY_BYTES if request.entry else _MINIMUM_REQUEST_BYTES
     )

@@ -1,0 +1,194 @@
+"""Decides what becomes of the stored residents that are not on the node's roster.
+
+The node first asks the leader where their keys are enrolled, which appends nothing to the log. The
+answers decide whether each resident is new, moves here, is erased or is left out.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+from choiceledger.ledger import entries
+from choiceledger.ledger.moves import ResidentLocation
+from choiceledger.node.store import StoredResident, StoreSnapshot
+from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from, get_addition_counter
+from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
+from choiceledger.protocol import (
+    MAX_STATEMENT_BYTES,
+    ROSTER_PAGE_SIZE,
+    LookupResult,
+    NodeRecord,
+    ResidentLookup,
+)
+
+ON_OTHER_NODE = (
+    "their keys were enrolled before by another node; they move to this one once an administrator "
+    "revokes that node"
+)
+_HAS_OTHER_ID = "their keys were enrolled before with other identifiers, which cannot change"
+_HAS_OTHER_KEY = (
+    "the node that this one takes over has enrolled their identifiers with other keys; import them "
+    "with those keys and --replace or, if they are other people, with other identifiers"
+)
+_ERASED_ON_OTHER_NODE = (
+    "they were erased on another node, whose residents this store has too; the erasures apply here "
+    "once this node has taken over those residents"
+)
+_OUTDATED = (
+    "the diary store is behind the ledger's last import of their revoked node; "
+    + OUTDATED_STORE_REMEDY
+)
+
+_Item = TypeVar("_Item")
+
+
+@dataclass
+class RosterPlan:
+    """The statements that the node still has to commit, in order.
+
+    Attributes:
+        erasures: are safe to commit from any store.
+        additions: enrolments and moves, which must follow the store's import counter.
+        left_out_counts: by reason, the residents with a diary who do not join the roster.
+        missing_import_counter: that of a revoked node whose residents' diaries are outdated, or 0.
+    """
+
+    erasures: list[entries.NodeStatement] = field(default_factory=list)
+    additions: list[entries.NodeStatement] = field(default_factory=list)
+    left_out_counts: Counter[str] = field(default_factory=Counter)
+    missing_import_counter: int = 0
+
+
+class RosterPlanner:
+    """Looks up residents, by their rows in store, as of one location_revision of the ledger.
+
+    Attributes:
+        lookup: what to ask next, or None once plan is complete.
+    """
+
+    def __init__(
+        self, store: StoreSnapshot, residents: dict[int, StoredResident], record: NodeRecord
+    ) -> None:
+        self.location_revision = record.location_revision
+        self.plan = RosterPlan()
+        self._store = store
+        self._residents = residents
+        self._delta = record.delta
+        self._has_roster = record.roster_size > 0
+        self._locations: dict[bytes, ResidentLocation] = {}
+        self._taken_ids: set[str] = set()
+        self._lookups = self._generate_lookups()
+        self.lookup = next(self._lookups, None)
+
+    def record_result(self, result: LookupResult) -> None:
+        self._locations.update((each.public_key, each) for each in result.locations)
+        self._taken_ids.update(result.taken_ids)
+        self.lookup = next(self._lookups, None)
+
+    def _generate_lookups(self) -> Iterator[ResidentLookup]:
+        residents = self._residents.values()
+        # Without lookups, residents cannot move, and the ledger skips each key that it knows.
+        if self.location_revision is not None:
+            for keys in _split_pages([each.public_key for each in residents]):
+                yield ResidentLookup(keys)
+            # An erased resident's identifier is never sent, since the ledger may not know it.
+            new_ids = [
+                each.resident_id
+                for each in residents
+                if not each.is_erased and each.public_key not in self._locations
+            ]
+            shared_keys = tuple(self._find_overlapping_nodes().values())[:ROSTER_PAGE_SIZE]
+            if shared_keys or self._has_roster:
+                for resident_ids in _split_pages(new_ids):
+                    yield ResidentLookup(shared_keys, resident_ids)
+        self._create_plan()
+
+    def _find_overlapping_nodes(self) -> dict[int, bytes]:
+        """Return, by node index, the key of one of its residents whose diary this store has."""
+        return {
+            location.node_index: each.public_key
+            for each in self._residents.values()
+            if (location := self._locations.get(each.public_key))
+            and location.resident_id == each.resident_id
+            and not (each.is_erased or location.is_erased)
+        }
+
+    def _create_plan(self) -> None:
+        plan, overlapping_indices = self.plan, self._find_overlapping_nodes().keys()
+        new_residents, erased_keys = [], []
+        rows_by_source = defaultdict[tuple[int, int], list[int]](list)
+        for row, resident in self._residents.items():
+            location = self._locations.get(resident.public_key)
+            if location and location.resident_id == resident.resident_id:
+                if resident.is_erased or location.is_erased:
+                    erased_keys.append(resident.public_key)
+                elif not location.is_revoked:
+                    plan.left_out_counts[ON_OTHER_NODE] += 1
+                elif not overlapping_indices.isdisjoint(location.erasing_node_indices):
+                    plan.left_out_counts[_ERASED_ON_OTHER_NODE] += 1
+                else:
+                    rows_by_source[location.node_index, location.import_counter].append(row)
+            elif resident.is_erased:
+                continue
+            elif location or resident.resident_id in self._taken_ids:
+                plan.left_out_counts[_HAS_OTHER_ID if location else _HAS_OTHER_KEY] += 1
+            else:
+                new_residents.append(resident)
+        plan.erasures += map(entries.CopiesErased, _split_pages(erased_keys))
+        for (index, counter), rows in rows_by_source.items():
+            # One outdated diary shows a backup, whose later additions may be incomplete too.
+            if _has_current_diary(self._store, min(rows), counter):
+                pages = _split_pages([self._residents[row].public_key for row in rows])
+                plan.additions += (entries.ResidentsMoved(index, counter, each) for each in pages)
+            else:
+                plan.left_out_counts[_OUTDATED] += len(rows)
+                plan.missing_import_counter = max(plan.missing_import_counter, counter)
+        for page in _split_pages(new_residents):
+            plan.additions += _create_enrolments(page, self._delta)
+
+
+def _has_current_diary(store: StoreSnapshot, row: int, import_counter: int) -> bool:
+    """Return whether the diaries from row on are no older than another node's import_counter.
+
+    They are if the store descends from that import, has replaced all trips since, or first got
+    those residents afterwards.
+    """
+    return descends_from(store.lineage, import_counter) or (
+        get_addition_counter(store.additions, row) > import_counter
+    )
+
+
+def _split_pages(items: Sequence[_Item]) -> list[tuple[_Item, ...]]:
+    starts = range(0, len(items), ROSTER_PAGE_SIZE)
+    return [tuple(items[start : start + ROSTER_PAGE_SIZE]) for start in starts]
+
+
+def _create_enrolments(
+    residents: Sequence[StoredResident], delta: float
+) -> list[entries.ResidentsEnrolled]:
+    """Enrol residents in one statement, or in halves if it would be too large."""
+    rules: dict[entries.Rule, int] = {}
+    rule_indices = [rules.setdefault(_create_rule(each), len(rules)) for each in residents]
+    statement = entries.ResidentsEnrolled(
+        tuple(resident.resident_id for resident in residents),
+        tuple(resident.public_key for resident in residents),
+        tuple(rule_indices),
+        tuple(rules),
+        tuple(convert_epsilon_to_rho_units(rule.epsilon_allowance, delta) for rule in rules),
+    )
+    middle = len(residents) // 2
+    if middle and len(entries.encode_entry(statement)) > MAX_STATEMENT_BYTES:
+        halves = residents[:middle], residents[middle:]
+        return [each for half in halves for each in _create_enrolments(half, delta)]
+    return [statement]
+
+
+def _create_rule(resident: StoredResident) -> entries.Rule:
+    return entries.Rule(
+        resident.purposes,
+        resident.epsilon_allowance,
+        resident.institutions,
+        resident.columns,
+        resident.expires_at_ms,
+    )

@@ -1,0 +1,124 @@
+"""Real node drivers and stores, the leader's sync server and a state machine, without sockets."""
+
+import itertools
+import random
+from collections import deque
+from types import SimpleNamespace
+
+import msgspec
+from nacl.public import PrivateKey
+
+from choiceledger.consensus.entries import GENESIS_PREVIOUS_HASH, Member, Membership, create_entry
+from choiceledger.ledger import entries
+from choiceledger.ledger.snapshot import decode_snapshot, encode_snapshot
+from choiceledger.ledger.state import LedgerState
+from choiceledger.node import process, store_file
+from choiceledger.operator.local_ledger import create_checkpoint
+from choiceledger.operator.queries.node_sync import NodeSyncServer
+from choiceledger.protocol import (
+    QUERY_VERSION,
+    NodeToRelay,
+    RelayedSyncRequest,
+    SyncRequest,
+    View,
+    encode_message,
+)
+from tests.deterministic import fixtures
+
+VIEW = View(1, b"view", (), QUERY_VERSION)
+_decode_message = msgspec.msgpack.Decoder(NodeToRelay).decode
+
+
+class Consortium:
+    """It is also the sync server's LocalLedger, in which every proposal commits at once."""
+
+    def __init__(self, monkeypatch, format_version=entries.FORMAT_VERSION, seed=0):
+        self.state, self.payloads, self.drivers = LedgerState(), [], {}
+        self.replica = SimpleNamespace(term=1, is_leader=True)
+        self.loss_probability, self._generator = 0.0, random.Random(seed)
+        self._now_ms, self._requests = 0, deque()
+        times_ns = itertools.count(fixtures.START_TIME_MS * 10**6, 10**9)
+        monkeypatch.setattr(store_file, "time", SimpleNamespace(time_ns=times_ns.__next__))
+        monkeypatch.setattr(process, "read_monotonic_ms", lambda: self._now_ms)
+        membership = Membership((Member("north", "north:1", "north:2"),), 1, 0)
+        self._apply_payload(fixtures.create_genesis_payload(format_version), membership)
+        public_key = bytes(PrivateKey(bytes(32)).public_key)
+        self.propose(entries.OperatorKeyPublished("north", 1, public_key))
+        witnesses = SimpleNamespace(admit_node=lambda *_: True)
+        self._server = NodeSyncServer(self, SimpleNamespace(view=VIEW), witnesses, self._send_reply)
+
+    def _apply_payload(self, payload, membership=None):
+        self.payloads.append(payload)
+        previous_hash = self.state.applied_hash or GENESIS_PREVIOUS_HASH
+        entry = create_entry(previous_hash, len(self.payloads), 1, payload, membership)
+        return self.state.apply_entry(entry)
+
+    def propose(self, entry, callback=lambda outcome: None):
+        callback(self._apply_payload(entries.encode_entry(entry)))
+        return self.state.applied_index
+
+    def confirm_read(self, callback):
+        callback(True)
+
+    def get_checkpoint(self):
+        return create_checkpoint(self.state)
+
+    def require_checkpoint(self, checkpoint):
+        assert checkpoint.index <= self.state.applied_index
+
+    def restore_from_snapshot(self):
+        self.state = decode_snapshot(encode_snapshot(self.state), self.state.jobs.archive)
+
+    def revoke_node(self, name):
+        self.propose(entries.CredentialRevoked(name, "administrator"))
+
+    def start_node(self, name, directory):
+        signer = fixtures.NodeSigner(name, self.state.genesis_hash)
+        signer.identity = SimpleNamespace(name=name)
+
+        def send_frame(frame):
+            if isinstance(message := _decode_message(frame), SyncRequest):
+                self._requests.append(RelayedSyncRequest(name, message))
+
+        driver = self.drivers[name] = process._NodeDriver(directory, signer, None, None, 0.01, True)
+        link = SimpleNamespace(send=send_frame, close=lambda: None, peer=signer.identity)
+        driver.handle_connect(link)
+
+    def stop_node(self, name):
+        self.drivers.pop(name).save_state()
+
+    def _send_reply(self, _relay_name, reply):
+        driver = self.drivers.get(reply.node_name)
+        if driver and self._generator.random() >= self.loss_probability:
+            driver.handle_frame(None, encode_message(reply))
+
+    def run_rounds(self, round_count=12):
+        """In each round, two seconds pass and the leader answers until no node asks."""
+        for _ in range(round_count):
+            self._now_ms += 2000
+            for driver in self.drivers.values():
+                driver.handle_frame(None, encode_message(VIEW))
+                driver.tick()
+            for request_count in itertools.count():
+                assert request_count < 1000, "a node repeats its requests without a pause"
+                if not self._requests:
+                    break
+                self._server.enqueue_request("relay", self._requests.popleft())
+                self._server.advance()
+
+    def get_readiness(self, name):
+        return self.drivers[name]._core.sync.readiness
+
+    def read_used_diaries(self, name, column_name="week"):
+        """Return the column's values for each resident whom a query to the node would include."""
+        readiness = self.get_readiness(name)
+        if readiness is None or name in self.state.revoked_names:
+            return {}
+        diaries, residents = readiness.store.diaries, readiness.store.residents
+        return {
+            residents[row].resident_id: sorted(
+                diaries.columns[column_name][slice(*diaries.offsets[row : row + 2])].tolist()
+            )
+            for row in readiness.rows.tolist()
+            if row >= 0
+        }

@@ -1,0 +1,376 @@
+"""Residents keep their diaries, erasures and records through renames, splits and merges."""
+
+import hashlib
+import itertools
+import random
+import shutil
+
+import pytest
+
+from choiceledger.ledger import entries
+from choiceledger.node.importer import erase_diary
+from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.recovery import ImportHistoryGuard
+from choiceledger.node.residents import ResidentRow
+from tests.node.consortium import Consortium
+from tests.node.hosts import Host
+
+
+def get_key(resident_id):
+    return hashlib.sha256(resident_id.encode()).digest()
+
+
+class ModelledHosts:
+    """Hosts and their nodes, with the diaries that queries must use.
+
+    Attributes:
+        weeks: by resident, the weeks that an import has confirmed. Each has one trip.
+        resident_ids: by node name, the residents of the host, including the erased ones.
+        deleted_ids: by node name, other hosts' residents whose copies the host has erased.
+    """
+
+    def __init__(self, directory, consortium, seed=0):
+        self.directory, self.consortium, self.generator = directory, consortium, random.Random(seed)
+        self.weeks, self.resident_ids, self.deleted_ids, self.backups = {}, {}, {}, {}
+        self.erased_ids, self.unenrolled_ids = set(), set()
+        self._numbers = itertools.count(1)
+
+    def create_name(self, resident_ids=(), deleted_ids=()):
+        name = f"n{next(self._numbers)}"
+        self.resident_ids[name], self.deleted_ids[name] = list(resident_ids), set(deleted_ids)
+        return name
+
+    def import_weeks(self, name, weeks, new_key_ids=(), **options):
+        """The residents file has the saved keys, and is older than every erasure."""
+        rows = [f"{each},{week},bus,{week}\n" for each, values in weeks.items() for week in values]
+        path = Host(self.directory / "files").write_file(
+            "resident_id,trip_id,choice,week\n" + "".join(rows), f"{next(self._numbers)}.csv"
+        )
+        residents = [
+            ResidentRow(each, (), 1.0, public_key=None if each in new_key_ids else get_key(each))
+            for each in weeks
+        ]
+        Host(self.directory / name).import_files(path, residents=residents, **options)
+
+    def import_diaries(self, name, resident_ids=None, **options):
+        resident_ids = self.resident_ids[name] if resident_ids is None else resident_ids
+        self.import_weeks(name, {each: self.weeks[each] for each in resident_ids}, **options)
+
+    def add_residents(self, name, resident_count):
+        weeks = {f"r{next(self._numbers)}.": [0] for _ in range(resident_count)}
+        self.import_weeks(name, weeks)
+        self.weeks |= weeks
+        self.resident_ids[name] += weeks
+        return list(weeks)
+
+    def start_node(self, name):
+        self.consortium.start_node(name, self.directory / name)
+        self.check_safety()
+
+    def found_node(self, resident_count):
+        name = self.create_name()
+        self.add_residents(name, resident_count)
+        self.start_node(name)
+        return name
+
+    def close_node(self, name):
+        """Return its residents. The caller revokes the name."""
+        self.consortium.stop_node(name)
+        return self.resident_ids.pop(name)
+
+    def add_week(self, name):
+        week = next(self._numbers)
+        self.import_weeks(name, {each: [week] for each in self.resident_ids[name]})
+        for each in self.resident_ids[name]:
+            self.weeks[each] = [*self.weeks[each], week]
+
+    def erase_resident(self, name, resident_id=None):
+        stored = Host(self.directory / name).store.load_snapshot().residents
+        stored_ids = {each.resident_id for each in stored}
+        # The ledger knows nothing of any other resident, and so cannot keep their erasures.
+        stored_ids &= set(self.consortium.state.consent.resident_ids)
+        live_ids = [each for each in self.list_live_ids(name) if each in stored_ids]
+        if resident_id or len(live_ids) > 1:
+            resident_id = resident_id or self.generator.choice(live_ids)
+            erase_diary(self.directory / name, resident_id)
+            self.erased_ids.add(resident_id)
+
+    def erase_unenrolled_resident(self, name):
+        [resident_id] = self.add_residents(name, 1)
+        self.erase_resident(name, resident_id)
+        self.resident_ids[name].remove(resident_id)
+        self.unenrolled_ids.add(resident_id)
+
+    def take_backup(self, name):
+        path = self.directory / f"backup{next(self._numbers)}"
+        self.backups[name] = shutil.copytree(self.directory / name, path)
+
+    def lose_disk(self, name):
+        self.consortium.stop_node(name)
+        shutil.rmtree(self.directory / name)
+        self.import_diaries(name, replace_trips=True)
+        self.start_node(name)
+
+    def rename_node(self, earlier_name):
+        draw = self.generator.random
+        name = self.create_name(self.close_node(earlier_name), self.deleted_ids[earlier_name])
+        origin = self.generator.choice(["directory", "rebuilt", "backup", "weekly"])
+        if origin == "backup" and earlier_name in self.backups:
+            shutil.copytree(self.backups[earlier_name], self.directory / name)
+        elif origin == "weekly":
+            self.import_weeks(
+                name, {each: self.weeks[each][-1:] for each in self.resident_ids[name]}
+            )
+        elif origin == "rebuilt":
+            self.import_diaries(name, replace_trips=True)
+        else:
+            shutil.copytree(self.directory / earlier_name, self.directory / name)
+        if draw() < 0.4:
+            self.add_residents(name, self.generator.choice([1, 20]))
+        if draw() < 0.4:
+            self.erase_resident(name)
+        if is_revoked_first := draw() < 0.5:
+            self.consortium.revoke_node(earlier_name)
+        self.start_node(name)
+        if not is_revoked_first:
+            self.consortium.revoke_node(earlier_name)
+            self.check_safety()
+        if origin in ("backup", "weekly"):
+            self.import_diaries(name, replace_trips=True)
+
+    def split_node(self, earlier_name):
+        if len(live_ids := self.list_live_ids(earlier_name)) < 2:
+            return
+        resident_ids = self.close_node(earlier_name)
+        self.consortium.revoke_node(earlier_name)
+        east_ids = live_ids[: len(live_ids) // 2]
+        parts = [east_ids, [each for each in resident_ids if each not in east_ids]]
+        names = [self.create_name(part, self.deleted_ids[earlier_name]) for part in parts]
+        for name, other_ids in zip(names, parts[::-1], strict=True):
+            origin = self.generator.choice(["own files", "all files", "directory"])
+            if origin == "directory":
+                shutil.copytree(self.directory / earlier_name, self.directory / name)
+            else:
+                imported_ids = resident_ids if origin == "all files" else None
+                self.import_diaries(name, imported_ids, replace_trips=True)
+            for each in other_ids if origin != "own files" else ():
+                erase_diary(self.directory / name, each)
+                self.deleted_ids[name].add(each)
+        for name in self.generator.sample(names, 2):
+            self.start_node(name)
+
+    def merge_node(self, earlier_name):
+        names = [
+            name
+            for name in self.resident_ids
+            if name != earlier_name
+            and self.deleted_ids[name].isdisjoint(self.resident_ids[earlier_name])
+        ]
+        if names:
+            name, resident_ids = self.generator.choice(names), self.close_node(earlier_name)
+            self.import_diaries(name, resident_ids)
+            self.resident_ids[name] += resident_ids
+            if self.generator.random() < 0.5:
+                self.check_safety()
+            self.consortium.revoke_node(earlier_name)
+
+    def list_live_ids(self, name):
+        return [each for each in self.resident_ids[name] if each not in self.erased_ids]
+
+    def check_safety(self):
+        """No query uses an outdated, erased or other host's diary, and nobody has two records."""
+        for _ in range(14):
+            self.consortium.run_rounds(1)
+            for name in self.consortium.drivers:
+                used = self.consortium.read_used_diaries(name)
+                assert used.keys() - self.list_live_ids(name) == set(), name
+                assert used == {each: self.weeks[each] for each in used}, name
+        enrolled_ids = self.consortium.state.consent.resident_ids
+        assert len(enrolled_ids) == len(set(enrolled_ids))
+        assert not any(
+            each.encode() in payload
+            for each in self.unenrolled_ids
+            for payload in self.consortium.payloads
+        )
+
+    def check_completeness(self):
+        """Queries use every diary, and no store has an erased one."""
+
+        def read_diaries(name):
+            stored = Host(self.directory / name).read_trips()
+            stored_ids = {each for each, trips in stored.items() if trips}
+            return self.consortium.read_used_diaries(name), stored_ids
+
+        self.check_safety()
+        for name in self.resident_ids:
+            weeks = {each: self.weeks[each] for each in self.list_live_ids(name)}
+            # A node erases one returned diary at each poll.
+            for _ in range(len(self.erased_ids) + 10):
+                if read_diaries(name) != (weeks, weeks.keys()):
+                    self.check_safety()
+            assert read_diaries(name) == (weeks, weeks.keys())
+
+
+@pytest.fixture
+def hosts(tmp_path, monkeypatch):
+    return ModelledHosts(tmp_path, Consortium(monkeypatch))
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_queries_use_exactly_the_current_diaries(tmp_path, monkeypatch, seed):
+    hosts = ModelledHosts(tmp_path, Consortium(monkeypatch, seed=seed), seed)
+    hosts.consortium.loss_probability = 0.1 * (seed % 2)
+    for resident_count in (3, 8, 14):
+        hosts.found_node(resident_count)
+    hosts.check_completeness()
+    operations = {
+        hosts.add_week: 4,
+        lambda name: hosts.add_residents(name, 2): 1,
+        hosts.erase_resident: 2,
+        hosts.erase_unenrolled_resident: 1,
+        hosts.take_backup: 4,
+        hosts.lose_disk: 2,
+        hosts.rename_node: 5,
+        hosts.split_node: 2,
+        hosts.merge_node: 2,
+        lambda _: hosts.consortium.restore_from_snapshot(): 1,
+    }
+    for operation in hosts.generator.choices(list(operations), list(operations.values()), k=30):
+        operation(hosts.generator.choice(list(hosts.resident_ids)))
+        # A running node notices an import or an erasure at its next poll or query.
+        hosts.consortium.run_rounds(1)
+        hosts.check_completeness()
+
+
+def list_rosters(hosts):
+    state = hosts.consortium.state
+    return {each.name: set(state.consent.get_roster(each.index)) for each in state.registry.nodes}
+
+
+def replace_node(hosts, earlier_name):
+    """Return a new name for a revoked node's host. Its directory is empty."""
+    hosts.consortium.revoke_node(earlier_name)
+    return hosts.create_name(hosts.close_node(earlier_name))
+
+
+def test_running_node_takes_over_a_larger_one_by_a_plain_import(hosts):
+    name, earlier_name = hosts.found_node(2), hosts.found_node(2500)
+    hosts.merge_node(earlier_name)
+    hosts.check_completeness()
+    assert len(list_rosters(hosts)[name]) == 2502
+
+
+def test_running_node_leaves_out_outdated_copies_and_keeps_its_own_residents(hosts):
+    name, earlier_name = hosts.found_node(2), hosts.found_node(5)
+    hosts.import_diaries(name, hosts.resident_ids[earlier_name])
+    hosts.add_week(earlier_name)
+    hosts.consortium.run_rounds()
+    successor = replace_node(hosts, earlier_name)
+    hosts.check_safety()
+    hosts.add_week(name)
+    hosts.consortium.run_rounds()
+    assert hosts.consortium.read_used_diaries(name).keys() == set(hosts.resident_ids[name])
+    host = Host(hosts.directory / name)
+    assert ImportHistoryGuard(host.directory, host.store.load_snapshot()).has_outdated_diaries
+    hosts.import_diaries(successor, replace_trips=True)
+    hosts.start_node(successor)
+    assert list_rosters(hosts)[successor] == set(hosts.resident_ids[successor])
+    assert not ImportHistoryGuard(host.directory, host.store.load_snapshot()).has_outdated_diaries
+
+
+def test_backup_takes_no_resident_whom_a_later_week_added(hosts):
+    earlier_name = hosts.found_node(2)
+    hosts.take_backup(earlier_name)
+    [resident_id] = hosts.add_residents(earlier_name, 1)
+    hosts.add_week(earlier_name)
+    hosts.consortium.run_rounds()
+    name = replace_node(hosts, earlier_name)
+    shutil.copytree(hosts.backups[earlier_name], hosts.directory / name)
+    hosts.import_weeks(name, {resident_id: hosts.weeks[resident_id][-1:]})
+    hosts.start_node(name)
+    assert hosts.consortium.get_readiness(name) is None
+    with pytest.raises(InputError, match="store is outdated"):
+        hosts.add_week(name)
+
+
+@pytest.mark.parametrize("is_revoked_first", [False, True])
+def test_erasure_under_one_new_name_binds_the_next(hosts, is_revoked_first):
+    second_name = replace_node(hosts, hosts.found_node(3))
+    hosts.import_diaries(second_name, replace_trips=True)
+    hosts.erase_resident(second_name)
+    hosts.start_node(second_name)
+    name = hosts.create_name(hosts.close_node(second_name))
+    hosts.import_diaries(name, replace_trips=True)
+    if not is_revoked_first:
+        hosts.start_node(name)
+        hosts.consortium.stop_node(name)
+    hosts.consortium.revoke_node(second_name)
+    hosts.start_node(name)
+    hosts.check_completeness()
+
+
+def test_erasure_under_a_new_name_outlasts_a_recovery_without_the_saved_keys(hosts):
+    name = replace_node(hosts, hosts.found_node(3))
+    hosts.import_diaries(name, replace_trips=True)
+    hosts.erase_resident(name)
+    hosts.start_node(name)
+    hosts.consortium.stop_node(name)
+    shutil.rmtree(hosts.directory / name)
+    hosts.import_diaries(name, new_key_ids=hosts.resident_ids[name], replace_trips=True)
+    hosts.start_node(name)
+    hosts.check_completeness()
+
+
+def test_mistaken_copy_that_was_erased_takes_nothing_from_a_renamed_node(hosts):
+    other_name, earlier_name = hosts.found_node(2), hosts.found_node(3)
+    resident_id = hosts.resident_ids[earlier_name][0]
+    hosts.import_diaries(other_name, [resident_id])
+    erase_diary(hosts.directory / other_name, resident_id)
+    hosts.consortium.run_rounds()
+    name = replace_node(hosts, earlier_name)
+    hosts.consortium.revoke_node(other_name)
+    hosts.resident_ids[name] += hosts.close_node(other_name)
+    hosts.import_diaries(name, replace_trips=True)
+    hosts.start_node(name)
+    hosts.check_completeness()
+
+
+@pytest.mark.parametrize("is_revoked_first", [False, True])
+def test_resident_whom_the_saved_keys_lack_gets_no_second_record(hosts, is_revoked_first, caplog):
+    earlier_name = hosts.found_node(3)
+    name = hosts.create_name(hosts.close_node(earlier_name))
+    hosts.import_diaries(name, new_key_ids=hosts.resident_ids[name][2:], replace_trips=True)
+    if is_revoked_first:
+        hosts.consortium.revoke_node(earlier_name)
+    hosts.start_node(name)
+    hosts.consortium.revoke_node(earlier_name)
+    hosts.check_safety()
+    assert len(hosts.consortium.read_used_diaries(name)) == 2
+    assert "has enrolled their identifiers with other keys" in caplog.messages[-1]
+    hosts.import_diaries(name, replace_trips=True)
+    hosts.check_completeness()
+
+
+def test_unrelated_node_may_reuse_a_revoked_nodes_identifiers(hosts):
+    name = replace_node(hosts, hosts.found_node(3))
+    hosts.import_diaries(name, new_key_ids=hosts.resident_ids[name])
+    hosts.consortium.start_node(name, hosts.directory / name)
+    hosts.consortium.run_rounds()
+    assert len(hosts.consortium.read_used_diaries(name)) == 3
+
+
+def test_waiting_node_appends_nothing_and_moves_its_residents_after_an_upgrade(
+    tmp_path, monkeypatch
+):
+    hosts = ModelledHosts(tmp_path, Consortium(monkeypatch, format_version=3))
+    name = replace_node(hosts, hosts.found_node(3))
+    hosts.import_diaries(name, replace_trips=True)
+    hosts.add_residents(name, 1)
+    hosts.start_node(name)
+    entry_count = len(hosts.consortium.payloads)
+    hosts.consortium.run_rounds(100)
+    assert len(hosts.consortium.read_used_diaries(name)) == 1
+    assert len(hosts.consortium.payloads) == entry_count
+    hosts.consortium.propose(entries.FormatUpgraded(4, 0))
+    hosts.consortium.run_rounds(100)
+    hosts.check_completeness()
