@@ -42,8 +42,7 @@ An evenly spread filter's fit was 10, 7 and 1.2 times wider at m = 2, 5 and 15 (
 
 **Larger districts.** An independent model tester found that a district of a tenth of the residents got no allowance: its Hessians stay within the
 near layers. With one of its five nodes frozen, its coefficient was 3.3 standard errors off. A fit now also uses the share of the residents who have each
-attribute, which its ladders measure, and the error is 0.9. A dummy that is 1 for all but the district is still missed (3.5): nothing measures the size of a
-reference group. The variance inflation factor would, but it is as large for attributes that are merely correlated.
+attribute, which its ladders measure, and the error is 0.9. A dummy that is 1 for all but the district [needed another measure](bug-reference-group.md).
 
 Considered: replicates of the flag for usable trips would show that a filter is evenly spread over the present nodes, and spare it that width.
 They cannot show that the absent node is like them, as a university's is not for a filter on students.

@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import InProcessNodes, run_job
+from choiceledger.dictionary.records import ColumnDefinition, Dictionary
+from choiceledger.dictionary.tasks import resolve_task
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
@@ -148,12 +150,7 @@ def test_fit_covers_a_district_that_has_lost_half_of_its_residents(model_text, c
     assert (compute_z_scores(result, model_text, diaries) < 1.96).all()
 
 
-OTHER_DISTRICTS_BUG = pytest.mark.xfail(reason="a reference group's size is not measured")
-
-
-@pytest.mark.parametrize(
-    "term", ["district", pytest.param("(1 - district)", marks=OTHER_DISTRICTS_BUG)]
-)
+@pytest.mark.parametrize("term", ["district", "(1 - district)"])
 @with_either_absence
 def test_coefficient_covers_a_district_with_a_tenth_of_the_residents(term, create_nodes):
     model_text = MODEL_TEXT.replace("b_time * time", f"b_time * time + b_district * {term}")
@@ -161,6 +158,52 @@ def test_coefficient_covers_a_district_with_a_tenth_of_the_residents(term, creat
     task, diaries = FitTask(model_text), create_diaries(600, district_count=3000)
     result = run_job(task, create_nodes(task, diaries, 600), 3.0, 0, offline_fraction=0)
     assert (compute_z_scores(result, model_text, diaries) < 1.96).all()
+
+
+def fit_with_terms(terms, create_nodes, dictionary=None):
+    """Add a coefficient for each of terms. A district of 3,000 residents has lost 600."""
+    names = [f"b_{index}" for index in range(len(terms))]
+    utility = "".join(f" + {name} * {term}" for name, term in zip(names, terms, strict=True))
+    text = MODEL_TEXT.replace("b_time * time", f"b_time * time{utility}")
+    text = text.replace("b_time = {}", "\n".join(f"{name} = {{}}" for name in ["b_time", *names]))
+    diaries = create_diaries(600, district_count=3000)
+    diaries.columns["zone"] = np.arange(diaries.trip_count) % 3 + 1.0
+    diaries.columns["zone"] *= 1 - diaries.columns["district"]
+    diaries.columns["ward"] = np.arange(diaries.trip_count) // (3000.0 * TRIP_COUNT)
+    diaries.columns["age"] = np.random.default_rng(1).normal(5, 1, diaries.trip_count)
+    task = resolve_task(FitTask(text), dictionary)
+    result = run_job(task, create_nodes(task, diaries, 600), 3.0, 0, offline_fraction=0)
+    return result.standard_errors, compute_z_scores(result, text, diaries)
+
+
+@with_either_absence
+def test_coefficients_cover_the_reference_district_of_several_dummies(create_nodes):
+    _, z_scores = fit_with_terms([f"(zone == {zone})" for zone in (1, 2, 3)], create_nodes)
+    assert (z_scores < 1.96).all()
+
+
+@pytest.mark.parametrize("wards", [range(5), range(1, 10)], ids=["own dummy", "reference"])
+def test_coefficients_cover_one_of_many_districts(wards):
+    _, z_scores = fit_with_terms([f"(ward == {ward})" for ward in wards], OrdinaryAbsenceNodes)
+    assert (z_scores < 1.96).all()
+
+
+@pytest.mark.parametrize("factor", ["1", "time"])
+def test_allowance_does_not_depend_on_the_reference_group(factor):
+    (first, _), (second, _) = (
+        fit_with_terms([f"{factor} * {term}"], OrdinaryAbsenceNodes)
+        for term in ("district", "(1 - district)")
+    )
+    assert second[-1] == pytest.approx(first[-1], rel=0.3)
+
+
+def test_continuous_attribute_has_no_reference_group():
+    names = "choice", "time", "age"
+    dictionary = Dictionary((), tuple(ColumnDefinition(x, minimum=-9, maximum=20) for x in names))
+    (first, _), (second, _) = (
+        fit_with_terms([term], OrdinaryAbsenceNodes, dictionary) for term in ("(age - 5)", "age")
+    )
+    assert second[-1] == pytest.approx(first[-1], rel=0.3)
 
 
 @pytest.mark.parametrize("statistic", ["share", "count"])

@@ -32,6 +32,7 @@ from choiceledger.queries import records
 from choiceledger.queries.records import Task, Weight
 
 MAX_TASK_SIZE = 4 * MAX_MODEL_SIZE
+_MAX_CODE_RANGE = 10
 
 
 def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
@@ -41,7 +42,12 @@ def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
         _check_weight_level(task.model_text, dictionary, task.proposer)
         model = parse_model(task.model_text)
         check_redundant_parameters(model, list_column_labels(dictionary))
-        return replace(task, can_omit_trips=can_omit_trips(model, dictionary))
+        columns = map(dictionary.find_column, model.column_names) if dictionary else ()
+        return replace(
+            task,
+            can_omit_trips=can_omit_trips(model, dictionary),
+            continuous_columns=tuple(x.name.casefold() for x in columns if x and _is_continuous(x)),
+        )
     if not isinstance(task, records.TabulationTask):
         task = replace(task, fits=tuple(_resolve_fit(fit, dictionary) for fit in task.fits))
     if isinstance(task, records.ComparisonTask | records.ScreeningTask):
@@ -120,6 +126,15 @@ def list_weight_columns(task: Task) -> list[str]:
         return [weight.column]
     fits = [task] if isinstance(task, records.FitTask) else getattr(task, "fits", ())
     return [name for fit in fits if (name := parse_model(fit.model_text).weight_column)]
+
+
+def _is_continuous(column: ColumnDefinition) -> bool:
+    """Return whether column has a unit, or a range that is too wide for an indicator or a code."""
+    if column.type != "number" or column.unit:
+        return column.type == "number"
+    if column.minimum is None or column.maximum is None:
+        return column.minimum != column.maximum
+    return column.maximum - column.minimum > (_MAX_CODE_RANGE if column.integer else 1)
 
 
 def _resolve_fit(fit: records.FittedModel, dictionary: Dictionary | None) -> records.FittedModel:

@@ -93,10 +93,14 @@ def infer_optimum(
         basis.axes @ inverse, derivatives.score_covariance
     )
     active_fractions = derivatives.estimate_active_fractions(basis.axes @ inverse)
+    unit_steps = basis.convert_step(np.eye(len(point)))
+    group_fractions = scales.term_groups.estimate_active_fractions(
+        compute_sandwich_covariance(unit_steps, hessian.floor_matrix()), scales.nonzero_fractions
+    )
     covariance += derivatives.node_absence.compute_covariance(
         unit_covariance,
         basis.axes @ inverse * basis.score_scales,
-        active_fractions.clip(max=scales.active_fraction * scales.nonzero_fractions),
+        active_fractions.clip(max=scales.active_fraction * group_fractions),
     )
     errors = np.sqrt(np.diag(covariance))
     return Inference(

@@ -16,6 +16,7 @@ from choiceledger.fit.ladders import (
     measure_ladders,
 )
 from choiceledger.fit.matrices import estimate_scalar, unpack_triangle
+from choiceledger.fit.reference_groups import TermGroups, group_terms
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import FitStatistic
 from choiceledger.fit.tuning import TUNING
@@ -57,6 +58,7 @@ class Scales:
         is_scale_known: whether the attribute showed through the noise, or the model has a scale.
         is_rare: whether so few residents have the attribute that it would dominate their vectors.
         nonzero_fractions: of the active residents, those who have the attribute.
+        term_groups: the parameters whose terms may share a reference group.
         basis: a guess of the axes, as columns, along which the mean negative Hessian is I.
         trip_count: the mean over the cohort.
         active_fraction: the share of the cohort that has usable trips, erring high.
@@ -76,6 +78,7 @@ class Scales:
     is_scale_known: Mask
     is_rare: Mask
     nonzero_fractions: FloatArray
+    term_groups: TermGroups
     basis: FloatArray
     trip_count: float
     active_fraction: float
@@ -136,7 +139,8 @@ class Scales:
 
 def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
     model = session.model
-    stddevs, nonzero_fractions, is_rare, releases = yield from _measure_attributes(session)
+    stddevs, fractions, is_rare, releases = yield from _measure_attributes(session)
+    relative_fractions, nonzero_fractions = fractions
     active_fraction = min(sum(map(abs, estimate_scalar(releases["is_active"]))), 1.0)
     trip_count = max(*estimate_scalar(releases["trip_count"]), active_fraction)
     if model.weight_column:
@@ -177,7 +181,7 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
     random_names = [item.location.name for item in model.random_coefficients]
     variances = own_variances + np.isin(model.parameter_names, random_names) * start_stddevs**2
     # One normal observation estimates the logarithm of its variance with a variance of 2.
-    variances = np.where(is_stddev, 2, variances) / (active_fraction * nonzero_fractions)
+    variances = np.where(is_stddev, 2, variances) / (active_fraction * relative_fractions)
     # At the start all alternatives are equally likely, so the Hessian is at its largest.
     variances /= 2
     lower, upper = coordinates.convert_to_point(np.array([model.lower_bounds, model.upper_bounds]))
@@ -196,6 +200,7 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
         is_scale_known=is_scale_known,
         is_rare=is_rare,
         nonzero_fractions=nonzero_fractions,
+        term_groups=group_terms(model, task.continuous_columns),
         basis=np.sqrt(variances)[:, None] * _decorrelate_parameters(model.parameter_names, task),
         trip_count=trip_count,
         active_fraction=active_fraction,
@@ -235,8 +240,9 @@ def _measure_attributes(
     """Climb short ladders, and then long ones for the attributes that those did not find.
 
     Returns:
-        Per parameter, its attribute's standard deviation, the fraction of residents who have it,
-        and whether it is rare; and the releases that describe the diaries' lengths.
+        Per parameter, its attribute's standard deviation; the fraction of residents who have it,
+        in one row relative to the median attribute and in one relative to the common attributes;
+        and whether it is rare. Also the releases that describe the diaries' lengths.
     """
     model, names = session.model, session.model.parameter_names
     # A standard deviation has the attribute of its coefficient's location, if that is free.
@@ -262,7 +268,9 @@ def _measure_attributes(
     stddevs, masses, releases = yield from measure_ladders(
         session, probed, SHORT_LADDER_LENGTH, share, blocks
     )
-    nonzero_fractions = np.minimum(masses / np.median(masses), 1)
+    # Most attributes may be dummies of small groups.
+    medians = np.median(masses), np.median(masses[2 * masses >= masses.max()])
+    fractions = np.minimum([masses / median for median in medians], 1)
     if (is_hidden := np.isnan(stddevs)).any():
         noise = _MIN_NONZERO_FRACTION / compute_peak_threshold(1.0)
         share = min(session.compute_share(math.sqrt(is_hidden.sum()), noise), TUNING.scale_share)
@@ -270,14 +278,14 @@ def _measure_attributes(
             session, probed[is_hidden], LONG_LADDER_LENGTH, share
         )
         # Three ladders share a resident's vector, so each has about half of a unit mass.
-        nonzero_fractions[is_hidden] = np.minimum(2 * masses, 1)
-    is_rare = np.isnan(stddevs) | (nonzero_fractions * len(names) < 1)
+        fractions[:, is_hidden] = np.minimum(2 * masses, 1)
+    is_rare = np.isnan(stddevs) | (fractions[0] * len(names) < 1)
     # All trips of a diary share a draw, so they bend a random coefficient's ladder together.
     is_integrated = np.isin(names, find_integrated_names(model))[probed]
     stddevs /= max(*estimate_scalar(releases["trip_count"]), 1) ** (is_integrated / 2)
     return (
         np.where(has_attribute, stddevs[positions], np.nan),
-        np.where(has_attribute, nonzero_fractions[positions], 1.0),
+        np.where(has_attribute, fractions[:, positions], 1.0),
         has_attribute & is_rare[positions],
         releases,
     )

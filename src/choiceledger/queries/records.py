@@ -25,6 +25,7 @@ class FitTask(msgspec.Struct, frozen=True, tag="fit", omit_defaults=True):
         start_values: estimates of an earlier job by parameter name, for a warm start.
         start_covariance: that job's `Estimate.covariance`, in the order of start_values.
         can_omit_trips: whether missing or undefined values may select residents, as a filter does.
+        continuous_columns: the case-folded columns that the dictionary shows to be no indicators.
     """
 
     model_text: str
@@ -33,6 +34,7 @@ class FitTask(msgspec.Struct, frozen=True, tag="fit", omit_defaults=True):
     start_values: dict[str, float] = {}
     start_covariance: bytes = b""
     can_omit_trips: bool = False
+    continuous_columns: tuple[str, ...] = ()
 
 
 class FittedModel(msgspec.Struct, frozen=True):
