@@ -1,10 +1,16 @@
 """A sealed query is paid for, so nothing but the loss of its keys may end it without a step."""
 
 import pytest
+from msgspec.structs import replace
 
 from choiceledger.consensus.messages import Message
 from choiceledger.ledger import entries
+from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.operator.messages import MembershipChange, ShareRequest
+from choiceledger.operator.queries import pipeline
+from choiceledger.operator.queries.witnesses import SealStatus, SealWitnesses
+from tests.deterministic import fixtures, promise_checker
 from tests.deterministic.restore_run import create_backup
 from tests.deterministic.test_scenarios import (
     start_system,
@@ -114,14 +120,18 @@ def test_vouch_for_intact_disks_voids_nothing(system, is_committed):
     assert query.vouch_index and leader.key.private_key != old_key.private_key
 
 
+@pytest.mark.parametrize("is_backup", [False, True])
 @pytest.mark.parametrize("restarts_nodes", [False, True])
 def test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_query(
-    system, restarts_nodes
+    system, restarts_nodes, is_backup
 ):
     job = submit_job(system)
     leader, query = wait_for_uncommitted_seal(system, job), job.query
     follower = system.get_followers(leader)[0]
-    images = {operator: operator.disk.image for operator in (leader, follower)}
+    images = {
+        operator: create_backup(operator) if is_backup else operator.disk.image
+        for operator in (leader, follower)
+    }
     old_checkpoint = system.nodes[0].checkpoint
     leader.crash()
     wait_until_finished(system, job)
@@ -201,3 +211,70 @@ def test_query_that_is_sealed_in_a_backup_gives_its_step(system):
     vouch_for_operators(system, system.members)
     system.run_for(10_000)
     assert [step.opened_index for step in job.steps] == [query.index]
+
+
+def restore_majority(system, keeps_keys):
+    """Restore two of three operators from the leader's backup, and vouch for them."""
+    backup, survivors = create_backup(system.find_leader()), system.members[:2]
+    system.crash(system.members)
+    for operator in survivors:
+        key = operator.key
+        operator.restore_disk(backup)
+        operator.key = key if keeps_keys else None
+    vouch_for_operators(system, survivors)
+
+
+def test_query_that_is_sealed_in_a_backup_gives_its_step_if_the_keys_remain(system):
+    job = submit_job(system)
+    query = wait_for_seal_without_shares(system, job)
+    restore_majority(system, keeps_keys=True)
+    system.wait_until(lambda: "restored from a backup" in job.reason, "hold")
+    assert [step.opened_index for step in job.steps] == [query.index]
+    assert job.spent_rho_units == query.entry.plan.rho_units
+
+
+def test_sealed_query_without_keys_does_not_wait_for_nodes_after_a_vouch(system):
+    job = submit_job(system)
+    wait_for_seal_without_shares(system, job)
+    system.crash(system.relays.values())
+    restore_majority(system, keeps_keys=False)
+    system.wait_until(lambda: "restored from a backup" in job.reason, "hold")
+    assert not job.queries
+
+
+def test_second_vouch_does_not_forget_that_a_seal_may_not_be_unique(system):
+    job = submit_job(system)
+    query = wait_for_seal_without_shares(system, job)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(SealWitnesses, "assess_seal", lambda *_: SealStatus.UNDECIDED)
+        restore_majority(system, keeps_keys=True)
+        system.wait_until(lambda: query.vouch_index, "vouch")
+        leader = system.find_leader()
+        leader.handle_event(leader.core.ledger.propose, entries.RollbackDetected("node-0", 99))
+        system.run_for(10_000)
+        system.crash(system.members)
+    vouch_for_operators(system, system.members[:2])
+    [void] = system.wait_until(lambda: system.list_entries(entries.QueryVoided), "void")
+    assert void.reason == "the vouched disks may lack another seal"
+
+
+def test_invalid_later_plan_fails_the_job_only_after_its_paid_step(system, monkeypatch):
+    submission = system.create_job(20, 3000)
+    task = replace(submission.task, model_text=fixtures.PIPELINED_MODEL)
+    validate_plan, seal_counts = pipeline.validate_plan, []
+
+    def reject_plan(plan, job, incumbent):
+        """Fail every plan from the first that shares its batch with a seal."""
+        ledger = system.find_leader().core.ledger
+        payload = ledger.read_entry(ledger.replica.last_index).payload
+        if seal_counts or isinstance(entries.decode_entry(payload), entries.CohortSealed):
+            seal_counts.append(len(job.steps) + 1)
+            raise RejectedError(ErrorCode.INVALID, "too large")
+        validate_plan(plan, job, incumbent)
+
+    monkeypatch.setattr(pipeline, "validate_plan", reject_plan)
+    monkeypatch.setattr(promise_checker, "_EXPECTED_FAILURE_REASONS", ("the ledger cannot",))
+    system.commit_command(replace(submission, task=task))
+    job = system.get_job(submission.job_id)
+    system.wait_until(lambda: job.state is JobState.FAILED, "failure")
+    assert len(job.steps) == len(system.list_entries(entries.CohortSealed)) >= seal_counts[0]

@@ -154,3 +154,15 @@ def test_revoked_resident_keeps_the_reservation_for_earlier_queries(ledger):
     finish_queries(ledger)
     assert ledger.spent[0] == 40
     assert ledger.find_participation(0, "second").refusal
+
+
+def test_job_that_loses_too_many_residents_fails_only_after_its_paid_step(ledger):
+    job = ledger.get_job()
+    ledger.commit_entry(ledger.create_seal())
+    for resident_index in range(101):
+        ledger.revoke_consent(resident_index)
+    ledger.open_query(rho_units=10)
+    assert [bool(query.seal) for query in job.queries] == [True]
+    ledger.commit_entry(ledger.create_step())
+    ledger.open_query(rho_units=10)
+    assert (job.state, len(job.steps), job.spent_rho_units) == ("failed", 2, 20)

@@ -115,6 +115,10 @@ class JobTable:
         queries = (query for job in self.active.values() for query in job.queries)
         return next((query for query in queries if query.index == query_index), None)
 
+    def list_vouched_queries(self) -> list[Query]:
+        """Return the sealed queries that have outlasted a vouch."""
+        return [job.query for job in self.active.values() if job.query and job.query.vouch_index]
+
     def compute_query_limit(self, job: Job) -> int:
         """Return how many queries job may have in flight: one, unless its last was sealed."""
         if not (job.rules.overlaps_queries and job.is_last_query_sealed):

@@ -144,6 +144,7 @@ class Query:
         outage_limit_percent: the job's limit at index.
         vouch_index: that of the first vouch that the sealed query has outlasted, or 0.
         changed_count: that of the job's population at index.
+        is_rolled_back: whether a node has shown a lost entry since vouch_index.
     """
 
     index: int
@@ -158,6 +159,7 @@ class Query:
     seal: Seal | None = None
     vouch_index: int = 0
     changed_count: int = 0
+    is_rolled_back: bool = False
 
     @property
     def max_unreachable_count(self) -> int:

@@ -77,7 +77,10 @@ class QueryTable:
         record_refusals(job, consenting & ~eligible, index)
         eligible_count = int(np.count_nonzero(eligible))
         if reason := _find_funding_failure(job, eligible_count):
-            self._jobs.end_job(job, JobState.FAILED, reason, entry.time_ms)
+            if job.query and job.query.seal and job.rules.finishes_sealed_queries:
+                del job.queries[1:]  # The next opening, after the paid step, ends the job.
+            else:
+                self._jobs.end_job(job, JobState.FAILED, reason, entry.time_ms)
             return
         for earlier_query in job.queries:
             earlier_query.eligible = extend_column(earlier_query.eligible, len(eligible))

@@ -234,6 +234,8 @@ class LedgerState:
                 self.registry.record_absences(entry)
             case entries.RollbackDetected():
                 self._hold_jobs(self.membership.vouch_count)
+                for query in self.jobs.list_vouched_queries():
+                    query.is_rolled_back = True
             case entries.JobPaused():
                 self.jobs.pause_job(entry, change_index)
             case entries.JobFailed():
@@ -329,7 +331,7 @@ class LedgerState:
     def _change_membership(self, membership: Membership, is_vouch: bool) -> None:
         """End all operator keys, sessions and queries. A sealed query keeps its charge.
 
-        After a vouch for disks that were not restored, the leader decides whether to unmask it.
+        After a vouch, the leader decides whether to unmask it.
         """
         self.membership = membership
         self.registry.replace_operator_keys(
@@ -338,8 +340,7 @@ class LedgerState:
         for job in self.jobs.active.values():
             query = job.query
             job.clear_queries()
-            keeps_seal = is_vouch and job.rules.keeps_seals_at_vouch and not job.is_held
-            if keeps_seal and query and query.seal:
+            if is_vouch and job.rules.keeps_seals_at_vouch and query and query.seal:
                 query.vouch_index = query.vouch_index or self.applied_index
                 job.queries = [query]
 

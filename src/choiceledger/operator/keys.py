@@ -57,14 +57,10 @@ class KeyKeeper:
 
     def _needs_new_key(self) -> bool:
         """The old key stays for as long as a query that outlasted a vouch needs it."""
-        name, jobs = self._ledger.replica.name, self._ledger.state.jobs.active.values()
+        name, queries = self._ledger.replica.name, self._ledger.state.jobs.list_vouched_queries()
         return not self._is_published() and not (
             self.key
-            and any(
-                job.query.operator_keys.get(name) == self.key.public_key
-                for job in jobs
-                if job.query and job.query.vouch_index
-            )
+            and any(query.operator_keys.get(name) == self.key.public_key for query in queries)
         )
 
     def _is_published(self) -> bool:

@@ -87,7 +87,8 @@ class Coordinator:
                 reason = str(error) or "the search failed"
             except RejectedError as error:
                 reason = f"the ledger cannot accept the search's entry: {error}"
-            if reason:
+            # A seal that was just proposed is paid for, so its step precedes the failure.
+            if reason and run.pipeline.proposed_index <= state.applied_index:
                 reason = reason[:_MAX_REASON_LENGTH]
                 run.pipeline.propose_entry(entries.JobFailed(job.job_id, reason, time_ms))
 

@@ -120,6 +120,9 @@ class QueryPipeline:
         Raise RejectedError instead of proposing an entry that is invalid or too large.
         """
         if job.query and job.query.vouch_index:
+            if not self._has_enough_keys(job.query):
+                self._void_query(job, job.query, "the mask keys are lost")
+                return
             status = self._context.witnesses.assess_seal(job.query)
             if status is SealStatus.UNPROVEN:
                 self._void_query(job, job.query, "the vouched disks may lack another seal")
@@ -148,6 +151,12 @@ class QueryPipeline:
 
         self.proposed_index = self._ledger.propose(entry, record_outcome)
         return self.proposed_index
+
+    def _has_enough_keys(self, query: Query) -> bool:
+        """After a vouch, an operator publishes a new key only if it lacks that of query."""
+        new_keys = self._ledger.state.registry.operator_keys
+        names = [name for name, key in query.operator_keys.items() if key and not new_keys[name]]
+        return 2 * len(names) > len(query.operator_keys)
 
     def _collect_sums(self, job: Job, time_ms: int) -> None:
         """Forget the queries that have ended, and start or continue the exchanges of the others."""

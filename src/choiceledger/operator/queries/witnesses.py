@@ -45,7 +45,7 @@ class SealWitnesses:
         if not (state.vouch_count and get_format_rules(state.format_version).records_rollbacks):
             return True
         is_witness = bool(checkpoint and has_checkpoint(state, ledger.replica.get_hash, checkpoint))
-        if checkpoint and not is_witness and checkpoint.vouch_count >= state.rollback_vouch_number:
+        if checkpoint and not is_witness and self._needs_rollback_entry(checkpoint):
             if not self._has_detected_rollback:
                 self._has_detected_rollback = True
                 ledger.propose(RollbackDetected(node_name, checkpoint.index))
@@ -57,9 +57,7 @@ class SealWitnesses:
         return True
 
     def assess_seal(self, query: Query) -> SealStatus:
-        state = self._ledger.state
-        is_rolled_back = state.rollback_vouch_number == state.membership.vouch_count
-        if is_rolled_back or self._has_detected_rollback:
+        if query.is_rolled_back or self._has_detected_rollback:
             return SealStatus.UNPROVEN
         witness_count = sum(self._is_witness.get(index, False) for index in query.sessions)
         is_complete = all(index in self._is_witness for index in query.sessions)
@@ -68,3 +66,11 @@ class SealWitnesses:
             return SealStatus.UNPROVEN if is_final else SealStatus.UNDECIDED
         has_majority = 2 * witness_count > len(query.sessions)
         return SealStatus.UNIQUE if has_majority or is_final else SealStatus.UNDECIDED
+
+    def _needs_rollback_entry(self, lost_checkpoint: Checkpoint) -> bool:
+        """Return whether recording lost_checkpoint would hold the jobs or void a query."""
+        state = self._ledger.state
+        return lost_checkpoint.vouch_count >= state.rollback_vouch_number or any(
+            query.index < lost_checkpoint.index and not query.is_rolled_back
+            for query in state.jobs.list_vouched_queries()
+        )
