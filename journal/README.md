@@ -121,6 +121,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Submitting and cancelling jobs grew the log without bound](bug-cancelled-jobs-fill-log.md)
 - [`pooled --epsilon` ended in a traceback beside an undefined utility](bug-capped-fit-crosses-domain.md)
 - [An earlier fit was applied to a column in another unit](bug-changed-unit.md)
+- [A job that failed lost the step that it had just paid for](bug-charge-without-step.md)
 - [The history checker took a brief change of relays for a violation](bug-checker-misses-brief-relay-change.md)
 - [Clients and `status` each ignored one source of addresses](bug-client-addresses.md)
 - [A comparison with another mode's no-service code dropped the trip](bug-code-comparison-drops-trips.md)

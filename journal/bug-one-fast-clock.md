@@ -17,6 +17,6 @@ clocks, by putting each missing reading first and then last, and those bounds mu
 
 **Cost.** Jobs wait if an operator restarts while a second is down and a third clock is wrong, or, among five, while two are down and one is wrong.
 
-Three readings of five with one outlier look the same as with two wrong clocks, so that wait cannot be avoided. The leader logs its cause.
+Three readings of five with one outlier look the same as with two wrong clocks, so that wait cannot be avoided. The leader logs its cause, and `status` reports `clocks_disagree`.
 
 **Tests.** `tests/deterministic/test_disagreement.py`.

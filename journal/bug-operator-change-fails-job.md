@@ -23,7 +23,11 @@ node now stores it for each new leader, before it answers. Its disk may be old t
 or for 60 s after the last arrival, and one node that has seen more voids the query. The ledger records that, so a second leader after
 the vouch, which used to find no witness, can count the nodes that the first has answered.
 
-**What remains.** A query that is sealed in a backup is void. The backup must not hold the keys, since their erasure is what protects
+**Backups.** A vouch for backups ended the query even if the operators still had their keys, as when only their logs were damaged. It is now
+treated like any vouch. The query is void at once if too many operators publish new keys, so that a restore without keys does not wait for nodes.
+
+**What remains.** Without those keys, a query that is sealed in a backup is void. Its nodes could encrypt their mask keys again, but only if every one has kept
+running since, and a new answer has new noise, so it is a second release. If a node has seen later entries, the step is among those that the restore lost. The backup must not hold the keys, since their erasure is what protects
 old sums. The charge cannot be returned, since the lost entries may have released the result. A backup cannot wait for a moment
 without a seal either: a fit's step can share its batch with the next seal.
 

@@ -22,7 +22,7 @@ They have the same bytes and get the same messages as after a power cut, and the
 tells the two apart. The time does. A disk now records its last contact with a leader, and recovery from all the others
 needs at least half of those to be within 24 hours. A change that makes a membership a minority waits until 25 hours after
 that membership ended, or needs `--vouch`. Even after `--vouch`, only images of that one day can fork. `operator replace`
-checks its addition before its removal, and not again, since another leader might then refuse it. `local start` discards expired leases, since one person owns all its disks.
+checks its addition before its removal, and not again, since another leader might then refuse it. `local start` renews expired leases, since one person owns all its disks.
 
 The leases at first blocked two operators for good if one disk was empty, because a vouch needed a majority of logs. A vouch for
 all operators may now include empty disks, unless those are a majority.
@@ -49,9 +49,16 @@ that is the default size. A permanent bound on growth: two replacements among th
 witnesses: a partition can separate the images together with nodes that know nothing later, and a revocation after a
 power cut would depend on nodes. Judging every removal as a replacement: it refuses moving all operators to new addresses.
 
-**Still open.** An image without a lease. One from before the first start is a first start, which can come weeks after
-`consortium create`. One from an earlier release is an upgrade of a stopped consortium. A vouch for those would make
-every such ledger report that entries may have been lost. A membership that was appended but never committed is not
+**Third fix: disks without a lease.** An image from before the first start, or from an earlier release, had none and was trusted.
+At its start, such a disk now takes its lease from the last time in its log, or else from the date of the authority's certificate.
+Both precede every copy of the disk. A file's modification time was rejected, because `cp` and `scp` renew it. A late first start has the
+same bytes, clock and messages as old images of the founders, so no rule can spare it the vouch, which the audit then reports. The same holds for
+an idle consortium that is stopped for its upgrade. Counting every missing lease as expired was rejected: it would also stop a prompt
+first start and the upgrade of an active consortium (`tests/operator/test_initial_lease.py`).
+
+**Still open.** Images that are started with an earlier release run none of this release's code, and exchange no message with anything that
+does, so no fix is possible. An earlier release also did not wait before a change, so images from the day before such a change still hold a lease.
+Refusing those needs a vouch for every stopped upgrade, and protects nobody who starts the images as they are. A membership that was appended but never committed is not
 in the leader's log, so its leases are not waited for.
 
 **Cost.** An outage of a majority for over 24 hours needs a vouch, and so does a power cut after most clocks were over a

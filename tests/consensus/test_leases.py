@@ -189,9 +189,9 @@ def test_one_expired_lease_does_not_block_the_recovery_from_a_power_cut(count, h
     cluster.commit_payload(b"without a vouch")
 
 
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="it looks like a first start")
+@pytest.mark.xfail(strict=True, raises=InvariantError, reason="that release reports no lease")
 def test_images_without_a_lease_do_not_recover_from_one_another():
-    """They are from before the first start, or from an earlier release."""
+    """They are started with an earlier release, which derives no lease from the log."""
     cluster = start_leased_cluster(3)
     founders, (state, entries) = cluster.members, cluster.members[0].disk.image
     grow_cluster(cluster, 7, is_vouched=False)

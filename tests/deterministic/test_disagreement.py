@@ -54,6 +54,7 @@ def test_two_wrong_clocks_of_five_do_not_set_the_time_while_two_operators_are_do
 def test_jobs_wait_and_revocations_commit_while_no_majority_agrees_on_the_time(caplog):
     system = start_system()
     job, leader = submit_job(system, step_count=50), system.find_leader()
+    assert not leader.core.get_status().has_clock_disagreement
     for sign, follower in zip((1, 2), system.get_followers(leader), strict=True):
         follower.clock_offset_ms = sign * OFFSET_MS
     system.get_followers(leader)[1].crash()
@@ -68,6 +69,7 @@ def test_jobs_wait_and_revocations_commit_while_no_majority_agrees_on_the_time(c
     assert job.state is JobState.RUNNING
     system.run_for(30_000)
     assert "synchronize the clocks" in caplog.text
+    assert leader.core.get_status().has_clock_disagreement
 
 
 def test_pause_that_fast_clocks_recorded_expires():

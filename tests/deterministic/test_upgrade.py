@@ -10,6 +10,7 @@ from choiceledger.operator import commands, core, peers
 from choiceledger.operator.messages import ForwardedCommand, PeerHeartbeat
 from choiceledger.operator.queries import planners
 from tests.deterministic import fixtures, promise_checker
+from tests.deterministic.restore_run import create_backup
 from tests.deterministic.system import System
 from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
 
@@ -95,6 +96,28 @@ def test_upgraded_leader_hands_over_to_the_operator_of_the_jobs_release(system):
     system.send_message = send_old_heartbeat
     system.wait_until(lambda: system.find_leader() is old_operator, "handover", 6000)
     assert system.job.job_id in system.promises.reference.jobs.active
+
+
+def test_earlier_release_gets_no_node_session_while_its_restored_job_is_held(system):
+    job, registry = system.job, system.promises.reference.registry
+    system.run_for(1000)
+    backup = create_backup(system.find_leader())
+    system.crash(system.members)
+    for operator in system.members:
+        operator.restore_disk(backup)
+        operator.start()
+        operator.vouch([each.name for each in system.members])
+    system.run_for(20_000)
+    assert job.is_held and not registry.accepts_sessions
+    assert "restored from a backup" in job.reason
+
+    limits = job.outage_limits
+    change = entries.OutageLimitsSet(job.job_id, job.submission.researcher, limits, limits, b"")
+    outcomes = system.submit_command(system.find_leader(), replace(change, keeps_hold=True))
+    [outcome] = system.wait_until(lambda: outcomes, "outcome")
+    assert outcome.error == "upgrade_required" and job.is_held
+    system.commit_command(change)
+    system.wait_for_nodes(len(system.nodes))
 
 
 def test_leader_whose_package_was_replaced_hands_over():

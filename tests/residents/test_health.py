@@ -79,6 +79,7 @@ def test_missing_nodes_are_said_to_hold_up_jobs():
         ({"certificate_expiry_times_ms": {"b": 29 * DAY_MS}}, ["certificate_expiring"]),
         ({"outdated_names": ("relay-1",)}, ["mixed_releases"]),
         ({"outdated_node_count": 1}, ["mixed_releases"]),
+        ({"has_clock_disagreement": True}, ["clocks_disagree"]),
     ],
 )
 def test_problems_beside_the_operators(changes, expected_codes):

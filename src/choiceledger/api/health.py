@@ -85,6 +85,7 @@ class Observation:
     leader_name: str | None = None
     is_fleet_known: bool = True
     expected_relay_count: int = 0
+    has_clock_disagreement: bool = False
 
     @property
     def is_leader_lost(self) -> bool:
@@ -107,6 +108,7 @@ def assess_health(observation: Observation) -> Health:
     if outage := _find_outage(observation):
         return Health(HealthState.DOWN, (outage, *_find_expiring_certificates(observation)), ())
     problems = (
+        *_find_clock_problems(observation),
         *_find_operator_problems(observation),
         *_find_outdated_processes(observation),
         *_find_node_problems(observation),
@@ -185,6 +187,16 @@ def _find_outage(observation: Observation) -> Problem | None:
         "A majority is running, but it has elected no leader.",
         "If this lasts more than a few seconds, check the network between the peer addresses.",
     )
+
+
+def _find_clock_problems(observation: Observation) -> Iterator[Problem]:
+    if observation.has_clock_disagreement:
+        yield Problem(
+            "clocks_disagree",
+            "Jobs wait and new ones are refused: no majority of the operators' clocks agrees on "
+            "the time to within a minute.",
+            "Synchronize the clocks, or start or remove the absent operators.",
+        )
 
 
 def _find_operator_problems(observation: Observation) -> Iterator[Problem]:

@@ -31,6 +31,7 @@ class OperatorReport(msgspec.Struct, frozen=True):
         health: the consortium's, as seen from this operator.
         is_fleet_known: false while no leader has reported the relays and the ready nodes.
         expected_relay_count: the relay addresses in this operator's credentials.
+        has_clock_disagreement: the clocks that this operator hears do not determine the time.
     """
 
     name: str
@@ -61,6 +62,7 @@ class OperatorReport(msgspec.Struct, frozen=True):
     operator_links: dict[str, tuple[str, ...]] = {}
     is_fleet_known: bool = True
     expected_relay_count: int = 0
+    has_clock_disagreement: bool = False
 
     def count_jobs(self) -> dict[str, int]:
         return self.job_counts | {
@@ -93,6 +95,7 @@ class OperatorReport(msgspec.Struct, frozen=True):
             leader_name=self.leader_name,
             is_fleet_known=self.is_fleet_known,
             expected_relay_count=self.expected_relay_count,
+            has_clock_disagreement=self.has_clock_disagreement,
         )
 
 

@@ -21,8 +21,8 @@ class DurableState(msgspec.Struct, frozen=True):
 
     Attributes:
         is_stale: the log is known to be behind: it is a backup, or its operator is revoked.
-        lease_time_ms: when the log was last known to be current (see `leases`). It is None before
-            the first leader, and after a write by an earlier release.
+        lease_time_ms: when the log was last known to be current (see `leases`). It is None on a
+            new disk, and after a write by an earlier release.
         epoch_times_ms: by membership epoch, an agreed time at which it had committed. It is None
             after a write by an earlier release.
     """

@@ -23,6 +23,7 @@ class FormatRules:
             unreachable node, as well as those missed on a late node.
         floor_counts_unreachable: the participation floor is a share of all eligible residents,
             instead of those on reachable nodes.
+        has_outage_limits: a researcher can change a job's outage limits, and continue the job.
         has_dictionary: a job can be checked against a data dictionary.
         omits_undetermined_errors: a fit gives no standard error to a parameter that failed.
         forgets_clock_errors: a rate limit that a fast clock recorded cannot outlast one interval
@@ -54,6 +55,7 @@ class FormatRules:
     counts_revoked_nodes: bool = False
     counts_all_absences: bool = True
     floor_counts_unreachable: bool = False
+    has_outage_limits: bool = True
     has_dictionary: bool = True
     omits_undetermined_errors: bool = True
     forgets_clock_errors: bool = True
@@ -95,6 +97,7 @@ _FORMAT_3 = replace(
 _FORMAT_2 = replace(
     _FORMAT_3,
     outage_deviation_count=0,
+    has_outage_limits=False,
     shares_job_slots=False,
     counts_all_absences=False,
     floor_counts_unreachable=True,

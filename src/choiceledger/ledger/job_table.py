@@ -119,6 +119,10 @@ class JobTable:
         """Return the sealed queries that have outlasted a vouch."""
         return [job.query for job in self.active.values() if job.query and job.query.vouch_index]
 
+    def has_unenforced_hold(self) -> bool:
+        """Whether a job waits for `job continue`, which a leader of its release does not know."""
+        return any(job.has_unenforced_hold for job in self.active.values())
+
     def compute_query_limit(self, job: Job) -> int:
         """Return how many queries job may have in flight: one, unless its last was sealed."""
         if not (job.rules.overlaps_queries and job.is_last_query_sealed):

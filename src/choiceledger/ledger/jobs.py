@@ -261,6 +261,11 @@ class Job:
         return self.rules.fixes_population and self.spent_rho_units > 0
 
     @property
+    def has_unenforced_hold(self) -> bool:
+        """A job of a format without outage limits is exempt, because nothing could end its hold."""
+        return self.is_held and self.rules.has_outage_limits and not self.rules.records_rollbacks
+
+    @property
     def remaining_rho_units(self) -> int:
         return self.submission.rho_units - self.spent_rho_units
 

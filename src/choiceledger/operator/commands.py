@@ -183,7 +183,11 @@ class CommandRouter:
             # A leader of format 1 cannot decode the command, although it can the logged entry.
             return format_version < 2 and bool(self._peers.list_running_outdated_operators())
         if isinstance(command, OutageLimitsSet):
-            return format_version < 3
+            # An earlier format cannot record that the change keeps the job's hold.
+            job = self._ledger.state.jobs.active.get(command.job_id)
+            return format_version < 3 or bool(
+                command.keeps_hold and job and job.has_unenforced_hold
+            )
         return format_version < FORMAT_VERSION and not isinstance(command, CompatibleCommand)
 
     def _require_agreed_time(self, command: Command) -> None:

@@ -185,6 +185,7 @@ class OperatorCore:
             fleet.outdated_node_count,
             fleet.outdated_relays,
             heartbeat is not None and heartbeat.is_fleet_known,
+            self.peers.has_clock_disagreement(),
         )
 
     def list_node_presences(self) -> list[NodePresence] | None:

@@ -25,9 +25,12 @@ class Handover:
 
     def tick(self, is_code_replaced: bool) -> None:
         ledger = self._ledger
-        ledger.avoids_leadership = bool(ledger.state.jobs.active) and (
-            is_code_replaced or bool(self._peers.list_running_outdated_operators())
+        jobs = ledger.state.jobs
+        # A leader of an earlier release would let a held job expire.
+        needs_earlier_release = (
+            bool(self._peers.list_running_outdated_operators()) and not jobs.has_unenforced_hold()
         )
+        ledger.avoids_leadership = bool(jobs.active) and (is_code_replaced or needs_earlier_release)
         if not ledger.replica.is_leader:
             self._due_ms = max(self._due_ms, ledger.now_ms + _MIN_LEADERSHIP_MS)
         elif ledger.avoids_leadership and ledger.now_ms >= self._due_ms:

@@ -56,7 +56,12 @@ class KeyKeeper:
             self._replace_key(None)
 
     def _needs_new_key(self) -> bool:
-        """The old key stays for as long as a query that outlasted a vouch needs it."""
+        """The old key stays for as long as a query that outlasted a vouch needs it.
+
+        A leader of an earlier release ignores a hold, but cannot query without a majority of keys.
+        """
+        if self._ledger.state.jobs.has_unenforced_hold():
+            return False
         name, queries = self._ledger.replica.name, self._ledger.state.jobs.list_vouched_queries()
         return not self._is_published() and not (
             self.key

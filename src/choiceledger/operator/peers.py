@@ -88,6 +88,12 @@ class PeerMonitor:
             )
         return f"the ledger is being upgraded to format {FORMAT_VERSION}; try again"
 
+    def has_clock_disagreement(self) -> bool:
+        """Return whether a majority is heard, and yet there is no agreed time."""
+        reading_count = len(self._list_times_ms(self._get_fresh_readings()))
+        has_majority = 2 * reading_count > len(self._ledger.state.membership.names) > 0
+        return has_majority and self.compute_time_ms() is None
+
     def compute_time_ms(self, prefers_earlier: bool = False) -> int | None:
         """Return the median of the members' clocks, or None without a majority of readings.
 

@@ -18,6 +18,7 @@ from choiceledger.operator.http.certificates import ContextTable
 from choiceledger.operator.http.messages import HttpSettings
 from choiceledger.operator.service import OperatorService
 from choiceledger.operator.storage.backup import remove_partial_copies
+from choiceledger.operator.storage.initial_lease import store_initial_lease
 from choiceledger.operator.storage.prepared_caches import adopt_prepared_caches
 from choiceledger.operator.tasks import run_until_first_exit
 from choiceledger.operator.workers.messages import WorkerKind
@@ -61,6 +62,7 @@ async def run_operator(
         stack.enter_context(lock_directory(directory))
         storage = SqliteLogStorage(directory / LEDGER_FILE_NAME)
         stack.callback(storage.close)
+        store_initial_lease(storage, credentials.authority_der)
         remove_partial_copies(directory)
         adopt_prepared_caches(directory)
         service = OperatorService(directory, credentials, storage)

@@ -28,3 +28,4 @@ class OperatorStatus(msgspec.Struct, frozen=True):
     outdated_node_count: int = 0
     outdated_relays: tuple[str, ...] = ()
     is_fleet_known: bool = True
+    has_clock_disagreement: bool = False

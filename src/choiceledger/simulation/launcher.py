@@ -137,7 +137,7 @@ def start_processes(
         servers = [process for process in stopped if process.role != Role.NODE]
         for server in servers:
             if server.role == Role.OPERATOR:
-                _discard_expired_lease(cluster.get_data_directory(server.name) / LEDGER_FILE_NAME)
+                _renew_expired_lease(cluster.get_data_directory(server.name) / LEDGER_FILE_NAME)
             _spawn_process(cluster, server.name, _format_server_command(cluster, server))
         for relay in map(cluster.processes.__getitem__, names):
             if relay.proxy_addresses:
@@ -177,14 +177,15 @@ def publish_first_dictionary(cluster: Cluster) -> None:
             publish_dictionary(connection, read_dictionary(cluster.dictionary_path))
 
 
-def _discard_expired_lease(ledger_path: Path) -> None:
+def _renew_expired_lease(ledger_path: Path) -> None:
     """Spare a cluster the vouch after a long stop. The operator reports a damaged ledger."""
     with contextlib.suppress(StorageError):
         with contextlib.closing(SqliteLogStorage(ledger_path, is_read_only=True)) as storage:
             state = storage.read_state()
-        if has_lease_expired(state.lease_time_ms, read_wall_clock_ms()):
+        time_ms = read_wall_clock_ms()
+        if has_lease_expired(state.lease_time_ms or 0, time_ms):
             with contextlib.closing(SqliteLogStorage(ledger_path)) as storage:
-                storage.write(replace(state, lease_time_ms=None), [])
+                storage.write(replace(state, lease_time_ms=time_ms), [])
 
 
 def _find_processes(cluster: Cluster, names: Iterable[str]) -> list[psutil.Process]:

@@ -55,6 +55,11 @@ class CertifiedKey:
         return self.certificate.public_bytes(serialization.Encoding.DER)
 
 
+def read_issue_time_ms(certificate_der: bytes) -> int:
+    certificate = x509.load_der_x509_certificate(certificate_der)
+    return int(1000 * (certificate.not_valid_before_utc + _BACKDATING).timestamp())
+
+
 def create_authority() -> CertifiedKey:
     private_key = ec.generate_private_key(ec.SECP256R1())
     # A browser that trusts two consortia tells their authorities apart by name.

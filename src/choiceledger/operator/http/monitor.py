@@ -105,6 +105,7 @@ class Monitor:
             operator_links=service.view.links,
             is_fleet_known=status.is_fleet_known,
             expected_relay_count=len(service.credentials.relay_addresses),
+            has_clock_disagreement=status.has_clock_disagreement,
         )
         expiry_times_ms = {report.name: report.certificate_expires_at_ms}
         observation = report.create_observation(report.time_ms, states, expiry_times_ms)

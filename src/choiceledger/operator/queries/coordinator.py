@@ -73,7 +73,7 @@ class Coordinator:
             run = self._runs[job.job_id]
             if run.pipeline.proposed_index > state.applied_index:
                 continue
-            if job.format_version < entries.FORMAT_VERSION:
+            if job.format_version < entries.FORMAT_VERSION and not job.has_unenforced_hold:
                 self._pause_earlier_job(job, run, time_ms)
                 continue
             if job.is_held and not job.query:
