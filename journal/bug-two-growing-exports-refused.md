@@ -14,4 +14,4 @@ name of the first file that repeats it.
 **Cost.** One more column of 8 bytes in such a store.
 
 **Tests.** `test_two_growing_exports_may_be_imported_one_at_a_time` and
-`test_growing_exports_are_compared_with_their_own_earlier_versions`.
+those of [the rule that replaced this fix](bug-imports-guess-trip-identity.md).

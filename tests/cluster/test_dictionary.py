@@ -78,7 +78,7 @@ def test_import_enforces_the_published_dictionary(cluster, trips, tmp_path):
     arguments = ["node", "import", cluster.layout.get_data_directory("node-0"), path]
     assert "new.csv, row 2, column time_cycle" in get_error_line(cluster.run_command(*arguments))
     mapping_path.write_text('units.time_cycle = "seconds to minutes"')
-    summary = cluster.run_json(*arguments, "--mapping", mapping_path)
+    summary = cluster.run_json(*arguments, "--mapping", mapping_path, "--merge")
     assert (summary["new_trip_count"], summary["duplicate_trip_count"]) == (0, len(rows))
 
 

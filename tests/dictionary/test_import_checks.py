@@ -11,7 +11,7 @@ from choiceledger.dictionary.violations import describe_violations
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.values import widen_floats
 from tests.dictionary.samples import DICTIONARY, generate_trips
-from tests.node.hosts import Host
+from tests.node.hosts import APPEND, MERGE, Host
 
 
 @pytest.fixture
@@ -71,11 +71,11 @@ def test_column_declared_per_resident_must_not_vary_within_a_diary(host, trips):
     import_trips(host, trips[:250], dictionary=dictionary)
     trips.loc[250:, "weight"] = 3
     with pytest.raises(InputError, match=r"1.5 in the store and 3 in \S*diary0.csv, row 2, but"):
-        import_trips(host, trips[250:], dictionary=dictionary)
-    import_trips(host, trips[250:], dictionary=None)
+        import_trips(host, trips[250:], APPEND, dictionary=dictionary)
+    import_trips(host, trips[250:], APPEND, dictionary=None)
     [violation] = describe_violations(host.store.load_snapshot().diaries, dictionary)
     assert "differs between the trips of 1 diaries" in violation
-    import_trips(host, trips[:100], dictionary=dictionary)
+    import_trips(host, trips[:100], MERGE, dictionary=dictionary)
 
 
 def test_small_negative_number_is_no_code_if_the_dictionary_permits_lower_values(host, trips):
@@ -169,7 +169,7 @@ def test_indicator_coded_as_one_and_two_is_refused_until_recoded(host, trips):
 
 def test_stored_trips_do_not_block_an_import_under_a_new_dictionary(host, trips):
     import_trips(host, trips.assign(income=12), dictionary=None)
-    assert import_trips(host, trips).trip_count == 600
+    assert import_trips(host, trips, APPEND).trip_count == 600
     [violation] = describe_violations(host.store.load_snapshot().diaries, DICTIONARY)
     assert "income is outside its permitted values (0 to 10) in 300 of 600 trips" in violation
 
@@ -177,16 +177,16 @@ def test_stored_trips_do_not_block_an_import_under_a_new_dictionary(host, trips)
 def test_declaring_a_code_later_stores_no_trip_twice(host, trips):
     trips.loc[::10, "time_cycle"] = -1
     import_trips(host, trips, 'verified = ["time_cycle"]')
-    assert import_trips(host, trips, "missing.time_cycle = [-1]").trip_count == 300
+    assert import_trips(host, trips, MERGE + "missing.time_cycle = [-1]").trip_count == 300
 
 
 def test_float32_parquet_equals_its_csv(host):
     trips = pd.DataFrame({"resident_id": "r001", "choice": "walk", "cost": [2.1, -9.9, 1 / 3]})
     mapping = 'missing_values = [-9.9]\noptional = ["cost"]'
     path = write_parquet(host, trips.astype({"cost": "float32"}))
-    host.import_files(path.rename(path.with_stem("diary0")), mapping=mapping)
+    host.import_files(path, mapping=mapping)
     assert host.read_column("cost") == [2.1, None, 0.33333334]
-    assert import_trips(host, trips, mapping, None).new_trip_count == 0
+    assert import_trips(host, trips, MERGE + mapping, None).new_trip_count == 0
 
 
 def test_widening_agrees_with_the_shortest_decimal_form():

@@ -116,7 +116,7 @@ def test_files_that_share_residents_count_each_trip_once(tmp_path, trips):
     trips[:10].to_csv(tmp_path / "repeated.csv", index=False)
     (tmp_path / "empty.csv").touch()
     paths, mapping_path = write_files(tmp_path, trips[2:]), tmp_path / "mapping.toml"
-    with pytest.raises(ChoiceLedgerError, match="repeats or the same trips in another week"):
+    with pytest.raises(ChoiceLedgerError, match="set merge = true in the mapping file"):
         read_pooled_inputs(MODEL_TEXT, paths)
     mapping_path.write_text('verified = ["repeated.csv"]')
     diaries = read_pooled_inputs(MODEL_TEXT, paths, mapping_path).diaries
@@ -204,5 +204,5 @@ def test_files_that_reuse_identifiers_are_refused_and_corrections_are_counted(tm
     trips.assign(time_drive=trips.time_drive + 1).to_csv(paths[1], index=False)
     with pytest.raises(ChoiceLedgerError, match="same trip_id but other values"):
         read_pooled_inputs(MODEL_TEXT, paths)
-    trips[:2].assign(time_drive=trips.time_drive + 1).to_csv(paths[1], index=False)
+    trips.iloc[[1, -1]].assign(time_drive=trips.time_drive + 1).to_csv(paths[1], index=False)
     assert read_pooled_inputs(MODEL_TEXT, paths).dropped_counts == {"corrected by a later file": 2}

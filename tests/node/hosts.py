@@ -23,6 +23,7 @@ from choiceledger.simulation.resident_keys import derive_resident_seed
 
 EXAMPLES = Path(__file__).parents[2] / "examples" / "node-host"
 RESIDENTS = [ResidentRow(name, ("planning",), 3.0) for name in ("r001", "r002", "r003")]
+APPEND, MERGE = "append = true\n", "merge = true\n"
 
 Trips = dict[str, list[dict[str, ExportedValue]]]
 

@@ -20,7 +20,7 @@ from choiceledger.node.inputs.resident_files import read_residents
 from choiceledger.node.inputs.skim_files import read_matrices
 from choiceledger.node.inputs.zones import Zones
 from choiceledger.node.residents import ResidentRow
-from tests.node.hosts import EXAMPLES, Host, define_columns
+from tests.node.hosts import APPEND, EXAMPLES, MERGE, Host, define_columns
 
 RULE_HEADER = "resident_id,purposes,epsilon_allowance"
 CODED_TIME = define_columns('time = {unit = "minutes", maximum = 300, missing_values = [999]}')
@@ -201,7 +201,7 @@ def test_new_attributes_are_checked_and_reach_stored_trips(host):
         host.write_file(f"resident_id,weight\n{rows}", "people.csv")
         dictionary = define_columns("weight = {maximum = 50}\ntime = {}")
         return host.import_files(
-            *files, mapping='resident_attributes = "people.csv"', dictionary=dictionary
+            *files, mapping=MERGE + 'resident_attributes = "people.csv"', dictionary=dictionary
         )
 
     text = "resident_id,choice,time\nr001,bus,1\nr002,bus,1\nr003,bus,1\n"
@@ -276,7 +276,9 @@ def test_repeated_parquet_text_is_decoded_in_small_batches(host, monkeypatch):
 def test_limit_on_texts_applies_to_each_file(host, monkeypatch):
     monkeypatch.setattr(values, "MAX_LABEL_COUNT", 2)
     for first, second in ("ab", "cd"):
-        host.import_files(f"resident_id,choice,x\nr001,bus,{first}\nr001,bus,{second}\n")
+        host.import_files(
+            f"resident_id,choice,x\nr001,bus,{first}\nr001,bus,{second}\n", mapping=APPEND
+        )
     assert host.read_column("x") == list("abcd")
 
 

@@ -11,7 +11,7 @@ from choiceledger.node.inputs import table_files, values
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.mapping import read_mapping
 from choiceledger.node.residents import ResidentRow
-from tests.node.hosts import EXAMPLES, Host
+from tests.node.hosts import EXAMPLES, MERGE, Host
 
 WIDE = (EXAMPLES / "wide.csv").read_text()
 LONG = (EXAMPLES / "long.csv").read_text()
@@ -166,7 +166,7 @@ def test_other_numbers_are_not_serial_dates(host, name, value):
 
 def test_store_with_a_numeric_date_column_accepts_serial_dates(host):
     for value in "7", "46083":
-        host.import_files(re.sub(r"2026-03-\d\d", value, WIDE))
+        host.import_files(re.sub(r"2026-03-\d\d", value, WIDE), mapping=MERGE)
     assert set(host.read_column("date")) == {46083}
 
 

@@ -11,7 +11,7 @@ from choiceledger.node.exports import inspect_store
 from choiceledger.node.importer import erase_diary
 from choiceledger.node.store import StoreError, StoreWriter
 from choiceledger.node.store_file import HEADER_SIZE, StoreChangedError, StoreFile
-from tests.node.hosts import Host
+from tests.node.hosts import MERGE, Host
 
 DIARY = "resident_id,choice,time\nr001,bus,10\nr002,gondolá,12345.678\nr002,bus,20\nr003,walk,30\n"
 SECRETS = ("gondolá".encode(), np.float64(12345.678).tobytes())
@@ -60,7 +60,7 @@ def test_later_import_keeps_the_diary_out_and_drops_its_blanks(host, monkeypatch
     erase_diary(host.directory, "r002")
     expected = host.read_trips()
     monkeypatch.undo()
-    assert host.import_files(DIARY).erased_trip_count == 2
+    assert host.import_files(DIARY, mapping=MERGE).erased_trip_count == 2
     assert host.read_trips() == expected
     manifest = StoreFile(host.store.path).read_manifest()
     assert list(manifest.trip_counts) == [1, 0, 1]

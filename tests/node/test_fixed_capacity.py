@@ -20,7 +20,7 @@ from choiceledger.node.capacity import (
 from choiceledger.node.importer import erase_diary
 from choiceledger.node.residents import ResidentRow
 from choiceledger.transport.identity import Role
-from tests.node.hosts import Host
+from tests.node.hosts import MERGE, Host
 
 
 class NodeStartedError(Exception):
@@ -33,7 +33,9 @@ def start_node(host, trip_capacity, **options):
 
 
 def import_trip(host, resident_id):
-    return host.import_files(f"resident_id,choice,x\n{resident_id},bus,1\n").trip_count
+    return host.import_files(
+        f"resident_id,choice,x\n{resident_id},bus,1\n", mapping=MERGE
+    ).trip_count
 
 
 @pytest.fixture

@@ -15,7 +15,7 @@ from choiceledger.node.inputs import sorter, table_files
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import StoreWriter
-from tests.node.hosts import EXAMPLES, RESIDENTS, Host, read_diaries
+from tests.node.hosts import EXAMPLES, MERGE, RESIDENTS, Host, read_diaries
 
 HEADER = "resident_id,choice,time\n"
 RANDOM_KEYS = {"derive_seed": None, "operator_address": "ledger.example:8443"}
@@ -50,9 +50,9 @@ def read_stored_keys(host):
 def test_equal_trips_are_kept_once_per_occurrence_in_a_file(host):
     first = HEADER + "r001,bus,10\n" * 2 + "r002,bus,10\n"
     assert host.import_files(first).trip_count == 3
-    assert host.import_files(first).trip_count == 3
-    assert host.import_files(first, first, mapping='verified = ["diary1.csv"]').trip_count == 3
-    summary = host.import_files(first + "r001,Bus,10.0\nr001,walk,20\n")
+    assert host.import_files(first, mapping=MERGE).trip_count == 3
+    assert host.import_files(first, first, mapping=MERGE).trip_count == 3
+    summary = host.import_files(first + "r001,Bus,10.0\nr001,walk,20\n", mapping=MERGE)
     assert (summary.new_trip_count, summary.duplicate_trip_count) == (2, 3)
     assert host.read_column("time") == [10, 10, 10, 20, 10]
 
@@ -62,7 +62,7 @@ def test_equal_trips_are_kept_once_per_occurrence_in_a_file(host):
     [
         ("r001,1,bus,10\n", {}, False),
         ("r001,2,bus,10\n", {}, True),
-        ("r001,1,walk,10\n", {}, True),
+        ("r001,1,walk,10\n", {"mapping": MERGE}, True),
         ("r001,1,walk,10\nr002,1,bus,10\n", {"replace_trips": True}, True),
         ("new,1,bus,10\n", {"residents": [ResidentRow("new", (), 1.0)]}, False),
     ],
@@ -79,7 +79,7 @@ def test_store_records_the_last_import_that_changed_a_diary(host, rows, options,
 def test_trip_id_separates_equal_trips_and_applies_corrections(host):
     header = "resident_id,trip_id,choice,time\n"
     host.import_files(header + "r001,1,bus,10\nr002,1,bus,10\n")
-    host.import_files(header + "r001,a7,bus,10\nr002,1.0,bus,15\n")
+    host.import_files(header + "r001,a7,bus,10\nr002,1.0,bus,15\n", mapping=MERGE)
     host.import_files(header + "r001,a7,bus,10\nr001,01,bus,12\n", mapping='text = ["trip_id"]')
     assert host.read_column("time") == [10, 10, 12, 15]
     assert "trip_id" not in host.store.load_snapshot().column_names
@@ -100,7 +100,7 @@ def test_appends_match_a_multiset_union(host, seed):
             for _ in range(2)
         ]
         texts = [HEADER + "".join("{},{},{}\n".format(*row) for row in rows) for rows in files]
-        host.import_files(*texts, residents=residents, mapping='verified = ["trip_id"]')
+        host.import_files(*texts, residents=residents, mapping=MERGE)
         for rows in files:
             expected |= collections.Counter(rows)
     assert expected == collections.Counter(
@@ -108,82 +108,6 @@ def test_appends_match_a_multiset_union(host, seed):
         for resident_id, trips in host.read_trips().items()
         for trip in trips
     )
-
-
-@pytest.mark.usefixtures("small_buffers")
-@pytest.mark.parametrize("seed", range(3))
-def test_cumulative_or_disjoint_appends_match_a_multiset_union_unverified(host, seed):
-    """Each file repeats and extends its residents' diaries, or has only new trips."""
-    generator = random.Random(seed)
-    residents = [ResidentRow(f"r{index}", (), 1.0) for index in range(30)]
-    diaries = {each.resident_id: [] for each in residents}
-
-    def write_export(time_offset):
-        rows, is_cumulative = [], generator.random() < 0.5
-        for resident_id, diary in generator.sample(list(diaries.items()), 20):
-            added = [
-                (resident_id, generator.choice("abc"), time_offset + generator.randrange(3))
-                for _ in range(generator.randrange(12))
-            ]
-            rows += diary * is_cumulative + added
-            diary += added
-        generator.shuffle(rows)
-        return HEADER + "".join("{},{},{}\n".format(*row) for row in rows)
-
-    def check_store():
-        for resident_id, trips in host.read_trips().items():
-            actual = [(resident_id, trip["choice"], trip["time"]) for trip in trips]
-            assert sorted(actual) == sorted(diaries[resident_id])
-
-    for index in range(3):
-        host.import_files(write_export(6 * index), write_export(6 * index + 3), residents=residents)
-        check_store()
-    row = max(diaries.values(), key=len)[0]
-    with pytest.raises(InputError, match="does not repeat that whole diary"):
-        host.import_files(HEADER + "{0},{1},{2}\n{0},a,20\n".format(*row), residents=residents)
-    check_store()
-
-
-@pytest.mark.usefixtures("small_buffers")
-@pytest.mark.parametrize("seed", range(3))
-def test_unverified_appends_match_a_multiset_union_or_change_nothing(host, seed):
-    """Each file repeats and extends a diary, has an excerpt of it, or has only new trips."""
-    generator = random.Random(seed)
-    residents = [ResidentRow(f"r{index}", (), 1.0) for index in range(30)]
-    diaries = {each.resident_id: [] for each in residents}
-
-    def write_export(time_offset):
-        rows = []
-        for resident_id, diary in diaries.items():
-            added = [
-                (resident_id, generator.choice("abc"), time_offset + generator.randrange(3))
-                for _ in range(generator.randrange(12))
-            ]
-            excerpt = generator.sample(diary, len(diary) // 2)
-            repeated, added = generator.choice([(diary, added), (excerpt, []), ([], added)])
-            rows += repeated + added
-            diary += added
-        generator.shuffle(rows)
-        return HEADER + "".join("{},{},{}\n".format(*row) for row in rows)
-
-    def check_store():
-        for resident_id, trips in host.read_trips().items():
-            actual = [(resident_id, trip["choice"], trip["time"]) for trip in trips]
-            assert sorted(actual) == sorted(diaries[resident_id])
-
-    for index in range(3):
-        texts, before = (write_export(6 * index), write_export(6 * index + 3)), host.read_trips()
-        try:
-            host.import_files(*texts, residents=residents)
-        except InputError as error:
-            assert "the same trips in another week" in str(error)
-            assert host.read_trips() == before
-            host.import_files(*texts, residents=residents, mapping='verified = ["trip_id"]')
-        check_store()
-    row = max(diaries.values(), key=len)[0]
-    with pytest.raises(InputError, match="does not repeat that whole diary"):
-        host.import_files(HEADER + "{0},{1},{2}\n{0},a,20\n".format(*row), residents=residents)
-    check_store()
 
 
 @pytest.mark.usefixtures("small_buffers")
@@ -290,7 +214,7 @@ def test_erased_diary_leaves_the_disk_and_stays_out(host):
     sentinels = (b"hovercraft", struct.pack("<d", 987654.321))
     assert all(sentinel in host.store.path.read_bytes() for sentinel in sentinels)
     assert erase_diary(host.directory, "r002") == 1
-    for options in (None, {}, {"replace_trips": True}):
+    for options in (None, {"mapping": MERGE}, {"replace_trips": True}):
         if options is not None:
             assert host.import_files(content, **options).erased_trip_count == 1
         assert list(host.store.path.parent.iterdir()) == [host.store.path]

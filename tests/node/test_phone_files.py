@@ -196,7 +196,7 @@ def test_later_export_without_identifiers_removes_a_relabelled_trip(host, modes)
     host.write_file(HEADER + TRIP + TRIP.replace("08:00", "12:00"), "own.csv")
     run_import()
     replace_text(host, "own.csv", "drive,2026-03-02 08", "not_a_trip,2026-03-02 08")
-    summary = run_import()
+    summary = run_import("--merge")
     assert [summary[f"{kind}_trip_count"] for kind in ("new", "duplicate", "removed")] == [0, 1, 1]
     assert host.read_column("period") == ["offpeak"]
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from choiceledger.node.inputs.errors import InputError
-from tests.node.hosts import Host
+from choiceledger.node.inputs.overlaps import AmbiguousTripsError
+from tests.node.hosts import MERGE, Host
 
 FIRST, SECOND, THIRD = (f"2026-03-0{day},10" for day in (2, 3, 4))
 
@@ -39,14 +39,11 @@ def test_relabelled_trip_is_removed_or_reported(
 ):
     host, exports = Host(tmp_path), [format_export(*earlier), format_export(*later)]
     mapping = 'unknown_modes = "skip"\nmodes = {car = "car", bus = "bus"}'
-    if later == ["bus,,1", "bus,,2"]:
-        with pytest.raises(InputError, match="does not repeat that whole diary"):
+    # A date shows that the skipped row is the earlier trip.
+    if earlier != [f"car,{FIRST}", f"bus,{SECOND}"]:
+        with pytest.raises(AmbiguousTripsError):
             host.import_files(*exports, mapping=mapping)
-        mapping += '\nverified = ["trip_id"]'
-    if is_one_import and later == ["not_a_trip,,1", "car,,1"] and len(earlier) == 1:
-        with pytest.raises(InputError, match="repeats or the same trips in another week"):
-            host.import_files(*exports, mapping=mapping)
-        mapping += '\nverified = ["diary1.csv"]'
+        mapping = MERGE + mapping
     if not is_one_import:
         host.import_files(exports.pop(0), mapping=mapping)
     summary = host.import_files(*exports, mapping=mapping)

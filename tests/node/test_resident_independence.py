@@ -10,14 +10,14 @@ from choiceledger.dictionary.constraints import apply_constraints
 from choiceledger.model.columns import ColumnReader
 from choiceledger.model.expressions import parse_data_expression
 from choiceledger.node.inputs.errors import InputError
-from tests.node.hosts import EXAMPLES, Host, define_columns
+from tests.node.hosts import EXAMPLES, MERGE, Host, define_columns
 
 HEADER = "resident_id,choice,date,time,licence,note,departure_time,x0,y0,x1,y1"
 OTHER_IDS = ("r002", "r003")
 MAPPING = """
     unknown_modes = "skip"
     missing_values = ["1900-01-01 00:00:00"]
-    verified = ["trip_id"]
+    merge = true
     missing.note = [-9]
     units.time = 0.5
 """
@@ -130,5 +130,5 @@ def test_jobs_read_every_boolean_spelling_as_its_label(tmp_path):
 def test_missing_codes_of_one_file_leave_stored_trips_alone(tmp_path, has_trip_ids):
     host, header = Host(tmp_path), f"resident_id,{'trip_id' if has_trip_ids else 'x'},choice,toll\n"
     host.import_files(header + "r001,1,bus,0\n")
-    host.import_files(header + "r001,2,bus,3\nr002,1,bus,0\n", mapping="missing.toll = [0]")
+    host.import_files(header + "r001,2,bus,3\nr002,1,bus,0\n", mapping=MERGE + "missing.toll = [0]")
     assert host.read_column("toll") == [0, 3, None]

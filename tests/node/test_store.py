@@ -9,7 +9,7 @@ import pytest
 from choiceledger.node.exports import inspect_store
 from choiceledger.node.store import DiaryStore, StoreError
 from choiceledger.transport.files import DirectoryLockedError
-from tests.node.hosts import Host
+from tests.node.hosts import MERGE, Host
 
 DIARY = "resident_id,choice,Time\nr003,walk,30\nr001,bus,10\nr003,bus,31\n"
 
@@ -60,7 +60,7 @@ def test_counter_increases_when_the_clock_goes_back(host, monkeypatch):
     content, counters = host.store.path.read_bytes(), set()
     for _ in range(3):
         host.store.path.write_bytes(content)
-        counters.add(host.import_files(DIARY).import_counter)
+        counters.add(host.import_files(DIARY, mapping=MERGE).import_counter)
     assert len(counters) == 3 and min(counters) > counter
 
 

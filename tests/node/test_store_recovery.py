@@ -18,7 +18,7 @@ from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import StoreWriter
 from choiceledger.node.store_file import descends_from
 from choiceledger.node.store_records import StoreRecords
-from tests.node.hosts import RESIDENTS, Host
+from tests.node.hosts import MERGE, RESIDENTS, Host
 
 HEADER = "resident_id,trip_id,choice,note\n"
 MAPPING = 'unknown_modes = "skip"\nmodes = {car = [], bus = []}'
@@ -83,7 +83,7 @@ class ModelledNode:
         self.ledger_counter = 0
 
     def import_files(self, *paths, **options):
-        self.host.import_files(*paths, mapping=MAPPING, residents=self.residents, **options)
+        self.host.import_files(*paths, mapping=MERGE + MAPPING, residents=self.residents, **options)
 
     def write_week(self):
         """Return a file of new, corrected and withdrawn trips, and the trips after its import."""
@@ -217,10 +217,10 @@ def test_known_files_are_not_reordered_outside_a_recovery(host, tmp_path):
     files = Host(tmp_path / "files")
     export, fixes = files.write_file(MARCH, "export.csv"), files.write_file(APRIL, "fixes.csv")
     for path in (fixes, export):
-        host.import_files(path, mapping=MAPPING)
+        host.import_files(path, mapping=MERGE + MAPPING)
     with pytest.raises(InputError, match="one command each"):
-        host.import_files(export, fixes, mapping=MAPPING)
-    host.import_files(fixes, mapping=MAPPING)
+        host.import_files(export, fixes, mapping=MERGE + MAPPING)
+    host.import_files(fixes, mapping=MERGE + MAPPING)
     assert host.read_column("choice") == ["bus", "car"]
 
 
@@ -245,7 +245,7 @@ def test_recovery_in_alphabetical_order_returns_no_removed_trip(host, header, la
     march, april = write_trips("march.csv", [1, 2], 0), write_trips("april.csv", later_trips, 2)
     os.utime(march, (time.time() - 30 * 86_400,) * 2)
     with pytest.raises(InputError, match="may be the older file"):
-        host.import_files(april, march, mapping=MAPPING, replace_trips=True)
+        host.import_files(april, march, mapping=MERGE + MAPPING, replace_trips=True)
     summary = host.import_files(march, april, mapping=MAPPING, replace_trips=True)
     assert summary.trip_count == len({1, *later_trips} - {2})
 

@@ -10,7 +10,7 @@ from choiceledger.node.inputs import diary_files
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.resident_files import read_residents
 from choiceledger.node.residents import ResidentRow
-from tests.node.hosts import Host, define_columns
+from tests.node.hosts import APPEND, MERGE, Host, define_columns
 
 SKIP_MAPPING = 'unknown_modes = "skip"\nmodes = {car = [], bus = []}\n'
 COMPOSITE_MAPPING = SKIP_MAPPING + 'trip_id = ["day", "start"]'
@@ -106,7 +106,12 @@ def test_missing_value_code_is_no_identifier(host):
 def test_label_in_another_spelling_is_the_same_trip(host):
     text = "resident_id,date,choice,purpose,start\nr001,2026-03-02,bus,work,08:15\n"
     host.import_files(text)
-    assert host.import_files(text.replace("work", "Work").replace("08:", "8:")).trip_count == 1
+    assert (
+        host.import_files(
+            text.replace("work", "Work").replace("08:", "8:"), mapping=MERGE
+        ).trip_count
+        == 1
+    )
 
 
 @pytest.mark.parametrize("is_one_import", [False, True])
@@ -129,7 +134,7 @@ def test_files_that_number_their_trips_anew_are_refused(
         host.import_files(files.pop(0))
     with pytest.raises(InputError, match=message):
         host.import_files(*files)
-    summary = host.import_files(*files, mapping='verified = ["trip_id"]')
+    summary = host.import_files(*files, mapping=MERGE)
     assert (summary.trip_count, summary.corrected_trip_count, summary.duplicate_trip_count) == (
         3,
         3,
@@ -140,7 +145,7 @@ def test_files_that_number_their_trips_anew_are_refused(
 def test_week_without_identifiers_that_partly_equals_another_is_refused(host):
     header = "resident_id,choice,time\nr001,bus,10\n"
     host.import_files(header + "r001,car,5\n")
-    with pytest.raises(InputError, match="row 2: the row equals an earlier trip"):
+    with pytest.raises(InputError, match="row 3: the resident has an earlier trip"):
         host.import_files(header + "r001,car,7\n")
 
 
@@ -148,7 +153,7 @@ def test_week_without_identifiers_that_partly_equals_another_is_refused(host):
 def test_changed_dated_trip_without_an_identifier_is_refused(host, changed_row):
     text = "resident_id,choice,date,time\nr001,{}\nr001,car,2026-03-03,10\n"
     host.import_files(text.format("bus,2026-03-02,10"))
-    with pytest.raises(InputError, match=r"row 2: .* a correction or a new trip.*--replace"):
+    with pytest.raises(InputError, match=r"row 2: .* a new trip or that trip with other values"):
         host.import_files(text.format(changed_row))
     assert host.import_files(text.format(changed_row), replace_trips=True).trip_count == 2
 
@@ -160,16 +165,19 @@ def test_return_trips_in_another_file_are_kept(host):
             + "".join(f"r001,{mode},2026-03-0{day + 1},10\n" for day in range(day_count))
             for mode in ("bus", "car")
         ]
-        host.import_files(*files, mapping='verified = ["diary1.csv"]')
+        host.import_files(*files, mapping=MERGE)
         assert sorted(host.read_column("choice")) == ["bus"] * day_count + ["car"] * day_count
 
 
 def test_repeated_import_of_weekly_files_reports_no_ambiguity(host):
     files = [
-        f"resident_id,choice,time\nr001,bus,1{week}\nr001,not_a_trip,2{week}\n" for week in range(3)
+        host.write_file(
+            f"resident_id,choice,time\nr001,bus,1{week}\nr001,not_a_trip,2{week}\n", f"{week}.csv"
+        )
+        for week in range(3)
     ]
     for _ in range(2):
-        summary = host.import_files(*files, mapping=SKIP_MAPPING)
+        summary = host.import_files(*files, mapping=APPEND + SKIP_MAPPING)
         assert (summary.trip_count, summary.ambiguous_trip_count) == (3, 0)
 
 
@@ -285,9 +293,8 @@ def test_verified_file_leaves_the_checks_of_other_files(host):
         host.write_file(format_trips([1, 2], 1), "Fixes 1.csv"),
         'verified = ["Fixes 1.csv"]',
     )
-    with pytest.raises(InputError) as error:
+    with pytest.raises(InputError, match="are corrections, set merge = true"):
         host.import_files(fixes)
-    assert mapping in str(error.value)
     assert host.import_files(fixes, mapping=mapping).corrected_trip_count == 6
     with pytest.raises(InputError, match="repeated identifiers"):
         host.import_files(format_trips([1, 2], 2), mapping=mapping)
@@ -300,12 +307,18 @@ def test_few_renumbered_trips_without_dates_are_not_overwritten(host):
     assert host.read_column("a")[:2] == [10, 10]
 
 
-@pytest.mark.xfail(strict=True, reason="it is the same input as the correction of a mode")
 def test_renumbered_trip_that_differs_in_one_cell_is_not_overwritten(host):
     host.import_files(format_trips([1]))
     with contextlib.suppress(InputError):
         host.import_files(format_trips([1], mode="car"))
     assert "bus" in host.read_column("choice")
+
+
+@pytest.mark.xfail(strict=True, reason="it is the same input as a longer export")
+def test_renumbered_week_of_mostly_equal_trips_is_not_taken_for_a_repeat(host):
+    host.import_files(format_trips([1, 2]))
+    with contextlib.suppress(InputError):
+        assert host.import_files(format_trips([1, 2, 3])).trip_count == 15
 
 
 def test_long_row_without_its_resident_id_skips_only_its_trip(host):
@@ -317,7 +330,9 @@ def test_long_row_without_its_resident_id_skips_only_its_trip(host):
 @pytest.mark.parametrize(("first", "second"), [("4.1", "4.10"), ("01", "1"), ("1e2", "100")])
 def test_texts_that_equal_one_number_are_different_trips(host, first, second):
     for zone in (first, second):
-        host.import_files(f"resident_id,choice,zone\nr001,bus,{zone}\n", mapping='text = ["zone"]')
+        host.import_files(
+            f"resident_id,choice,zone\nr001,bus,{zone}\n", mapping=MERGE + 'text = ["zone"]'
+        )
     assert host.read_column("zone") == [first, second]
 
 
@@ -355,7 +370,7 @@ def test_two_growing_exports_may_be_imported_one_at_a_time(host):
         for time in (10, 20):
             rows = "".join(f"r001,bus,2026-03-0{day + 1},{time}\n" for day in range(day_count))
             path = host.write_file(f"resident_id,choice,date,time\n{rows}", f"purpose{time}.csv")
-            summary = host.import_files(path)
+            summary = host.import_files(path, mapping=MERGE)
     assert summary.trip_count == 8
 
 

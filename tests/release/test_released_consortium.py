@@ -85,7 +85,7 @@ def test_repeated_import_into_a_released_store_adds_no_trip(expected):
     directory = Path("cluster/data/node-0")
     before = DiaryStore(directory).load_snapshot()
     Path("diary.csv").write_text(LINKED_DIARY)
-    [summary] = read_json_lines("node", "import", directory, "diary.csv")
+    [summary] = read_json_lines("node", "import", directory, "diary.csv", "--merge")
     assert (summary["trip_count"], summary["new_trip_count"]) == (before.diaries.trip_count, 0)
     erase_in_place(DiaryStore(directory), 2)
     assert descends_from(DiaryStore(directory).load_snapshot().lineage, before.import_counter)

@@ -1,5 +1,7 @@
 """The commands with which a host manages a data node's diaries. They work on a running node."""
 
+import shlex
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -17,6 +19,7 @@ if TYPE_CHECKING:
     from choiceledger.dictionary.records import Dictionary
     from choiceledger.node.importer import ImportSummary
     from choiceledger.node.inputs.mapping import DiaryMapping
+    from choiceledger.node.inputs.overlaps import AmbiguousTripsError
     from choiceledger.node.residents import ResidentRow
     from choiceledger.node.store import StoreSnapshot
 
@@ -51,6 +54,12 @@ if TYPE_CHECKING:
     metavar="NAME",
     help="Take only the residents whose node column holds NAME.",
 )
+@click.option("--append", is_flag=True, help="Every row is a new trip, even if it equals another.")
+@click.option(
+    "--merge",
+    is_flag=True,
+    help="Rows that equal earlier trips are repeats, and those with their trip_id corrections.",
+)
 @click.option("--replace", "replace_trips", is_flag=True, help="Discard the stored trips first.")
 @click.option(
     "--link-address",
@@ -66,6 +75,8 @@ def import_command(
     mapping_path: Path | None,
     dictionary_path: Path | None,
     node_name: str | None,
+    append: bool,
+    merge: bool,
     replace_trips: bool,
     operator_address: str | None,
     as_json: bool,
@@ -77,6 +88,7 @@ def import_command(
     from choiceledger.errors import ChoiceLedgerError
     from choiceledger.node.importer import import_diaries
     from choiceledger.node.inputs.mapping import DiaryMapping, read_mapping
+    from choiceledger.node.inputs.overlaps import AmbiguousTripsError
     from choiceledger.node.store import DiaryStore
     from choiceledger.transport.addresses import parse_address
     from choiceledger.transport.credentials import Credentials
@@ -84,6 +96,8 @@ def import_command(
 
     if not (diary_paths or residents_path or mapping_paths["resident_attributes"]):
         raise ChoiceLedgerError("name at least one diary file, or --residents")
+    if append and merge:
+        raise ChoiceLedgerError("--append cannot be combined with --merge")
     if operator_address is not None:
         parse_address(operator_address)
     elif not DiaryStore(directory).read_import_counter():
@@ -93,18 +107,40 @@ def import_command(
         read_mapping(mapping_path) if mapping_path else DiaryMapping(),
         **{name: path for name, path in mapping_paths.items() if path},
     )
-    summary = import_diaries(
-        directory,
-        diary_paths,
-        _select_residents(residents_path, node_name, mapping) if residents_path else [],
-        mapping=mapping,
-        dictionary=_load_dictionary(directory, dictionary_path)
-        if diary_paths or mapping.resident_attributes
-        else None,
-        operator_address=operator_address,
-        replace_trips=replace_trips,
-    )
+    if append or merge:
+        mapping = msgspec.structs.replace(mapping, append=append, merge=merge)
+    try:
+        summary = import_diaries(
+            directory,
+            diary_paths,
+            _select_residents(residents_path, node_name, mapping) if residents_path else [],
+            mapping=mapping,
+            dictionary=_load_dictionary(directory, dictionary_path)
+            if diary_paths or mapping.resident_attributes
+            else None,
+            operator_address=operator_address,
+            replace_trips=replace_trips,
+        )
+    except AmbiguousTripsError as error:
+        raise ChoiceLedgerError(_format_ambiguity(error)) from None
     print_result(msgspec.to_builtins(summary), _format_summary(summary), as_json)
+
+
+def _format_ambiguity(error: "AmbiguousTripsError") -> str:
+    """Return the finding, and the command for each meaning that the files may have."""
+    arguments = sys.argv[1:]
+    start = arguments.index("import") + 1 if "import" in arguments else len(arguments)
+    meanings = dict(error.meanings)
+    if "--replace" not in arguments:
+        meanings["replace"] = (
+            "the files that you name hold all current trips, so that every stored trip may be "
+            "discarded"
+        )
+    lines = [error.finding, "Nothing was changed."]
+    for option, meaning in meanings.items():
+        command = ["choiceledger", *arguments[:start], f"--{option}", *arguments[start:]]
+        lines += [f"If {meaning}:", f"  {shlex.join(command)}"]
+    return "\n".join(lines)
 
 
 def _load_dictionary(directory: Path, path: Path | None) -> "Dictionary | None":

@@ -142,7 +142,6 @@ def import_diaries(
         # Only the saved output of `node residents` has keys.
         is_restored = not previous.import_counter and any(each.public_key for each in residents)
         guard.check_overrides(merger.overriding_paths, replace_trips or is_restored)
-        guard.check_unchanged_files(() if replace_trips else merger.changed_paths)
         rekeyed_ids = {
             old.resident_id
             for old, new in zip(previous.residents, merged, strict=False)
@@ -239,9 +238,10 @@ def _write_store(
     writer.write_manifest(
         residents,
         trip_counts.tolist(),
-        merger.describe_stored_columns(),
+        merger.describe_columns(),
         merger.list_ambiguous_id_parts(),
         not replace_trips and _keeps_diaries(writer, merger, residents, trip_counts.tolist()),
+        sorted(merger.file_fingerprints),
     )
     return trip_counts
 

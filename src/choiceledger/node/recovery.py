@@ -4,7 +4,6 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from choiceledger.node.inputs.errors import InputError
-from choiceledger.node.inputs.overlaps import REREAD_REMEDY
 from choiceledger.node.store import StoreSnapshot
 from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from
 from choiceledger.node.store_records import ImportHistory, StoreRecords
@@ -75,26 +74,13 @@ class ImportHistoryGuard:
                     "the older file; import them with one command each, oldest first"
                 )
 
-    def check_unchanged_files(self, changed_paths: Iterable[Path]) -> None:
-        """Raise InputError if a file that gives other trips than before has not been modified."""
-        for path in sorted(changed_paths):
-            file = _identify_file(path)
-            time_ns = self._history.modification_times_ns.get(file[0])
-            if file in self._positions and time_ns == path.stat().st_mtime_ns:
-                raise InputError(
-                    f"{path} was imported before, and now gives other values, as after a change of "
-                    f"the skims or the mapping; {REREAD_REMEDY}"
-                )
-
     def save_import(self, import_counter: int, paths: Sequence[Path], keeps_trips: bool) -> None:
         files = dict.fromkeys(map(_identify_file, paths))
         kept_files = [file for file in self._history.files if keeps_trips and file not in files]
         has_gap = self._history.import_counter != self._store.import_counter
         if keeps_trips and has_gap and _UNKNOWN_FILES not in kept_files:
             kept_files.insert(0, _UNKNOWN_FILES)
-        times_ns = dict(self._history.modification_times_ns) if keeps_trips else {}
-        times_ns |= {_identify_file(path)[0]: path.stat().st_mtime_ns for path in paths}
-        self._records.save_history(ImportHistory(import_counter, (*kept_files, *files), times_ns))
+        self._records.save_history(ImportHistory(import_counter, (*kept_files, *files)))
 
 
 def _identify_file(path: Path) -> tuple[str, int]:

@@ -30,9 +30,6 @@ from choiceledger.transport.files import create_directory, lock_directory, open_
 
 # Holds the trip's identifier or a hash of it. Only imports read it.
 TRIP_ID_COLUMN = "trip_id"
-# Without identifiers, holds a hash of the name of the file that first had the trip. Only imports
-# read it. No column of a file has a name with a space.
-FILE_HASH_COLUMN = "file hash"
 
 _Value = TypeVar("_Value")
 
@@ -69,7 +66,7 @@ def create_diaries(
             {
                 column.name: functools.partial(load_column, index)
                 for index, column in enumerate(columns)
-                if column.name not in (TRIP_ID_COLUMN, FILE_HASH_COLUMN)
+                if column.name != TRIP_ID_COLUMN
             }
         ),
         labels=_ColumnLookup(
@@ -134,6 +131,7 @@ class StoreSnapshot:
         self.columns = manifest.columns
         self.resident_id_parts = manifest.resident_id_parts or ()
         self.additions = manifest.additions or ()
+        self.file_fingerprints = manifest.file_fingerprints or ()
         self.diaries = Diaries(np.zeros(1, np.int64), {})
         self.lineage: Lineage = ()
         if file:
@@ -191,6 +189,7 @@ class StoreWriter:
         columns: Sequence[StoredColumn],
         resident_id_parts: Sequence[tuple[str, ...]] = (),
         keeps_diaries: bool = False,
+        file_fingerprints: Sequence[bytes] = (),
     ) -> None:
         assert len(residents) == len(trip_counts)
         assert sum(trip_counts) == sum(group.trip_count for group in self._row_groups)
@@ -200,7 +199,9 @@ class StoreWriter:
         additions, first_row = self.previous.additions, len(self.previous.residents)
         if 0 < first_row < len(residents):
             additions = (*additions, (first_row, self.import_counter))
-        data = msgspec.msgpack.encode(Manifest(*fields, diary_counter, additions))
+        data = msgspec.msgpack.encode(
+            Manifest(*fields, diary_counter, additions, file_fingerprints)
+        )
         header = Header(self.import_counter, self._file.tell(), zlib.crc32(data))
         self._file.write(data)
         self._file.seek(0)

@@ -106,7 +106,8 @@ class Manifest(msgspec.Struct, frozen=True):
 
     lineage is as of the file's creation. resident_id_parts has the composite identifiers that
     other parts could spell too. diary_counter is that of the latest import that changed the diary
-    of an earlier resident. Older files lack all three and additions, and must keep their layout.
+    of an earlier resident. file_fingerprints identify the imported files without trip identifiers.
+    Older files lack all four and additions, and must keep their layout.
     """
 
     residents: Sequence[StoredResident] = ()
@@ -117,6 +118,7 @@ class Manifest(msgspec.Struct, frozen=True):
     resident_id_parts: Sequence[tuple[str, ...]] | msgspec.UnsetType = msgspec.UNSET
     diary_counter: int | msgspec.UnsetType = msgspec.UNSET
     additions: Additions | msgspec.UnsetType = msgspec.UNSET
+    file_fingerprints: Sequence[bytes] | msgspec.UnsetType = msgspec.UNSET
 
     def locate_row_groups(self) -> Iterator[tuple[RowGroup, NDArray[np.int64]]]:
         """Yield each row group with its resident rows, one per trip."""

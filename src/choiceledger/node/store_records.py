@@ -28,12 +28,10 @@ class ImportHistory(msgspec.Struct, frozen=True):
 
     Attributes:
         files: the name and size of each, oldest first.
-        modification_times_ns: by name, that of the latest import.
     """
 
     import_counter: int = 0
     files: tuple[tuple[str, int], ...] = ()
-    modification_times_ns: dict[str, int] = {}
     format_version: Literal[1] = 1
 
 

@@ -58,6 +58,8 @@ class DiaryMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         unknown_modes: what to do with a trip whose mode is not known.
         keep: if given, the only columns to store beside those under columns.
         verified: columns whose unusual values the host has confirmed.
+        append: whether every row of a file without trip identifiers is a new trip.
+        merge: whether equal rows are repeats, and rows with a known identifier corrections.
         missing: column -> its missing-value codes.
     """
 
@@ -66,6 +68,8 @@ class DiaryMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     ignore: list[str] = []
     keep: list[str] | None = None
     verified: list[str] = []
+    append: bool = False
+    merge: bool = False
     text: list[str] = []
     optional: list[str] = []
     missing_values: list[str | float] = []
@@ -88,6 +92,8 @@ class DiaryMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             "".encode(self.encoding)
         except LookupError:
             raise ValueError(f"unknown encoding {self.encoding!r}") from None
+        if self.append and self.merge:
+            raise ValueError("append cannot be combined with merge")
         if self.long and not self.modes:
             # Column names are public, so they must not come from the values of a diary.
             raise ValueError("[long] needs [modes], which names the stored columns")

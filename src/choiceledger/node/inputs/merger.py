@@ -7,7 +7,7 @@ importing that file again adds none. `relabelling` decides which of them a later
 `overlaps` whether a file can be read in only one way.
 
 Where either rule may merge different trips, or keep a trip in two versions, the merge stops, unless
-the mapping file lists that file's name, or trip_id for all files, under verified.
+the mapping file declares the meaning: merge applies these rules, and append adds every row.
 """
 
 import collections
@@ -15,7 +15,6 @@ import functools
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -30,20 +29,20 @@ from choiceledger.node.inputs.inspection import FileInspector
 from choiceledger.node.inputs.long_format import LongDiaryFile
 from choiceledger.node.inputs.mapping import CHOICE_COLUMN
 from choiceledger.node.inputs.overlaps import (
-    OVERLAP_REMEDY,
-    TIME_ZONE_STEP_SECONDS,
-    UNKNOWN_FILE_HASH,
-    OverlapEvidence,
-    find_similar_rows,
-    hash_file_name,
-    match_versions,
-    select_rescaled_rows,
+    AmbiguousTripsError,
+    FileComparison,
+    RepeatEvidence,
+    collect_repeat_evidence,
+    compute_file_fingerprint,
+    compute_trip_times,
+    find_possible_corrections,
+    find_possible_date_changes,
 )
-from choiceledger.node.inputs.phone_files import PERIOD_COLUMN, PhoneDiaryFile
+from choiceledger.node.inputs.phone_files import PhoneDiaryFile
 from choiceledger.node.inputs.profiles import FileProfile
 from choiceledger.node.inputs.relabelling import (
-    count_earlier_occurrences,
     find_dated_rows,
+    match_equal_rows,
     match_relabelled_trips,
 )
 from choiceledger.node.inputs.resident_attributes import AttributeTable
@@ -53,7 +52,6 @@ from choiceledger.node.inputs.reused_ids import (
     count_changed_columns,
     find_case_conflicts,
     find_restarted_diaries,
-    find_rewritten_trips,
     find_spelling_conflicts,
     is_renumbered,
 )
@@ -61,7 +59,7 @@ from choiceledger.node.inputs.settings import ImportSettings, holds_text
 from choiceledger.node.inputs.sorter import ResidentSorter, TripBlock
 from choiceledger.node.inputs.values import ColumnEncoder
 from choiceledger.node.inputs.wide_format import WideDiaryFile
-from choiceledger.node.store import FILE_HASH_COLUMN, TRIP_ID_COLUMN, StoredColumn, StoreSnapshot
+from choiceledger.node.store import TRIP_ID_COLUMN, StoredColumn, StoreSnapshot
 
 # No column of a file has a key with a space.
 _SOURCE_INDEX = "source index"
@@ -69,38 +67,14 @@ _STORE_SOURCE = "the store"
 _SKIPPED_SOURCE = "skipped trips of a file"
 _REUSE_REMEDY = (
     "if each file numbers its trips anew, add a column that tells them apart, such as the date, to "
-    "trip_id in the mapping file, and import every file with --replace; if the rows are "
-    "corrections"
+    "trip_id in the mapping file, and import every file with --replace"
 )
-
-
-class _RowCodes(NamedTuple):
-    """For each row, integers that identify its resident together with some of its values."""
-
-    contents: NDArray[np.int64]
-    attributes: NDArray[np.int64]
-    dates: NDArray[np.int64]
-    dated_modes: NDArray[np.int64]
-
-
-class _FileRows(NamedTuple):
-    """The rows of a group by their relation to one file without identifiers.
-
-    Attributes:
-        repeated: the file's rows that equal an earlier trip.
-        overlapping: those of them that are not merely the file's own stored trips.
-        added: its other usable rows.
-        skipped: its skipped rows that may have an earlier version.
-        changed: added, and the skipped rows that equal a kept trip but for the mode.
-        kept: the earlier trips that it neither repeats nor removes.
-    """
-
-    repeated: NDArray[np.intp]
-    overlapping: NDArray[np.intp]
-    added: NDArray[np.intp]
-    skipped: NDArray[np.intp]
-    changed: NDArray[np.intp]
-    kept: NDArray[np.intp]
+_CORRECTION_MEANINGS = {"merge": "rows with an earlier trip's trip_id are corrections"}
+_OVERLAP_MEANINGS = {
+    "append": "every row is a new trip, as in another week's file",
+    "merge": "rows that equal earlier trips are repeats and all others are new, as in a longer "
+    "export",
+}
 
 
 class TripMerger(ResidentSorter):
@@ -115,8 +89,7 @@ class TripMerger(ResidentSorter):
         has_recoded_values: whether a repeat replaces a stored missing value; set by read_groups.
         overriding_paths: pairs of files of which the second changes or removes a trip of the
             first; set by read_groups.
-        changed_paths: the files without identifiers that add to a diary and lack trips that it has
-            from a file of their name; set by read_groups.
+        file_fingerprints: those of the files without identifiers that have been added.
     """
 
     def __init__(self, spill_directory: Path | None = None) -> None:
@@ -130,8 +103,7 @@ class TripMerger(ResidentSorter):
         self.has_recoded_values = False
         self.skipped_counts = collections.Counter[str]()
         self.overriding_paths: set[tuple[Path, Path]] = set()
-        self.changed_paths: set[Path] = set()
-        self._skim_keys: set[str] = set()
+        self.file_fingerprints: set[bytes] = set()
         self._spill_directory = spill_directory
         self._encoders: dict[str, ColumnEncoder] = collections.defaultdict(ColumnEncoder)
         # A file's trips have its index here, and its skipped trips the one before.
@@ -144,8 +116,11 @@ class TripMerger(ResidentSorter):
         # By stored key, the indices of the labels that are compared as missing values.
         self._missing_label_indices: dict[str, list[int]] = {}
         self._latest_file: DiaryFile | None = None
-        self._verified_sources: set[str] = set()
-        self._reusable_id_sources: set[str] = set()
+        # The indices of the files that the host has declared, and of those that were added before.
+        self._merged_sources: list[int] = []
+        self._appended_sources: list[int] = []
+        self._known_sources: list[int] = []
+        self._reusable_id_sources: list[int] = []
         # Skipped trips with their source index, while there is no other source to compare with.
         self._pending_blocks: list[tuple[TripBlock, int]] = []
         self._verbatim_id_sources: list[int] = []
@@ -158,7 +133,7 @@ class TripMerger(ResidentSorter):
         # Both by source index. The second holds, by row number, what a row changes.
         self._repeated_counts = collections.Counter[int]()
         self._changes = collections.defaultdict[int, dict[int, TripChange]](dict)
-        self._overlaps = collections.defaultdict[int, OverlapEvidence](OverlapEvidence)
+        self._repeats = collections.defaultdict[int, RepeatEvidence](RepeatEvidence)
 
     def add_snapshot(
         self,
@@ -181,7 +156,6 @@ class TripMerger(ResidentSorter):
                 }
                 resident_rows = resident_rows[is_included]
                 columns[_SOURCE_INDEX] = np.zeros(len(resident_rows))
-                columns.setdefault(FILE_HASH_COLUMN, np.full(len(resident_rows), UNKNOWN_FILE_HASH))
                 arrays.clear()
                 yield TripBlock(resident_rows, np.zeros_like(resident_rows), columns)
 
@@ -191,7 +165,8 @@ class TripMerger(ResidentSorter):
             trip_counts += np.bincount(block.resident_rows, minlength=len(trip_counts))
             if settings and (trip_ids := block.columns.get(TRIP_ID_COLUMN)) is not None:
                 self._stored_hashes.update(trip_ids[trip_ids < 0].tolist())
-        self._column_names = {key: names[key] for key in names if key != FILE_HASH_COLUMN}
+        self._column_names = names
+        self.file_fingerprints.update(snapshot.file_fingerprints)
         self._column_source = _STORE_SOURCE
         self._resident_id_parts = {"-".join(parts): parts for parts in snapshot.resident_id_parts}
         self._sources.append(_STORE_SOURCE)
@@ -199,7 +174,7 @@ class TripMerger(ResidentSorter):
         if not self.input_trip_count:
             return
         blocks = map(self._update_stored_trips, read_blocks())
-        self.set_sorted_blocks(blocks, [*self._list_stored_keys(), _SOURCE_INDEX], trip_counts)
+        self.set_sorted_blocks(blocks, [*self._column_names, _SOURCE_INDEX], trip_counts)
         if settings and (table := self._load_attributes(settings)):
             self._check_columns(str(table.path), self._column_names | table.column_names)
             resident_ids = {
@@ -227,14 +202,12 @@ class TripMerger(ResidentSorter):
         for encoder in self._encoders.values():
             encoder.start_file()
         file = _open_diary_file(path, context)
+        fingerprint = compute_file_fingerprint(path)
         blocks = map(file.select_stored_columns, file.read_blocks())
         if file.table.column_names and (table := self._load_attributes(settings)):
             for name in table.column_names.values():
                 file.add_column(name, table.path)
             blocks = map(functools.partial(table.join_attributes, file), blocks)
-        if network := settings.network:
-            skim_keys = {key for key, each in file.source_paths.items() if each == network.path}
-            self._skim_keys = skim_keys - {PERIOD_COLUMN}
         inspector = FileInspector(file)
         self._per_resident_columns = {
             key: column for key, column in settings.definitions.items() if column.per_resident
@@ -243,11 +216,11 @@ class TripMerger(ResidentSorter):
         self._numeric_codes = [
             code for code in settings.mapping.missing_values if isinstance(code, float)
         ]
-        if any(map(settings.mapping.is_verified, (TRIP_ID_COLUMN, compute_column_key(path.name)))):
-            self._verified_sources.add(str(path))
         earlier_trip_count = self.input_trip_count
         skipped_source_index = len(self._sources)
+        source_index = skipped_source_index + 1
         self._sources.append(_SKIPPED_SOURCE)
+        self._classify_source(source_index, file, fingerprint)
         with file.problems.collect_error("the rows"):
             if file.table.column_names:
                 self._add_source(str(path), file.column_names, map(inspector.inspect_block, blocks))
@@ -270,9 +243,9 @@ class TripMerger(ResidentSorter):
         if file.table.column_names:
             self._latest_file = file
         if file.has_reusable_ids:
-            self._reusable_id_sources.add(str(path))
+            self._reusable_id_sources.append(source_index)
         if file.has_verbatim_ids:
-            self._verbatim_id_sources.append(skipped_source_index + 1)
+            self._verbatim_id_sources.append(source_index)
         if earlier_trip_count:
             self._case_variant_ids += file.case_variant_ids
         self.erased_trip_count += file.erased_trip_count
@@ -288,13 +261,8 @@ class TripMerger(ResidentSorter):
             self._encoders[key].describe_column(name) for key, name in self._column_names.items()
         ]
 
-    def describe_stored_columns(self) -> list[StoredColumn]:
-        """Return describe_columns and, for trips without identifiers, the column of file hashes."""
-        keys = self._list_stored_keys()[len(self._column_names) :]
-        return self.describe_columns() + [StoredColumn(key, "number") for key in keys]
-
     def read_groups(self) -> Iterator[TripBlock]:
-        """Yield the distinct trips by resident, with the columns of describe_stored_columns."""
+        """Yield the distinct trips by resident, with the columns of describe_columns."""
         self._case_variant_ids = [np.hstack(self._case_variant_ids)]
         self._stored_hashes.clear()
         self._missing_label_indices = self._index_missing_labels()
@@ -306,11 +274,16 @@ class TripMerger(ResidentSorter):
             group = group.select_rows(~is_duplicate) if is_duplicate.any() else group
             for key in sorted(self._per_resident_columns.keys() & self._column_names.keys()):
                 self._check_resident_values(group, key)
-            keys = self._list_stored_keys()
-            yield replace(group, columns={key: group.columns[key] for key in keys})
-        for index, evidence in self._overlaps.items():
-            if ambiguity := evidence.find_ambiguity():
-                self._refuse_ambiguity(index, *ambiguity)
+            yield replace(group, columns={key: group.columns[key] for key in self._column_names})
+        for index, evidence in self._repeats.items():
+            if evidence.unproven_row_number and not evidence.is_proven:
+                self._refuse_ambiguity(
+                    index,
+                    evidence.unproven_row_number,
+                    "the row equals an earlier trip, and no trip_id, date or time shows whether "
+                    "it is that trip or another",
+                    _OVERLAP_MEANINGS,
+                )
         for index, changes in self._changes.items():
             if is_renumbered(changes.values(), self._repeated_counts[index]):
                 self._refuse_ambiguity(
@@ -321,20 +294,38 @@ class TripMerger(ResidentSorter):
                     + _REUSE_REMEDY,
                 )
 
-    def _list_stored_keys(self) -> list[str]:
-        has_file_hashes = self._column_names and TRIP_ID_COLUMN not in self._column_names
-        return [*self._column_names, *([FILE_HASH_COLUMN] if has_file_hashes else [])]
+    def _classify_source(self, source_index: int, file: DiaryFile, fingerprint: bytes) -> None:
+        """Record what the host declares of a file. Appending one file twice adds it once."""
+        mapping, path = file.mapping, file.table.path
+        is_named = mapping.is_verified(compute_column_key(path.name))
+        if is_known := fingerprint in self.file_fingerprints:
+            self._known_sources.append(source_index)
+        if mapping.merge or is_named:
+            self._merged_sources.append(source_index)
+        elif mapping.append and file.trip_id_keys:
+            raise InputError(
+                f"{path} has trip identifiers, which decide whether a row is a new trip, so append "
+                f"does not apply; {_REUSE_REMEDY}"
+            )
+        elif mapping.append and not is_known:
+            self._appended_sources.append(source_index)
+        if not file.trip_id_keys:
+            self.file_fingerprints.add(fingerprint)
 
     def _locate_row(self, group: TripBlock, sources: NDArray[np.intp], row: int) -> str:
         return f"{self._sources[sources[row]]}, row {abs(group.row_numbers[row])}"
 
-    def _refuse_ambiguity(self, source_index: int, row_number: int, message: str) -> None:
-        """Raise InputError unless the source is verified. message ends with when to verify it."""
-        if (source := self._sources[source_index]) not in self._verified_sources:
-            raise InputError(
-                f'{source}, row {row_number}: {message}, add verified = ["{Path(source).name}"] '
-                "to the mapping file"
-            )
+    def _refuse_ambiguity(
+        self,
+        source_index: int,
+        row_number: int,
+        message: str,
+        meanings: dict[str, str] = _CORRECTION_MEANINGS,
+    ) -> None:
+        """Raise AmbiguousTripsError unless the host has declared that the source is merged."""
+        if source_index not in self._merged_sources:
+            source = self._sources[source_index]
+            raise AmbiguousTripsError(f"{source}, row {row_number}: {message}", meanings)
 
     def _index_missing_labels(self) -> dict[str, list[int]]:
         file, self._latest_file = self._latest_file, None
@@ -391,7 +382,7 @@ class TripMerger(ResidentSorter):
 
     def _add_skipped_block(self, block: TripBlock, source_index: int) -> None:
         unknown = np.full(len(block), np.inf)  # It equals no stored value.
-        columns = {key: block.columns.get(key, unknown) for key in self._list_stored_keys()}
+        columns = {key: block.columns.get(key, unknown) for key in self._column_names}
         columns[_SOURCE_INDEX] = np.full(len(block), source_index, np.float64)
         self.add_block(replace(block, columns=columns))
 
@@ -441,11 +432,8 @@ class TripMerger(ResidentSorter):
         for block in filter(len, blocks):
             self._check_columns(source, column_names)
             block.columns[_SOURCE_INDEX] = np.full(len(block), len(self._sources), np.float64)
-            if TRIP_ID_COLUMN not in column_names:
-                block.columns[FILE_HASH_COLUMN] = np.full(len(block), hash_file_name(Path(source)))
             self.add_block(block)
             self.input_trip_count += len(block)
-            self._overlaps[len(self._sources)].row_count += len(block)
         self._sources.append(source)
 
     def _check_columns(self, source: str, column_names: dict[str, str]) -> None:
@@ -555,7 +543,7 @@ class TripMerger(ResidentSorter):
                 abs(group.row_numbers[row]),
                 "an earlier trip has this trip_id but for leading zeros, or if a suffix such as "
                 "-07 is an offset; if they are two trips, list the identifier's column under text "
-                "in the mapping file; if they are one",
+                "in the mapping file",
             )
         trip_ids[later] = trip_ids[earlier]
         return trip_ids
@@ -587,34 +575,24 @@ class TripMerger(ResidentSorter):
         changed_counts = count_changed_columns(group, earlier, later, self._list_trip_keys())
         trip_ids = group.columns[TRIP_ID_COLUMN][later]
         is_code = match_codes(trip_ids, self._numeric_codes) & (changed_counts > 1) & ~is_same_day
-        is_verified, is_reusable = (
-            np.array([source in each for source in self._sources])[sources[later]]
-            for each in (self._verified_sources, self._reusable_id_sources)
-        )
-        for pair in np.flatnonzero((is_other_day | is_code) & ~is_verified)[:1]:
+        is_merged = np.isin(sources[later], self._merged_sources)
+        is_reusable = np.isin(sources[later], self._reusable_id_sources)
+        for pair in np.flatnonzero((is_other_day | is_code) & ~is_merged)[:1]:
             problem = (
                 f"a trip of another day with the same resident and trip_id; {_REUSE_REMEDY}"
                 if is_other_day[pair]
                 else f"other values for trip_id {trip_ids[pair]:.0f}; if that is a missing-value "
-                "code, list it for the column under [missing]; if the row is a correction"
+                "code, list it for the column under [missing]"
             )
             self._refuse_ambiguity(
                 sources[later[pair]],
                 group.row_numbers[later[pair]],
                 f"{self._sources[sources[earlier[pair]]]} has {problem}",
             )
-        is_doubtful = ((trip_ids >= 0) | is_reusable) & ~is_same_day & ~is_verified
+        is_doubtful = ((trip_ids >= 0) | is_reusable) & ~is_same_day & ~is_merged
         if len(rows := later[is_doubtful]):
             is_restarted = find_restarted_diaries(group, sources, first_rows, rows)
-            counts = changed_counts[is_doubtful]
-            is_rewritten = find_rewritten_trips(
-                group.resident_rows[rows] * len(self._sources) + sources[rows],
-                counts,
-                count_changed_columns(group, earlier[is_doubtful], rows, self._list_mode_keys())
-                > 0,
-                len(self._list_trip_keys()),
-            )
-            changes = map(TripChange, counts.tolist(), is_restarted.tolist(), is_rewritten.tolist())
+            changes = map(TripChange, changed_counts[is_doubtful].tolist(), is_restarted.tolist())
             for row, change in zip(rows.tolist(), changes, strict=True):
                 self._changes[sources[row]][group.row_numbers[row]] = change
         self.corrected_trip_count += len(later)
@@ -650,79 +628,75 @@ class TripMerger(ResidentSorter):
         shared_rows = group.resident_rows[1:][changes_source & (np.diff(group.resident_rows) == 0)]
         indices = np.flatnonzero(np.isin(group.resident_rows, shared_rows))
         shared = self._create_comparable_block(group.select_rows(indices))
-        contents = shared.encode_rows(self._column_names)
-        sources = shared.columns[_SOURCE_INDEX].astype(np.int64)
-        ordinals = count_earlier_occurrences(contents * len(self._sources) + sources)
-        _, trips = np.unique(contents * len(shared) + ordinals, return_inverse=True)
-        current = self._select_current_rows(shared, trips, contents)
+        current, last_rows = self._select_current_rows(shared)
         is_repeated[np.delete(indices, current)] = True
-        last_rows = np.zeros(len(shared), np.intp)
-        np.maximum.at(last_rows, trips, indices)
-        earlier, later = indices[current], last_rows[trips[current]]
+        earlier, later = indices[current], indices[last_rows]
         self._record_recoding(group, earlier, later)
-        group.columns[FILE_HASH_COLUMN][earlier] = shared.columns[FILE_HASH_COLUMN][current]
         for key in self._list_recoded_keys():
             is_missing = np.isnan(shared.columns[key][current])
             group.columns[key][earlier[is_missing]] = group.columns[key][later[is_missing]]
         return is_repeated
 
-    def _select_current_rows(
-        self, group: TripBlock, trips: NDArray[np.intp], contents: NDArray[np.int64]
-    ) -> NDArray[np.intp]:
-        """Return the first row of each of trips, unless a later file relabels that trip."""
+    def _select_current_rows(self, group: TripBlock) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        """Return the first and the last row of each trip that no later file removes."""
         date_keys = self._list_date_keys()
-        attributes, dates = map(group.encode_rows, (self._list_trip_keys(), date_keys))
-        dated_modes = group.encode_rows([*date_keys, *self._list_mode_keys()])
-        codes = _RowCodes(contents, attributes, dates, dated_modes)
+        contents, attributes, dates = map(
+            group.encode_rows, (self._column_names, self._list_trip_keys(), date_keys)
+        )
         sources, residents = group.columns[_SOURCE_INDEX].astype(np.intp), group.resident_rows
-        is_dated = find_dated_rows(group, self._list_date_keys())
-        # The first file that holds each trip, or -1. A stored trip that one holds is up to date.
-        file_indices = np.full(len(group), -1)
-        file_rows = np.flatnonzero(group.row_numbers > 0)[::-1]
-        file_indices[trips[file_rows]] = sources[file_rows]
-        current = skipped = earlier_skipped = np.zeros(0, np.intp)
-        for source_index, source in enumerate(self._sources):
+        is_dated = find_dated_rows(group, date_keys)
+        times, time_keys = compute_trip_times(group, date_keys, self.describe_columns())
+        value_keys = [key for key in self._column_names if key not in time_keys]
+        is_skipped = (np.array(self._sources) == _SKIPPED_SOURCE)[sources]
+        last_rows = np.arange(len(group))
+        current = earlier_skipped = np.zeros(0, np.intp)
+        for source_index in np.unique(sources + is_skipped).tolist():
             rows = np.flatnonzero(sources == source_index)
-            if source == _SKIPPED_SOURCE:
-                skipped = rows
-            elif len(rows) or len(skipped):
-                omitted = current[~np.isin(trips[current], trips[rows])]
-                omitted = omitted[file_indices[trips[omitted]] < source_index]
-                is_repeated = np.isin(trips[rows], trips[current])
-                added, repeated = rows[~is_repeated], rows[is_repeated]
-                # Files that each repeat their own stored trips do not overlap one another.
-                unconfirmed_residents = residents[omitted[file_indices[trips[omitted]] < 0]]
-                overlapping = repeated[
-                    (file_indices[trips[repeated]] < source_index)
-                    | np.isin(residents[repeated], unconfirmed_residents)
-                ]
-                self._record_restored_trips(group, earlier_skipped, added, overlapping, is_dated)
-                earlier_skipped = np.append(earlier_skipped, skipped)
-                # Any other skipped row shows no sign of an earlier version.
-                skipped = skipped[
-                    np.isin(attributes[skipped], attributes[omitted])
-                    | np.isin(residents[skipped], residents[overlapping])
-                ]
-                removed, ambiguous = match_relabelled_trips(
-                    omitted, skipped, added, residents, attributes, is_dated, dates
-                )
-                kept = np.setdiff1d(omitted, removed)
-                changed = np.append(
-                    added, ambiguous[np.isin(attributes[ambiguous], attributes[kept])]
-                )
-                rows_by_role = _FileRows(repeated, overlapping, added, skipped, changed, kept)
-                originals = current[np.isin(trips[current], trips[repeated])]
-                self._overlaps[source_index].has_relabellings |= bool(
-                    len(removed) or len(ambiguous)
-                )
-                self._check_overlap(group, source_index, rows_by_role, originals, is_dated, codes)
-                self.removed_trip_count += int((group.row_numbers[removed] == 0).sum())
-                self.ambiguous_trip_count += len(ambiguous)
-                earlier_indices = file_indices[trips[removed]]
-                earlier_indices = earlier_indices[earlier_indices >= 0]
-                self._record_overrides(earlier_indices, np.full_like(earlier_indices, source_index))
-                current = np.append(current[~np.isin(current, removed)], added)
-        return current
+            if source_index in self._appended_sources:
+                current = np.append(current, rows)
+                continue
+            all_skipped = np.flatnonzero(is_skipped & (sources == source_index - 1))
+            originals, repeated = match_equal_rows(contents, current, rows)
+            last_rows[originals] = repeated
+            omitted, added = np.setdiff1d(current, originals), np.setdiff1d(rows, repeated)
+            is_known = source_index in self._known_sources
+            # A known file's repeats are its own trips, and show no overlap with another file.
+            overlapping = repeated[:0] if is_known else repeated
+            self._record_restored_trips(group, earlier_skipped, added, overlapping, is_dated)
+            earlier_skipped = np.append(earlier_skipped, all_skipped)
+            # Any other skipped row shows no sign of an earlier version.
+            skipped = all_skipped[
+                np.isin(attributes[all_skipped], attributes[omitted])
+                | np.isin(residents[all_skipped], residents[overlapping])
+            ]
+            removed, ambiguous = match_relabelled_trips(
+                omitted, skipped, added, residents, attributes, is_dated, dates
+            )
+            self.ambiguous_trip_count += len(ambiguous)
+            if is_known:  # Without a date, the trip may be a later file's.
+                self.ambiguous_trip_count += int((~is_dated[removed]).sum())
+                removed = removed[is_dated[removed]]
+            is_removing = np.isin(attributes[all_skipped], attributes[removed])
+            comparison = FileComparison(
+                current,
+                np.setdiff1d(omitted, removed),
+                repeated,
+                added,
+                all_skipped[is_removing],
+                all_skipped[~is_removing],
+            )
+            if is_known:
+                # A later file of this import may remove such a row again.
+                later_skipped = is_skipped & (sources > source_index)
+                changed = added[~np.isin(attributes[added], attributes[later_skipped])]
+                self._check_known_file(group, times, comparison._replace(added=changed))
+            elif source_index not in self._merged_sources:
+                self._check_overlap(group, source_index, times, comparison, value_keys)
+            self.removed_trip_count += int((group.row_numbers[removed] == 0).sum())
+            earlier_indices = sources[last_rows[removed]]
+            self._record_overrides(earlier_indices, np.full_like(earlier_indices, source_index))
+            current = np.append(current[~np.isin(current, removed)], added)
+        return current, last_rows[current]
 
     def _record_restored_trips(
         self,
@@ -750,139 +724,41 @@ class TripMerger(ResidentSorter):
             sources = group.columns[_SOURCE_INDEX][np.append(restored, added[0])].astype(np.intp)
             self._record_overrides(sources[:-1] + 1, np.full_like(restored, sources[-1]))
 
+    def _check_known_file(
+        self, group: TripBlock, times: NDArray[np.float64], rows: FileComparison
+    ) -> None:
+        """Raise InputError if an unmodified file may give other values for its stored trips."""
+        sources = group.columns[_SOURCE_INDEX].astype(np.intp)
+        rows = rows._replace(skipped=rows.skipped[:0])
+        for row in find_possible_corrections(group, times, rows)[:1]:
+            raise InputError(
+                f"{self._locate_row(group, sources, row)}: the file was imported before, but no "
+                "stored trip equals this row, as after a change of the skims or the mapping; to "
+                "change stored trips without a trip_id, import all current files with --replace"
+            )
+
     def _check_overlap(
         self,
         group: TripBlock,
         source_index: int,
-        rows: _FileRows,
-        originals: NDArray[np.intp],
-        is_dated: NDArray[np.bool_],
-        codes: _RowCodes,
+        times: NDArray[np.float64],
+        rows: FileComparison,
+        value_keys: Sequence[str],
     ) -> None:
-        """Add to a file's evidence, and raise InputError for a diary that is ambiguous by itself.
-
-        originals are the earlier rows that the file repeats. Those of an unknown file get its hash.
-        """
-        evidence, path = self._overlaps[source_index], Path(self._sources[source_index])
-        residents, hashes, added = group.resident_rows, group.columns[FILE_HASH_COLUMN], rows.added
-        own_hash, repeated_files = hash_file_name(path), np.unique(hashes[originals])
-        # The trips of a file that this one does not overlap are another week's or another export's.
-        omitted = rows.kept[np.isin(hashes[rows.kept], [own_hash, *repeated_files])]
-        own_sources = group.columns[_SOURCE_INDEX][originals[hashes[originals] == own_hash]]
-        evidence.is_known |= any(
-            source == _STORE_SOURCE or Path(source).parent == path.parent
-            for source in (self._sources[int(index)] for index in np.unique(own_sources))
+        """Add to a file's evidence, and raise InputError for a row that may be a correction."""
+        collect_repeat_evidence(self._repeats[source_index], group, times, rows)
+        doubtful = np.append(
+            find_possible_corrections(group, times, rows),
+            find_possible_date_changes(group, times, rows, value_keys),
         )
-        evidence.has_unknown_files |= UNKNOWN_FILE_HASH in repeated_files
-        hashes[originals[hashes[originals] == UNKNOWN_FILE_HASH]] = own_hash
-        evidence.repeated_count += len(rows.repeated)
-        evidence.distinct_count += len(rows.repeated) - len(np.unique(residents[rows.repeated]))
-        content_counts = np.bincount(codes.contents[rows.repeated])
-        evidence.habitual_count += int(content_counts[content_counts > 1].sum())
-        evidence.repeated_files.update(repeated_files.tolist())
-        if len(rows.repeated) and not (evidence.repeated_row_number or is_dated.any()):
-            evidence.repeated_row_number = int(group.row_numbers[rows.repeated].min())
-        unexplained = np.setdiff1d(residents[omitted], residents[rows.skipped])
-        evidence.has_omissions |= bool(np.isin(residents[rows.repeated], unexplained).any())
-        evidence.has_new_period |= bool(np.isin(residents[added], residents[omitted]).any())
-
-        is_partial = np.isin(residents, np.intersect1d(residents[omitted], residents[rows.changed]))
-        for row in rows.repeated[(is_partial & ~is_dated)[rows.repeated]][:1]:
+        if len(doubtful):
             self._refuse_ambiguity(
                 source_index,
-                group.row_numbers[row],
-                "the row equals an earlier trip, but the file does not repeat that whole diary, so "
-                f"its rows may be repeats, corrections or new trips; {OVERLAP_REMEDY}",
+                np.abs(group.row_numbers[doubtful]).min(),
+                "the resident has an earlier trip that this file does not repeat, and no trip_id, "
+                "date or time shows whether the row is a new trip or that trip with other values",
+                _OVERLAP_MEANINGS,
             )
-        is_similar = self._find_similar_rows(group, added, rows.kept, is_dated, codes)
-        self._compare_versions(group, source_index, rows, is_dated, codes, added[is_similar])
-        evidence.similar_row_numbers += group.row_numbers[added[is_similar]].tolist()
-        is_doubtful = np.isin(codes.attributes[added], codes.attributes[omitted])
-        is_doubtful |= np.isin(codes.dated_modes[added], codes.dated_modes[omitted])
-        is_doubtful |= is_similar & (not (evidence.is_known or evidence.has_unknown_files))
-        is_doubtful &= is_dated[added] & np.isin(residents[added], residents[rows.overlapping])
-        for row in added[is_doubtful][:1]:
-            self._refuse_ambiguity(
-                source_index,
-                group.row_numbers[row],
-                "the file repeats trips of this resident, but omits one of this row's date, so the "
-                "row may be a correction or a new trip; "
-                + OVERLAP_REMEDY.replace(" or a date", ""),
-            )
-
-    def _compare_versions(
-        self,
-        group: TripBlock,
-        source_index: int,
-        rows: _FileRows,
-        is_dated: NDArray[np.bool_],
-        codes: _RowCodes,
-        similar: NDArray[np.intp],
-    ) -> None:
-        """Collect the signs that a file holds earlier trips whose values are derived otherwise."""
-        evidence, path = self._overlaps[source_index], Path(self._sources[source_index])
-        earlier = rows.kept[
-            np.isin(group.resident_rows[rows.kept], group.resident_rows[rows.added])
-        ]
-        hashes, residents = group.columns[FILE_HASH_COLUMN], group.resident_rows
-        is_own = hashes == hash_file_name(path)
-        if is_own[earlier].any():
-            self.changed_paths.add(path)
-        keys = [*self._list_mode_keys(), *self._list_date_keys()]
-        dated, undated = earlier[is_dated[earlier]], earlier[:0]
-        # Only the dates that both have are compared, so neither order nor period matters.
-        dated = dated[np.isin(codes.dates[dated], codes.dates[rows.added])]
-        if self._skim_keys:
-            keys = [*self._list_mode_keys(), *set(self._list_trip_keys()) - self._skim_keys]
-            # An undated diary with a repeated trip is checked row by row.
-            undated = earlier[
-                ~is_dated[earlier] & ~np.isin(residents[earlier], residents[rows.repeated])
-            ]
-        # Another export may have the same days and modes, so its rows must be similar too.
-        is_other = ~is_own[dated] & (not self._skim_keys)
-        # An incremental export continues one day and omits the others, so only units are evidence.
-        first_rows = dated[np.unique(codes.dates[dated], return_index=True)[1]]
-        is_continued = np.bincount(residents[first_rows])[residents[dated]] == 1
-        is_continued &= np.isin(residents[dated], residents[np.setdiff1d(earlier, dated)])
-        is_continued &= not self._skim_keys
-        for key in self._list_date_keys():
-            is_continued &= group.columns[key][dated] % TIME_ZONE_STEP_SECONDS == 0
-        is_other |= is_continued
-        rescaled = select_rescaled_rows(
-            group, dated[is_other], rows.added, codes.dated_modes, self._list_trip_keys()
-        )
-        for trips, candidates, is_ordered in (
-            (dated[~is_other], rows.added, False),
-            (dated[is_other & ~is_continued], np.union1d(similar, rescaled), False),
-            (dated[is_continued], rescaled, False),
-            (undated, rows.added, True),
-        ):
-            if len(trips):
-                matched = trips[match_versions(group, trips, candidates, keys, is_ordered)]
-                evidence.compared_counts.update(hashes[trips].tolist())
-                evidence.matched_counts.update(hashes[matched].tolist())
-                row_number = int(group.row_numbers[rows.added[0]])
-                evidence.added_row_number = evidence.added_row_number or row_number
-
-    def _find_similar_rows(
-        self,
-        group: TripBlock,
-        rows: NDArray[np.intp],
-        earlier: NDArray[np.intp],
-        is_dated: NDArray[np.bool_],
-        codes: _RowCodes,
-    ) -> NDArray[np.bool_]:
-        """Return which of rows nearly equal one of earlier."""
-        date_keys = self._list_date_keys()
-        value_keys = [key for key in self._list_trip_keys() if key not in date_keys]
-        is_similar = np.isin(codes.attributes[rows], codes.attributes[earlier]) & bool(value_keys)
-        is_compared = is_dated[rows] & np.isin(codes.dates[rows], codes.dates[earlier])
-        if is_compared.any():
-            earlier = earlier[np.isin(codes.dates[earlier], codes.dates[rows])]
-            is_similar[is_compared] |= find_similar_rows(
-                group, rows[is_compared], earlier, date_keys, value_keys, self._list_mode_keys()
-            )
-        return is_similar
 
     def _list_mode_keys(self) -> list[str]:
         return [CHOICE_COLUMN] if CHOICE_COLUMN in self._column_names else []

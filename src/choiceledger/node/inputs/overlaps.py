@@ -1,204 +1,221 @@
 """Decides whether a file without trip identifiers can be read in only one way.
 
-A row that equals an earlier trip may be its repeat or the same commute in another week. A row that
-nearly equals one may be its correction or the return trip. One row cannot tell, so the evidence is
-collected for the whole file. A finding only ever stops an import, so all residents contribute.
+Values never identify a trip: an equal row may be a repeat or another week's commute, and a
+different row may be a new trip or a correction. Only two things do:
+
+- A file that is unmodified since its import repeats its own trips.
+- Dates place a row among its resident's earlier trips.
+
+Any other row of a resident with earlier trips stops the import, until the host declares its
+meaning. A finding only ever stops an import, so all residents of a file may contribute to it.
 """
 
+import hashlib
 import re
-from collections import Counter
-from collections.abc import Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.dictionary.units import list_unit_factors
-from choiceledger.node.inputs.identifiers import encode_trip_id
-from choiceledger.node.inputs.relabelling import count_earlier_occurrences
+from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.sorter import TripBlock
-from choiceledger.node.store import FILE_HASH_COLUMN
+from choiceledger.node.inputs.values import parse_time_of_day
+from choiceledger.node.store import StoredColumn
 
-# The file hash of a trip that an earlier release stored.
-UNKNOWN_FILE_HASH = 0.0
-OVERLAP_REMEDY = (
-    "give the files a trip_id or a date, or import only the current files with --replace; to take "
-    "equal rows as repeats and keep all others"
-)
-REREAD_REMEDY = "to change stored trips without a trip_id, import all files with --replace"
-
-_FORMAT_SUFFIXES = re.compile(r"(?:\.(?:csv|tsv|txt|parquet|gz|bz2|zst|lz4|xz|zip))+$")
-# With fewer columns beside the mode and the dates, any two trips differ in only a few.
-MIN_COMPARED_COLUMN_COUNT = 3
-# If this many trips, and nearly all, differ from the rest of their diaries, values identify a trip.
-_MIN_DISTINCT_TRIP_COUNT = 200
-# A longer export is recognized by its one-off trips: a busier week repeats all habitual ones too.
-_MAX_HABITUAL_SHARE = 0.9
-# New skims may leave a few trips without a path.
-_MIN_MATCHED_SHARE = 0.8
-# The relative error of a converted value that was rounded.
-_UNIT_TOLERANCE = 0.05
-# Every time zone's midnight, except Nepal's and two others', is a multiple of this.
-TIME_ZONE_STEP_SECONDS = 1800
+_DAY_SECONDS = 86_400
+# A duration may be spelled like a time of day, so only the name tells them apart.
+_DEPARTURE_NAME = re.compile(r".*(?:start|depart|begin).*|time(?:_of_day)?")
+# No column of a file has a key with a space.
+_TIME_KEY = "trip time"
 
 
-def hash_file_name(path: Path) -> float:
-    """Return a negative number that is the same for a file's copies in other formats."""
-    name = path.name.encode(errors="replace").decode().casefold()
-    return encode_trip_id(["file", _FORMAT_SUFFIXES.sub("", name)])
+class AmbiguousTripsError(InputError):
+    """A file's rows may be earlier trips or new ones.
+
+    Attributes:
+        finding: the message without its remedies.
+        meanings: by mapping key, append or merge, what the host declares with it.
+    """
+
+    def __init__(self, finding: str, meanings: dict[str, str]) -> None:
+        super().__init__(finding, meanings)
+        self.finding, self.meanings = finding, meanings
+
+    def __str__(self) -> str:
+        remedies = (
+            f"If {meaning}, set {key} = true in the mapping file."
+            for key, meaning in self.meanings.items()
+        )
+        return "\n".join([self.finding, *remedies])
+
+
+class FileComparison(NamedTuple):
+    """The rows of a group by their relation to one file.
+
+    Attributes:
+        earlier: the trips of earlier sources.
+        omitted: those of them that the file neither repeats nor removes.
+        repeated: the file's rows that equal an earlier trip.
+        added: its other usable rows.
+        removing: its skipped rows that remove an earlier trip.
+        skipped: its other skipped rows.
+    """
+
+    earlier: NDArray[np.intp]
+    omitted: NDArray[np.intp]
+    repeated: NDArray[np.intp]
+    added: NDArray[np.intp]
+    removing: NDArray[np.intp]
+    skipped: NDArray[np.intp]
 
 
 @dataclass
-class OverlapEvidence:
-    """How the rows of one file relate to earlier trips.
+class RepeatEvidence:
+    """Whether a file's equal rows are repeats. One proof holds for the whole file.
 
     Attributes:
-        row_count: the file's usable rows.
-        repeated_count: those that equal an earlier trip.
-        repeated_row_number: the first of them, if the trips have no dates, and otherwise 0.
-        repeated_files: the hashes of the files that first held those trips.
-        distinct_count: the repeated rows that follow another of their resident.
-        habitual_count: the repeated rows that equal another of them.
-        is_known: whether an earlier version of this file is among those files.
-        has_unknown_files: whether an earlier release, which kept no names, stored such a trip.
-        has_omissions: whether it lacks trips that those files have for one of its residents.
-        has_new_period: whether it also adds trips for that resident.
-        has_relabellings: whether one of its skipped rows may change an earlier trip.
-        compared_counts: by file hash, the earlier trips that it omits while it adds a row with
-            their resident and, if they are dated, their dates.
-        matched_counts: those of them of which such a row may be another version.
-        added_row_number: the first of those rows, or 0.
-        similar_row_numbers: its rows that nearly equal a trip that it does not repeat.
+        unproven_row_number: a row that equals an earlier trip but may be another trip, or 0.
+        is_proven: whether the dates of some row show that the file repeats earlier trips.
     """
 
-    row_count: int = 0
-    repeated_count: int = 0
-    repeated_row_number: int = 0
-    repeated_files: set[float] = field(default_factory=set)
-    distinct_count: int = 0
-    habitual_count: int = 0
-    is_known: bool = False
-    has_unknown_files: bool = False
-    has_omissions: bool = False
-    has_new_period: bool = False
-    has_relabellings: bool = False
-    compared_counts: Counter[float] = field(default_factory=Counter)
-    matched_counts: Counter[float] = field(default_factory=Counter)
-    added_row_number: int = 0
-    similar_row_numbers: list[int] = field(default_factory=list)
-
-    def find_ambiguity(self) -> tuple[int, str] | None:
-        """Return a row number and a message that ends with when to verify the file."""
-        is_habitual = self.habitual_count > _MAX_HABITUAL_SHARE * self.repeated_count
-        is_longer_export = not (self.has_omissions or is_habitual) and (
-            self.row_count > self.repeated_count
-            or self.has_relabellings
-            or len(self.repeated_files) > 1
-        )
-        is_copy = self.distinct_count >= _MIN_DISTINCT_TRIP_COUNT and (
-            self.habitual_count <= (1 - _MAX_HABITUAL_SHARE) * self.repeated_count
-        )
-        is_known = self.is_known or (self.has_unknown_files and not is_habitual)
-        if self.repeated_row_number and (
-            self.has_new_period or not (is_known or is_longer_export or is_copy)
-        ):
-            return self.repeated_row_number, (
-                f"the row equals an earlier trip, as do {self.repeated_count:,} of the file's "
-                f"{self.row_count:,}, but nothing shows that the file is a longer export, so "
-                f"they may be repeats or the same trips in another week; {OVERLAP_REMEDY}"
-            )
-        if 2 * len(self.similar_row_numbers) > self.row_count:
-            return min(self.similar_row_numbers), (
-                f"the row nearly equals an earlier trip, as do {len(self.similar_row_numbers):,} "
-                f"of the file's {self.row_count:,}, so they may be corrections or other trips; "
-                "without a trip_id, make corrections in the earlier files and import all files "
-                "with --replace; if the rows are other trips"
-            )
-        if any(
-            count > _MIN_MATCHED_SHARE * self.compared_counts[file_hash]
-            for file_hash, count in self.matched_counts.items()
-        ):
-            return self.added_row_number, (
-                "the file has earlier trips' modes and their dates or order, but other values, as "
-                f"after a change of the skims or the mapping; {REREAD_REMEDY}; if the rows are "
-                "other trips"
-            )
-        return None
+    unproven_row_number: int = 0
+    is_proven: bool = False
 
 
-def match_versions(
+def compute_file_fingerprint(path: Path) -> bytes:
+    """Return bytes that change when the file is written or copied, but not when it is renamed.
+
+    The content cannot tell an equal week from a repeat, and its digest would let an erased diary
+    be guessed from the others.
+    """
+    status = path.stat()
+    fields = status.st_ino or path.resolve(), status.st_size, status.st_mtime_ns
+    return hashlib.blake2b(repr(fields).encode(), digest_size=16).digest()
+
+
+def compute_trip_times(
+    group: TripBlock, date_keys: Iterable[str], columns: Iterable[StoredColumn]
+) -> tuple[NDArray[np.float64], list[str]]:
+    """Return each row's seconds since 1970 or NaN, and the keys of all columns of dates and times.
+
+    A resident's trips are dated by the column with the most distinct dates. A date that is constant
+    in a diary, such as a date of birth, dates nothing.
+    """
+    residents, time_keys = group.resident_rows, list(date_keys)
+    times, best_counts = np.full(len(group), np.nan), np.ones(len(group), np.int64)
+    for key in time_keys:
+        rows = np.flatnonzero(np.isfinite(group.columns[key]))
+        pairs = np.unique(residents[rows] + 1j * group.columns[key][rows])
+        counts = np.bincount(pairs.real.astype(np.intp), minlength=residents.max(initial=0) + 1)
+        times = np.where(counts[residents] > best_counts, group.columns[key], times)
+        best_counts = np.maximum(best_counts, counts[residents])
+    times[np.isinf(times)] = np.nan
+    for column in columns if time_keys else ():
+        key = column.name.casefold()
+        if _DEPARTURE_NAME.fullmatch(key) and (seconds := _parse_departures(column.labels)):
+            values = group.columns[key]
+            has_departure = np.isfinite(values) & (times % _DAY_SECONDS == 0)
+            times[has_departure] += np.take(seconds, values[has_departure].astype(np.intp))
+            time_keys.append(key)
+    return times, time_keys
+
+
+def _parse_departures(labels: Sequence[str]) -> list[int]:
+    """Return each label's seconds since midnight, or nothing unless all are times of day."""
+    try:
+        times = list(map(parse_time_of_day, labels))
+    except ValueError:
+        return []
+    return [3600 * time.hour + 60 * time.minute + time.second for time in times]
+
+
+def _compute_spans(
+    group: TripBlock, times: NDArray[np.float64], *rows: NDArray[np.intp]
+) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Return, for every row of group, its resident's first and last time among rows, or NaN."""
+    residents, selected = group.resident_rows, np.concatenate(rows)
+    first, last = np.full((2, residents.max(initial=0) + 1), np.nan)
+    np.fmin.at(first, residents[selected], times[selected])
+    np.fmax.at(last, residents[selected], times[selected])
+    return first[residents], last[residents]
+
+
+def _match_rows(
     group: TripBlock,
-    earlier: NDArray[np.intp],
+    times: NDArray[np.float64],
     rows: NDArray[np.intp],
-    keys: Sequence[str],
-    is_ordered: bool,
+    others: NDArray[np.intp],
+    keys: Sequence[str] = (),
 ) -> NDArray[np.bool_]:
-    """Return which of earlier equal, at keys, one of rows that no other trip of their file takes.
-
-    If is_ordered, the two must also have the same position in their diaries.
-    """
-    codes = group.select_rows(np.append(earlier, rows)).encode_rows(keys)
-    earlier_codes, row_codes = codes[: len(earlier)], codes[len(earlier) :]
-    if is_ordered:
-        partitions = [group.resident_rows[earlier], group.resident_rows[rows]]
-    else:
-        files = np.unique(group.columns[FILE_HASH_COLUMN][earlier], return_inverse=True)[1]
-        partitions = [earlier_codes * len(earlier) + files, row_codes]
-    codes = codes * len(codes) + np.concatenate(list(map(count_earlier_occurrences, partitions)))
-    return np.isin(codes[: len(earlier)], codes[len(earlier) :])
+    """Return which of rows equal one of others in their resident, their time and keys."""
+    columns = {key: group.columns[key] for key in keys} | {_TIME_KEY: times}
+    block = TripBlock(group.resident_rows, group.row_numbers, columns)
+    codes = block.select_rows(np.append(rows, others)).encode_rows(columns)
+    return np.isin(codes[: len(rows)], codes[len(rows) :])
 
 
-def select_rescaled_rows(
-    group: TripBlock,
-    earlier: NDArray[np.intp],
-    rows: NDArray[np.intp],
-    codes: NDArray[np.int64],
-    value_keys: Sequence[str],
+def collect_repeat_evidence(
+    evidence: RepeatEvidence, group: TripBlock, times: NDArray[np.float64], rows: FileComparison
+) -> None:
+    """An equal row is a repeat if it is dated, except on a day that the file may only continue."""
+    matched = np.append(rows.repeated, rows.removing)
+    if not len(matched):
+        return
+    earlier_last = _compute_spans(group, times, rows.earlier)[1]
+    first, last = _compute_spans(group, times, matched, rows.added, rows.skipped)
+    # Without a time of day, the return trip may equal the last export's outbound trip.
+    is_continued = (times == earlier_last) & (times == first) & (times % _DAY_SECONDS == 0)
+    is_unproven = np.isnan(times) | (is_continued & (last > times))
+    evidence.is_proven |= bool((~np.isnan(times) & ~is_continued)[matched].any())
+    for row in matched[is_unproven[matched]][:1]:
+        evidence.unproven_row_number = evidence.unproven_row_number or abs(group.row_numbers[row])
+
+
+def find_possible_corrections(
+    group: TripBlock, times: NDArray[np.float64], rows: FileComparison
 ) -> NDArray[np.intp]:
-    """Return those of rows that have an earlier row's code, and its values in any known units."""
-
-    def sort_rows(indices: NDArray[np.intp]) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
-        # A change of units keeps this order, so it pairs the rows that share a code.
-        indices = indices[np.lexsort([indices, *(group.columns[k][indices] for k in value_keys)])]
-        return indices, codes[indices] * len(codes) + count_earlier_occurrences(codes[indices])
-
-    rows = rows[np.isin(codes[rows], codes[earlier])]
-    (earlier, earlier_codes), (rows, row_codes) = sort_rows(earlier), sort_rows(rows)
-    _, first, second = np.intersect1d(earlier_codes, row_codes, return_indices=True)
-    earlier, rows = earlier[first], rows[second]
-    for key in value_keys:
-        before, after = group.columns[key][earlier], group.columns[key][rows]
-        is_rescaled = np.isclose(after, before, atol=0, equal_nan=True)
-        for factor in list_unit_factors():
-            is_rescaled |= np.isclose(after, factor * before, rtol=_UNIT_TOLERANCE, atol=0)
-        earlier, rows = earlier[is_rescaled], rows[is_rescaled]
-    return rows
+    """Return the added and skipped rows whose dates do not tell them from an omitted trip."""
+    residents = group.resident_rows
+    added, skipped = (
+        each[np.isin(residents[each], residents[rows.omitted])]
+        for each in (rows.added, rows.skipped)
+    )
+    if not len(changed := np.append(added, skipped)):
+        return changed
+    is_doubtful = np.isnan(_compute_spans(group, times, rows.earlier)[0][changed])
+    is_doubtful |= _match_rows(group, times, changed, rows.omitted) & ~np.isnan(times[changed])
+    file_first = _compute_spans(group, times, rows.repeated, added)[0]
+    is_doubtful[: len(added)] |= np.isnan(file_first[added])
+    return changed[is_doubtful]
 
 
-def find_similar_rows(
-    group: TripBlock,
-    rows: NDArray[np.intp],
-    earlier: NDArray[np.intp],
-    date_keys: Sequence[str],
-    value_keys: Sequence[str],
-    mode_keys: Sequence[str],
-) -> NDArray[np.bool_]:
-    """Return which of rows, all dated, share a time with an earlier row, or all but one value."""
+def find_possible_date_changes(
+    group: TripBlock, times: NDArray[np.float64], rows: FileComparison, value_keys: Sequence[str]
+) -> NDArray[np.intp]:
+    """Return the added rows that may be an omitted trip with a corrected date, time or time zone.
 
-    def match_rows(keys: Sequence[str]) -> NDArray[np.bool_]:
-        codes = block.encode_rows([*date_keys, *keys])
-        return np.isin(codes[: len(rows)], codes[len(rows) :])
-
-    block = group.select_rows(np.append(rows, earlier))
-    if any((block.columns[key] % TIME_ZONE_STEP_SECONDS > 0).any() for key in date_keys):
-        return match_rows([])
-    is_similar = np.zeros(len(rows), np.bool_)
-    if len(value_keys) >= MIN_COMPARED_COLUMN_COUNT:
-        # A row that differs in one column agrees in one half of the columns.
-        halves = value_keys[::2], value_keys[1::2]
-        for half, other in (halves, halves[::-1]):
-            if match_rows([*mode_keys, *other]).any():
-                for key in half:
-                    is_similar |= match_rows([*mode_keys, *(k for k in value_keys if k != key)])
-    return is_similar
+    Args:
+        value_keys: the columns other than dates and times.
+    """
+    residents = group.resident_rows
+    added = rows.added[np.isin(residents[rows.added], residents[rows.omitted])]
+    if not len(added):
+        return added
+    # A file that repeats a part of a diary may leave out only a period in which it has no row.
+    repeated_first, repeated_last = _compute_spans(group, times, rows.repeated)
+    added_first, added_last = _compute_spans(group, times, added)
+    is_outside = (times <= repeated_first) & ~(added_first < repeated_first)
+    is_outside |= (times >= repeated_last) & ~(added_last > repeated_last)
+    is_gap = ~is_outside & ~np.isnan(repeated_first) & ~np.isnan(times)
+    is_doubtful = np.isin(residents[added], residents[rows.omitted[is_gap[rows.omitted]]])
+    is_doubtful |= np.isnan(times[added]) & ~np.isnan(repeated_first[added])
+    # Any other file may interleave its trips with earlier ones, unless only their times differ.
+    earlier_first, earlier_last = _compute_spans(group, times, rows.earlier)
+    is_interleaved = (added_first < earlier_last) & (earlier_first < added_last)
+    if is_interleaved[added].any():
+        is_moved = _match_rows(group, times // _DAY_SECONDS, added, rows.omitted, value_keys)
+        is_doubtful |= is_interleaved[added] & is_moved
+    return added[is_doubtful]

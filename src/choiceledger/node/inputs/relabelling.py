@@ -63,6 +63,18 @@ def match_relabelled_trips(
     ]
 
 
+def match_equal_rows(
+    codes: NDArray[np.int64], earlier: NDArray[np.intp], later: NDArray[np.intp]
+) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return the pairs of earlier and later rows with equal codes. A row is in at most one."""
+    keys = [
+        codes[rows] * len(codes) + count_earlier_occurrences(codes[rows])
+        for rows in (earlier, later)
+    ]
+    _, first, second = np.intersect1d(keys[0], keys[1], assume_unique=True, return_indices=True)
+    return earlier[first], later[second]
+
+
 def count_earlier_occurrences(values: NDArray[np.int64]) -> NDArray[np.int64]:
     order = np.argsort(values, kind="stable")
     counts = np.empty_like(order)

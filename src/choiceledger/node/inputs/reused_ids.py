@@ -10,15 +10,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.node.inputs.identifiers import strip_spelling_codes
-from choiceledger.node.inputs.overlaps import MIN_COMPARED_COLUMN_COUNT
 from choiceledger.node.inputs.relabelling import count_earlier_occurrences, find_dated_rows
 from choiceledger.node.inputs.sorter import TripBlock
 from choiceledger.node.store import TRIP_ID_COLUMN
 
 # A corrected time or time zone moves a trip by less.
 _MIN_OTHER_DAY_SECONDS = 15 * 3600
-# A file may correct one cell of this many diaries whose numbering seems to restart.
-_MAX_SINGLE_CELL_CORRECTION_COUNT = 10
 # A file may correct this many trips in any way, in diaries whose numbering does not restart.
 _MAX_SCATTERED_CORRECTION_COUNT = 20
 
@@ -29,12 +26,10 @@ class TripChange(NamedTuple):
     Attributes:
         column_count: the columns in which the two differ, other than the mode.
         is_restarted: whether the file appears to number this resident's trips anew.
-        is_rewritten: whether it differs in more than a correction by hand would.
     """
 
     column_count: int
     is_restarted: bool
-    is_rewritten: bool
 
 
 def compare_dates(
@@ -62,26 +57,6 @@ def count_changed_columns(
     return changed_counts
 
 
-def find_rewritten_trips(
-    diaries: NDArray[np.int64],
-    changed_counts: NDArray[np.int64],
-    is_relabelled: NDArray[np.bool_],
-    column_count: int,
-) -> NDArray[np.bool_]:
-    """Return which changed rows differ in several cells, or with others of a narrow table's diary.
-
-    Args:
-        diaries: for each row, an integer that identifies its resident and its source.
-        changed_counts: how many of the column_count columns other than the mode each row changes.
-        is_relabelled: whether it changes the mode.
-    """
-    is_rewritten = changed_counts + is_relabelled > 1
-    if column_count < MIN_COMPARED_COLUMN_COUNT:
-        indices = np.unique(diaries, return_inverse=True)[1]
-        is_rewritten |= np.bincount(indices, changed_counts)[indices] > 1
-    return is_rewritten
-
-
 def find_restarted_diaries(
     group: TripBlock,
     sources: NDArray[np.intp],
@@ -90,8 +65,9 @@ def find_restarted_diaries(
 ) -> NDArray[np.bool_]:
     """Return which of rows belong to a resident whose numbering restarts in the row's source.
 
-    It restarts if the source changes half of the resident's earlier trips or the first two, has
-    only a changed first trip, or adds a serial number below an earlier one.
+    It restarts if the source changes several trips that are half of the resident's earlier ones,
+    the first two, or the first where either source has no other; or if it adds a serial number
+    below an earlier one.
 
     Args:
         first_rows: the first row of each resident and identifier.
@@ -121,9 +97,9 @@ def find_restarted_diaries(
             )
         )
         is_restarted[is_selected] = (
-            (2 * changed_counts >= earlier_counts)
+            ((2 * changed_counts >= earlier_counts) & (changed_counts > 1))
             | (leading_counts == 2)
-            | (np.isin(keys[changed], keys[first]) & (row_counts == 1))
+            | (np.isin(keys[changed], keys[first]) & (np.minimum(row_counts, earlier_counts) == 1))
             | (inserted_counts > 0)
         )
     return is_restarted
@@ -185,7 +161,4 @@ def is_renumbered(changes: Collection[TripChange], repeated_count: int) -> bool:
     suspects = [
         each for each in changes if each.is_restarted or (each.column_count and not is_small)
     ]
-    rewritten_count = sum(each.is_rewritten for each in suspects)
-    return 2 * len(suspects) > repeated_count and (
-        len(suspects) > _MAX_SINGLE_CELL_CORRECTION_COUNT or 2 * rewritten_count > len(suspects)
-    )
+    return 2 * len(suspects) > repeated_count
