@@ -17,7 +17,7 @@ skip the checksums of its row groups and of the manifest. The manifest keeps its
 that stops partway still decodes, unless it stops inside a multi-byte character of a label that is being blanked.
 The finished file is an ordinary store of format 1. The number of the erased trips remains until the next rewrite.
 
-Tested on a full tmpfs under a running node. Not tested: copy-on-write file systems, where overwriting needs space.
+Tested on a full tmpfs under a running node. On a [copy-on-write file system](bug-full-copy-on-write-disk.md), overwriting needs space.
 
 ## Backup
 

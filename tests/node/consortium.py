@@ -4,6 +4,7 @@ import itertools
 import random
 from collections import deque
 from types import SimpleNamespace
+from unittest import mock
 
 import msgspec
 from nacl.public import PrivateKey
@@ -17,6 +18,8 @@ from choiceledger.operator.local_ledger import create_checkpoint
 from choiceledger.operator.queries.node_sync import NodeSyncServer
 from choiceledger.protocol import (
     QUERY_VERSION,
+    CommittedQuery,
+    NodeQuery,
     NodeToRelay,
     RelayedSyncRequest,
     SyncRequest,
@@ -105,6 +108,12 @@ class Consortium:
                     break
                 self._server.enqueue_request("relay", self._requests.popleft())
                 self._server.advance()
+
+    def send_query(self, name):
+        """Deliver a query, after whose checks the node's core gets no message."""
+        query = NodeQuery(CommittedQuery(VIEW.view_id, 1, b"", b"", b""), 0, b"")
+        with mock.patch.object(self.drivers[name]._core, "receive"):
+            self.drivers[name].handle_frame(None, encode_message(query))
 
     def get_readiness(self, name):
         return self.drivers[name]._core.sync.readiness

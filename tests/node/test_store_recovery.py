@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import pathlib
 import random
 import shutil
 import time
@@ -12,12 +13,14 @@ import pytest
 
 from choiceledger.node import erasure
 from choiceledger.node.capacity import FixedCapacity, load_fixed_capacity, save_fixed_capacity
+from choiceledger.node.erasure import IncompleteErasureError
 from choiceledger.node.importer import erase_diary
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import StoreWriter
 from choiceledger.node.store_file import descends_from
 from choiceledger.node.store_records import StoreRecords
+from tests.node.consortium import Consortium
 from tests.node.hosts import MERGE, RESIDENTS, Host
 
 HEADER = "resident_id,trip_id,choice,note\n"
@@ -36,13 +39,16 @@ def host(tmp_path):
     return Host(tmp_path / "node")
 
 
-@contextlib.contextmanager
-def fill_disk():
-    def fail_write(*arguments):
-        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+def fail_write(*arguments):
+    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
+
+@contextlib.contextmanager
+def fill_disk(is_copy_on_write=False):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(StoreWriter, "write_manifest", fail_write)
+        if is_copy_on_write:
+            patch.setattr(erasure, "_write_durably", fail_write)
         yield
 
 
@@ -313,15 +319,42 @@ def test_erasure_leaves_no_text_and_no_link(host, tmp_path, is_disk_full):
     host.import_files(path, **RANDOM_KEYS)
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="an overwrite needs a free block there")
-def test_erasure_works_on_a_full_copy_on_write_disk(host, monkeypatch):
-    def refuse_write(*_):
-        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-
+@pytest.mark.xfail(
+    strict=True, raises=IncompleteErasureError, reason="an overwrite needs a free block there"
+)
+def test_erasure_works_on_a_full_copy_on_write_disk(host):
     host.import_files(MARCH)
-    monkeypatch.setattr(erasure, "_write_durably", refuse_write)
-    with fill_disk():
+    with fill_disk(is_copy_on_write=True):
         assert erase_diary(host.directory, "r001") == 2
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_no_query_uses_a_diary_that_a_full_disk_cannot_delete(host, monkeypatch, is_running):
+    consortium = Consortium(monkeypatch)
+    host.import_files(MARCH + "r002,1,bus,dialysis\n")
+    consortium.start_node("clinic", host.directory)
+    consortium.run_rounds()
+    with fill_disk(is_copy_on_write=True):
+        if not is_running:
+            consortium.stop_node("clinic")
+        with pytest.raises(IncompleteErasureError, match="no later query uses the diary"):
+            erase_diary(host.directory, "r002")
+        if not is_running:
+            consortium.start_node("clinic", host.directory)
+        consortium.send_query("clinic")
+        assert "r002" not in consortium.read_used_diaries("clinic", "choice")
+        consortium.run_rounds()
+        assert consortium.read_used_diaries("clinic", "choice").keys() == {"r001", "r003"}
+        assert consortium.state.registry.get_erased_rows().tolist() == [1]
+    consortium.run_rounds(20)
+    assert b"dialysis" not in host.store.path.read_bytes()
+
+
+def test_erasure_that_leaves_no_record_says_so(host, monkeypatch):
+    host.import_files(MARCH)
+    monkeypatch.setattr(pathlib.Path, "touch", fail_write)
+    with fill_disk(is_copy_on_write=True), pytest.raises(IncompleteErasureError, match="may still"):
+        erase_diary(host.directory, "r001")
 
 
 def test_import_deletes_the_links_of_a_killed_one(host):

@@ -267,8 +267,9 @@ def residents_command(directory: Path, as_json: bool) -> None:
     from choiceledger.node.exports import export_residents, format_records
     from choiceledger.node.store_records import StoreRecords
 
-    enrolled_keys = StoreRecords(directory).read_enrolled_keys()
-    residents = export_residents(_load_snapshot(directory), enrolled_keys)
+    snapshot, records = _load_snapshot(directory), StoreRecords(directory)
+    erased_ids = records.select_erased(each.resident_id for each in snapshot.residents)
+    residents = export_residents(snapshot, records.read_enrolled_keys(), erased_ids)
     print_result({"residents": residents}, format_records(residents), as_json)
 
 

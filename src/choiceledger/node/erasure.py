@@ -19,9 +19,14 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from choiceledger.errors import ChoiceLedgerError
 from choiceledger.node.store import DiaryStore
 from choiceledger.node.store_file import Header, RowGroup, StoredColumn, StoreFile
 from choiceledger.transport.files import lock_directory
+
+
+class IncompleteErasureError(ChoiceLedgerError):
+    """The disk has no space even to overwrite a diary."""
 
 
 def erase_in_place(store: DiaryStore, row: int) -> int:

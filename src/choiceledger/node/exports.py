@@ -2,7 +2,7 @@
 
 import datetime
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 import msgspec
 
@@ -56,7 +56,9 @@ def export_diary(snapshot: StoreSnapshot, resident_id: str) -> list[dict[str, Ex
 
 
 def export_residents(
-    snapshot: StoreSnapshot, enrolled_keys: Mapping[str, bytes] | None = None
+    snapshot: StoreSnapshot,
+    enrolled_keys: Mapping[str, bytes] | None = None,
+    erased_ids: Collection[str] = (),
 ) -> list[dict[str, ExportedValue]]:
     """Return the rows of a residents file that enrols the same people under the same keys."""
     return [
@@ -72,7 +74,7 @@ def export_residents(
             "public_key": (enrolled_keys or {})
             .get(resident.resident_id, resident.public_key)
             .hex(),
-            "erased": int(resident.is_erased),
+            "erased": int(resident.is_erased or resident.resident_id in erased_ids),
         }
         for resident in snapshot.residents
     ]

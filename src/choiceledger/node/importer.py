@@ -15,7 +15,7 @@ from choiceledger.node.capacity import (
     load_fixed_capacity,
 )
 from choiceledger.node.enrolment import LinkFile, count_changed_rules, merge_residents
-from choiceledger.node.erasure import erase_in_place, erase_link
+from choiceledger.node.erasure import IncompleteErasureError, erase_in_place, erase_link
 from choiceledger.node.exports import find_resident_row
 from choiceledger.node.inputs.diary_files import ERASED_ROW
 from choiceledger.node.inputs.errors import InputError, InputProblems
@@ -28,6 +28,8 @@ from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import DiaryStore, StoredResident, StoreWriter
 from choiceledger.node.store_file import descends_from
 from choiceledger.node.store_records import StoreRecords
+
+_FULL_DISK_ERRORS = errno.ENOSPC, errno.EDQUOT
 
 
 class ImportSummary(msgspec.Struct, frozen=True):
@@ -191,13 +193,22 @@ def erase_diary(directory: Path, resident_id: str) -> int:
     store = DiaryStore(directory)
     # Checked before the writer creates a store in what may be a mistyped directory.
     row = find_resident_row(store.load_snapshot(), resident_id)
+    records = StoreRecords(directory)
     try:
-        trip_count = _rewrite_without_diary(store, row)
+        trip_count = _delete_diary(store, row)
     except OSError as error:
-        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+        if error.errno not in _FULL_DISK_ERRORS:
             raise
-        trip_count = erase_in_place(store, row)
-    records, snapshot = StoreRecords(directory), store.load_snapshot()
+        # On a copy-on-write disk an overwrite needs a free block, but an empty file does not.
+        state = (
+            "no later query uses the diary, but it is not yet deleted"
+            if records.save_erasures([resident_id])
+            else "queries may still use the diary, unless you stop the node"
+        )
+        raise IncompleteErasureError(
+            f"the disk of {directory} is full: {state}; free some space and repeat this command"
+        ) from error
+    snapshot = store.load_snapshot()
     records.save_erasures([resident_id])
     history = records.read_history()
     if history.import_counter and descends_from(snapshot.lineage, history.import_counter):
@@ -205,6 +216,15 @@ def erase_diary(directory: Path, resident_id: str) -> int:
             msgspec.structs.replace(history, import_counter=snapshot.import_counter)
         )
     return trip_count
+
+
+def _delete_diary(store: DiaryStore, row: int) -> int:
+    try:
+        return _rewrite_without_diary(store, row)
+    except OSError as error:
+        if error.errno not in _FULL_DISK_ERRORS:
+            raise
+        return erase_in_place(store, row)
 
 
 def _rewrite_without_diary(store: DiaryStore, row: int) -> int:

@@ -56,6 +56,8 @@ CHECKPOINT_FILE_NAME = "checkpoint.json"
 _CHECKPOINT_INTERVAL_MS = 30_000
 # Polls happen at ticks, so an import is noticed within 1.5 s.
 _STORE_POLL_INTERVAL_MS = 1250
+# Each attempt reads the whole store, and a full disk can fail all of them.
+_ERASURE_RETRY_INTERVAL_MS = 30_000
 # A thread that waits for the interpreter lock wakes at this interval, even if the holder has no
 # core. The worker releases the lock much sooner by itself.
 _SWITCH_INTERVAL_SECONDS = 0.05
@@ -85,10 +87,11 @@ class _NodeDriver:
         self._saved_ledger_counter: tuple[int, bool] | None = None
         self._saved_erased_ids = frozenset[str]()
         self._pending_erasure_ids: set[str] = set()
+        self._erasure_markers: set[str] = set()
         self._checkpoint_path = directory / CHECKPOINT_FILE_NAME
         self._saved_checkpoint = _read_checkpoint(self._checkpoint_path)
         self._saved_view_id = b""
-        self._checkpoint_due_ms = self._poll_due_ms = 0.0
+        self._checkpoint_due_ms = self._poll_due_ms = self._erasure_due_ms = 0.0
         self._link: Link | None = None
         self._dictionary_monitor = DictionaryMonitor(directory)
         self._fixed_capacity: FixedCapacity | None = None
@@ -131,7 +134,7 @@ class _NodeDriver:
             if self.shards:
                 self.shards.check_heartbeats()
             self._save_ledger_records()
-            self._erase_pending_diaries()
+            self._erase_pending_diaries(now_ms)
             self._refresh_store(now_ms)
             if readiness := self._core.sync.readiness:
                 self._dictionary_monitor.check_store(self._core.sync.dictionary, readiness.store)
@@ -180,13 +183,20 @@ class _NodeDriver:
                 self._core.set_store(self._load_snapshot(), now_ms)
                 self._note_recorded_erasures()
                 self.worker.notify_change()
+            elif self._records.list_erasure_markers() != self._erasure_markers:
+                erased_ids = self._core.sync.erased_ids
+                self._note_recorded_erasures()
+                if self._core.sync.erased_ids != erased_ids:
+                    self._core.set_store(self._core.sync.store, now_ms)
+                    self.worker.notify_change()
             return True
         return False
 
     def _note_recorded_erasures(self) -> None:
-        """Exclude the diaries that a store from a backup or an old residents file still has."""
+        """Exclude the erased diaries that a store still has, as after a backup or a full disk."""
         sync = self._core.sync
-        stored_ids = {each.resident_id for each in sync.store.residents if not each.is_erased}
+        self._erasure_markers = self._records.list_erasure_markers()
+        stored_ids = _list_retained_ids(sync.store)
         sync.erased_ids |= self._records.select_erased(stored_ids)
         self._pending_erasure_ids = stored_ids & sync.erased_ids
 
@@ -203,11 +213,11 @@ class _NodeDriver:
         if new_ids := sync.erased_ids - self._saved_erased_ids:
             self._saved_erased_ids = sync.erased_ids
             self._records.save_erasures(new_ids)
-            self._note_recorded_erasures()
+            self._pending_erasure_ids |= new_ids.intersection(_list_retained_ids(sync.store))
 
-    def _erase_pending_diaries(self) -> None:
+    def _erase_pending_diaries(self, now_ms: float) -> None:
         """Erase one diary for each poll, since each erasure reads the whole store."""
-        if not self._pending_erasure_ids:
+        if not self._pending_erasure_ids or now_ms < self._erasure_due_ms:
             return
         try:
             for row, resident in enumerate(self._store.load_snapshot().residents):
@@ -216,7 +226,9 @@ class _NodeDriver:
                     logger.warning("Erased the diary of %s again", resident.resident_id)
                     return
         except (OSError, DirectoryLockedError, StoreChangedError) as error:
-            logger.error("Cannot erase a diary that has returned to the store: %s", error)
+            logger.error("Cannot delete an erased diary, which no query uses: %s", error)
+            if isinstance(error, OSError):
+                self._erasure_due_ms = now_ms + _ERASURE_RETRY_INTERVAL_MS
 
     def _send_message(self, message: NodeToRelay) -> None:
         if self._link:
@@ -271,6 +283,10 @@ class _NodeDriver:
         if self._fixed_capacity:
             return self._fixed_capacity.compute_shard_capacity(diaries.resident_count)
         return compute_trip_capacity(diaries.offsets, self._capacity_dither)
+
+
+def _list_retained_ids(store: StoreSnapshot) -> set[str]:
+    return {each.resident_id for each in store.residents if not each.is_erased}
 
 
 def _create_source(job: JobSubmitted, diaries: Diaries) -> VectorSource:

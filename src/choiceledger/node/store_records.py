@@ -93,17 +93,23 @@ class StoreRecords:
             return True
         return False
 
+    def list_erasure_markers(self) -> set[str]:
+        return {path.name for path in self._erasure_directory.glob("*")}
+
     def select_erased(self, resident_ids: Iterable[str]) -> set[str]:
-        names = {path.name for path in self._erasure_directory.glob("*")}
+        names = self.list_erasure_markers()
         return {each for each in resident_ids if _name_marker(each) in names} if names else set()
 
-    def save_erasures(self, resident_ids: Iterable[str]) -> None:
+    def save_erasures(self, resident_ids: Iterable[str]) -> bool:
+        """Return whether they were written."""
         with contextlib.suppress(OSError):
             create_directory(self._erasure_directory)
             for resident_id in resident_ids:
                 (path := self._erasure_directory / _name_marker(resident_id)).touch(0o600)
                 inherit_owner(path)
             sync_directory(self._erasure_directory)
+            return True
+        return False
 
 
 def _name_marker(resident_id: str) -> str:
