@@ -19,8 +19,13 @@ A node now enrols no identifier that is on one of its sources, or on a node with
 those residents out and says so. Adopting the old key instead could put another person's diary under that key's consent.
 
 **What remains.** A host that has lost its whole directory and its saved residents, and starts under a new name, still creates
-second allowances, as do two hosts of one person. Identifiers are local to a node, so stopping every node whose identifiers match a
-revoked node's would stop each new host that numbers from 1.
+second allowances, as do two hosts of one person. No rule can prevent that. Identifiers are local to a node, and keys are random. A new host
+that numbers its residents from 1 therefore sends exactly the statements of a returning host with new keys. Linking them would put the
+new host's residents under other people's consent, and refusing them would stop every such host. A fix needs a new input, such as an administrator's
+declaration that one name continues another.
+
+Replacing a lost or leaked link needs one too. A leaked key signs as well as its owner, and a lost one signs nothing, so only a third party could
+authorize a new key. An import's keys cannot serve, since a recovery with the original residents file would then replace every link.
 
 **Tests.** `tests/ledger/test_moved_residents.py`, `test_resident_whom_the_saved_keys_lack_gets_no_second_record`, `test_store_with_new_keys_enrols_nobody_twice` and
 `test_recovery_keeps_the_keys_that_the_node_has_seen_on_the_ledger`.

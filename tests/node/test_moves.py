@@ -278,6 +278,18 @@ def test_running_node_leaves_out_outdated_copies_and_keeps_its_own_residents(hos
     assert not ImportHistoryGuard(host.directory, host.store.load_snapshot()).has_outdated_diaries
 
 
+def test_weekly_import_into_a_store_that_never_ran_is_no_takeover(hosts):
+    earlier_name = hosts.found_node(3)
+    hosts.add_week(earlier_name)
+    hosts.consortium.run_rounds()
+    name = replace_node(hosts, earlier_name)
+    weeks = {each: hosts.weeks[each][-1:] for each in hosts.resident_ids[name]}
+    new_ids = hosts.add_residents(name, 1)
+    hosts.import_weeks(name, weeks)
+    hosts.start_node(name)
+    assert list_rosters(hosts)[name] == set(new_ids)
+
+
 def test_backup_takes_no_resident_whom_a_later_week_added(hosts):
     earlier_name = hosts.found_node(2)
     hosts.take_backup(earlier_name)

@@ -111,6 +111,7 @@ def import_diaries(
             records.select_erased(resident_ids),
             records.read_enrolled_keys(),
         )
+        writer.is_enrolled = bool(enrolled_keys)
         get_seed = derive_seed or links.issue_seed
         merged = merge_residents(
             previous.residents, residents, get_seed, erased_ids, replace_trips, enrolled_keys

@@ -152,7 +152,7 @@ def _has_current_diary(store: StoreSnapshot, row: int, import_counter: int) -> b
     """Return whether the diaries from row on are no older than another node's import_counter.
 
     They are if the store descends from that import, has replaced all trips since, or first got
-    those residents afterwards.
+    those residents afterwards, while this node was in service.
     """
     return descends_from(store.lineage, import_counter) or (
         get_addition_counter(store.additions, row) > import_counter

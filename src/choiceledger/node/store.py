@@ -161,6 +161,8 @@ class StoreWriter:
 
     def __init__(self, file: BinaryIO, previous: StoreSnapshot) -> None:
         self.previous = previous
+        # Whether the node has run with residents of its own.
+        self.is_enrolled = False
         self.import_counter = advance_import_counter(previous.import_counter)
         self._earlier_lineage = previous.lineage or ((0, 0),)
         self._file = file
@@ -197,7 +199,7 @@ class StoreWriter:
         diary_counter = self.previous.diary_counter if keeps_diaries else self.import_counter
         fields = residents, trip_counts, columns, self._row_groups, lineage, resident_id_parts
         additions, first_row = self.previous.additions, len(self.previous.residents)
-        if 0 < first_row < len(residents):
+        if self.is_enrolled and 0 < first_row < len(residents):
             additions = (*additions, (first_row, self.import_counter))
         data = msgspec.msgpack.encode(
             Manifest(*fields, diary_counter, additions, file_fingerprints)

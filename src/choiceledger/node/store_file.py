@@ -43,7 +43,7 @@ ColumnKind = Literal["number", "time", "text"]
 # first. Each file has an inclusive range, since an erasure in place adds 1 to its counter.
 # A first import that replaces nothing follows counter 0, that of a node without a store.
 Lineage = tuple[tuple[int, int], ...]
-# The first new row and the counter of each import that added residents to an existing store.
+# The first new row and the counter of each import that added residents to a node in service.
 Additions = tuple[tuple[int, int], ...]
 
 
@@ -147,9 +147,9 @@ def descends_from(lineage: Lineage, import_counter: int) -> bool:
 
 
 def get_addition_counter(additions: Additions, row: int) -> int:
-    """Return the counter of the import that added row, or 0 if that was the first or is unknown.
+    """Return the counter of the import that added row, or a lower one if the node was new then.
 
-    A first import may be one week's file on an empty disk, so it claims no complete diaries.
+    A new node's import may be one week's file on an empty disk, so it claims no complete diaries.
     """
     return max((counter for first_row, counter in additions if first_row <= row), default=0)
 
