@@ -50,7 +50,9 @@ class ModelledHosts:
             ResidentRow(each, (), 1.0, public_key=None if each in new_key_ids else get_key(each))
             for each in weeks
         ]
-        Host(self.directory / name).import_files(path, residents=residents, **options)
+        Host(self.directory / name).import_files(
+            path, mapping='verified = ["week"]', residents=residents, **options
+        )
 
     def import_diaries(self, name, resident_ids=None, **options):
         resident_ids = self.resident_ids[name] if resident_ids is None else resident_ids
