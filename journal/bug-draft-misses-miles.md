@@ -29,5 +29,9 @@ comparisons, a tester's real districts were refused, as were 20 of those 200 spl
 **What remains.** Under four files, small files, nodes that differ as real districts do, and an error that all files share. The data
 then hold no evidence, and only a declared unit and `median_range` help.
 
+No rule can close this. A file in miles is, byte for byte, the file in kilometres of a district whose trips are shorter by that factor
+and slower, so a rule that refuses one refuses the other. If all files share a unit, the estimate is right in that unit, and a draft
+declares none.
+
 **Tests.** `test_draft_notices_one_file_in_miles` and `test_draft_tells_longer_trips_from_another_unit`;
 `test_draft_notices_a_unit_that_all_files_share` is expected to fail.

@@ -14,6 +14,9 @@ import: the store's manifest keeps a hash of its inode, size and modification ti
 row of a resident with earlier trips stops the import, and the error gives the command with `--append`, `--merge` or `--replace`. The
 column of file name hashes, the similarity tests and their five thresholds are deleted, and so are the cell counts for renumbered trips.
 
+A stored column may also date a row's export or last edit. So an instant that a diary's trips share dates nothing, and a row is not new
+while another of its dates, two or more days from its time, equals an omitted trip's.
+
 **Failed attempts.** All earlier ones were guesses: see the entries on equal weeks, corrected rows, new skims, growing exports and
 incremental exports. A second reading of the last showed that it still lost a return trip that equalled its outbound trip. A digest of the
 content is no proof, since an equal week has the same, and it would let an erased diary be guessed from the others.

@@ -189,6 +189,15 @@ def test_draft_does_not_show_one_residents_extreme_value(tmp_path, trips):
     assert draft_maximum() == expected
 
 
+@pytest.mark.parametrize(("resident_count", "expected"), [(4, ()), (5, ("dialysis", "work"))])
+def test_draft_shows_a_label_only_from_five_residents(tmp_path, trips, resident_count, expected):
+    is_rare = trips.resident_id.isin(trips.resident_id.unique()[:resident_count])
+    trips["purpose"] = is_rare.map({True: "dialysis", False: "work"})
+    trips.to_csv(path := tmp_path / "diary.csv", index=False)
+    dictionary = draft_dictionary([profile_file(create_settings(None), path)], (), True)
+    assert dictionary.find_column("purpose").labels == expected
+
+
 def test_draft_does_not_show_one_residents_label(tmp_path, trips):
     trips["clinic"] = np.where(trips.resident_id == 7, "dialysis", "none")
     profiles = [profile_file(create_settings(None), path) for path in write_files(tmp_path, trips)]

@@ -18,7 +18,7 @@ LAYOUTS = {
     "undated": ("wave", "1"),
     "birth date": ("born", "1980-05-17"),
     "date": ("date", "%Y-%m-%d"),
-    "week and date": ("week,date", "%Y-%m-01,%Y-%m-%d"),
+    "birth date and date": ("born,date", "1980-05-17,%Y-%m-%d"),
     "timestamp": ("start", "%Y-%m-%dT%H:%M"),
     "date and timestamp": ("date,start", "%Y-%m-%d,%Y-%m-%dT%H:%M"),
     "date and time": ("date,start_time", "%Y-%m-%d,%H:%M"),

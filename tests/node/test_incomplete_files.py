@@ -3,7 +3,7 @@ import gzip
 import pytest
 
 from choiceledger.node.inputs.errors import InputError
-from tests.node.hosts import Host
+from tests.node.hosts import Host, define_columns
 
 HEADER = "resident_id,trip_id,choice,time_bus,available_bus,income\n"
 TRIP = "r001,1,bus,10,1,30\n"
@@ -32,6 +32,31 @@ def test_few_incomplete_trips_are_skipped_and_many_are_refused(host, row, cause,
     assert (summary.trip_count, summary.skipped_trips) == (1, {cause: 1})
     with pytest.raises(InputError, match=f"row 3, column {message}.*11 incomplete trips of 12"):
         host.import_files(HEADER + TRIP + f"{row}\n" * 11)
+
+
+@pytest.mark.parametrize("is_long", [False, True])
+@pytest.mark.parametrize("is_concentrated", [False, True])
+def test_incomplete_trips_that_are_mostly_of_one_mode_are_refused(host, is_long, is_concentrated):
+    """Either way 5% of the trips are incomplete, but that may be half of the bus trips."""
+    header = "mode,chosen,time" if is_long else "choice,time_bus,time_car"
+    lines, mapping = [f"resident_id,trip_id,{header}"], "modes = {bus = [], car = []}\n"
+    for trip in range(1000):
+        is_bus = trip % 10 == 0
+        time = "" if (trip % 20 == 0 if is_concentrated else trip < 50) else 12
+        if is_long:
+            lines += [
+                f"r001,{trip},bus,{int(is_bus)},{time}",
+                f"r001,{trip},car,{int(not is_bus)},7",
+            ]
+        else:
+            lines.append(f"r001,{trip},{'bus' if is_bus else 'car'},{time},7")
+    mapping += 'long = {mode = "mode", chosen = "chosen"}' * is_long
+    options = {"mapping": mapping, "dictionary": define_columns("time_bus = {}\ntime_car = {}")}
+    if is_concentrated:
+        with pytest.raises(InputError, match="50 incomplete trips of the 100 that choose bus"):
+            host.import_files("\n".join(lines), **options)
+    else:
+        assert host.import_files("\n".join(lines), **options).trip_count == 950
 
 
 def test_blank_covariate_is_stored_as_missing(host):

@@ -255,3 +255,23 @@ def test_error_gives_a_command_for_each_meaning(host, index, expected):
     for _ in range(2):
         assert run_command(*commands[index][1:]).returncode == 0
         assert len(host.read_column("time")) == expected
+
+
+def test_time_of_an_export_dates_no_trip(host):
+    def list_rows(day):
+        return [f"r001,bus,{time},2026-03-0{day}T18:04:11" for time in (10, 20)]
+
+    import_rows(host, "export.csv", list_rows(1), UNDATED + ",exported")
+    with pytest.raises(InputError, match=OTHER_VALUES):
+        import_rows(host, "export.csv", list_rows(8), UNDATED + ",exported")
+
+
+def test_time_of_an_edit_does_not_hide_a_correction(host):
+    header = UNDATED + ",date,edited"
+    rows = [
+        f"r001,bus,10,2026-03-0{1 + at // 2},2026-03-0{1 + at // 2}T19:0{at}" for at in range(6)
+    ]
+    import_rows(host, "first.csv", rows[:3], header)
+    assert import_rows(host, "second.csv", rows[3:], header) == 6
+    with pytest.raises(InputError, match=OTHER_VALUES):
+        import_rows(host, "edits.csv", ["r001,car,25,2026-03-01,2026-03-09T10:31"], header)

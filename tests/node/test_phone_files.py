@@ -1,5 +1,8 @@
+import csv
 import json
+import lzma
 import shutil
+import zipfile
 
 import h5py
 import hdf5plugin
@@ -70,6 +73,49 @@ def test_openpath_table_gains_every_mode_and_keeps_no_location(host):
     stored = host.store.path.read_bytes()
     assert not any(each in stored for each in (np.float64(-105.052).tobytes(), b"105.05", b"token"))
     assert run_import(diary="openpath.csv", mapping="openpath")["new_trip_count"] == 0
+
+
+def test_openpath_download_may_overlap_and_relabel_the_last(host):
+    """The dashboard's grid writes a byte-order mark, quotes every cell, and fills gaps with N/A."""
+
+    def import_download(modes, first_hour):
+        rows = [
+            {
+                "start_local_dt": json.dumps({"year": 2026, "timezone": "America/Denver"}),
+                "start_fmt_time": f"2026-03-02T{hour:02}:28:03{'.645395' * (hour % 2)}-07:00",
+                "end_fmt_time": f"2026-03-02T{hour:02}:41:15.856000-07:00",
+                "duration": 792.4609999656677,
+                "duration_humanized": "13 minutes",
+                "distance": 1047.1630675866315,
+                "start_loc:coordinates": "(-105.0526931, 39.7514184)",
+                "end_loc:coordinates": "(-104.9557861, 39.7598049)",
+                "primary_ble_sensed_mode": "UNKNOWN",
+                "user_token": "N/A",
+                "user_id": "r001",
+                "mode_confirm": mode,
+                "purpose_confirm": "N/A",
+                "replaced_mode": "no_travel",
+            }
+            for hour, mode in enumerate(modes, first_hour)
+        ]
+        text = pd.DataFrame(rows).to_csv(index=False, quoting=csv.QUOTE_ALL, lineterminator="\r\n")
+        host.write_file("\ufeff" + text.rstrip(), "export.csv")
+        run_import(diary="export.csv", mapping="openpath")
+        return host.read_column("choice")
+
+    assert import_download(["walk", "bus", "N/A", 'my "own" mode'], 7) == ["walk", "transit"]
+    modes = ["not_a_trip", "e_car_shared_ride", "N/A", "free_shuttle"]
+    assert import_download(modes, 8) == ["walk", "drive", "transit"]
+
+
+@pytest.mark.parametrize("suffix", ["zip", "xz"])
+def test_table_of_skims_may_be_compressed(host, suffix):
+    with zipfile.ZipFile("skims.csv.zip", "w") as archive:
+        archive.write("skims.csv")
+    host.write_file(lzma.compress((host.directory / "skims.csv").read_bytes()), "skims.csv.xz")
+    replace_text(host, "skims.toml", "skims.csv", f"skims.csv.{suffix}")
+    run_import()
+    assert host.read_column("time_transit") == [30]
 
 
 @pytest.mark.parametrize(

@@ -16,6 +16,13 @@ SKIP_MAPPING = 'unknown_modes = "skip"\nmodes = {car = [], bus = []}\n'
 COMPOSITE_MAPPING = SKIP_MAPPING + 'trip_id = ["day", "start"]'
 LONG_MAPPING = 'modes = {car = [], bus = []}\nlong = {mode = "mode", chosen = "chosen"}'
 UUID = "0f8fad5b-d9cb-469f-a165-70867728950e"
+HOUSEHOLD_PATTERNS = [
+    "20110230_{}",
+    "10234-01-{:02}",
+    "1711023401_{}",
+    "HH1210234P01T{:03}",
+    UUID + "_{}",
+]
 SPELLINGS = [
     ("2026-03-02,08:15", "2026/03/02,8:15"),
     ("2 Mar 2026,8:15 PM", "2026-03-02 00:00:00,20:15:00"),
@@ -30,15 +37,17 @@ def host(tmp_path):
     return Host(tmp_path)
 
 
-def import_trip(host, trip_id, mode="car"):
+def import_trip(host, trip_id, mode="car", mapping=""):
     text = f"resident_id,day,start,choice\nr001,{trip_id},{mode}\n"
-    return host.import_files(text, mapping=COMPOSITE_MAPPING)
+    return host.import_files(text, mapping=mapping + COMPOSITE_MAPPING)
 
 
 @pytest.mark.parametrize(("first", "second"), SPELLINGS)
 def test_respelled_identifier_corrects_and_removes_its_trip(host, first, second):
     import_trip(host, first)
-    assert import_trip(host, second, "bus").corrected_trip_count == 1
+    assert (
+        import_trip(host, second, "bus", MERGE * first.startswith("a-b")).corrected_trip_count == 1
+    )
     assert host.read_column("choice") == ["bus"]
     assert import_trip(host, first, "not_a_trip").trip_count == 0
 
@@ -262,7 +271,7 @@ def test_code_that_stands_for_unknown_identifiers_overwrites_no_trip(host):
     assert summary.skipped_trips == {"missing trip_id": 3}
 
 
-@pytest.mark.parametrize("pattern", ["{}", "{:03}", "{:020}", "T{}", "mon-{}", "30000007_{}"])
+@pytest.mark.parametrize("pattern", ["{}", "{:03}", "{:020}", "T{}", "mon-{}", *HOUSEHOLD_PATTERNS])
 @pytest.mark.parametrize(("offset", "mode"), [(1, "bus"), (0, "car")])
 @pytest.mark.parametrize("earlier_trip_count", [4, 40])
 def test_restarted_numbering_is_refused(host, pattern, offset, mode, earlier_trip_count):
@@ -272,7 +281,7 @@ def test_restarted_numbering_is_refused(host, pattern, offset, mode, earlier_tri
         host.import_files(format_trips(trip_ids[:4], offset, mode))
 
 
-@pytest.mark.parametrize("pattern", ["2026-03-02T08:{:02}", "20260302_{}", UUID[:-2] + "{:02}"])
+@pytest.mark.parametrize("pattern", ["2026-03-02T08:{:02}", "2026-03-02_{}", UUID[:-2] + "{:02}"])
 def test_trips_with_unique_identifiers_may_all_be_corrected(host, pattern):
     trip_ids = list(map(pattern.format, range(10)))
     host.import_files(format_trips(trip_ids))

@@ -17,6 +17,7 @@ from choiceledger.dictionary.constraints import find_valid_values, match_codes
 from choiceledger.dictionary.naming import (
     compute_column_key,
     find_availability_keys,
+    format_label,
     normalize_column_name,
 )
 from choiceledger.dictionary.records import ColumnDefinition
@@ -52,6 +53,8 @@ UNKNOWN_MODE_CAUSE = "unknown or missing mode"
 # More incomplete trips than both limits have a systematic cause, and skipping them biases a sample.
 _MAX_INCOMPLETE_SHARE = 0.1
 _MAX_INCOMPLETE_COUNT = 10
+# One mode's trips may exceed that share by this many standard deviations, as by chance.
+_MAX_MODE_DEVIATION = 3
 
 # The words of a column name that announce a date, and a spreadsheet's numbers for 1954 to 2091.
 _DATE_NAME = re.compile(r"(?:.*[\W_])?(?:date|datetime|timestamp)|date[\W_](?:of[\W_].*|time)")
@@ -149,7 +152,8 @@ class DiaryFile:
             it is spelled, which older stores hold, and the different hash that is stored now.
         case_variant_ids: arrays of shape (3, count): a resident row, the hash of an identifier in
             another letter case, and its own hash. Empty if the mapping lists a part under text.
-        has_reusable_ids: whether a hashed identifier lacks a date and a generated code.
+        has_reusable_ids: whether a hashed identifier neither has a date nor is a generated code.
+        incomplete_mode_counts: chosen mode -> the number of its trips that lack a value.
         has_verbatim_ids: whether the mapping lists a part of the identifier under text.
         problems: the errors after which reading went on. The blocks are invalid if there are any.
     """
@@ -166,6 +170,7 @@ class DiaryFile:
         self.former_trip_ids: list[NDArray[np.float64]] = []
         self.case_variant_ids: list[NDArray[np.float64]] = []
         self.has_reusable_ids = False
+        self.incomplete_mode_counts = collections.Counter[str]()
         self.problems = InputProblems()
         self._incomplete_examples: dict[str, str] = {}
         resident_names = list_names(mapping.resident_id)
@@ -462,6 +467,8 @@ class DiaryFile:
         self.skipped_counts[cause] += int(is_skipped.sum())
         if example:
             self._incomplete_examples.setdefault(cause, example)
+            if CHOICE_COLUMN in block.columns:
+                self._count_incomplete_modes(block.columns[CHOICE_COLUMN][is_skipped])
         if self.trip_id_keys:
             keys = block.columns.keys() & {TRIP_ID_COLUMN, *self.list_time_keys()}
             block = replace(block, columns={key: block.columns[key] for key in keys})
@@ -469,6 +476,13 @@ class DiaryFile:
             self.withdrawn_blocks if is_withdrawn and self.trip_id_keys else self.skipped_blocks
         )
         blocks.append(block.select_rows(is_skipped))
+
+    def _count_incomplete_modes(self, choices: NDArray[np.float64]) -> None:
+        labels = self.context.encoders[CHOICE_COLUMN].describe_column(CHOICE_COLUMN).labels
+        self.incomplete_mode_counts.update(
+            labels[int(choice)] if labels else format_label(choice)
+            for choice in choices[np.isfinite(choices)].tolist()
+        )
 
     def skip_incomplete_trips(
         self, block: TripBlock, missing_cells: Mapping[str, NDArray[np.bool_]]
@@ -499,6 +513,21 @@ class DiaryFile:
                 self.problems[cause] = (
                     f"{example} (trips: {self.skipped_counts[cause]:,}; {count:,} incomplete "
                     f"trips of {count + kept_count:,} are too many to skip)"
+                )
+
+    def check_incomplete_modes(self, kept_counts: Mapping[str, int]) -> None:
+        """Add a mode to problems if so many of its trips are incomplete that it would look rare."""
+        for mode, count in self.incomplete_mode_counts.items():
+            trip_count = count + kept_counts.get(mode, 0)
+            # As above, an erasure must not make a file unfit for a recovery.
+            expected = _MAX_INCOMPLETE_SHARE * (trip_count + self.erased_trip_count)
+            deviation = math.sqrt(expected * (1 - _MAX_INCOMPLETE_SHARE))
+            if count > max(_MAX_INCOMPLETE_COUNT, expected + _MAX_MODE_DEVIATION * deviation):
+                cause = max(self._incomplete_examples, key=self.skipped_counts.__getitem__)
+                self.problems.setdefault(
+                    cause,
+                    f"{self._incomplete_examples[cause]} ({count:,} incomplete trips of the "
+                    f"{trip_count:,} that choose {mode} are too many to skip)",
                 )
 
     def _find_resident_row(self, resident_id: str) -> int:

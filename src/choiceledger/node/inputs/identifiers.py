@@ -38,9 +38,10 @@ _SPELLING_MARK = "\0"
 _SPELLING_CODE = re.compile(rf"{_SPELLING_MARK}(\d+)")
 _SPELLING_CODE_COUNT = 32
 _MAX_FORMER_WIDTH = 10
-# A date, a timestamp or a generated code, none of which starts again in another file.
-_UNIQUE_PART = re.compile(
-    r"\d{4}\W+\d\d\W+\d\d|20\d\d[01]\d[0-3]\d|^1\d{9}|(?:-[0-9a-f]{12}|[^\W_]{16}(?<!0{4}....))$"
+# Neither starts again in another file. Other digits or letters may be a household's number.
+_ISO_DATE = re.compile(r"(?<!\d)(?:19|20)\d\d-(?:0[1-9]|1[0-2])-(?:0[1-9]|[12]\d|3[01])(?!\d)")
+_GENERATED_CODE = re.compile(
+    "(?=.*[a-f])(?:[0-9a-f]{24,}|[0-9a-f]{8}(?:-[0-9a-f]{4}){4}[0-9a-f]{8})"
 )
 
 
@@ -90,7 +91,8 @@ def _format_time(time: datetime.datetime) -> str:
 
 def is_reusable(parts: Sequence[str]) -> bool:
     """Return whether another file may give normalized parts, such as 001 or T1, to another trip."""
-    return not any(map(_UNIQUE_PART.search, parts))
+    parts = [part.replace("\\", "") for part in parts]
+    return not (any(map(_ISO_DATE.search, parts)) or all(map(_GENERATED_CODE.fullmatch, parts)))
 
 
 def list_case_variants(parts: tuple[str, ...]) -> list[tuple[str, ...]]:

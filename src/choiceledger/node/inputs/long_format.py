@@ -293,6 +293,9 @@ class LongDiaryFile(DiaryFile):
             for key in filter(self.requires_value, self.source_keys)
         }
         is_complete = self.skip_incomplete_trips(trips, missing_cells)
+        for index, mode in enumerate(self._modes if not is_complete.all() else ()):
+            is_chosen = find_trips((columns[_IS_CHOSEN] == 1) & (columns[_MODE_INDEX] == index))
+            self.incomplete_mode_counts[mode] += int((is_chosen & ~is_complete).sum())
         for name, is_missing, problem in (
             (self._layout.chosen, ~find_trips(columns[_IS_CHOSEN] == 1), _ONE_CHOICE_RULE),
             (self._layout.available, find_trips(np.isnan(columns[_IS_AVAILABLE])), _MISSING_VALUE),

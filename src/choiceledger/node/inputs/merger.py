@@ -35,6 +35,7 @@ from choiceledger.node.inputs.overlaps import (
     collect_repeat_evidence,
     compute_file_fingerprint,
     compute_trip_times,
+    find_contradicted_dates,
     find_possible_corrections,
     find_possible_date_changes,
 )
@@ -225,7 +226,10 @@ class TripMerger(ResidentSorter):
             if file.table.column_names:
                 self._add_source(str(path), file.column_names, map(inspector.inspect_block, blocks))
             file.check_incomplete_trips(self.input_trip_count - earlier_trip_count)
-            check_profile(inspector.create_profile())
+            profile = inspector.create_profile()
+            if choices := profile.columns.get(CHOICE_COLUMN):
+                file.check_incomplete_modes(choices.label_counts)
+            check_profile(profile)
         file.problems.raise_errors()
         for block in file.skipped_blocks:
             # Only a withdrawal outranks a usable row of its own file, so only it keeps its number.
@@ -250,7 +254,7 @@ class TripMerger(ResidentSorter):
             self._case_variant_ids += file.case_variant_ids
         self.erased_trip_count += file.erased_trip_count
         self.skipped_counts += file.skipped_counts
-        return inspector.create_profile()
+        return profile
 
     def list_ambiguous_id_parts(self) -> list[tuple[str, ...]]:
         """Return the composite resident identifiers that have a hyphen inside a part."""
@@ -645,7 +649,7 @@ class TripMerger(ResidentSorter):
         )
         sources, residents = group.columns[_SOURCE_INDEX].astype(np.intp), group.resident_rows
         is_dated = find_dated_rows(group, date_keys)
-        times, time_keys = compute_trip_times(group, date_keys, self.describe_columns())
+        times, time_keys = compute_trip_times(group, sources, date_keys, self.describe_columns())
         value_keys = [key for key in self._column_names if key not in time_keys]
         is_skipped = (np.array(self._sources) == _SKIPPED_SOURCE)[sources]
         last_rows = np.arange(len(group))
@@ -747,10 +751,11 @@ class TripMerger(ResidentSorter):
     ) -> None:
         """Add to a file's evidence, and raise InputError for a row that may be a correction."""
         collect_repeat_evidence(self._repeats[source_index], group, times, rows)
-        doubtful = np.append(
+        doubtful = np.r_[
             find_possible_corrections(group, times, rows),
+            find_contradicted_dates(group, times, rows, self._list_date_keys()),
             find_possible_date_changes(group, times, rows, value_keys),
-        )
+        ]
         if len(doubtful):
             self._refuse_ambiguity(
                 source_index,

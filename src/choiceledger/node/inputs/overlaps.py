@@ -21,11 +21,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.relabelling import find_dated_rows
 from choiceledger.node.inputs.sorter import TripBlock
 from choiceledger.node.inputs.values import parse_time_of_day
 from choiceledger.node.store import StoredColumn
 
 _DAY_SECONDS = 86_400
+# Every time zone's midnight is a multiple of this.
+_TIME_ZONE_STEP_SECONDS = 900
 # A duration may be spelled like a time of day, so only the name tells them apart.
 _DEPARTURE_NAME = re.compile(r".*(?:start|depart|begin).*|time(?:_of_day)?")
 # No column of a file has a key with a space.
@@ -97,20 +100,28 @@ def compute_file_fingerprint(path: Path) -> bytes:
 
 
 def compute_trip_times(
-    group: TripBlock, date_keys: Iterable[str], columns: Iterable[StoredColumn]
+    group: TripBlock,
+    sources: NDArray[np.intp],
+    date_keys: Iterable[str],
+    columns: Iterable[StoredColumn],
 ) -> tuple[NDArray[np.float64], list[str]]:
     """Return each row's seconds since 1970 or NaN, and the keys of all columns of dates and times.
 
     A resident's trips are dated by the column with the most distinct dates. A date that is constant
-    in a diary, such as a date of birth, dates nothing.
+    in a diary, such as a date of birth, dates nothing. Nor does an instant that most trips of a
+    source share, such as the time of an export.
     """
     residents, time_keys = group.resident_rows, list(date_keys)
     times, best_counts = np.full(len(group), np.nan), np.ones(len(group), np.int64)
     for key in time_keys:
-        rows = np.flatnonzero(np.isfinite(group.columns[key]))
-        pairs = np.unique(residents[rows] + 1j * group.columns[key][rows])
-        counts = np.bincount(pairs.real.astype(np.intp), minlength=residents.max(initial=0) + 1)
-        times = np.where(counts[residents] > best_counts, group.columns[key], times)
+        values = group.columns[key]
+        rows = np.flatnonzero(np.isfinite(values))
+        instants = rows[values[rows] % _TIME_ZONE_STEP_SECONDS > 0]
+        counts = _count_distinct_values(residents, rows, values)
+        instant_counts = _count_distinct_values(residents, instants, values, sources)
+        row_counts = np.bincount(residents[instants], minlength=len(counts))
+        counts[(2 * instant_counts <= row_counts) & (row_counts > 0)] = 0
+        times = np.where(counts[residents] > best_counts, values, times)
         best_counts = np.maximum(best_counts, counts[residents])
     times[np.isinf(times)] = np.nan
     for column in columns if time_keys else ():
@@ -121,6 +132,16 @@ def compute_trip_times(
             times[has_departure] += np.take(seconds, values[has_departure].astype(np.intp))
             time_keys.append(key)
     return times, time_keys
+
+
+def _count_distinct_values(
+    residents: NDArray[np.int64], rows: NDArray[np.intp], *columns: NDArray[np.generic]
+) -> NDArray[np.intp]:
+    """Return, by resident row, the number of distinct combinations of columns among rows."""
+    keys = np.array([each[rows] for each in (*columns, residents)], np.float64)
+    keys = keys[:, np.lexsort(keys)]
+    is_first = np.diff(keys, prepend=np.nan).any(axis=0)
+    return np.bincount(keys[-1, is_first].astype(np.intp), minlength=residents.max(initial=0) + 1)
 
 
 def _parse_departures(labels: Sequence[str]) -> list[int]:
@@ -190,6 +211,25 @@ def find_possible_corrections(
     file_first = _compute_spans(group, times, rows.repeated, added)[0]
     is_doubtful[: len(added)] |= np.isnan(file_first[added])
     return changed[is_doubtful]
+
+
+def find_contradicted_dates(
+    group: TripBlock, times: NDArray[np.float64], rows: FileComparison, date_keys: Iterable[str]
+) -> NDArray[np.intp]:
+    """Return the added rows that share a date with an omitted trip, on another day than their time.
+
+    Either column may date the trip, and the other its last edit.
+    """
+    is_doubtful = np.zeros(len(rows.added), np.bool_)
+    for key in date_keys:
+        dates = group.columns[key]
+        # The margin allows for a local date beside a time in UTC.
+        is_other = (np.abs(times - dates) >= 2 * _DAY_SECONDS) & find_dated_rows(group, [key])
+        if is_other[rows.added].any():
+            is_doubtful |= is_other[rows.added] & _match_rows(
+                group, dates, rows.added, rows.omitted
+            )
+    return rows.added[is_doubtful]
 
 
 def find_possible_date_changes(
