@@ -17,6 +17,8 @@ variance between residents, where f is the share with usable trips. Generalized 
 weight remains widens the intervals as an outage would. A change after the last round multiplies the covariance by 1 + n d² / f. Analyses
 take their values from their last query, except `screen`, which widens the rows of its earlier groups in the same way.
 
+A tester later showed that f must be [each parameter's own](bug-late-departure-regional-coefficient.md).
+
 **Tried and failed.** A departure just before the last round left the fit `not converged`, because the test for a moving parameter saw the
 shift of the optimum. That test now allows for the shift. Not built: a node could keep a job's old diaries in memory across an import, which
 would cost no width, but a restart loses them and an erasure must not wait.

@@ -20,7 +20,7 @@ from choiceledger.queries.records import (
     TableDefinition,
     TabulationTask,
 )
-from tests.analysis.support import create_fit
+from tests.analysis.support import compute_rows, create_fit
 
 MODEL_TEXT = """choice = "choice"
 [parameters]
@@ -121,6 +121,67 @@ def test_screening_widens_a_term_that_it_tested_before_a_departure():
     expected = run_screening(3000, 0).estimate.tables[0].rows[0].value
     row = run_screening(3000, len(run_screening(0, 0).steps) - 1).estimate.tables[0].rows[0]
     assert row.lower < expected < row.upper
+
+
+def run_with_departure(task, diaries, departed_count, remaining_step_count, epsilon=2.0):
+    def run(*departure):
+        nodes = DepartingNodes(task, diaries, *departure)
+        return run_job(task, nodes, epsilon, 0, offline_fraction=0)
+
+    return run(departed_count, len(run(0, 0).steps) - remaining_step_count)
+
+
+@pytest.mark.parametrize("remaining_step_count", [1, 2, 3])
+def test_regional_coefficient_describes_those_who_remain(remaining_step_count):
+    text = MODEL_TEXT.replace("b_time * time", "b_time * time + b_district * district")
+    text = text.replace("b_time = {}", "b_time = {}\nb_district = {}")
+    diaries = create_diaries(600, district_count=1200)
+    result = run_with_departure(FitTask(text), diaries, 600, remaining_step_count)
+    assert result.estimate.converged and result.steps[-1].eligible_count == 29_400
+    assert (compute_z_scores(result, text, create_diaries(600, 600, 1200)) < 1.96).all()
+
+
+def test_screened_regional_term_describes_those_who_remain():
+    diaries = create_diaries(600, district_count=1200)
+    diaries.columns["partial"] = np.where(np.arange(diaries.trip_count) % 4, 1.0, np.nan)
+    terms = {"b_partial": {"transit": "partial * district"}, "b_square": {"transit": "time ** 2"}}
+    task = ScreeningTask((create_fit(MODEL_TEXT, [0.01, -1.0], 1e-4 * np.eye(2)),), terms)
+    row = run_with_departure(task, diaries, 600, 1, 10.0).estimate.tables[0].rows[0]
+    assert row.lower < 0 < row.upper
+
+
+@pytest.mark.parametrize("term", ["district", "1 - district"])
+@with_either_absence
+def test_screened_term_covers_a_district_with_a_tenth_of_the_residents(term, create_nodes):
+    diaries = create_diaries(600, district_count=3000)
+    fit = create_fit(MODEL_TEXT, [0.01, -1.0], 1e-4 * np.eye(2))
+    task = ScreeningTask((fit,), {"b": {"transit": term}})
+    [expected] = compute_rows(task, diaries).values()
+    result = run_job(task, create_nodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
+    [row] = result.estimate.tables[0].rows
+    assert row.lower < expected.value < row.upper
+
+
+@pytest.mark.parametrize(("departed_count", "remaining_step_count"), [(0, 0), (3000, 1), (3000, 5)])
+def test_weighted_log_likelihood_has_a_mean_weight_of_1_per_trip(
+    departed_count, remaining_step_count
+):
+    """The first 3,000 residents have a weight of 4 and 2 usable trips."""
+
+    def create_weighted_diaries(first_row):
+        diaries = create_diaries(0, first_row, 3000)
+        diaries.columns["weight"] = 1 + 3 * diaries.columns["district"]
+        is_unusable = diaries.columns["district"] * (np.arange(diaries.trip_count) % 4) > 0
+        diaries.columns["time"][is_unusable] = np.nan
+        return diaries
+
+    text = 'weight = "weight"\nmax_weight = 4\n' + MODEL_TEXT
+    diaries = create_weighted_diaries(0)
+    result = run_with_departure(FitTask(text), diaries, departed_count, remaining_step_count, 4.0)
+    pooled = fit_pooled(parse_model(text), create_weighted_diaries(departed_count), thread_count=1)
+    value, noise = result.estimate.statistics["log_likelihood"]
+    assert value == pytest.approx(pooled.log_likelihood, abs=3 * noise)
+    assert noise < 0.03 * abs(value)
 
 
 def test_departure_during_the_search_costs_little_precision():

@@ -137,6 +137,21 @@ def estimate_rough_mean(release: Release, margin: int = 1) -> tuple[FloatArray, 
     return release.sum_layers(max(count_detected_layers(release) + margin, 1))
 
 
+def estimate_active_fraction(mean_magnitude: float, mean_square: float, squares: Release) -> float:
+    """Return the fraction of the residents whose values, if normal, would give these moments.
+
+    The mean magnitude overstates it if the other residents' values are small but not zero. The
+    fourth moment, from the layers of the squares, overstates it if noise hides their last layers.
+    """
+    count = count_detected_layers(squares)
+    layers, knots = squares.layers[:count, 0].clip(0), np.r_[0, squares.knots[:count]]
+    fourth_moment = float(layers @ (knots[:-1] + knots[1:]))
+    return min(
+        math.pi / 2 * mean_magnitude**2 / mean_square if mean_square > 0 else 1.0,
+        3 * float(layers.sum()) ** 2 / fourth_moment if fourth_moment else 1.0,
+    )
+
+
 def detect_share(release: Release, cohort_size: int) -> float:
     """Return the share of the residents whose word is 0.5, not -0.5, or 0 if it may be noise."""
     [offset], noise = release.sum_layers()

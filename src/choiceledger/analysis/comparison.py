@@ -41,7 +41,6 @@ from choiceledger.model.expressions import Column
 from choiceledger.model.families import create_likelihood
 from choiceledger.model.restrictions import impose_restrictions
 from choiceledger.model.specification import Model, ModelError, parse_model
-from choiceledger.queries.absence import estimate_active_fraction
 from choiceledger.queries.blocks import Block, compute_sum_noise
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import ComparisonTask, Estimate, JobContext
@@ -284,7 +283,9 @@ def _read_sums(answer: Answer, max_norm: float) -> Statistics | None:
     }
     # Absent nodes add to the difference's variance as more residents' squares would.
     mean_square = np.maximum(*means["squares"])
-    fraction = estimate_active_fraction(bounds.estimate_mean_norm(norms), mean_square[0])
+    fraction = bounds.estimate_active_fraction(
+        bounds.estimate_mean_norm(norms), mean_square[0], answer.releases["squares"]
+    )
     [variance] = answer.cohort_size**2 * release.absence.compute_variances(mean_square, fraction)
     sums["squares"] = sums["squares"][0] + float(variance), sums["squares"][1]
     if "trips" not in sums:

@@ -7,18 +7,20 @@ import scipy
 
 from choiceledger.analysis import rows
 from choiceledger.analysis.handlers import Answer
-from choiceledger.queries.absence import OUTAGE_DEVIATION_RATIO
+from choiceledger.queries.absence import compute_outage_ratios
 from choiceledger.queries.results import ResultRow
 
 
-def widen_row(row: ResultRow, answer: Answer, last_answer: Answer) -> ResultRow:
+def widen_row(
+    row: ResultRow, active_fraction: float, answer: Answer, last_answer: Answer
+) -> ResultRow:
     """Return a row of answer for the population of last_answer.
 
     The row's standard error is at least the sampling error of answer's cohort.
     """
     if not (count := last_answer.changed_count - answer.changed_count):
         return row
-    error = OUTAGE_DEVIATION_RATIO * count / last_answer.eligible_count
+    error = compute_outage_ratios(count / last_answer.eligible_count, active_fraction)
     factor = math.sqrt(1 + answer.cohort_size * error**2)
     p_value = row.p_value
     if p_value is not None:

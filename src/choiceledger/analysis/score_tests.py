@@ -27,7 +27,6 @@ from choiceledger.analysis.base_scores import (
 )
 from choiceledger.analysis.handlers import Answer, Flags, Query, QuerySequence
 from choiceledger.model.structure import Model
-from choiceledger.queries.absence import estimate_active_fraction
 from choiceledger.queries.blocks import Block, count_words
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import MAX_WORD_COUNT
@@ -85,6 +84,9 @@ class ScoreTests:
     The columns of the probes are directions in the parameters of the extended model: first those
     of the fit that no bound holds, and then one for each candidate. A candidate's block is named
     "PART NAME".
+
+    Attributes:
+        active_fractions: by name, the fraction of the residents who determine a candidate's row.
     """
 
     def __init__(
@@ -97,6 +99,7 @@ class ScoreTests:
         self._model, self._values = model, np.array(values)
         self._base_score = BaseScore(np.zeros(len(values)))
         self._step_count = 0
+        self.active_fractions: dict[str, float] = {}
         self._covariance_root, self._size = covariance_root, len(covariance_root)
         self._names = list(names)
         self._probes = scipy.linalg.block_diag(covariance_root, np.zeros((len(names), 0)))
@@ -303,8 +306,8 @@ class ScoreTests:
             bounds.sum_to_bound(releases["squares"], bound**2)[0],
         )
         variance = max(squares - score**2, 0)
-        fraction = estimate_active_fraction(
-            bounds.estimate_mean_norm(releases["score_norms"]), squares
+        self.active_fractions[name] = fraction = bounds.estimate_active_fraction(
+            bounds.estimate_mean_norm(releases["score_norms"]), squares, releases["squares"]
         )
         [absence_variance] = releases["scores"].absence.compute_variances(
             np.array([variance]), fraction

@@ -97,7 +97,8 @@ class Screening(ModelAnalysis):
         }
         groups = [[name] for name, share in shares.items() if share]
         groups += filter(None, [[name for name, share in shares.items() if not share]])
-        tested, remaining_count = dict[str, tuple[ResultRow, Answer]](), len(self.term_names)
+        tested: dict[str, tuple[ResultRow, float, Answer]] = {}
+        remaining_count = len(self.term_names)
         notes = dict.fromkeys(self.term_names, rows.TOO_NOISY_NOTE)
         for names in groups:
             share = len(names) / remaining_count
@@ -109,7 +110,7 @@ class Screening(ModelAnalysis):
             sequence = tests.run_queries(context.resident_count)
             indexes = [float(self.term_names.index(name)) for name in names]
             group, answer = yield from run_group(sequence, {"terms": indexes}, share)
-            tested |= {name: (row, answer) for name, row in group.items()}
+            tested |= {x: (row, tests.active_fractions[x], answer) for x, row in group.items()}
         table_rows = tuple(
             widen_row(*tested[name], answer)
             if name in tested

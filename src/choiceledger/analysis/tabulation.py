@@ -18,6 +18,7 @@ from choiceledger.analysis.handlers import (
     run_group,
 )
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
+from choiceledger.analysis.minimum_count import MINIMUM_RESIDENT_COUNT
 from choiceledger.analysis.models import merge_column_names, parse_expression, select_columns
 from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
 from choiceledger.analysis.population_changes import widen_row
@@ -106,9 +107,11 @@ class Tabulation(Analysis):
                 warnings or survey.sizes.list_warnings(),
                 remaining_count - len(group),
             )
+        # No released cell has fewer residents.
+        fraction = MINIMUM_RESIDENT_COUNT / answer.cohort_size
         tables = [
             msgspec.structs.replace(
-                table, rows=tuple(widen_row(x, own, answer) for x in table.rows)
+                table, rows=tuple(widen_row(x, fraction, own, answer) for x in table.rows)
             )
             for table, own in results
         ]

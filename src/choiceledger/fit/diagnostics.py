@@ -177,22 +177,31 @@ def report_unusable_trips(estimate: Estimate, unusable: Release) -> Estimate:
 
 
 def compute_fit_statistics(
-    releases: dict[str, Release], cohort_size: int, parameter_count: int, mean_weight_error: float
+    releases: dict[str, Release], cohort_size: int, parameter_count: int
 ) -> Statistics:
     """Return name -> (value, noise). The sample size in the BIC is the number of residents."""
-    release = releases["log_likelihoods"]
+    release = releases.get("weighted_log_likelihoods") or releases["log_likelihoods"]
     means = estimate_mean(release)
+    mean_noise = math.sqrt(means.variance)
     # Clipping scales a diary's two values alike, so their ratio needs only the layers that hold
     # most of them, and any others that are precise. The noisier layers only add to their size.
     fractions = np.cumsum(release.layers[:, 1]) / means.values[1]
     precise_count = int(np.sum(release.noise < abs(means.values[1]) / 100))
     layer_count = min(max(precise_count, 1 + int(np.argmax(fractions > 3 / 4))), means.layer_count)
     pair, pair_noise = release.sum_layers(layer_count)
-    value, null_value = (cohort_size * pair * (pair @ means.values) / (pair @ pair)).tolist()
-    noise, null_noise = (
-        math.hypot(cohort_size * math.sqrt(means.variance), mean_weight_error * item)
-        for item in (value, null_value)
-    )
+    if "trip_count" in releases:
+        # The weights are scaled to a mean of 1 over the trips of this query's cohort.
+        trip_counts, size = estimate_mean(releases["trip_count"]), max(means.values[2], mean_noise)
+        trip_count, ratios = float(trip_counts.values[0]), means.values[:2] / size
+        totals = cohort_size * trip_count * ratios
+        noises = cohort_size * np.hypot(
+            trip_count * np.hypot(1, ratios) * mean_noise / size,
+            ratios * math.sqrt(trip_counts.variance),
+        )
+    else:
+        totals = cohort_size * pair * (pair @ means.values) / (pair @ pair)
+        noises = np.full(2, cohort_size * mean_noise)
+    (value, null_value), (noise, null_noise) = totals.tolist(), noises.tolist()
     statistics = {
         "log_likelihood": (value, noise),
         "null_log_likelihood": (null_value, null_noise),

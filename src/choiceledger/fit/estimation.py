@@ -121,6 +121,11 @@ def commit_estimate(
         undefined_share = blocks[-1].cost / 2
         blocks[-1] = msgspec.structs.replace(blocks[-1], cost=undefined_share)
         blocks.append(Block("undefined", 1, 1 / 2, undefined_share))
+    if session.model.weight_column:
+        cost = blocks[2].cost / 2
+        name = "weighted_log_likelihoods"
+        blocks[2] = msgspec.structs.replace(blocks[2], name=name, size=3, cost=cost)
+        blocks.append(Block("trip_count", 1, scales.trip_count, cost, SCALAR_LAYER_COUNT))
     releases = yield from propose_last_move(session, scales, parameters, basis, blocks)
     is_count_fixed = session.remaining_step_count < math.inf
     count = int(session.remaining_step_count) if is_count_fixed else LAST_MOVE_ATTEMPT_COUNT - 1

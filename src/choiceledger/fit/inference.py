@@ -14,6 +14,7 @@ from choiceledger.fit.newton import (
     solve_newton_step,
 )
 from choiceledger.fit.pooling import PooledDerivatives, pool_measurements
+from choiceledger.fit.population_changes import compute_step_errors
 from choiceledger.fit.reported_bounds import ReportedBounds
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.fit.tuning import TUNING
@@ -33,6 +34,7 @@ class Inference:
         drift: from the first measurement's centre to newton_point.
         sampling_errors: the part of standard_errors that a non-private fit would have too.
         conditional_errors: each parameter's standard error if the others were known.
+        active_fractions: the fraction of the residents who determine each parameter.
         outlier_shift: how far a separate group of extreme residents has moved the estimate.
         optimality_gap: the mean and standard deviation of the amount by which noise leaves the
             log-likelihood at the estimate below its maximum.
@@ -48,6 +50,7 @@ class Inference:
     standard_errors: FloatArray
     sampling_errors: FloatArray
     conditional_errors: FloatArray
+    active_fractions: FloatArray
     outlier_shift: FloatArray
     optimality_gap: tuple[float, float]
     noise_ratio: float
@@ -97,11 +100,16 @@ def infer_optimum(
     group_fractions = scales.term_groups.estimate_active_fractions(
         compute_sandwich_covariance(unit_steps, hessian.floor_matrix()), scales.nonzero_fractions
     )
+    active_fractions = active_fractions.clip(max=scales.active_fraction * group_fractions)
     covariance += derivatives.node_absence.compute_covariance(
-        unit_covariance,
-        basis.axes @ inverse * basis.score_scales,
-        active_fractions.clip(max=scales.active_fraction * group_fractions),
+        unit_covariance, basis.axes @ inverse * basis.score_scales, active_fractions
     )
+    first = derivatives.hessian_measurements[0]
+    # The search's Hessian is older than its measurement.
+    changed_share = derivatives.changed_share - (0 if first.search_hessian else first.changed_share)
+    whole_step = step - basis.axes @ derivatives.offset
+    step_errors = compute_step_errors(whole_step, changed_share, active_fractions)
+    covariance += np.outer(step_errors, step_errors)
     errors = np.sqrt(np.diag(covariance))
     return Inference(
         derivatives=derivatives,
@@ -114,6 +122,7 @@ def infer_optimum(
         standard_errors=errors,
         sampling_errors=np.sqrt(np.diag(unit_covariance) / resident_count),
         conditional_errors=basis.compute_diagonal(precision) ** -0.5,
+        active_fractions=active_fractions,
         outlier_shift=basis.axes @ inverse @ score_axes @ score.compute_outlier_part(),
         optimality_gap=(float(np.trace(losses)) / 2, math.sqrt(np.trace(losses @ losses) / 2)),
         noise_ratio=math.sqrt(resident_count * score.variance / score_variance),

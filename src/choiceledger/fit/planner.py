@@ -70,10 +70,10 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         estimate = diagnostics.create_failed_estimate(model, f"{_TOO_NOISY} ({advice})")
     late_share = session.changed_share - inference.derivatives.changed_share
     estimate = widen_estimate(
-        estimate, late_share, scales.active_fraction, session.context.resident_count
+        estimate, late_share, inference.active_fractions, session.context.resident_count
     )
     statistics = diagnostics.compute_fit_statistics(
-        releases, session.cohort_size, len(inference.point), session.mean_weight_error
+        releases, session.cohort_size, len(inference.point)
     )
     context = session.context
     capped_count = count_capped_residents(context.rho_units, context.resident_count)

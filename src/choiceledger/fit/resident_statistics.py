@@ -135,6 +135,10 @@ class ResidentStatistics:
         pairs: FloatArray = self.weight * np.column_stack([fitted, nulls])
         return pairs
 
+    @property
+    def weighted_log_likelihoods(self) -> FloatArray:
+        return np.hstack([self.log_likelihoods, self.weight * self.trip_count])
+
     @cached_property
     def score(self) -> FloatArray:
         scales: FloatArray = self._probes.step_length * np.array(self.statistic.score_scales)

@@ -229,9 +229,6 @@ def _measure_mean_weight(
         release = outcome["weight"]
     mean, noise = estimate_scalar(release)
     session.mean_weight = max(mean, noise) / active_fraction
-    # active_fraction errs high by its noise, unless it is limited to 1.
-    fraction_error = math.sqrt(2) * estimate_scalar(releases["is_active"])[1] / active_fraction
-    session.mean_weight_error = math.hypot(noise / max(mean, noise), fraction_error)
 
 
 def _measure_attributes(

@@ -37,7 +37,6 @@ class FitSession:
         has_derivatives: whether nodes differentiate, instead of evaluating the probes.
         is_first_start: whether the job had no steps yet, so that it began at the null model.
         is_resumed: whether the starts are the job's own earlier incumbent.
-        mean_weight_error: the relative standard error of mean_weight.
         is_searching: whether queries only steer, and so need not wait for slow nodes.
         search_axes: whitening axes from the end of the search, or of the latest round.
         reported_bounds: those that model lacks, if it has search parameters.
@@ -56,7 +55,6 @@ class FitSession:
     is_resumed: bool = False
     remaining_share: float = 1.0
     mean_weight: float = 1.0
-    mean_weight_error: float = 0.0
     is_searching: bool = True
     search_axes: FloatArray | None = None
     reported_bounds: ReportedBounds | None = None

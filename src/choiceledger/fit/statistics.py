@@ -58,6 +58,7 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
         score_outer_product, score_histogram: their outer product, and the bin of their norm.
         hessian_norm, score_squared_norm: the Frobenius norms of the two matrices.
         log_likelihoods: at the centre, and with equal shares for the available alternatives.
+        weighted_log_likelihoods: those two, and the weighted number of usable trips.
         undefined: whether a utility of the resident is undefined at the centre, minus a half.
 
     Attributes:

@@ -8,7 +8,6 @@ The present nodes cannot show how far the region of an *outage* differs from the
 the error is a fixed multiple of the standard deviation between residents.
 """
 
-import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -138,12 +137,10 @@ class NodeAbsence:
     def _compute_outage_ratios(self, active_fractions: FloatArray | float) -> FloatArray:
         """Return each value's error from the outage, per standard deviation between residents.
 
-        A value is zero outside its active fraction f of the residents. The outage may hold
-        outage_share / f of the active ones, whose standard deviation is that of all over sqrt(f).
-        If they could all live on a few nodes, one absent node is like an outage of theirs.
+        If a value's active residents could all live on a few nodes, one absent node is like an
+        outage of theirs.
         """
-        fractions = np.clip(active_fractions, min(max(self.outage_share, 1e-9), 1), 1)
-        ratios = OUTAGE_DEVIATION_RATIO * self.outage_share / np.sqrt(fractions)
+        ratios = compute_outage_ratios(self.outage_share, active_fractions)
         fractions = np.clip(active_fractions, min(max(self.node_share, 1e-9), 1), 1)
         held_shares = self.node_share / fractions
         held_shares *= np.minimum(held_shares / _UNREPLICATED_SHARE, 1)
@@ -153,9 +150,15 @@ class NodeAbsence:
         return larger_ratios
 
 
-def estimate_active_fraction(mean_magnitude: float, mean_square: float) -> float:
-    """Return the fraction of the residents whose values, if normal, would give these moments."""
-    return math.pi / 2 * mean_magnitude**2 / mean_square if mean_square > 0 else 1.0
+def compute_outage_ratios(share: float, active_fractions: FloatArray | float) -> FloatArray:
+    """Return the errors from a missing share, per standard deviation between residents.
+
+    A value is zero outside its active fraction f of the residents. The share may hold share / f of
+    the active ones, whose standard deviation is that of all over sqrt(f).
+    """
+    fractions = np.clip(active_fractions, min(max(share, 1e-9), 1), 1)
+    ratios: FloatArray = OUTAGE_DEVIATION_RATIO * share / np.sqrt(fractions)
+    return ratios
 
 
 def average_absences(absences: Sequence[NodeAbsence], weights: FloatArray) -> NodeAbsence:
