@@ -105,6 +105,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An appraisal's interval missed if a column had no range](bug-appraisal-without-range.md)
 - [New attributes did not reach stored trips](bug-attribute-update-not-applied.md)
 - [The audit accepted an export with added fields](bug-audit-accepts-added-fields.md)
+- [`audit queries --node` omitted a moved resident's earlier queries](bug-audit-hides-moved-resident.md)
 - [The audit's list of queries understated a job's cost](bug-audit-omits-minimum-charge.md)
 - [A binary model skipped the count of 500](bug-binary-model-minimum-count.md)
 - [Trips without coordinates escaped the limit on incomplete trips](bug-blank-coordinates-have-no-limit.md)
@@ -132,6 +133,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A comparison tested the wrong restriction, or missed the right one](bug-compare-wrong-restriction.md)
 - [Composite identifiers collided on a hyphen](bug-composite-ids-collide.md)
 - [One of two simultaneous submissions of a job ID was refused](bug-concurrent-job-identifier-rejected.md)
+- [A restored job failed ten minutes after `job continue`](bug-continued-job-expires.md)
 - [A file of corrected rows without identifiers added them as new trips](bug-corrected-rows-added-as-trips.md)
 - [Unlisted pairs of coefficients were correlated, depending on their order](bug-correlation-depends-on-parameter-order.md)
 - [Three credential commands misled their user](bug-credential-commands.md)
@@ -208,7 +210,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The dictionary's label n/a was read as missing](bug-missing-text-label-unreachable.md)
 - [Missing-value codes were stored as identifiers](bug-missing-values-skip-identifiers.md)
 - [Linear mixed logits took no information test](bug-mixed-logit-information-test.md)
-- [A move to another node enrols erased residents, or stops a running node](bug-moves-lack-lineage.md)
+- [Moves between nodes lost diaries, used backups, enrolled erased residents and stopped running nodes](bug-moves-lack-lineage.md)
 - [Two spellings of a negative offset stored a trip twice](bug-negative-offset-duplicates-trips.md)
 - [The new client could not change limits on old operators](bug-new-client-rejected-by-old-operators.md)
 - [A stream of new jobs starved another researcher's fit](bug-new-jobs-starve-running-job.md)
@@ -262,6 +264,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A recovery in alphabetical order returned removed trips](bug-recovery-returns-removed-trips.md)
 - [A recovery trusted the modification times of copies](bug-recovery-trusts-copy-times.md)
 - [The check for redundant parameters held every operator for minutes](bug-redundancy-check-blocks-jobs.md)
+- [The allowance for an absent node depended on how dummies were coded](bug-reference-group.md)
 - [A refused vouch took effect later](bug-refused-vouch-takes-effect.md)
 - [Rejected submissions filled the log](bug-rejected-jobs-fill-log.md)
 - [A corrected mode without an identifier was stored as a second trip](bug-relabelled-trips-without-identifiers.md)
@@ -284,6 +287,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One far expiry made node residents crash](bug-residents-export-crashes.md)
 - [Erased residents, and those of an empty node, stayed eligible](bug-residents-without-diaries.md)
 - [A node with a fixed capacity could not start on a full disk](bug-restart-on-full-disk-fails.md)
+- [Operators that were restored at other addresses never reached one another](bug-restore-at-new-addresses.md)
 - [Operators that were all restored recovered without a vouch](bug-restore-without-vouch.md)
 - [Restored jobs resumed by themselves](bug-restored-jobs-resume.md)
 - [A restored minority formed a second ledger](bug-restored-minority-forks.md)

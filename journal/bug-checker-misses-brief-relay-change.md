@@ -9,5 +9,6 @@
 
 **Fix.** The check exempts only the queries that were open between the last poll before a relay's kill and the first that shows all nodes on the remaining relays.
 A first version exempted half a second, which was 17 of the 519 steps. An independent model tester confirmed the false alarm, and asked for this narrower rule.
+A second reading narrowed it again: a query that was sealed before the kill is not exempt, and the poll must lie within that fault, since one of a later fault would exempt every query in between.
 
-**Test.** The record of that run fails the earlier check and passes this one. `omit_ready_node` in `test_checker.py` still shows that the check detects an omitted node.
+**Test.** `tests/history/test_absences.py` has the bounds of the exemption. The record of that run fails the earlier check and passes this one. `omit_ready_node` in `test_checker.py` still shows that the check detects an omitted node.

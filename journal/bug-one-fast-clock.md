@@ -19,4 +19,7 @@ clocks, by putting each missing reading first and then last, and those bounds mu
 
 Three readings of five with one outlier look the same as with two wrong clocks, so that wait cannot be avoided. The leader logs its cause, and `status` reports `clocks_disagree`.
 
-**Tests.** `tests/deterministic/test_disagreement.py`.
+**Certificates.** A third tester's client got `unauthenticated`, which is final, from an operator whose own clock had passed the client's expiry. That check
+now uses the agreed time. A handshake still uses the local clock, but its failure sends the client to another operator.
+
+**Tests.** `tests/deterministic/test_disagreement.py` and `test_certificate_expires_by_the_agreed_time`.

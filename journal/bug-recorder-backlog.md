@@ -24,7 +24,7 @@ in that run, so the two do not isolate the change.
 so reads of the healthy cluster could supply them all. A fault is now held until its reads have been sent, and the test counts
 only the logged reads that started during each hold. The recorder counts reads as it sends them, since waiting for the answers of
 paused operators would lengthen faults even without lag. `wipe_operator` and `kill_all_operators` restart at once and have no hold,
-so their count still includes the recovery. `/readyz` reads and dictionary revisions have no floor.
+so their count still includes the recovery. Reads of `/readyz` and of the dictionary have floors of three seconds' worth per hold.
 
 **Leaked launchers.** Nodes are forked from the launcher and keep its command line, so a running node looks like one. Every cluster test starts
 its processes in a workspace. The run above was interrupted, and left none.

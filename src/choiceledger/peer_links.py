@@ -37,7 +37,10 @@ class LinkTable:
 
 
 class OperatorDialer:
-    """Keeps a link open to each operator of a changing membership."""
+    """Keeps a link open to each operator of a changing membership.
+
+    It also tries the address in the credentials, which is newer after a restore on other machines.
+    """
 
     def __init__(self, credentials: Credentials, handler: LinkHandler) -> None:
         self._credentials = credentials
@@ -49,9 +52,11 @@ class OperatorDialer:
         for member in self._tasks.keys() - expected:
             self._tasks.pop(member).cancel()
         for member in expected - self._tasks.keys():
+            candidates = member, *self._credentials.operators
+            addresses = dict.fromkeys(m.peer_address for m in candidates if m.name == member.name)
             self._tasks[member] = asyncio.create_task(
                 maintain_link(
-                    [member.peer_address],
+                    list(addresses),
                     self._credentials,
                     Role.OPERATOR,
                     self._handler,

@@ -189,6 +189,21 @@ def test_identifier_on_two_nodes_needs_a_node_name(builder):
         }
 
 
+@pytest.mark.parametrize("node_name", [None, "node-1", "node-2"])
+def test_either_name_of_a_moved_residents_node_finds_the_earlier_queries(tmp_path, node_name):
+    builder = LedgerBuilder(tmp_path, entries.FORMAT_VERSION)
+    builder.commit_step(1)
+    builder.append_entry(entries.CredentialRevoked("node-1", "administrator"))
+    node = builder.factory.issue_credentials(Role.NODE, "node-2")
+    builder.append_entry(entries.NodeRegistered(node.certificate_der))
+    builder.append_node_statement(entries.DiariesImported(1, ("choice",)), node)
+    keys = (builder.state.consent.public_keys[1],)
+    builder.append_node_statement(entries.ResidentsMoved(0, 1, keys), node)
+    assert builder.state.consent.get_roster(1) == {"r1": 1}
+    [record] = list_queries(Replay(export_ledger(builder)), JOB_ID, "r1", node_name)
+    assert record.included is True
+
+
 @pytest.mark.parametrize("format_version", [1, 2, 3, 4])
 def test_malformed_proposals_pass_only_in_the_formats_whose_leaders_appended_them(
     tmp_path, format_version

@@ -1,15 +1,20 @@
 """`operator backup` and `operator restore`."""
 
 import base64
+import contextlib
 import json
 import shutil
+import subprocess
 
 import pytest
 
 from choiceledger.consensus.entries import Member
 from choiceledger.consortium import create_consortium
 from choiceledger.operator.storage.backup import BackupError, back_up_ledger, restore_ledger
-from tests.cluster.harness import get_error_line, wait_until
+from choiceledger.simulation.cluster import reserve_addresses
+from choiceledger.simulation.processes import format_command
+from choiceledger.transport.identity import Role
+from tests.cluster.harness import get_error_line, run_command, wait_until
 from tests.cluster.population import RESIDENT_COUNT
 
 OPERATOR_NAMES = ("operator-0", "operator-1", "operator-2")
@@ -100,3 +105,32 @@ def test_no_file_is_replaced_and_no_other_consortium_is_restored(tmp_path):
     (other_directory / "ledger.sqlite").unlink()
     with pytest.raises(BackupError, match="not a ledger of the consortium"):
         restore_ledger(other_directory, backup_path)
+
+
+def test_backup_restores_operators_at_other_addresses(tmp_path):
+    def create_members():
+        return [Member(name, *reserve_addresses(2)) for name in OPERATOR_NAMES]
+
+    consortium, backup_path = create_consortium(tmp_path, create_members(), []), tmp_path / "backup"
+    back_up_ledger(consortium.get_operator_directory(OPERATOR_NAMES[0]), backup_path)
+    consortium.set_addresses(members := create_members(), [], [])
+    consortium.issue_credentials(Role.ADMINISTRATOR, "admin", tmp_path / "admin")
+
+    def run_administrator(*arguments):
+        result = run_command(*arguments, "--json", "--config", tmp_path / "admin" / "client.toml")
+        assert result.returncode == 0, result.stderr
+        return json.loads(result.stdout)
+
+    with contextlib.ExitStack() as stack:
+        for name in OPERATOR_NAMES:
+            consortium.issue_credentials(Role.OPERATOR, name, tmp_path / name, is_renewal=True)
+            restore_ledger(tmp_path / name, backup_path)
+            command = format_command("choiceledger", "operator", "run", tmp_path / name)
+            stack.callback(stack.enter_context(subprocess.Popen(command)).terminate)
+        run_administrator("operator", "vouch", *OPERATOR_NAMES, "--yes")
+        run_administrator("status", "--wait", "--timeout", 120)
+        for member in members:
+            addresses = member.peer_address, member.http_address
+            result = run_administrator("operator", "replace", member.name, member.name, *addresses)
+            run_administrator("status", "--wait", "--timeout", 120, "--operator", member.name)
+    assert [Member(**each) for each in result["operators"]] == members

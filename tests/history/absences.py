@@ -37,12 +37,13 @@ def check_coverage(history: History, replay: Replay, violations: Violations) -> 
 def _list_relay_changes(history: History, node_count: int) -> list[tuple[int, int]]:
     """Return the commit indices before each kill of a relay, and once its nodes had all moved."""
     polls, changes = history.select_successes("status"), []
-    for time in (fault["start"] for fault in history.faults if fault["name"] == "kill_relay"):
+    for fault in (fault for fault in history.faults if fault["name"] == "kill_relay"):
+        time = fault["start"]
         first_index = max((p.body["commit_index"] for p in polls if p.end < time), default=0)
         last_indices = (
             poll.body["commit_index"]
             for poll in polls
-            if poll.start > time
+            if time < poll.start < fault["end"]
             and poll.body["role"] == "leader"
             and poll.body["relay_count"] < poll.body["expected_relay_count"]
             and poll.body["ready_node_count"] == node_count
@@ -62,7 +63,7 @@ def check_unreachable_nodes(history: History, replay: Replay, violations: Violat
     commit_indices = list(itertools.accumulate((p.body["commit_index"] for p in polls), max))
     changes = _list_relay_changes(history, node_count)
     for step in (step for job in replay.jobs.values() for step in job.steps):
-        if any(first < step.entry.index and step.opened_index <= last for first, last in changes):
+        if any(first < step.sealed_index and step.opened_index <= last for first, last in changes):
             continue
         before = bisect.bisect_left(commit_indices, step.opened_index) - 1
         after = bisect.bisect_left(commit_indices, step.entry.index)

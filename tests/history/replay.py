@@ -53,6 +53,7 @@ class JobVersion:
 class Step:
     entry: Entry
     opened_index: int
+    sealed_index: int
     plan: dict[str, Any]
     parameters: list[float]
     cohort_size: int
@@ -75,6 +76,7 @@ class Query:
     is_eligible: np.ndarray
     allowances: np.ndarray
     members: np.ndarray | None = None
+    sealed_index: int = 0
     absent_counts: dict[str, int] = field(default_factory=dict)
 
 
@@ -458,7 +460,10 @@ class Replay:
         consents, is_eligible = self._reserve_budget(job, opened.plan["rho_units"], opened.time_ms)
         job.refused_at[consents & ~is_eligible & (job.refused_at == 0)] = self._index
         if _has_too_few_residents(job, np.count_nonzero(is_eligible), consents):
-            self._end_job(job, "failed", "too few eligible residents")
+            if job.queries and job.queries[0].members is not None:
+                job.queries = job.queries[:1]  # The sealed query still gives its step.
+            else:
+                self._end_job(job, "failed", "too few eligible residents")
             return
         is_revoked, allowances = self.columns["is_revoked"] != 0, self.columns["allowance"].copy()
         query = Query(job, self._index, opened, is_revoked, consents, is_eligible, allowances)
@@ -469,6 +474,7 @@ class Replay:
 
     def _seal_cohort(self, query: Query, seal: SimpleNamespace) -> None:
         job, charge = query.job, query.opened.plan["rho_units"]
+        query.sealed_index = self._index
         job.cohort = job.cohort ^ BitMap.deserialize(seal.cohort_delta)
         members = query.members = np.array(job.cohort.to_array(), np.int64)
         charges = _compute_charge(job, charge)[members]
@@ -599,7 +605,7 @@ class Replay:
         )
         parameters, eligible_count = _get_candidate(plan, decision), int(query.is_eligible.sum())
         counts = len(query.members), eligible_count, query.absent_counts
-        job.steps.append(Step(entry, query.index, plan, parameters, *counts))
+        job.steps.append(Step(entry, query.index, query.sealed_index, plan, parameters, *counts))
         job.eligible_rho_units[: len(query.is_eligible)] += plan["rho_units"] * query.is_eligible
         job.queries, job.state, job.void_count = job.queries[1:], "running", 0
         if payload.estimate["progress"] >= 1:

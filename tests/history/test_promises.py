@@ -7,8 +7,9 @@ from tests.history.checker import check_history
 from tests.history.driver import run_faults
 from tests.history.history import History
 
-# The recorder's rate for the least duration of a fault.
-MIN_READS_PER_FAULT = 200 * 4
+# The recorder's rates for the least duration of a fault. A fault waits only for the reads of jobs,
+# and the other schedules can be behind those by under a second.
+MIN_READS_PER_FAULT = {"read": 200 * 4, "ready": 10 * 3, "dictionary": 2 * 3}
 FAULT_NAMES = (
     "kill_leader",
     "pause_leader",
@@ -34,12 +35,14 @@ def test_promises_hold_under_faults(tmp_path):
     assert list(history.exports) == history.operators
     assert any(request.outcome == "refused" for request in history.select_requests("revoke"))
     # The recorder skips the reads that its own lag delays, which must not remove the load.
-    reads = list(history.select_requests("read"))
     for fault in history.faults:
         assert fault["hold_intervals"] or fault["name"] in IMMEDIATE_RESTART_NAMES, fault["name"]
         for start, end in fault["hold_intervals"] or [(fault["start"], fault["end"])]:
-            read_count = sum(start <= read.start <= end for read in reads)
-            assert read_count >= MIN_READS_PER_FAULT, fault["name"]
+            for kind, minimum_count in MIN_READS_PER_FAULT.items():
+                read_count = sum(start <= r.start <= end for r in history.select_requests(kind))
+                assert read_count >= minimum_count, (fault["name"], kind)
+    for kind, minimum_count in MIN_READS_PER_FAULT.items():
+        assert len(history.select_successes(kind)) >= minimum_count, kind
 
 
 def test_documented_tests_and_checks_exist():

@@ -27,3 +27,16 @@ def test_seal_that_follows_a_rollback_charges_nothing():
     ledger.commit_entry(entries.RollbackDetected("node-0", 99))
     assert ledger.apply_entry(seal).error is ErrorCode.STALE
     assert not ledger.spent.any()
+
+
+def test_hold_does_not_count_toward_the_expiry_of_a_continued_job():
+    ledger = Ledger()
+    ledger.submit_job("job")
+    job = ledger.get_job()
+    ledger.run_step()
+    ledger.commit_entry(entries.RollbackDetected("node-0", 99))
+    ledger.commit_entry(entries.JobPaused("job", "the ledger was restored", 1000))
+    limits = job.outage_limits
+    ledger.commit_entry(entries.OutageLimitsSet("job", "lab", limits, limits, b""))
+    ledger.commit_entry(entries.JobPaused("job", "outage", 10**9))
+    assert job.paused_at_ms == 10**9

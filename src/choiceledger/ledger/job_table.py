@@ -297,7 +297,8 @@ class JobTable:
         if job.missing_nodes:
             job.missing_nodes, job.reason = BitMap(), "applying the changed outage rules"
         if job.is_held and not entry.keeps_hold:
-            job.is_held = False
+            # The time of the hold does not count toward the job's expiry.
+            job.is_held, job.paused_at_ms = False, None
             if not job.is_queued and job.state is JobState.PAUSED:
                 job.reason = "continuing after the restore"
 

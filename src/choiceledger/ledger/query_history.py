@@ -53,30 +53,33 @@ class _ResidentFinder:
         self._resident_id = resident_id
         self._node_name = node_name
         self._searched_row_count = 0
-        self._rows_by_node: dict[str, int] = {}
+        # By row, every node that has held the resident. The last one is the present node.
+        self.node_names: dict[int, list[str]] = {}
 
-    def find_rows(self) -> dict[str, int]:
-        """Return the row of each match enrolled so far, by node name."""
+    def update_rows(self) -> None:
+        """Call this after every entry that can enrol or move a resident."""
         consent = self._state.consent
-        for row in (*consent.moved_rows, *range(self._searched_row_count, len(consent))):
-            is_known = row in self._rows_by_node.values()
-            if consent.resident_ids[row] == self._resident_id and not is_known:
-                node_name = self._state.registry.nodes[consent["node_index"][row]].name
-                if self._node_name in (None, node_name):
-                    self._rows_by_node[node_name] = row
+        for row in (*self.node_names, *range(self._searched_row_count, len(consent))):
+            if consent.resident_ids[row] == self._resident_id:
+                names = self.node_names.setdefault(row, [])
+                name = self._state.registry.nodes[consent["node_index"][row]].name
+                if name not in names:
+                    names.append(name)
         self._searched_row_count = len(consent)
-        return self._rows_by_node
 
-    def require_one_match(self) -> None:
-        node_names = list(self.find_rows())
-        if not node_names:
+    def select_row(self) -> int:
+        """Return the one row that matches, or raise ChoiceLedgerError."""
+        rows = [row for row, names in self.node_names.items() if self._node_name in (None, *names)]
+        if not rows:
             location = f" on node {self._node_name!r}" if self._node_name else ""
             raise ChoiceLedgerError(f"unknown resident {self._resident_id!r}{location}")
-        if len(node_names) > 1:
+        if len(rows) > 1:
+            node_names = ", ".join(self.node_names[row][-1] for row in rows)
             raise ChoiceLedgerError(
-                f"resident {self._resident_id!r} is enrolled on nodes {', '.join(node_names)}; "
+                f"resident {self._resident_id!r} is enrolled on nodes {node_names}; "
                 "name one of them"
             )
+        return rows[0]
 
 
 def list_queries(
@@ -90,16 +93,22 @@ def list_queries(
     state = replay.state
     finder = None if resident_id is None else _ResidentFinder(state, resident_id, node_name)
     records: dict[int, QueryRecord] = {}
+    included_rows: dict[int, set[int]] = {}
     for entry in replay.apply_entries(report_progress):
+        if finder and isinstance(entry, entries.NodeSigned):
+            finder.update_rows()
         job = state.jobs.find_job(job_id)
         if job is None:
             continue
         match entry:
             case entries.CohortSealed() if job.query and job.query.index == entry.query_index:
-                record = records[entry.query_index] = _describe_seal(job, state.applied_index)
+                records[entry.query_index] = _describe_seal(job, state.applied_index)
                 if finder:
-                    rows = finder.find_rows().values()
-                    record.included = any(row < len(job.cohort) and job.cohort[row] for row in rows)
+                    included_rows[entry.query_index] = {
+                        row
+                        for row in finder.node_names
+                        if row < len(job.cohort) and job.cohort[row]
+                    }
             case entries.StepCommitted() if entry.query_index in records:
                 record = records[entry.query_index]
                 record.step, record.committed_index = len(job.steps), state.applied_index
@@ -108,7 +117,9 @@ def list_queries(
                 record.parameters = get_incumbent(job)
     state.jobs.get_job(job_id)
     if finder:
-        finder.require_one_match()
+        row = finder.select_row()
+        for query_index, record in records.items():
+            record.included = row in included_rows[query_index]
     return list(records.values())
 
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Mapping
 
 import msgspec
@@ -103,7 +102,7 @@ class Endpoint:
         if certificate_der := self._authenticate_caller(request):
             identity = verify_certificate(certificate_der, self._service.credentials.authority_der)
             # TLS checks the validity period only during the handshake.
-            if time.time() >= read_expiry_time(certificate_der):
+            if self._service.get_time_ms() >= 1000 * read_expiry_time(certificate_der):
                 message = f"the certificate of {identity} has expired"
                 raise HttpError(HttpErrorCode.UNAUTHENTICATED, message)
             if identity.role in roles:
