@@ -9,7 +9,7 @@ That query was sealed when every operator was restored from a backup without its
 | The plan of a later query is invalid, too large or missing, and the job's failure shares a batch with the seal | Fixed |
 | A vouch relies on backups, and the operators have their keys | [Fixed](bug-operator-change-fails-job.md) |
 | Every holder of a mask key has lost it, or stays away for 5 minutes | The sum cannot be unmasked |
-| After a vouch, a node has seen more, or too few nodes return | Unmasking could expose the difference of two cohorts |
+| After a vouch, a node has seen more, or most return without a checkpoint | Unmasking could expose the difference of two cohorts |
 | The check words are wrong | The sum is not that of the cohort |
 | The planner fails on this very result, or its step is invalid | There is no step to commit |
 | The job is cancelled, or its researcher is revoked | The result is no longer wanted |

@@ -23,6 +23,9 @@ node now stores it for each new leader, before it answers. Its disk may be old t
 or for 60 s after the last arrival, and one node that has seen more voids the query. The ledger records that, so a second leader after
 the vouch, which used to find no witness, can count the nodes that the first has answered.
 
+**An early node.** Another tester had one node of 50 return 70 s before the rest, and those 60 s voided the query. Too few witnesses now void it
+only once most nodes are back, since no other job could run before then.
+
 **Backups.** A vouch for backups ended the query even if the operators still had their keys, as when only their logs were damaged. It is now
 treated like any vouch. The query is void at once if too many operators publish new keys, so that a restore without keys does not wait for nodes.
 

@@ -200,6 +200,18 @@ def test_vouch_voids_nothing_if_most_nodes_stay_away(system):
     assert [step.opened_index for step in job.steps] == [query.index]
 
 
+def test_early_node_without_a_checkpoint_does_not_end_the_wait_for_witnesses(system):
+    job = submit_job(system)
+    query = wait_for_seal_without_shares(system, job)
+    system.crash([*system.members, *system.nodes])
+    system.nodes[0].checkpoint = None
+    system.nodes[0].start()
+    vouch_for_operators(system, system.members[:2])
+    system.run_for(80_000)
+    system.start(system.nodes)
+    assert_finishes_without_a_void(system, job, query)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup has no key to the masks")
 def test_query_that_is_sealed_in_a_backup_gives_its_step(system):
     job = submit_job(system)

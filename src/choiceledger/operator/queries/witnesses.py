@@ -63,7 +63,10 @@ class SealWitnesses:
         is_complete = all(index in self._is_witness for index in query.sessions)
         is_final = is_complete or self._ledger.now_ms >= self._deadline_ms
         if len(query.sessions) - witness_count >= query.entry.minimum_node_count:
-            return SealStatus.UNPROVEN if is_final else SealStatus.UNDECIDED
+            # A void only frees the other jobs, which cannot run while most nodes are away.
+            node_count = min(len(query.sessions), self._ledger.state.registry.counted_node_count)
+            is_void = is_final and 2 * len(self._is_witness) > node_count
+            return SealStatus.UNPROVEN if is_void else SealStatus.UNDECIDED
         has_majority = 2 * witness_count > len(query.sessions)
         return SealStatus.UNIQUE if has_majority or is_final else SealStatus.UNDECIDED
 
