@@ -9,6 +9,15 @@ from tests.deterministic.system_run import run_system_seed
 MAX_SEED_COUNT = 1000
 
 
+def run_seed_unless_plan_is_refused(operator_count, seed):
+    """A stale plan that the ledger refuses ends the run before it can break a promise."""
+    try:
+        run_system_seed(operator_count, seed)
+    except InvariantError as error:
+        if not str(error).startswith("progress: job failed: the ledger cannot accept"):
+            raise
+
+
 @pytest.mark.parametrize(
     ("plant_bug", "run_seed", "expected_message"),
     [
@@ -17,7 +26,11 @@ MAX_SEED_COUNT = 1000
         (bugs.read_without_quorum, run_system_seed, "P5: stale read"),
         (bugs.release_share_before_seal_commits, run_system_seed, "P4: a mask share left"),
         (bugs.release_share_for_another_node_set, run_system_seed, "P4: a mask share is not"),
-        (bugs.accept_plan_of_another_step, run_system_seed, "P2: .*(diverged|the incumbent)"),
+        (
+            bugs.accept_plan_of_another_step,
+            run_seed_unless_plan_is_refused,
+            "P2: .*(diverged|the incumbent)",
+        ),
         (bugs.include_revoked_resident, run_system_seed, "P3: a resident without consent"),
         (bugs.reuse_mask_after_node_restart, run_system_seed, "P4: one mask covers two values"),
         (bugs.use_noise_value_twice, run_system_seed, "P4: a noise value was used twice"),
