@@ -53,7 +53,8 @@ UNKNOWN_MODE_CAUSE = "unknown or missing mode"
 # More incomplete trips than both limits have a systematic cause, and skipping them biases a sample.
 _MAX_INCOMPLETE_SHARE = 0.1
 _MAX_INCOMPLETE_COUNT = 10
-# One mode's trips may exceed that share by this many standard deviations, as by chance.
+# The share among one mode's trips, and the standard deviations by which chance may exceed it.
+_MAX_INCOMPLETE_MODE_SHARE = 0.2
 _MAX_MODE_DEVIATION = 3
 
 # The words of a column name that announce a date, and a spreadsheet's numbers for 1954 to 2091.
@@ -520,8 +521,8 @@ class DiaryFile:
         for mode, count in self.incomplete_mode_counts.items():
             trip_count = count + kept_counts.get(mode, 0)
             # As above, an erasure must not make a file unfit for a recovery.
-            expected = _MAX_INCOMPLETE_SHARE * (trip_count + self.erased_trip_count)
-            deviation = math.sqrt(expected * (1 - _MAX_INCOMPLETE_SHARE))
+            expected = _MAX_INCOMPLETE_MODE_SHARE * (trip_count + self.erased_trip_count)
+            deviation = math.sqrt(expected * (1 - _MAX_INCOMPLETE_MODE_SHARE))
             if count > max(_MAX_INCOMPLETE_COUNT, expected + _MAX_MODE_DEVIATION * deviation):
                 cause = max(self._incomplete_examples, key=self.skipped_counts.__getitem__)
                 self.problems.setdefault(
