@@ -252,6 +252,20 @@ def test_stored_address_does_not_hide_a_renewed_one(operators, operator_name):
     assert len(moved.requests) == 1
 
 
+def test_restored_ledger_does_not_erase_the_address_of_a_moved_operator(operators):
+    def create_headers(checkpoint, address):
+        directory = json.dumps({"epoch": 1, "addresses": {"o0": address}})
+        return {protocol.CHECKPOINT_HEADER: checkpoint, protocol.OPERATORS_HEADER: directory}
+
+    old, moved = operators.start_server("succeed"), operators.start_server("succeed")
+    old.response_headers = create_headers(f"7:{'0' * 64}:0", moved.address)
+    moved.response_headers = create_headers(f"3:{'0' * 64}:5", old.address)
+    for expected_name in ("o0", "o1", "o1"):
+        with operators.connect(old) as connection:
+            assert post_request(connection) == expected_name
+        old.behaviour = "refused"
+
+
 def test_fork_waits_for_the_requests_of_other_threads(operators):
     server = operators.start_server("hang")
     with operators.connect(server) as connection, ThreadPoolExecutor(1) as executor:

@@ -222,15 +222,15 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
     def _order_operators(self) -> list[_Operator]:
         addresses, fallbacks = self.view.get_addresses(), self.view.get_fallback_addresses()
         if self._pinned_name is not None:
-            known = addresses | fallbacks
+            known = addresses | dict(fallbacks)
             if self._pinned_name not in known:
                 names = ", ".join(known)
                 raise ConfigError(f"unknown operator {self._pinned_name!r}; expected {names}")
-            operators = [*addresses.items(), *fallbacks.items()]
+            operators = [*addresses.items(), *fallbacks]
             return [operator for operator in operators if operator[0] == self._pinned_name]
         operators = random.sample(list(addresses.items()), len(addresses))
         operators.sort(key=lambda operator: operator[0] != self._preferred_name)
-        return [*operators, *fallbacks.items()]
+        return [*operators, *fallbacks]
 
     def _try_operators(self, request: _Request, failures: list[_Failure]) -> bytes | None:
         """Make one pass, and return None if it is inconclusive.

@@ -26,6 +26,7 @@ class _StoredView(msgspec.Struct, frozen=True):
     genesis_hash: str
     checkpoint: Checkpoint
     directory: OperatorDirectory
+    pre_vouch_addresses: dict[str, str] = {}
 
 
 class LedgerView:
@@ -38,6 +39,8 @@ class LedgerView:
         self.checkpoint = Checkpoint(1, bytes.fromhex(profile.genesis_hash), 0)
         self._issued_addresses = {member.name: member.http_address for member in profile.operators}
         self._directory = OperatorDirectory(0, self._issued_addresses)
+        # A restored ledger lists the addresses of its backup, which may be older than these.
+        self._pre_vouch_addresses: dict[str, str] = {}
         self._merge_stored_view()
         self._saved = (self.checkpoint, self._directory)
         self._next_save_time = 0.0
@@ -45,14 +48,11 @@ class LedgerView:
     def get_addresses(self) -> dict[str, str]:
         return self._directory.addresses
 
-    def get_fallback_addresses(self) -> dict[str, str]:
-        """Return the addresses that only the credentials have: retired ones, or newer ones."""
+    def get_fallback_addresses(self) -> list[tuple[str, str]]:
+        """Return the names and addresses that the ledger lacks: retired ones, or newer ones."""
         addresses = self.get_addresses().values()
-        return {
-            name: address
-            for name, address in self._issued_addresses.items()
-            if address not in addresses
-        }
+        known = dict.fromkeys([*self._issued_addresses.items(), *self._pre_vouch_addresses.items()])
+        return [(name, address) for name, address in known if address not in addresses]
 
     def create_headers(self) -> dict[str, str]:
         return {
@@ -66,7 +66,11 @@ class LedgerView:
             directory = self._directory
             if directory_text := headers.get(protocol.OPERATORS_HEADER):
                 directory = msgspec.json.decode(directory_text, type=OperatorDirectory)
-            self._merge_view(protocol.parse_checkpoint(checkpoint_text), directory)
+            checkpoint = protocol.parse_checkpoint(checkpoint_text)
+            with self._lock:
+                if checkpoint.vouch_count > self.checkpoint.vouch_count:
+                    self._pre_vouch_addresses = self._pre_vouch_addresses | self.get_addresses()
+            self._merge_view(checkpoint, directory)
             if time.monotonic() >= self._next_save_time:
                 self.save_view()
 
@@ -77,7 +81,7 @@ class LedgerView:
         try:
             self._merge_stored_view()  # Another process may have seen more.
             self._saved = (self.checkpoint, self._directory)
-            view = _StoredView(1, self._genesis_hash, *self._saved)
+            view = _StoredView(1, self._genesis_hash, *self._saved, self._pre_vouch_addresses)
             write_file_atomically(self._path, msgspec.json.encode(view))
         except OSError as error:
             _logger.warning("the ledger checkpoint is not stored: %s", error)
@@ -90,6 +94,7 @@ class LedgerView:
         except msgspec.DecodeError as error:
             raise ConfigError(f"{self._path} is malformed ({error}); delete it") from error
         if view.genesis_hash == self._genesis_hash:
+            self._pre_vouch_addresses = view.pre_vouch_addresses | self._pre_vouch_addresses
             self._merge_view(view.checkpoint, view.directory)
 
     def _merge_view(self, checkpoint: Checkpoint, directory: OperatorDirectory) -> None:
