@@ -131,14 +131,18 @@ def run_with_departure(task, diaries, departed_count, remaining_step_count, epsi
     return run(departed_count, len(run(0, 0).steps) - remaining_step_count)
 
 
-@pytest.mark.parametrize("remaining_step_count", [1, 2, 3])
-def test_regional_coefficient_describes_those_who_remain(remaining_step_count):
+@pytest.mark.parametrize("remaining_step_count", [1, 2, 3, 4])
+@pytest.mark.parametrize(("departed_count", "district_count"), [(600, 1200), (6000, 6600)])
+def test_regional_coefficient_describes_those_who_remain(
+    departed_count, district_count, remaining_step_count
+):
     text = MODEL_TEXT.replace("b_time * time", "b_time * time + b_district * district")
     text = text.replace("b_time = {}", "b_time = {}\nb_district = {}")
-    diaries = create_diaries(600, district_count=1200)
-    result = run_with_departure(FitTask(text), diaries, 600, remaining_step_count)
-    assert result.estimate.converged and result.steps[-1].eligible_count == 29_400
-    assert (compute_z_scores(result, text, create_diaries(600, 600, 1200)) < 1.96).all()
+    diaries = create_diaries(departed_count, district_count=district_count)
+    result = run_with_departure(FitTask(text), diaries, departed_count, remaining_step_count)
+    remaining = create_diaries(departed_count, departed_count, district_count)
+    assert result.estimate.converged and result.steps[-1].eligible_count == remaining.resident_count
+    assert (compute_z_scores(result, text, remaining) < 1.96).all()
 
 
 def test_screened_regional_term_describes_those_who_remain():

@@ -143,13 +143,16 @@ def estimate_active_fraction(mean_magnitude: float, mean_square: float, squares:
     The mean magnitude overstates it if the other residents' values are small but not zero. The
     fourth moment, from the layers of the squares, overstates it if noise hides their last layers.
     """
-    count = count_detected_layers(squares)
-    layers, knots = squares.layers[:count, 0].clip(0), np.r_[0, squares.knots[:count]]
-    fourth_moment = float(layers @ (knots[:-1] + knots[1:]))
-    return min(
-        math.pi / 2 * mean_magnitude**2 / mean_square if mean_square > 0 else 1.0,
-        3 * float(layers.sum()) ** 2 / fourth_moment if fourth_moment else 1.0,
-    )
+    fraction = math.pi / 2 * mean_magnitude**2 / mean_square if mean_square > 0 else 1.0
+    return min(fraction, 3 * estimate_effective_fraction(squares))
+
+
+def estimate_effective_fraction(release: Release) -> float:
+    """Return the squared mean of a positive value over its mean square, from its layers."""
+    count = count_detected_layers(release)
+    layers, knots = release.layers[:count, 0].clip(0), np.r_[0, release.knots[:count]]
+    mean_square = float(layers @ (knots[:-1] + knots[1:]))
+    return float(layers.sum()) ** 2 / mean_square if mean_square else 1.0
 
 
 def detect_share(release: Release, cohort_size: int) -> float:

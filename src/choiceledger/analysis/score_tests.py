@@ -306,9 +306,11 @@ class ScoreTests:
             bounds.sum_to_bound(releases["squares"], bound**2)[0],
         )
         variance = max(squares - score**2, 0)
-        self.active_fractions[name] = fraction = bounds.estimate_active_fraction(
+        fraction = bounds.estimate_active_fraction(
             bounds.estimate_mean_norm(releases["score_norms"]), squares, releases["squares"]
         )
+        fraction = min(fraction, bounds.estimate_effective_fraction(releases["information"]))
+        self.active_fractions[name] = fraction
         [absence_variance] = releases["scores"].absence.compute_variances(
             np.array([variance]), fraction
         )

@@ -13,6 +13,7 @@ from choiceledger.fit.basis import (
 from choiceledger.fit.inference import Inference
 from choiceledger.fit.matrices import estimate_matrix
 from choiceledger.fit.pooling import PooledDerivatives
+from choiceledger.fit.population_changes import is_hessian_outdated
 from choiceledger.fit.scaling import Scales
 from choiceledger.fit.statistics import NORM_BIN_EDGES
 from choiceledger.fit.tuning import TUNING
@@ -64,6 +65,8 @@ def allocate_round(
         float(hessian.compute_relative_errors().max()),
         derivatives.hessian_measurements[-1],
     )
+    if is_hessian_outdated(scales, derivatives.changed_share - last.hessian_changed_share):
+        return allocate_first_round(None, hessian_tolerance)
     step = inference.point - last.centre
     distance = last.basis.measure_distance(step)
     is_within_tolerance = (

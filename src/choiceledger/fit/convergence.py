@@ -15,6 +15,7 @@ from choiceledger.fit.newton import MAX_AXIS_LENGTH
 from choiceledger.fit.pooling import PooledDerivatives
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.fit.tuning import TUNING
+from choiceledger.queries.absence import compute_outage_ratios
 from choiceledger.queries.radial_code import FloatArray
 
 INTERVAL_Z = statistics.NormalDist().inv_cdf(0.975)
@@ -50,7 +51,8 @@ def check_convergence(
     is_undetermined |= is_correlated @ is_undetermined
     # The step counts only as far as another measurement could follow it.
     step = np.maximum(inference.newton_point, scales.lowest_centre) - inference.derivatives.centre
-    shifts = np.sqrt(inference.derivatives.last_change_variance * unit_variances)
+    share = inference.derivatives.recent_changed_share
+    shifts = compute_outage_ratios(share, inference.active_fractions) * np.sqrt(unit_variances)
     is_moving = np.abs(step) > INTERVAL_Z * np.hypot(inference.standard_errors, shifts)
     is_saturated = _find_saturated(scales, inference, unit_variances)
     return ConvergenceStatus(

@@ -14,6 +14,7 @@ from choiceledger.fit.matrices import (
 )
 from choiceledger.fit.measurements import Measurement, pool_releases
 from choiceledger.fit.nonlinearity import describe_nonlinearity
+from choiceledger.fit.population_changes import is_hessian_outdated
 from choiceledger.fit.scaling import Scales
 from choiceledger.fit.tails import TailShape
 from choiceledger.fit.tuning import TUNING
@@ -47,6 +48,10 @@ def pool_curvature(
     """Per measurement, transforms map derivatives to the last axes, and offsets lie along them."""
     basis = measurements[-1].basis
     indices = [index for index, item in enumerate(measurements) if "hessian" in item.releases]
+    changes = [
+        measurements[indices[-1]].changed_share - measurements[x].changed_share for x in indices
+    ]
+    indices = indices[sum(is_hessian_outdated(scales, share) for share in changes) :]
     indices = indices or [0]
     selected, transforms = [measurements[index] for index in indices], transforms[indices]
     matrices = compute_sandwich_covariance(

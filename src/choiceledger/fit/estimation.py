@@ -26,6 +26,7 @@ from choiceledger.fit.newton import (
 )
 from choiceledger.fit.optimizer import SearchResult
 from choiceledger.fit.pooling import PooledDerivatives, merge_measurements
+from choiceledger.fit.population_changes import is_hessian_outdated
 from choiceledger.fit.scaling import SCALAR_LAYER_COUNT, Scales, create_unusable_block
 from choiceledger.fit.schedule import LAST_MOVE_ATTEMPT_COUNT, EstimationSchedule
 from choiceledger.fit.separation import find_separated_parameters
@@ -46,6 +47,8 @@ def estimate_optimum(
     If search has a precise Hessian, that serves until the rounds measure their own.
     """
     point, basis, search_hessian = search.point, search.basis, search.hessian
+    if is_hessian_outdated(scales, session.changed_share):
+        search_hessian = None
     session.is_searching = False
     layer_count = basis.hessian_layer_count + session.precision.extra_layer_count
     basis = replace(basis, hessian_layer_count=layer_count)

@@ -14,7 +14,7 @@ from choiceledger.fit.newton import (
     solve_newton_step,
 )
 from choiceledger.fit.pooling import PooledDerivatives, pool_measurements
-from choiceledger.fit.population_changes import compute_step_errors
+from choiceledger.fit.population_changes import allow_for_outdated_hessian
 from choiceledger.fit.reported_bounds import ReportedBounds
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.fit.tuning import TUNING
@@ -104,12 +104,12 @@ def infer_optimum(
     covariance += derivatives.node_absence.compute_covariance(
         unit_covariance, basis.axes @ inverse * basis.score_scales, active_fractions
     )
-    first = derivatives.hessian_measurements[0]
-    # The search's Hessian is older than its measurement.
-    changed_share = derivatives.changed_share - (0 if first.search_hessian else first.changed_share)
-    whole_step = step - basis.axes @ derivatives.offset
-    step_errors = compute_step_errors(whole_step, changed_share, active_fractions)
-    covariance += np.outer(step_errors, step_errors)
+    covariance = allow_for_outdated_hessian(
+        covariance,
+        step - basis.axes @ derivatives.offset,
+        derivatives.changed_share - derivatives.hessian_measurements[0].hessian_changed_share,
+        active_fractions,
+    )
     errors = np.sqrt(np.diag(covariance))
     return Inference(
         derivatives=derivatives,

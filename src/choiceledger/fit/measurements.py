@@ -64,6 +64,11 @@ class Measurement:
     def hessian_release(self) -> Release:
         return self.search_hessian or self.releases["hessian"]
 
+    @property
+    def hessian_changed_share(self) -> float:
+        """At most the session's changed_share when hessian_release was measured."""
+        return 0.0 if self.search_hessian else self.changed_share
+
     @cached_property
     def negative_hessian(self) -> MatrixEstimate:
         return estimate_matrix(self.hessian_release)

@@ -37,7 +37,7 @@ class PooledDerivatives:
         node_absence: that of the scores. Only the last measurement can have replicates.
         far_moment: that of `PooledCurvature`.
         changed_share: the session's, for the population that node_absence allows for.
-        last_change_variance: that of the measurement before the last, which led to centre.
+        recent_changed_share: the part of it that is later than the Hessian of the first round.
     """
 
     basis: WhiteningBasis
@@ -54,7 +54,7 @@ class PooledDerivatives:
     node_absence: NodeAbsence
     far_moment: FloatArray
     changed_share: float
-    last_change_variance: float
+    recent_changed_share: float
     heavy_tail_probability: float
     hessian_measurements: Sequence[Measurement]
 
@@ -151,7 +151,7 @@ def pool_measurements(scales: Scales, measurements: Sequence[Measurement]) -> Po
         ),
         far_moment=curvature.far_moment,
         changed_share=changed_share,
-        last_change_variance=measurements[-2:][0].change_variance,
+        recent_changed_share=changed_share - measurements[0].hessian_changed_share,
         nonlinearity=nonlinearity,
         remainder_covariance=remainder_covariance,
         heavy_tail_probability=heavy_tail_probability,

@@ -11,12 +11,14 @@ import msgspec
 import numpy as np
 
 from choiceledger.fit.measurements import Measurement
+from choiceledger.fit.scaling import Scales
 from choiceledger.queries.absence import compute_outage_ratios
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate
 
 # Of a parameter's curvature. Beyond it, the outage's own allowance is far larger than a step.
 _MAX_LOST_FRACTION = 0.75
+_NOTABLE_LOST_FRACTION = 0.1
 
 
 def allow_for_changes(
@@ -34,11 +36,23 @@ def allow_for_changes(
     )
 
 
-def compute_step_errors(step: FloatArray, share: float, active_fractions: FloatArray) -> FloatArray:
-    """Return how far step may fall short, if share has changed since its Hessian was measured."""
-    lost_fractions = np.minimum(share / active_fractions, _MAX_LOST_FRACTION)
-    errors: FloatArray = step * lost_fractions / (1 - lost_fractions)
-    return errors
+def is_hessian_outdated(scales: Scales, share: float) -> bool:
+    """Return whether a change of share may have taken a notable part of a parameter's curvature."""
+    fraction = scales.active_fraction * scales.nonzero_fractions.min()
+    return bool(share > _NOTABLE_LOST_FRACTION * fraction)
+
+
+def allow_for_outdated_hessian(
+    covariance: FloatArray, step: FloatArray, share: float, active_fractions: FloatArray
+) -> FloatArray:
+    """Return covariance for a Hessian that is too large, since share has changed after it.
+
+    Both the standard errors and the Newton step then fall short.
+    """
+    factors = 1 / (1 - np.minimum(share / active_fractions, _MAX_LOST_FRACTION))
+    errors = (factors - 1) * step
+    widened: FloatArray = covariance * np.outer(factors, factors) + np.outer(errors, errors)
+    return widened
 
 
 def widen_estimate(

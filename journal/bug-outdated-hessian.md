@@ -1,0 +1,18 @@
+# A fit kept a Hessian from before a departure
+
+**Found by** an independent model tester.
+
+**How it showed.** A node with a fifth of the residents, and five sixths of a dummy's, left after the search. Seven of seven fits converged 6 to 8 standard
+errors from the remaining cohort's optimum, with an interval narrower than a non-private fit's.
+
+**Cause.** Only scores were discounted after a departure. The Hessian was four times too large for that coefficient, so the Newton steps and the standard error were too small.
+
+**Fix.** If a share d has changed, a parameter that a fraction f determines may have lost h = d / f of its curvature. From h = 0.1, the next round measures the Hessian
+again, and the earlier ones are dropped. If no round is left, the standard error grows by 1 / (1 - h), up to fourfold, and by what the step may have fallen short.
+
+**Failed attempt.** With a new Hessian, the last round's step was long, and a departure just before it left 3 of 3 fits `not converged`. The test for a moving
+parameter now allows for the shift by each parameter's own fraction.
+
+**Cost.** In one process, departures at the first nine steps of a fit of 13 or 14 gave standard errors 1.1 to 1.6 times the non-private ones. Later ones gave up to 48 times.
+
+**Test.** `test_regional_coefficient_describes_those_who_remain`.
