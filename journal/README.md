@@ -125,6 +125,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A job that failed lost the step that it had just paid for](bug-charge-without-step.md)
 - [The history checker took a brief change of relays for a violation](bug-checker-misses-brief-relay-change.md)
 - [Clients and `status` each ignored one source of addresses](bug-client-addresses.md)
+- [The Python client's standard errors omitted the widening for skew](bug-client-errors-omit-skew.md)
 - [A comparison with another mode's no-service code dropped the trip](bug-code-comparison-drops-trips.md)
 - [`compare` tested the wrong restriction for a dummy of a no-service code](bug-compare-ignores-service-code.md)
 - [`compare` missed a restriction on a multiplier, and trusted a Wald test at a bound](bug-compare-multipliers-and-bounds.md)
@@ -173,14 +174,18 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One valid forecast made the ledger fail its audit for ever](bug-forecast-breaks-audit.md)
 - [A returning operator overwrote its last committed entry](bug-fork-error-misses-last-commit.md)
 - [A forked child's client could deadlock](bug-forked-child-deadlocks.md)
+- [On a full copy-on-write disk, queries kept using a diary that could not be erased](bug-full-copy-on-write-disk.md)
 - [An erasure on a full disk left the diary's texts](bug-full-disk-erasure-keeps-text.md)
 - [A portable kernel cache gave wrong likelihoods on another processor](bug-generic-cache-lane-mismatch.md)
 - [A generous `max_weight` shrank the log-likelihood](bug-generous-max-weight.md)
 - [Half of an even number of operators could remove a mask](bug-half-of-the-operators-unmask.md)
 - [Floods of handshakes made revocations fail (partly open)](bug-handshake-floods.md)
+- [Weekly files with household numbers in their identifiers overwrote each other](bug-household-trip-ids-overwrite.md)
 - [Calibration, screening and comparison ignored a few huge weights](bug-huge-weights-in-model-analyses.md)
 - [A longer export needed 3.6 times the store's size](bug-import-needs-more-space.md)
+- [Imports guessed whether a row without an identifier was a stored trip](bug-imports-guess-trip-identity.md)
 - [A return trip on the day of the last export stopped an import](bug-incremental-export-refused.md)
+- [Skims, outliers and OpenPATH: what remained of the reported limits](bug-input-limits-reviewed.md)
 - [Missing or undefined values selected a few residents without the count of 500](bug-invalid-values-select-residents.md)
 - [Job identifiers revealed other researchers' jobs, and could not start with an underscore](bug-job-identifiers.md)
 - [keep did not apply to the residents' attributes](bug-keep-ignores-resident-attributes.md)
@@ -190,6 +195,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A large cookie blocked the resident's page and was logged](bug-large-cookie-logs-address.md)
 - [A large node never returned after a restart](bug-large-node-cannot-restart.md)
 - [Late copies of a write took effect](bug-late-copies-of-writes.md)
+- [A late departure missed a regional coefficient](bug-late-departure-regional-coefficient.md)
 - [A late import hid that a third of the residents were left out](bug-late-import-hides-omitted-residents.md)
 - [Stopping or removing the leader was allowed while its followers were disconnected](bug-leader-removal-stops-ledger.md)
 - [A revocation by link gave up after one dropped handshake](bug-link-client-does-not-reconnect.md)
@@ -232,6 +238,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Some ordinary files were refused](bug-ordinary-files-refused.md)
 - [A regional outage hid in ordinary churn](bug-outage-amid-churn.md)
 - [An outage was measured against all residents](bug-outage-of-concentrated-information.md)
+- [A fit kept a Hessian from before a departure](bug-outdated-hessian.md)
 - [One accepted table stopped the ledger](bug-oversized-step.md)
 - [A padded cell hid a stray quotation mark](bug-padded-cell-hides-stray-quote.md)
 - [Weekly files numbered 001 or T1 overwrote each other](bug-padded-trip-numbers-overwrite.md)
@@ -327,6 +334,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One cell of a skipped row kept other residents' removed trips](bug-skipped-row-keeps-other-trips.md)
 - [A skipped row removed the trip of another day that had its number](bug-skipped-row-removes-other-days-trip.md)
 - [A skipped row was stored if its resident had no other trip](bug-skipped-row-stored.md)
+- [An import could skip most of one mode's trips](bug-skipped-trips-of-one-mode.md)
 - [A small cohort's count of trips was far too low, with a narrow interval](bug-small-cohort-trip-total.md)
 - [A file of five corrections was refused](bug-small-corrections-refused.md)
 - [`--start-from` a failed calibration crashed the handler](bug-start-from-failed-calibration.md)
@@ -367,6 +375,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A start that was ten times too large gave a wrong, converged logit](bug-warm-start-saturates.md)
 - [A weekly import returned a node with a lost disk to queries](bug-weekly-import-readmits-lost-store.md)
 - [A column that was also the weight lost its maximum](bug-weight-column-loses-maximum.md)
+- [A weighted fit's log-likelihood had the wrong scale](bug-weighted-likelihood-scale.md)
 - [Withdrawals of made-up requests grew the log by 7 GB a day](bug-withdrawals-fill-log.md)
 - [An expected error in a worker hung `multiprocessing.Pool`](bug-worker-error-hangs-pool.md)
 - [A worker's timeout only ever doubled](bug-worker-timeout-never-recovers.md)

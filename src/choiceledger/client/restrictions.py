@@ -22,6 +22,7 @@ from choiceledger.model.structure import Model
 # If the restrictions hold, the derived estimates are as good as a refit's. If they do not, the two
 # differ by a multiple of the square root of the Wald statistic (journal/restricted-models.md).
 MIN_ACCURATE_P_VALUE = 0.05
+_MIN_SKEW_FACTOR = 1.1
 
 _PARAMETER_NAME = re.compile(r"[A-Za-z_]\w*(?:\.[A-Za-z_]\w*)+")
 
@@ -86,6 +87,18 @@ def list_inaccuracies(
         names = ", ".join(model.parameter_names[index] for index in np.flatnonzero(is_outside))
         reasons.append(f"the restrictions move {names} beyond a bound of the model")
     return reasons
+
+
+def list_skewed_moves(model: Model, distances: FloatArray, skew_factors: FloatArray) -> list[str]:
+    """Return a reason if the restrictions move a parameter too far along a curved ridge.
+
+    distances are in the fit's standard errors, which skew_factors have widened. The derivation
+    follows the ridge's tangent, so the limit is 2 unwidened errors, divided by the factor again.
+    """
+    is_far = (skew_factors > _MIN_SKEW_FACTOR) & (distances * skew_factors**2 > 2)
+    names = ", ".join(model.parameter_names[index] for index in np.flatnonzero(is_far))
+    reason = f"the restrictions move the skewed {names} too far for accurate estimates"
+    return [reason] if names else []
 
 
 def parse_equation(model: Model, equation: str) -> tuple[list[dict[str, float]], float]:

@@ -17,7 +17,12 @@ from choiceledger.client.ratios import Ratio, RatioStatistic, compute_ratio
 from choiceledger.client.reporting import activitysim, tables
 from choiceledger.client.reporting.formatting import format_p_value, format_table
 from choiceledger.client.reporting.output_files import write_output_file, write_output_files
-from choiceledger.client.restrictions import list_inaccuracies, restrict_estimate
+from choiceledger.client.restrictions import (
+    list_inaccuracies,
+    list_skewed_moves,
+    restrict_estimate,
+)
+from choiceledger.fit.widening import widen_covariance
 from choiceledger.model.restrictions import RestrictionError
 from choiceledger.model.specification import parse_model
 
@@ -96,7 +101,7 @@ class ModelEstimates:
 
     @property
     def covariance(self) -> "pd.DataFrame":
-        """The covariance matrix of the estimates, labelled by parameter name."""
+        """The covariance matrix by parameter name, widened along the ridges of skewed ones."""
         import pandas as pd
 
         names = list(self.estimates)
@@ -181,12 +186,17 @@ class FitResult(JobResult, ModelEstimates):
         parameters = job.parameters.values()
         is_determined = np.array([item.standard_error is not None for item in parameters])
         values = np.where(is_determined, [item.estimate for item in parameters], np.nan)
-        covariance = np.where(
-            np.outer(is_determined, is_determined),
-            np.array(details.covariance or np.nan, np.float64),
-            np.nan,
+        is_known = np.outer(is_determined, is_determined)
+        covariance = np.where(is_known, np.array(details.covariance or np.nan, np.float64), 0)
+        # The job's standard errors allow for skew, and its covariance does not.
+        errors = np.array([item.standard_error for item in parameters], np.float64)
+        linear_errors = np.sqrt(np.abs(np.diag(covariance)))
+        self._skew_factors = np.divide(
+            errors, linear_errors, out=np.ones_like(errors), where=linear_errors > 0
         )
+        covariance = np.where(is_known, widen_covariance(covariance, self._skew_factors), np.nan)
         ModelEstimates.__init__(self, job, details.model, values, covariance)
+        self.standard_errors = dict(zip(job.parameters, errors.tolist(), strict=True))
 
     def restrict(self, *equations: str, drop: str | Iterable[str] = ()) -> "RestrictedResult":
         """Derive a restricted model and test it against this fit. This spends nothing.
@@ -230,6 +240,9 @@ class RestrictedResult(ModelEstimates):
         self.aic_difference = statistic - 2 * removed_count
         self.bic_difference = statistic - math.log(fit.job.cohort_size) * removed_count
         inaccuracies = list_inaccuracies(model, estimate, self.individual_tests)
+        with np.errstate(invalid="ignore", divide="ignore"):
+            distances = np.abs(estimate.values - fit._values) / list(fit.standard_errors.values())
+        inaccuracies += list_skewed_moves(model, distances, fit._skew_factors)
         self.is_accurate = not inaccuracies
         self.warnings = (*inaccuracies, *fit.warnings)
 
