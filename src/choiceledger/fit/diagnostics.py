@@ -79,7 +79,7 @@ def convert_inference(
     point, errors = inference.point, inference.standard_errors
     status = check_convergence(scales, inference, is_separated)
     is_undetermined, is_unconverged = status.is_undetermined, status.is_moving
-    is_on_ridge = np.broadcast_to(information_ratios, len(point)) < TUNING.min_information_ratio
+    is_on_ridge = np.broadcast_to(information_ratios, len(point)) == 0
     # A transform that is not determined may be on a plateau, far from the maximum.
     is_unusable = bool(
         is_on_ridge.any() or (is_undetermined & _find_transform_parameters(model)).any()
@@ -108,7 +108,7 @@ def convert_inference(
 
     # A parameter that is still moving would take the others with it.
     is_unknown = is_failed | (is_unconverged & ~is_wrong_sign).any() | is_unusable
-    factors /= np.clip(information_ratios, TUNING.min_information_ratio, 1)
+    factors /= np.where(is_on_ridge, 1, np.minimum(information_ratios, 1))
     factors[is_unknown] = 1
     covariance = widen_covariance(inference.covariance, factors)
     factors = _compute_interval_factors(scales, point, np.sqrt(np.diag(covariance)))

@@ -10,12 +10,7 @@ from choiceledger.fit.allocation import Allocation, allocate_first_round, alloca
 from choiceledger.fit.basis import WhiteningBasis, create_score_block
 from choiceledger.fit.diagnostics import UNCONVERGED, convert_inference, create_failed_estimate
 from choiceledger.fit.inference import Inference, infer_optimum
-from choiceledger.fit.information import (
-    compute_mixing_ratios,
-    find_curved_parameters,
-    measure_information_ratios,
-    measure_ridge_ratios,
-)
+from choiceledger.fit.information import measure_information_ratios
 from choiceledger.fit.matrices import transform_release
 from choiceledger.fit.measurements import Measurement, measure_move, propose_last_move
 from choiceledger.fit.newton import (
@@ -66,18 +61,12 @@ def estimate_optimum(
             if len(measurements) == 1:
                 return inference, create_failed_estimate(session.model, UNCONVERGED)
             is_free = ~inference.is_at_bound & [x is not None for x in estimate.standard_errors]
-            is_mixing = [item.kind in ("sd", "mu", "sigma") for item in session.model.parameters]
-            ratios = compute_mixing_ratios(inference, is_free & is_mixing)
-            if session.ridge_map and (is_inner := is_free & session.ridge_map.is_inner).any():
-                ratios *= yield from measure_ridge_ratios(session, scales, inference, is_inner)
+            ratios = yield from measure_information_ratios(session, scales, inference, is_free)
+            if session.ridge_map:
                 # The map is a quadratic, so it holds only over a part of a unit.
                 errors = np.nan_to_num(np.array(estimate.standard_errors, float))
-                ratios[is_inner & (errors > TUNING.max_conditional_error * scales.units)] = 0
-            if (is_curved := is_free & find_curved_parameters(session.model)).any():
-                measured = yield from measure_information_ratios(
-                    session, scales, inference, is_curved
-                )
-                ratios = np.minimum(ratios, measured)
+                is_wide = errors > TUNING.max_conditional_error * scales.units
+                ratios[is_free & session.ridge_map.is_inner & is_wide] = 0
             estimate = convert_inference(session.model, scales, inference, is_separated, ratios)
             return inference, estimate
         point = _choose_next_point(scales, inference, len(measurements) == 1)

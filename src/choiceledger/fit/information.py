@@ -7,33 +7,45 @@ information identity it equals the curvature along the ridge itself, in any para
 """
 
 import math
-from dataclasses import replace
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from choiceledger.fit.basis import create_outer_product_block, create_score_block
 from choiceledger.fit.inference import Inference
-from choiceledger.fit.matrices import (
-    compute_triangle_weights,
-    estimate_matrix,
-    unpack_layers,
-)
+from choiceledger.fit.matrices import estimate_matrix, unpack_layers
 from choiceledger.fit.measurements import count_iterations, measure_move
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.tuning import TUNING
+from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.model.structure import Model
 from choiceledger.queries.radial_code import FloatArray
 
-# The scores along the other axes are divided by this, so that they use none of the clip norm.
-_IGNORED_SCORE_SCALE = 1e3
-# A noisier release must not vouch for an estimate by its noise alone.
-_MAX_NOISE_ALLOWANCE = 0.1
-# Noise hides a vanishing outer product, so wrong estimates have had ratios of up to 0.52.
-_MIN_RIDGE_RATIO = 0.6
-# Of the mean ratio over all axes, which is well above 1 in a misspecified model.
-_MIN_RELATIVE_RIDGE_RATIO = 0.4
-_RIDGE_TEST_ERROR = 0.08
+# A ratio is confirmed if it exceeds this limit by this many standard errors.
+_MIN_CONFIRMED_RATIO, _CONFIDENCE_Z = 0.15, 2.5
+# Misspecification raises the ratio along every axis. This quantile of the others is the reference.
+_REFERENCE_QUANTILE = 0.25
+# Above this noise, the axes outside the ridges get less of the clip norm.
+_MAX_TEST_ERROR = 0.03
+
+
+@dataclass(frozen=True)
+class _Information:
+    """Outer products along axes that whiten the Hessian, of which the first are its ridges.
+
+    Attributes:
+        transform: those axes, as columns, along the inference's basis.
+        loadings: the release's eigenvectors, as columns, along those axes.
+        variances: of the release's entries, in the basis of its eigenvectors.
+        hidden_value: an eigenvalue that undetected residents could add.
+    """
+
+    transform: FloatArray
+    matrix: FloatArray
+    loadings: FloatArray
+    variances: FloatArray
+    hidden_value: float
 
 
 def find_curved_parameters(model: Model) -> Mask:
@@ -43,100 +55,131 @@ def find_curved_parameters(model: Model) -> Mask:
 
 
 def count_information_iterations(session: FitSession) -> int:
-    test_count = bool(find_curved_parameters(session.model).any()) + bool(session.ridge_map)
-    return count_iterations(session, False) * test_count
+    return count_iterations(session, False) * _has_information_query(session.model)
 
 
 def compute_test_share(session: FitSession) -> float:
-    if not (size := int(find_curved_parameters(session.model).sum())):
+    if not _has_information_query(session.model):
         return 0.0
-    share = session.compute_share(2 * size * math.sqrt(size), TUNING.information_error)
+    share = session.compute_share(2 * len(session.incumbent), TUNING.information_error)
     return min(max(share, session.precision.min_round_share), TUNING.max_information_share)
 
 
-def compute_ridge_test_share(session: FitSession) -> float:
-    size = len(session.incumbent)
-    share = session.compute_share(2 * size * math.sqrt((size + 1) / 2), _RIDGE_TEST_ERROR)
-    share = min(max(share, session.precision.min_round_share), TUNING.max_information_share)
-    return share * bool(session.ridge_map)
-
-
-def compute_mixing_ratios(inference: Inference, is_tested: Mask) -> FloatArray:
-    """Test the parameters of distributions, with the outer products that the estimation has.
-
-    Their scores have long tails, so those products include whatever undetected residents could add.
-    The result is that of `measure_information_ratios`, but 1 unless the estimate is refuted.
-    """
-    transform = _find_ridges(inference, is_tested)[2][:, : is_tested.sum()]
-    values = np.linalg.eigvalsh(transform.T @ inference.derivatives.score_covariance @ transform)
-    lowest = values.min(initial=1)
-    return np.where(is_tested & (lowest < TUNING.min_information_ratio), lowest, 1.0)
-
-
 def measure_information_ratios(
-    session: FitSession, scales: Scales, inference: Inference, is_tested: Mask
+    session: FitSession, scales: Scales, inference: Inference, is_free: Mask
 ) -> Procedure[FloatArray]:
-    """Return, per parameter, its variance by the Hessian over that by the outer products.
+    """Return, per parameter, the factor by which the Hessian's standard error is too short.
 
-    The result errs high by its noise. It is 1 outside is_tested.
+    The result is 0 for a parameter that fails the test, and 1 outside is_free.
     """
-    derivatives, size = inference.derivatives, int(is_tested.sum())
-    basis = derivatives.basis
-    root, directions, transform = _find_ridges(inference, is_tested)
-    variance = (
-        np.trace((transform.T @ derivatives.score_covariance @ transform)[:size, :size]) / size
-    )
-    score_scales = np.where(np.arange(len(root)) < size, 1, _IGNORED_SCORE_SCALE)
-    score_scales = score_scales * math.sqrt(max(variance, 1))
-    basis = replace(basis, axes=basis.axes @ transform, score_scales=score_scales)
+    model, derivatives = session.model, inference.derivatives
+    is_curved = is_free & find_curved_parameters(model)
+    is_mixing = is_free & _find_mixing_parameters(model)
+    ratios = np.ones(len(is_free))
+    detected, possible = derivatives.outer_products, derivatives.score_covariance
+    if is_curved.any() or (model.weight_column and is_mixing.any()):
+        information = yield from _measure_information(session, scales, inference, is_curved)
+        if is_curved.any():
+            ratios[is_curved] = _compute_curved_ratios(inference, information, is_curved)
+        if model.weight_column:
+            # The estimation's outer products have the squares of the weights.
+            inverse = np.linalg.inv(information.transform).T
+            detected = compute_sandwich_covariance(inverse, information.matrix)
+            possible = detected + information.hidden_value * inverse @ inverse.T
+    mixing_ratio = _compute_mixing_ratio(inference, detected, possible, is_mixing)
+    return np.where(is_mixing, np.minimum(ratios, mixing_ratio), ratios)
 
+
+def _find_mixing_parameters(model: Model) -> Mask:
+    return np.array([item.kind in ("sd", "mu", "sigma") for item in model.parameters])
+
+
+def _has_information_query(model: Model) -> bool:
+    is_weighted_mixture = model.weight_column and _find_mixing_parameters(model).any()
+    return bool(is_weighted_mixture or find_curved_parameters(model).any())
+
+
+def _compute_mixing_ratio(
+    inference: Inference, detected: FloatArray, possible: FloatArray, is_tested: Mask
+) -> float:
+    """Test the parameters of distributions, whose scores have tails that clipping hides.
+
+    They fail if even the possible outer products are too small. If only the detected ones are,
+    the intervals are widened until those would pass.
+    """
+    ridges = _find_ridges(inference, is_tested)[2][:, : is_tested.sum()]
+    lower, upper = (
+        float(np.linalg.eigvalsh(ridges.T @ item @ ridges).min(initial=1))
+        for item in (detected, possible)
+    )
+    if upper < TUNING.min_information_ratio:
+        return 0.0
+    return min(max(lower, _MIN_CONFIRMED_RATIO) / TUNING.min_information_ratio, 1.0)
+
+
+def _measure_information(
+    session: FitSession, scales: Scales, inference: Inference, is_tested: Mask
+) -> Procedure[_Information]:
+    derivatives, size = inference.derivatives, len(is_tested)
+    ridge_count = int(is_tested.sum()) or size
+    root, _, transform = _find_ridges(inference, is_tested)
     share = min(compute_test_share(session), session.remaining_share * 3 / 4)
-    blocks = [
-        create_score_block(len(root), share * TUNING.significance_level),
-        create_outer_product_block(basis, share, size),
-    ]
-    measurement = yield from measure_move(session, scales, inference.point, basis, blocks)
-    release = measurement.releases["score_outer_product"]
-    layers = unpack_layers(release)[:, *np.tril_indices(size)] * compute_triangle_weights(size)
-    products = estimate_matrix(replace(release, layers=layers))
-    # Clipping must not pass for a lack of information, so an undetected second layer counts too.
-    first, second = np.trace(unpack_layers(release)[:2, :size, :size], axis1=1, axis2=2)
-    factor = 1 + (products.layer_count == 1) * max(second, 0) / max(first, release.noise[0])
-    variance = score_scales[0] ** 2
-    allowances = np.minimum(variance * products.resolutions, _MAX_NOISE_ALLOWANCE)
-    values = factor * (variance * np.maximum(products.values, 0) + allowances)
-    loadings = (directions @ np.linalg.solve(root, transform)[:, :size] @ products.vectors) ** 2
-    ratios = np.ones(len(root))
-    # The Hessian's own ridge may be turned away from the true one, so every direction counts.
-    is_refuted = values.min() < TUNING.min_information_ratio
-    ratios[is_tested] = values.min() if is_refuted else 1 / (loadings @ (1 / values))
-    return ratios
-
-
-def measure_ridge_ratios(
-    session: FitSession, scales: Scales, inference: Inference, is_tested: Mask
-) -> Procedure[FloatArray]:
-    """Return 0 for each parameter that new outer products along every axis refute, and else 1.
-
-    The ridge of a term that is collinear with linear ones may leave the Hessian's own ridges.
-    """
-    basis = inference.derivatives.basis
-    root, directions, _ = _find_ridges(inference, is_tested)
-    variance = max(np.trace(root @ inference.derivatives.score_covariance @ root) / len(root), 1)
-    basis = replace(basis, axes=basis.axes @ root, score_scales=np.full(len(root), variance**0.5))
-    share = min(compute_ridge_test_share(session), session.remaining_share / 2)
-    blocks = [
-        create_score_block(len(root), share * TUNING.significance_level),
-        create_outer_product_block(basis, share),
-    ]
-    measurement = yield from measure_move(session, scales, inference.point, basis, blocks)
-    products = estimate_matrix(measurement.releases["score_outer_product"])
-    ratios = np.ones(len(root))
-    ratios[is_tested] = variance / (
-        (directions @ products.vectors) ** 2 @ (1 / products.floor_values())
+    affordable_count = int(math.sqrt(share / session.compute_share(2, _MAX_TEST_ERROR)))
+    axis_count = min(max(affordable_count, 2 * ridge_count), size)
+    variance = max(np.trace(root @ derivatives.score_covariance @ root) / size, 1)
+    score_scales = np.full(size, math.sqrt(variance))
+    score_scales[ridge_count:] *= math.sqrt((size - ridge_count) / max(axis_count - ridge_count, 1))
+    basis = replace(
+        derivatives.basis, axes=derivatives.basis.axes @ transform, score_scales=score_scales
     )
-    is_refuted = is_tested & (ratios < max(_MIN_RIDGE_RATIO, _MIN_RELATIVE_RIDGE_RATIO * variance))
-    return np.where(is_refuted, 0.0, 1.0)
+    blocks = [
+        create_score_block(size, share * TUNING.significance_level),
+        create_outer_product_block(basis, share, axis_count),
+    ]
+    measurement = yield from measure_move(
+        session, scales, inference.point, basis, blocks, has_linear_weights=True
+    )
+    release = measurement.releases["score_outer_product"]
+    products = estimate_matrix(release)
+    # Clipping must not pass for a lack of information, so an undetected second layer counts too.
+    first, second = np.linalg.trace(unpack_layers(release)[:2, :ridge_count, :ridge_count])
+    factor = 1 + (products.layer_count == 1) * max(second, 0) / max(first, release.noise[0])
+    loadings = math.sqrt(factor) * score_scales[:, None] * products.vectors
+    return _Information(
+        transform,
+        loadings * products.values @ loadings.T,
+        loadings,
+        products.variances,
+        variance * products.hidden_value,
+    )
+
+
+def _compute_curved_ratios(
+    inference: Inference, information: _Information, is_tested: Mask
+) -> FloatArray:
+    """Return each tested parameter's variance by the Hessian over that by the outer products.
+
+    The Hessian's own ridges may be turned away from the true ones, so their scores are regressed
+    on those along the other axes. The result is 0 unless the residuals' outer products stand clear
+    of their noise in every direction: too noisy a release confirms nothing.
+    """
+    matrix, size = information.matrix, int(is_tested.sum())
+    other_values, other_vectors = np.linalg.eigh(matrix[size:, size:])
+    # The other axes have no curved ridge, so only noise or clipping gives them less.
+    other_values = np.maximum(other_values, TUNING.min_information_ratio)
+    slopes = other_vectors / other_values @ other_vectors.T @ matrix[size:, :size]
+    values, vectors = np.linalg.eigh(matrix[:size, :size] - matrix[:size, size:] @ slopes)
+    squares = (np.vstack([vectors, -slopes @ vectors]).T @ information.loadings) ** 2
+    variances = information.variances * (2 - np.eye(len(matrix)))
+    errors = np.sqrt(np.vecdot(squares @ variances, squares))
+    reference = max(np.quantile(other_values, _REFERENCE_QUANTILE), 1) if len(slopes) else 1
+    is_refuted = values + errors < TUNING.min_information_ratio
+    if (is_refuted | (values - _CONFIDENCE_Z * errors < _MIN_CONFIRMED_RATIO * reference)).any():
+        return np.zeros(size)
+    root, directions, transform = _find_ridges(inference, is_tested)
+    weights = (directions @ np.linalg.solve(root, transform)[:, :size] @ vectors) ** 2
+    ratios: FloatArray = 1 / (weights @ (reference / values))
+    return ratios
 
 
 def _find_ridges(

@@ -111,11 +111,12 @@ def measure_move(
     blocks: Sequence[Block],
     repeat_count: int = 1,
     draw_count: int = MIN_DRAW_COUNT,
+    has_linear_weights: bool = False,
 ) -> Procedure[Measurement]:
     """Propose point, and release blocks there. The score's cost is spread over repeat_count."""
     point = np.maximum(point, scales.lowest_centre)
     centre = session.round_parameters(scales.coordinates.convert_to_parameters(point))
-    builder = _PlanBuilder(session, scales, centre, basis, draw_count)
+    builder = _PlanBuilder(session, scales, centre, basis, draw_count, has_linear_weights)
     first = builder.arrange_scores(blocks, repeat_count)[0]
     releases, result = yield from session.run_plan(builder.create_plan(first, is_tested=True))
 
@@ -194,6 +195,7 @@ class _PlanBuilder:
     centre: FloatArray
     basis: WhiteningBasis
     draw_count: int
+    has_linear_weights: bool = False
     score_steps: tuple[FloatArray, float] | None = None
 
     def arrange_scores(self, blocks: Sequence[Block], repeat_count: int) -> list[_Iteration]:
@@ -239,6 +241,7 @@ class _PlanBuilder:
             anchors=tuple(anchors),
             probes=probes,
             coordinates=coordinates,
+            has_linear_weights=self.has_linear_weights,
             score_scales=tuple(self.basis.score_scales[probes.stencil.axes].tolist()),
         )
         return session.create_plan(statistic, candidates, moves, temperature)

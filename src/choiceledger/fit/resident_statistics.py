@@ -159,6 +159,9 @@ class ResidentStatistics:
     def score_outer_product(self) -> FloatArray:
         left, right = self._probes.stencil.pairs
         products: FloatArray = self.score.take(left, axis=1)
+        if self.statistic.has_linear_weights:
+            # The weight 0 gives NaN, which is cleared like any non-finite value.
+            products /= self.weight
         for start in range(0, len(products), _CHUNK_ROW_COUNT):
             rows = slice(start, start + _CHUNK_ROW_COUNT)
             products[rows] *= self.score[rows].take(right, axis=1)

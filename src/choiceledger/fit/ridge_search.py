@@ -207,7 +207,11 @@ class _RidgeSearch:
             create_score_block(size, score_share, scales.active_fraction),
             create_outer_product_block(self.basis, share),
         ]
-        return (yield from measure_move(session, scales, point, self.basis, blocks))
+        return (
+            yield from measure_move(
+                session, scales, point, self.basis, blocks, has_linear_weights=True
+            )
+        )
 
     def _limit_step(self, centre: FloatArray, radius: float) -> Scales:
         scales = self._scales

@@ -7,11 +7,7 @@ import numpy as np
 from choiceledger.fit.allocation import Allocation
 from choiceledger.fit.basis import create_score_block
 from choiceledger.fit.inference import Inference
-from choiceledger.fit.information import (
-    compute_ridge_test_share,
-    compute_test_share,
-    count_information_iterations,
-)
+from choiceledger.fit.information import compute_test_share, count_information_iterations
 from choiceledger.fit.measurements import count_iterations
 from choiceledger.fit.separation import SEPARATION_QUERY_SHARES
 from choiceledger.fit.session import FitSession
@@ -69,7 +65,6 @@ class EstimationSchedule:
     def compute_round_share(self) -> float:
         session = self._session
         reserved_share = session.precision.final_share + compute_test_share(session)
-        reserved_share += compute_ridge_test_share(session)
         budget = session.remaining_share - min(reserved_share, session.remaining_share / 2)
         share = min(budget, self._useful_share) * self._weights[0] / sum(self._weights)
         return max(share, 1 / session.context.rho_units)

@@ -66,6 +66,8 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
         anchors: as in `ResidentLikelihood.score_candidates`.
         has_null_incumbent: if not, a ladder's shortest length stands in for the null model.
         ladder_limits: per ladder, the bend beyond which further lengths do not count.
+        has_linear_weights: whether score_outer_product has each resident's weight once, as the
+            Hessian does, instead of its square.
     """
 
     blocks: tuple[Block, ...]
@@ -78,6 +80,7 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
     ladder_limits: tuple[float, ...] = ()
     has_null_incumbent: bool = True
     gain_penalties: tuple[float, ...] = ()
+    has_linear_weights: bool = False
 
 
 def decode_statistic(data: bytes) -> FitStatistic:

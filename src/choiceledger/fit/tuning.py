@@ -99,7 +99,7 @@ class Tuning:
 
     # The information test: the noise that it aims for, the most that it costs, and the least ratio
     # of the scores' outer product to the Hessian at which an estimate is usable.
-    information_error: float = 0.005
+    information_error: float = 0.01
     max_information_share: float = 0.04
     min_information_ratio: float = 0.5
 
