@@ -83,7 +83,7 @@ def measure_information_ratios(
             ratios[is_curved] = _compute_curved_ratios(inference, information, is_curved)
         if model.weight_column:
             # The estimation's outer products have the squares of the weights.
-            inverse = np.linalg.inv(information.transform).T
+            inverse = np.asarray(np.linalg.inv(information.transform).T, np.float64)
             detected = compute_sandwich_covariance(inverse, information.matrix)
             possible = detected + information.hidden_value * inverse @ inverse.T
     mixing_ratio = _compute_mixing_ratio(inference, detected, possible, is_mixing)
