@@ -18,8 +18,11 @@ the sum at the next knot. The value does not change, nor did any median width on
 **A regression on the way.** With p = 0.01 for each knot, ordinary outliers in any ratio let noise widen others. The worked example's test failed once,
 with a change of a share of 0.036 in an interval from -1 to 0.04. `test_ordinary_outliers_give_none_of_many_means_the_margin_of_long_diaries` shows it.
 
-A tester then showed that this correction hid 100 such residents in a job of 12 means (3 of 15 intervals covered). A tabulated mean omits it if the job has
-detected long diaries, and 9 of 15 cover: `test_one_of_many_means_allows_for_extreme_values_in_detected_long_diaries`, whose limit is that measured count.
+A tester then showed that this correction hid 100 such residents in a job of 12 means (3 of 15 intervals covered). Omitting it if the job has
+detected long diaries covered only 9 of 20 on other seeds, although 13 had detected them. Now, if a job detects long diaries and the word stands out, a table lets their
+excess trips have any value in the range. 15 of 20 cover. The job's 11 ordinary means then have a median width of 76 instead of 2.2, in a range of 200. Long diaries
+with ordinary values change nothing. At epsilon 1 only 3 of 20 jobs detect the diaries, and 3 cover. The test is
+`test_one_of_many_means_allows_for_extreme_values_in_detected_long_diaries`.
 
 **Failed attempt.** Raising the word's range covers the small groups, but widens every mean. Without any such resident, the
 interval of a mean of 3.47 was 3.45 to 3.96. It became 3.1 to 9.5 for diaries of up to 12.5 mean lengths, and 0 to 100 for up to 200.

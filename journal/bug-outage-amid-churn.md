@@ -45,7 +45,7 @@ at 8b03591), all ten fits converged unaided, with 1% to 5% of the residents unre
 Seven took 8 to 13 s, and three took 30, 47 and 70 s.
 
 **What remains.** One or two recent nodes among six absent ones are no group. The replicates cover them as independent nodes, and they cause the misses at 2%.
-A region over two standard deviations away exceeds the interval: nothing that the present nodes hold can bound it.
+A region over two standard deviations away exceeds a fit's interval, but [not a table's](bug-distant-region.md).
 
 **Tests.** `tests/queries/test_silent_groups.py`, `test_nodes_that_fall_silent_together_are_an_outage_across_a_failover` and its neighbours, and
 the `outage-churn` case in `tests/analysis/test_absent_residents.py`.

@@ -309,5 +309,7 @@ def test_one_of_many_means_allows_for_extreme_values_in_detected_long_diaries():
     names = [f"other_{index}" for index in range(11)]
     travel.columns.update({name: travel.generator.uniform(0, 10, travel.size) for name in names})
     task = create_tabulation(*(f"mean {name}(0, 200)" for name in ["distance", *names]))
-    rows = [each.tables[0].rows[0] for each in run_seeds(task, travel.diaries, 15, epsilon=2)]
-    assert sum(row.lower <= travel.columns["distance"].mean() <= row.upper for row in rows) >= 9
+    estimates, expected = run_seeds(task, travel.diaries, 15, 2), travel.columns["distance"].mean()
+    warned = [item for item in estimates if "very long" in " ".join(item.warnings)]
+    assert len(warned) >= 5 and compute_coverage(warned, "mean.distance", expected) == 1
+    assert compute_coverage(estimates, "mean.distance", expected) >= 0.6

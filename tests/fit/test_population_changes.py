@@ -19,6 +19,7 @@ from choiceledger.queries.records import (
     ScreeningTask,
     TableDefinition,
     TabulationTask,
+    Weight,
 )
 from tests.analysis.support import compute_rows, create_fit
 
@@ -298,7 +299,6 @@ def test_share_covers_a_rare_class_that_the_outage_has_taken_half_of(create_node
     assert row.lower < 1300 / RESIDENT_COUNT < row.upper
 
 
-@pytest.mark.xfail(strict=True, reason="intervals cover a region up to 2 standard deviations away")
 def test_mean_covers_a_region_that_is_far_from_all_other_residents():
     diaries = create_diaries(0)
     diaries.columns["time"][: 600 * TRIP_COUNT] += 3
@@ -306,3 +306,21 @@ def test_mean_covers_a_region_that_is_far_from_all_other_residents():
     result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
     [row] = result.estimate.tables[0].rows
     assert row.lower < diaries.columns["time"].mean() < row.upper
+
+
+def test_weighted_share_covers_a_region_that_holds_all_of_the_large_weights():
+    diaries = create_diaries(600, district_count=600)
+    table = TableDefinition("share", Classification("choice", ("drive", "transit")))
+    task = TabulationTask((table,), weight=Weight("weight", 50))
+    result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
+    row = result.estimate.tables[0].rows[1]
+    expected = np.average(diaries.columns["choice"], weights=diaries.columns["weight"])
+    assert row.lower < expected < row.upper
+
+
+@pytest.mark.xfail(strict=True, reason="nothing bounds how far missing diaries move an optimum")
+def test_fit_covers_a_region_that_is_far_from_all_other_residents():
+    task, diaries = FitTask(MODEL_TEXT), create_diaries(0)
+    diaries.columns["time"][: 600 * TRIP_COUNT] *= -10
+    result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
+    assert (compute_z_scores(result, MODEL_TEXT, diaries) < 1.96).all()

@@ -44,17 +44,23 @@ class ResidualRange:
 
     Attributes:
         extremes: shape (cell_count, 2), the magnitudes of the lowest and the highest residual.
+        distances: the same for one trip with a weight of 1.
         max_norm: the largest norm of a resident's residuals.
         min_bound: the lowest clip bound that the ratio uses. A larger norm is an outlier.
     """
 
     extremes: FloatArray
+    distances: FloatArray
     max_norm: float
     min_bound: float
 
     @property
     def permits_outliers(self) -> bool:
         return self.min_bound < self.max_norm
+
+    def compute_outage_margins(self, share: float) -> FloatArray:
+        """Return how far a missing share, with diaries of mean length, can move mean residuals."""
+        return share * self.extremes / _MAX_SIZE_RATIO
 
     def correct_means(
         self, means: FloatArray, noise: float, residuals: Release, outliers: Release
@@ -86,6 +92,11 @@ class ResidualRange:
         return means, noise, unclipped_margins.clip(0, margins)
 
 
+def has_probable_outliers(outliers: Release) -> bool:
+    [word], noise = outliers.sum_layers()
+    return bool(word + 0.5 >= bounds.NORMAL_QUANTILE_95 * noise)
+
+
 def compute_long_outlier_margins(
     means: FloatArray,
     noise: float,
@@ -98,18 +109,16 @@ def compute_long_outlier_margins(
 
     Neither the word nor the upper layers can show a few dozen of them alone, but both together do.
     The job's ratio_count ratios share the word, and noise at any of their knots is a false alarm.
-    A ratio_count of 0 omits the correction for that.
     """
-    [word], word_noise = outliers.sum_layers()
     margins, knots = np.zeros((len(means), 2)), residuals.knots
-    if word + 0.5 < bounds.NORMAL_QUANTILE_95 * word_noise:
+    if not has_probable_outliers(outliers):
         return margins
     # The sum at a knot is the matched filter for a group of residents with that norm.
     sums = [bounds.sum_to_bound(residuals, knot) for knot in knots]
     chi_squares = [np.square((x - means) / error).sum() * (error > noise) for x, error in sums]
     index = int(np.argmax(chi_squares))
     p_value = scipy.special.chdtrc(len(means), chi_squares[index])
-    test_count = max(ratio_count * int(np.count_nonzero(knots > max_norm)), 1)
+    test_count = ratio_count * int(np.count_nonzero(knots > max_norm))
     if knots[index] > max_norm and test_count * p_value < _LONG_TAIL_P_VALUE:
         # Noise may shift that maximum by a knot.
         tail_means, tail_noise = sums[min(index + 1, len(knots) - 1)]
@@ -159,8 +168,9 @@ def create_residual_range(
     weighted_extremes = _MAX_SIZE_RATIO * weighted_size * weighted_distances
     extremes = np.maximum(_MAX_SIZE_RATIO * mean_size * distances, weighted_extremes)
     bound = max(bound, _MIN_WEIGHTED_BOUND_FRACTION * _compute_max_norm(weighted_extremes))
-    max_norm, extremes = _compute_max_norm(extremes), extremes[np.isfinite(centres)]
-    return ResidualRange(extremes, max_norm, max_norm if 2 * bound >= max_norm else bound)
+    max_norm, cells = _compute_max_norm(extremes), np.isfinite(centres)
+    min_bound = max_norm if 2 * bound >= max_norm else bound
+    return ResidualRange(extremes[cells], distances[cells], max_norm, min_bound)
 
 
 def _compute_max_norm(extremes: FloatArray) -> float:

@@ -44,6 +44,8 @@ class Ratio:
             If it is UNLIMITED, the range and the unit follow from the values' mean magnitude.
         category_limits: if given, each category's range, which replaces limits.
         has_fractional_denominators: whether a trip adds from 0 to 1 to a denominator, instead of 1.
+        allows_any_values: whether the region of an outage, and long diaries that have outliers,
+            may have any values within the limits. Otherwise they differ as residents do.
     """
 
     name: str
@@ -61,6 +63,7 @@ class Ratio:
     limits: Limits | None = None
     category_limits: tuple[Limits, ...] = ()
     has_fractional_denominators: bool = False
+    allows_any_values: bool = False
 
     @property
     def cell_count(self) -> int:

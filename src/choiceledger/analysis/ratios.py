@@ -236,13 +236,15 @@ class RatioSurvey:
         if residual_range and residual_range.permits_outliers:
             word = answer.releases[outliers.OUTLIER_BLOCK_NAME]
             means, noise, margins = residual_range.correct_means(means, noise, release, word)
-            # A column's extreme values are likely enough once long diaries are known to exist.
-            is_mean = ratio.total is None and not ratio.gradient_count
-            ratio_count = 0 if is_mean and self.sizes.detected_excess else len(self._ranges)
             long_margins = outliers.compute_long_outlier_margins(
-                means, noise, residual_range.max_norm, release, word, ratio_count
+                means, noise, residual_range.max_norm, release, word, len(self._ranges)
             )
             margins = np.maximum(margins, long_margins)
+            is_suspect = self.sizes.detected_excess and outliers.has_probable_outliers(word)
+            if is_suspect and ratio.allows_any_values:
+                # Nothing shows that the outliers are not the long diaries.
+                excess = self.sizes.clipped * self.sizes.compute_excess_interval()[1]
+                margins = np.maximum(margins, excess * residual_range.distances)
         if self._max_weight is None:
             return means, noise, margins
         clipped = bounds.estimate_mean(release, norms, min_bound)
@@ -286,6 +288,10 @@ class RatioSurvey:
         absence = get_release(answer, Part.RESIDUALS, ratio).absence
         active_fractions = self._estimate_active_fractions(ratio, cells, denominators)
         variances = absence.compute_variances(squares.clip(square_noise), active_fractions)
+        if ratio.allows_any_values and (residual_range := self._ranges.get(ratio)):
+            margins = residual_range.compute_outage_margins(absence.region_share)
+            margins -= bounds.NORMAL_QUANTILE_95 * np.sqrt(variances)[:, np.newaxis]
+            estimate.outlier_margins[cells] += margins.clip(0) / denominators[:, np.newaxis]
         variances += factor * squares.clip(0)
         estimate.sampling_variances[cells] = variances / np.square(denominators)
         if ratio.gradient_count:

@@ -343,6 +343,7 @@ def _create_ratio(
         members=f"{title}/members",
         has_sampling_error=True,
         limits=limits,
+        allows_any_values=True,
     )
 
 

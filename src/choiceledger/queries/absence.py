@@ -98,6 +98,11 @@ class NodeAbsence:
     replicates: Replicates | None = None
     node_share: float = 0.0
 
+    @property
+    def region_share(self) -> float:
+        """At least the part of outage_share that is on absent nodes, which node_scale includes."""
+        return min(self.outage_share, self.node_scale)
+
     def compute_variances(
         self, resident_variances: FloatArray, active_fractions: FloatArray | float = 1.0
     ) -> FloatArray:
