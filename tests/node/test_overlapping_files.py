@@ -221,7 +221,17 @@ def test_unmodified_files_are_repeats(host, mapping):
     paths[0] = paths[0].rename(paths[0].with_stem("renamed"))
     assert host.import_files(*paths, mapping=mapping).trip_count == 4
     assert host.import_files(paths[0], replace_trips=True).trip_count == 2
-    assert host.import_files(*paths, mapping=APPEND).trip_count == 4
+    assert host.import_files(paths[1], mapping=APPEND).trip_count == 4
+
+
+def test_append_for_a_new_week_adds_no_copy_of_a_stored_week(host):
+    import_rows(host, "week1.csv", WEEK)
+    weeks = {"week1.csv": WEEK, "week2.csv": [*WEEK[:2], "r002,car,21"]}
+    paths = [write_rows(host, *each) for each in weeks.items()]
+    with pytest.raises(InputError, match=r"week1\.csv: every row equals a stored trip"):
+        host.import_files(*paths, mapping=APPEND)
+    assert host.import_files(paths[1], host.write_file(""), mapping=APPEND).trip_count == 6
+    assert host.import_files(*paths, mapping=APPEND, replace_trips=True).trip_count == 6
 
 
 def test_repeated_file_removes_no_undated_trip_of_a_later_file(host):

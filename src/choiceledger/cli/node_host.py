@@ -122,11 +122,11 @@ def import_command(
             replace_trips=replace_trips,
         )
     except AmbiguousTripsError as error:
-        raise ChoiceLedgerError(_format_ambiguity(error)) from None
+        raise ChoiceLedgerError(_format_ambiguity(error, len(diary_paths))) from None
     print_result(msgspec.to_builtins(summary), _format_summary(summary), as_json)
 
 
-def _format_ambiguity(error: "AmbiguousTripsError") -> str:
+def _format_ambiguity(error: "AmbiguousTripsError", file_count: int) -> str:
     """Return the finding, and the command for each meaning that the files may have."""
     arguments = sys.argv[1:]
     start = arguments.index("import") + 1 if "import" in arguments else len(arguments)
@@ -137,6 +137,11 @@ def _format_ambiguity(error: "AmbiguousTripsError") -> str:
             "discarded"
         )
     lines = [error.finding, "Nothing was changed."]
+    if file_count > 1:
+        lines.append(
+            f"Each command below applies to all {file_count} files. If their meanings differ, "
+            "import them one at a time."
+        )
     for option, meaning in meanings.items():
         command = ["choiceledger", *arguments[:start], f"--{option}", *arguments[start:]]
         lines += [f"If {meaning}:", f"  {shlex.join(command)}"]

@@ -119,8 +119,10 @@ class TripMerger(ResidentSorter):
         self._latest_file: DiaryFile | None = None
         # The indices of the files that the host has declared, and of those that were added before.
         self._merged_sources: list[int] = []
-        self._appended_sources: list[int] = []
         self._known_sources: list[int] = []
+        # By the index of each appended file, the number of its rows that equal no stored trip.
+        self._appended_sources: dict[int, int] = {}
+        self._repeating_sources: set[int] = set()
         self._reusable_id_sources: list[int] = []
         # Skipped trips with their source index, while there is no other source to compare with.
         self._pending_blocks: list[tuple[TripBlock, int]] = []
@@ -231,6 +233,8 @@ class TripMerger(ResidentSorter):
                 file.check_incomplete_modes(choices.label_counts)
             check_profile(profile)
         file.problems.raise_errors()
+        if source_index in self._appended_sources:
+            self._appended_sources[source_index] = self.input_trip_count - earlier_trip_count
         for block in file.skipped_blocks:
             # Only a withdrawal outranks a usable row of its own file, so only it keeps its number.
             block = replace(block, row_numbers=-block.row_numbers)
@@ -279,6 +283,7 @@ class TripMerger(ResidentSorter):
             for key in sorted(self._per_resident_columns.keys() & self._column_names.keys()):
                 self._check_resident_values(group, key)
             yield replace(group, columns={key: group.columns[key] for key in self._column_names})
+        self._check_appended_copies()
         for index, evidence in self._repeats.items():
             if evidence.unproven_row_number and not evidence.is_proven:
                 self._refuse_ambiguity(
@@ -312,9 +317,21 @@ class TripMerger(ResidentSorter):
                 f"does not apply; {_REUSE_REMEDY}"
             )
         elif mapping.append and not is_known:
-            self._appended_sources.append(source_index)
+            self._appended_sources[source_index] = 0
         if not file.trip_id_keys:
             self.file_fingerprints.add(fingerprint)
+
+    def _check_appended_copies(self) -> None:
+        """Raise InputError if append, meant for another file, may add a stored file's copy."""
+        if self._sources.count(_SKIPPED_SOURCE) < 2:
+            return
+        for index in sorted(self._repeating_sources):
+            if not self._appended_sources[index]:
+                raise InputError(
+                    f"{self._sources[index]}: every row equals a stored trip, so append may add a "
+                    "copy of an earlier file; leave it out or, if its rows are new trips, import "
+                    "it alone with --append"
+                )
 
     def _locate_row(self, group: TripBlock, sources: NDArray[np.intp], row: int) -> str:
         return f"{self._sources[sources[row]]}, row {abs(group.row_numbers[row])}"
@@ -657,6 +674,10 @@ class TripMerger(ResidentSorter):
         for source_index in np.unique(sources + is_skipped).tolist():
             rows = np.flatnonzero(sources == source_index)
             if source_index in self._appended_sources:
+                stored = np.flatnonzero(group.row_numbers == 0)
+                if equal_count := len(match_equal_rows(contents, stored, rows)[0]):
+                    self._appended_sources[source_index] -= equal_count
+                    self._repeating_sources.add(source_index)
                 current = np.append(current, rows)
                 continue
             all_skipped = np.flatnonzero(is_skipped & (sources == source_index - 1))
