@@ -12,7 +12,7 @@ the order of the moves, since the order of a roster defines the bits of a query.
 **A second way.** An independent model tester recovered a store with the original residents file, discarded the new links as the guide
 says, and later gave the node a new name. All 700 residents were enrolled again under keys that nobody held, 5 revocations included.
 A node now saves the keys of its roster in its directory. Enrolments, imports and `node residents` prefer those to the store's, so
-such a recovery issues no links either. An import counts the keys that it replaces or ignores.
+such a recovery issues no links either. An import counts the keys that it replaces.
 
 **A third way.** A saved residents file or a backup lacks the residents who joined later, so they got new keys under the new name.
 A node now enrols no identifier that is on one of its sources, or on a node with which its store shares a resident. It leaves

@@ -365,12 +365,42 @@ def test_resident_whom_the_saved_keys_lack_gets_no_second_record(hosts, is_revok
     hosts.check_completeness()
 
 
-def test_unrelated_node_may_reuse_a_revoked_nodes_identifiers(hosts):
-    name = replace_node(hosts, hosts.found_node(3))
-    hosts.import_diaries(name, new_key_ids=hosts.resident_ids[name])
+def found_namesakes(hosts):
+    """Return a node and its diaries. A revoked node has its identifiers, with other keys."""
+    earlier_name = hosts.found_node(3)
+    name = replace_node(hosts, earlier_name)
+    weeks = {each: [7] for each in hosts.resident_ids[name]}
+    hosts.import_weeks(name, weeks, new_key_ids=weeks)
     hosts.consortium.start_node(name, hosts.directory / name)
     hosts.consortium.run_rounds()
-    assert len(hosts.consortium.read_used_diaries(name)) == 3
+    return name, weeks
+
+
+@pytest.mark.parametrize("replace_trips", [False, True])
+def test_takeover_of_other_people_with_equal_identifiers_is_refused(hosts, replace_trips):
+    name, _ = found_namesakes(hosts)
+    with pytest.raises(InputError, match="may be another person") as error:
+        hosts.import_diaries(name, replace_trips=replace_trips)
+    assert "--replace" not in str(error.value)
+
+
+def test_other_peoples_diaries_on_an_empty_disk_stay_out_of_queries(hosts):
+    name, weeks = found_namesakes(hosts)
+    hosts.consortium.stop_node(name)
+    shutil.rmtree(hosts.directory / name)
+    hosts.import_diaries(name, replace_trips=True)
+    erase_diary(hosts.directory / name, hosts.resident_ids[name][0])
+    hosts.consortium.start_node(name, hosts.directory / name)
+    for _ in range(2):
+        hosts.consortium.run_rounds()
+        assert hosts.consortium.read_used_diaries(name) == {}
+        hosts.import_weeks(name, weeks, new_key_ids=weeks)
+    assert not hosts.consortium.state.registry.get_erased_rows().size
+
+
+def test_unrelated_node_may_reuse_a_revoked_nodes_identifiers(hosts):
+    name, weeks = found_namesakes(hosts)
+    assert hosts.consortium.read_used_diaries(name) == weeks
 
 
 def test_waiting_node_appends_nothing_and_moves_its_residents_after_an_upgrade(

@@ -293,8 +293,9 @@ def test_recovery_keeps_the_keys_that_the_node_has_seen_on_the_ledger(host):
     assert host.import_files(MARCH, replace_trips=True, **RANDOM_KEYS).links_path is None
     assert read_keys() == expected
     residents = [msgspec.structs.replace(RESIDENTS[0], public_key=bytes(32))]
-    summary = host.import_files(MARCH, residents=residents, replace_trips=True, **RANDOM_KEYS)
-    assert (summary.ignored_key_count, read_keys()) == (1, expected)
+    with pytest.raises(InputError, match="enrolled with another public_key"):
+        host.import_files(MARCH, residents=residents, replace_trips=True, **RANDOM_KEYS)
+    assert read_keys() == expected
 
 
 def test_erasure_outlasts_the_store(host, tmp_path):

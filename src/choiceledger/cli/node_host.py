@@ -202,7 +202,6 @@ def _format_summary(summary: "ImportSummary") -> str:
         "Trips of erased diaries left out": summary.erased_trip_count,
         "Changed rules (the ledger keeps the rule of anyone enrolled)": summary.changed_rule_count,
         "Stored keys replaced (only a resident's first link works)": summary.changed_key_count,
-        "Keys in the residents file ignored (the ledger has others)": summary.ignored_key_count,
         "Text columns": ", ".join(summary.text_columns),
         "Columns absent (the node stays out of jobs that read them)": ", ".join(
             summary.absent_columns

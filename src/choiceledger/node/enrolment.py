@@ -16,6 +16,9 @@ from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.files import write_file_atomically
 
 _SEED_BYTES = 32
+_NAMESAKE_REMEDY = (
+    "may be another person's; residents whose identifiers this node uses need a node of their own"
+)
 
 
 class LinkFile:
@@ -83,17 +86,22 @@ def merge_residents(
 
     A stored resident keeps the row, the erasure and, unless replace_keys, the key. get_seed
     supplies the private key of a new resident whose row has no public key. A key in enrolled_keys
-    overrides all others, since under another node's name a second key would get a new allowance.
+    never changes, since under another node's name a second key would get a new allowance.
     """
     enrolled_keys = enrolled_keys or {}
     residents = {each.resident_id: each for each in restore_enrolled_keys(stored, enrolled_keys)}
     for row in rows:
         previous = residents.get(row.resident_id)
+        if row.public_key not in (None, enrolled_keys.get(row.resident_id, row.public_key)):
+            raise InputError(
+                f"resident {row.resident_id!r} is enrolled with another public_key, so the row "
+                f"{_NAMESAKE_REMEDY}. If it is the same person, leave public_key empty"
+            )
         if previous and row.public_key not in (None, previous.public_key) and not replace_keys:
             raise InputError(
-                f"resident {row.resident_id!r} is stored with another public_key, and a key "
-                "cannot change; to restore saved keys after a lost disk, import all files with "
-                "--replace"
+                f"resident {row.resident_id!r} is stored with another public_key, so the row "
+                f"{_NAMESAKE_REMEDY}. Only to restore this node's own saved keys after a lost "
+                "disk, import all files with --replace"
             )
         public_key = enrolled_keys.get(row.resident_id) or row.public_key
         public_key = public_key or (previous.public_key if previous else None)

@@ -39,7 +39,6 @@ class ImportSummary(msgspec.Struct, frozen=True):
         changed_rule_count: stored residents whose rule differs in the residents file. The ledger
             keeps the rule of a resident who is enrolled already.
         changed_key_count: stored residents who got a saved key, or the one on the ledger.
-        ignored_key_count: residents whose key in the residents file is not the one on the ledger.
         duplicate_trip_count: trips that the store or an earlier file already held.
         corrected_trip_count: rows that replaced other values of such a trip.
         updated_trip_count: stored trips that got new values from the residents' attributes.
@@ -57,7 +56,6 @@ class ImportSummary(msgspec.Struct, frozen=True):
     new_resident_count: int
     changed_rule_count: int
     changed_key_count: int
-    ignored_key_count: int
     trip_count: int
     new_trip_count: int
     duplicate_trip_count: int
@@ -159,10 +157,6 @@ def import_diaries(
         new_resident_count=len(merged) - len(previous.residents),
         changed_rule_count=count_changed_rules(previous.residents, merged),
         changed_key_count=len(rekeyed_ids),
-        ignored_key_count=sum(
-            each.public_key not in (None, enrolled_keys.get(each.resident_id, each.public_key))
-            for each in residents
-        ),
         trip_count=trip_count,
         new_trip_count=trip_count - retained_trip_count + merger.removed_trip_count,
         duplicate_trip_count=merger.input_trip_count

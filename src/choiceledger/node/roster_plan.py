@@ -35,6 +35,10 @@ _ERASED_ON_OTHER_NODE = (
     "they were erased on another node, whose residents this store has too; the erasures apply here "
     "once this node has taken over those residents"
 )
+_IS_NAMESAKE = (
+    "the store has the keys of other enrolled people under their identifiers; import this node's "
+    "own diaries and saved residents with --replace"
+)
 _OUTDATED = (
     "the diary store is behind the ledger's last import of their revoked node; "
     + OUTDATED_STORE_REMEDY
@@ -50,30 +54,39 @@ class RosterPlan:
     Attributes:
         erasures: are safe to commit from any store.
         additions: enrolments and moves, which must follow the store's import counter.
-        left_out_counts: by reason, the residents with a diary who do not join the roster.
+        left_out_counts: by reason, the stored residents whose diaries no query can use.
+        namesake_ids: identifiers on the roster whose stored keys are other enrolled people's.
         missing_import_counter: that of a revoked node whose residents' diaries are outdated, or 0.
     """
 
     erasures: list[entries.NodeStatement] = field(default_factory=list)
     additions: list[entries.NodeStatement] = field(default_factory=list)
     left_out_counts: Counter[str] = field(default_factory=Counter)
+    namesake_ids: set[str] = field(default_factory=set)
     missing_import_counter: int = 0
 
 
 class RosterPlanner:
     """Looks up residents, by their rows in store, as of one location_revision of the ledger.
 
+    changed_keys are the stored keys, by identifier, that differ from the roster's.
+
     Attributes:
         lookup: what to ask next, or None once plan is complete.
     """
 
     def __init__(
-        self, store: StoreSnapshot, residents: dict[int, StoredResident], record: NodeRecord
+        self,
+        store: StoreSnapshot,
+        residents: dict[int, StoredResident],
+        changed_keys: dict[str, bytes],
+        record: NodeRecord,
     ) -> None:
         self.location_revision = record.location_revision
         self.plan = RosterPlan()
         self._store = store
         self._residents = residents
+        self._changed_keys = changed_keys
         self._delta = record.delta
         self._has_roster = record.roster_size > 0
         self._locations: dict[bytes, ResidentLocation] = {}
@@ -90,8 +103,8 @@ class RosterPlanner:
         residents = self._residents.values()
         # Without lookups, residents cannot move, and the ledger skips each key that it knows.
         if self.location_revision is not None:
-            for keys in _split_pages([each.public_key for each in residents]):
-                yield ResidentLookup(keys)
+            keys = [*self._changed_keys.values(), *(each.public_key for each in residents)]
+            yield from map(ResidentLookup, _split_pages(keys))
             # An erased resident's identifier is never sent, since the ledger may not know it.
             new_ids = [
                 each.resident_id
@@ -116,6 +129,10 @@ class RosterPlanner:
 
     def _create_plan(self) -> None:
         plan, overlapping_indices = self.plan, self._find_overlapping_nodes().keys()
+        for resident_id, public_key in self._changed_keys.items():
+            if public_key in self._locations:
+                plan.namesake_ids.add(resident_id)
+                plan.left_out_counts[_IS_NAMESAKE] += 1
         new_residents, erased_keys = [], []
         rows_by_source = defaultdict[tuple[int, int], list[int]](list)
         for row, resident in self._residents.items():

@@ -6,7 +6,7 @@ With none missing, the node is ready for that view.
 """
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -228,7 +228,6 @@ class LedgerSync:
         self._roster[record.roster_start :] = record.roster
         self._erased_copies.update(record.erased_copies)
         self.enrolled_keys.update(record.erased_copies)
-        self.enrolled_keys.update((name, key) for name, _, key in record.roster)
         self._advance_plan(record, is_committed=outcome.error is None)
         return record
 
@@ -257,19 +256,34 @@ class LedgerSync:
     ) -> entries.NodeRegistered | entries.NodeSigned | ResidentLookup | None:
         if self._signer.certificate_der not in record.certificates:
             return entries.NodeRegistered(self._signer.certificate_der)
-        statement: entries.NodeStatement | None = self._merge_erasures(record)
-        if statement is None:
-            self._planner = self._planner or self._create_planner(record)
-            if self._planner.lookup:
-                return self._planner.lookup
-            statement = self._create_statement(record, self._planner.plan)
+        erased_indices = BitMap.deserialize(record.erased_indices or BitMap().serialize())
+        self.erased_ids |= {name for name, index, _ in self._roster if index in erased_indices}
+        self.erased_ids |= self._erased_copies.keys() - {name for name, _, _ in self._roster}
+        self._planner = self._planner or self._create_planner(record)
+        if self._planner.lookup:
+            return self._planner.lookup
+        plan = self._planner.plan
+        # An import would give a namesake's diary the roster's key, and so hide whose it is.
+        roster = [each for each in self._roster if each[0] not in plan.namesake_ids]
+        self.enrolled_keys.update((name, key) for name, _, key in roster)
+        statement: entries.NodeStatement | None = None
+        if record.erased_indices is not None:
+            retained_ids = (name for name, index, _ in roster if index not in erased_indices)
+            statement = self._create_erasure(retained_ids)
+        statement = statement or self._create_statement(record, plan)
         if statement is None:
             return None
         message = entries.encode_entry(statement)
         return entries.NodeSigned(self._name, message, self._signer.sign(message))
 
     def _create_planner(self, record: NodeRecord) -> RosterPlanner:
-        known_ids = {*self._erased_copies, *(name for name, _, _ in self._roster)}
+        roster_keys = {name: key for name, _, key in self._roster}
+        known_ids = {*self._erased_copies, *roster_keys}
+        changed_keys = {
+            each.resident_id: each.public_key
+            for each in self.store.residents
+            if roster_keys.get(each.resident_id, each.public_key) != each.public_key
+        }
         residents = {
             row: replace(
                 each,
@@ -279,7 +293,7 @@ class LedgerSync:
             for row, each in enumerate(self.store.residents)
             if each.resident_id not in known_ids
         }
-        return RosterPlanner(self.store, residents, record)
+        return RosterPlanner(self.store, residents, changed_keys, record)
 
     def _create_statement(
         self, record: NodeRecord, plan: RosterPlan
@@ -313,19 +327,12 @@ class LedgerSync:
                 f"(import {counter}); {OUTDATED_STORE_REMEDY}"
             )
 
-    def _merge_erasures(self, record: NodeRecord) -> entries.DiariesErased | None:
-        """Adopt the ledger's erasures, and return a statement of some that it lacks, if any."""
-        if record.erased_indices is None:
-            return None
-        indices = BitMap.deserialize(record.erased_indices)
-        self.erased_ids |= {name for name, index, _ in self._roster if index in indices}
-        self.erased_ids |= self._erased_copies.keys() - {name for name, _, _ in self._roster}
+    def _create_erasure(self, retained_ids: Iterable[str]) -> entries.DiariesErased | None:
+        """Return a statement of some of retained_ids whose diaries this node has erased, if any."""
         erased_ids = self.erased_ids | {
             each.resident_id for each in self.store.residents if each.is_erased
         }
-        new_ids = [
-            name for name, index, _ in self._roster if name in erased_ids and index not in indices
-        ]
+        new_ids = [name for name in retained_ids if name in erased_ids]
         return entries.DiariesErased(tuple(new_ids[:ROSTER_PAGE_SIZE])) if new_ids else None
 
     def _create_session(self, record: NodeRecord) -> entries.NodeSessionStarted | None:
@@ -342,10 +349,11 @@ class LedgerSync:
 
     def _create_readiness(self, session_index: int, session: NodeSession) -> Readiness:
         residents = self.store.residents
+        excluded_ids = self.erased_ids | self._get_plan().namesake_ids
         rows_by_id = {
             resident.resident_id: row
             for row, resident in enumerate(residents)
-            if not resident.is_erased and resident.resident_id not in self.erased_ids
+            if not resident.is_erased and resident.resident_id not in excluded_ids
         }
         rows = [rows_by_id.get(resident_id, -1) for resident_id, _, _ in self._roster]
         rekeyed_count = sum(
