@@ -100,6 +100,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One absent operator blocks recovery after a majority was down](bug-absent-operator-blocks-recovery.md)
 - [Exported random coefficients were correlated in ActivitySim](bug-activitysim-draws-correlated.md)
 - [Stray quotation marks in adjacent rows lost a trip](bug-adjacent-quotes-in-padded-row-lose-trip.md)
+- [The advised `--append` stored earlier weeks twice](bug-advised-append-doubles-stored-weeks.md)
 - [Allowances restarted when a revoked node returned under a new name](bug-allowance-restarts-under-new-name.md)
 - [Analyses of a fit with an optional column skipped the count of 500](bug-analyses-skip-minimum-count.md)
 - [An appraisal's interval missed if a column had no range](bug-appraisal-without-range.md)
@@ -134,6 +135,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A comparison tested the wrong restriction, or missed the right one](bug-compare-wrong-restriction.md)
 - [Composite identifiers collided on a hyphen](bug-composite-ids-collide.md)
 - [One of two simultaneous submissions of a job ID was refused](bug-concurrent-job-identifier-rejected.md)
+- [`job continue` straight after `job limits` excluded no node](bug-continue-after-limits.md)
 - [A restored job failed ten minutes after `job continue`](bug-continued-job-expires.md)
 - [A file of corrected rows without identifiers added them as new trips](bug-corrected-rows-added-as-trips.md)
 - [Unlisted pairs of coefficients were correlated, depending on their order](bug-correlation-depends-on-parameter-order.md)
@@ -146,6 +148,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Whether a node declines a job depended on one diary](bug-decline-reveals-diary-length.md)
 - [One diary could change a node's capacity](bug-diary-changes-capacity.md)
 - [A displaced job that was submitted not to queue failed](bug-displaced-job-fails.md)
+- [A missing region far from everyone else biased a result](bug-distant-region.md)
 - [Operators whose states diverged did not notice](bug-divergence-unnoticed.md)
 - [Beside a rare class, the common class's interval missed](bug-dominant-class-interval.md)
 - [A drafted dictionary missed a file in miles](bug-draft-misses-miles.md)
@@ -225,6 +228,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Analyses of an earlier fit dropped the trips with a newly declared code](bug-new-unavailable-code-drops-trips.md)
 - [A no-service code made a small cohort's fit take the count of 500](bug-no-service-code-fails-small-cohort.md)
 - [Nodes' memory grew over back-to-back fits (bounded)](bug-node-memory-grows.md)
+- [Noise let wrong fits pass the information test](bug-noise-passes-information-test.md)
 - [A note with line breaks and commas was refused](bug-note-with-commas-refused.md)
 - [`cars != 0` dropped every trip whose label was `3+`](bug-numeric-label-drops-trips.md)
 - [An earlier release's record of the trip capacity stopped imports](bug-old-capacity-file-blocks-import.md)
@@ -376,6 +380,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A weekly import returned a node with a lost disk to queries](bug-weekly-import-readmits-lost-store.md)
 - [A column that was also the weight lost its maximum](bug-weight-column-loses-maximum.md)
 - [A weighted fit's log-likelihood had the wrong scale](bug-weighted-likelihood-scale.md)
+- [A weighted nested logit was refuted as a ridge](bug-weighted-nest-refuted.md)
 - [Withdrawals of made-up requests grew the log by 7 GB a day](bug-withdrawals-fill-log.md)
 - [An expected error in a worker hung `multiprocessing.Pool`](bug-worker-error-hangs-pool.md)
 - [A worker's timeout only ever doubled](bug-worker-timeout-never-recovers.md)

@@ -21,5 +21,9 @@ Three readings of five with one outlier look the same as with two wrong clocks, 
 
 **Certificates.** A third tester's client got `unauthenticated`, which is final, from an operator whose own clock had passed the client's expiry. That check
 now uses the agreed time. A handshake still uses the local clock, but its failure sends the client to another operator.
+A certificate can also expire between two copies of a write, so the client now reports `unconfirmed` if one of them is unanswered.
+
+**A suspension.** The tester suspected that heartbeats from before a pause of all operators pass for fresh ones. In the simulation, a query then
+had a time 30 days old. A leader now advances no job for a second after its own clock has jumped by over a minute.
 
 **Tests.** `tests/deterministic/test_disagreement.py` and `test_certificate_expires_by_the_agreed_time`.

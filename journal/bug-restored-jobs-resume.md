@@ -29,7 +29,7 @@ only the genesis hash.
 **An operator of an earlier release ignored the hold,** and upgraded operators even left the leadership to it. They now publish no epoch key
 while a job of format 3 is held. Nodes start no session without a majority of keys, so an old leader can open no query and charges nothing. Withholding
 mask shares was rejected, since that comes after the charge. Other jobs wait too, and `job limits` is refused for a held job, because format 3 cannot
-record that it keeps the hold. A majority of old operators needs nothing from this release, so it cannot be stopped. Jobs of formats 1 and 2 have no
+record that it keeps the hold. On real processes, an old leader then paused the job for an outage of all nodes, and `job continue` was rejected for excluding them, so it now excludes none from a held job. A majority of old operators needs nothing from this release, so it cannot be stopped. Jobs of formats 1 and 2 have no
 `job continue`, so holding them would lose what they have spent. See `test_earlier_release_gets_no_node_session_while_its_restored_job_is_held`.
 
 **Test.** `test_restored_job_waits_for_its_researcher` in `tests/deterministic/test_restores_and_revocations.py`, and

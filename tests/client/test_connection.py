@@ -136,8 +136,9 @@ def test_write_is_not_rejected_while_a_copy_can_take_effect(
     assert caught.value.code == expected_code
 
 
-def test_write_whose_credential_is_revoked_meanwhile_may_have_taken_effect(operators):
-    servers = [operators.start_server("unconfirmed"), operators.start_server("forbidden")]
+@pytest.mark.parametrize("code", ["forbidden", "unauthenticated"])
+def test_write_whose_credential_is_revoked_meanwhile_may_have_taken_effect(operators, code):
+    servers = [operators.start_server("unconfirmed"), operators.start_server(code)]
     with operators.connect(*servers) as connection, pytest.raises(UnavailableError) as caught:
         connection._preferred_name = "o0"
         connection.request_bytes("POST", "/v1/jobs")

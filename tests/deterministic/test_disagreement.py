@@ -125,3 +125,17 @@ def test_leaders_clock_does_not_shorten_the_wait_for_leases(recorded_offset_ms, 
         operator.start()
         system.run_for(4000)
     system.commit_command(create_change([leader, joiner], successor_name="Z"))
+
+
+@pytest.mark.parametrize("delay_ms", [0, 70, 140])
+def test_no_query_has_the_time_from_before_a_suspension_of_all_operators(delay_ms):
+    """A suspension advances the wall clocks alone, so the last heartbeats still seem fresh."""
+    system = start_system()
+    job = submit_job(system, step_count=100)
+    system.run_for(500 + delay_ms)
+    last_index = system.find_leader().replica.last_index
+    system.skipped_ms += OFFSET_MS
+    wait_until_finished(system, job)
+    for log_entry in system.log.entries[last_index:]:
+        if isinstance(entry := entries.decode_entry(log_entry.payload), entries.QueryOpened):
+            assert entry.time_ms > fixtures.START_TIME_MS + OFFSET_MS

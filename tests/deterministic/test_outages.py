@@ -283,3 +283,18 @@ def test_outage_warning_follows_the_format_of_its_job(system, format_version, ex
     wait_until_finished(system, job := submit_job(system, outage_limits=entries.NO_OUTAGE_LIMITS))
     [warning] = list_warnings(dataclasses.replace(job, format_version=format_version), "outage")
     assert expected in warning and "twice" not in warning
+
+
+def test_change_of_limits_keeps_the_nodes_that_a_job_can_continue_without(system):
+    system.crash(system.nodes[:10])
+    job = submit_job(system)
+    missing_nodes = system.wait_until(lambda: job.missing_nodes, "pause").copy()
+    limits = job.outage_limits, entries.OutageLimits(15)
+    reference, reasons = system.promises.reference, set()
+    change = entries.OutageLimitsSet(job.job_id, "researcher", *limits, b"", keeps_hold=True)
+    system.submit_command(system.find_leader(), change)
+    for _ in range(3000):
+        system.run_for(1)
+        reasons.add(reference.jobs.get_job(job.job_id).reason[:8])
+        assert job.missing_nodes == missing_nodes
+    assert "applying" in reasons and "at most 15% are missing" in job.reason

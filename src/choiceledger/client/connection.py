@@ -47,7 +47,7 @@ _RETRY_DELAY_SECONDS = 0.25
 _NO_EFFECT_CODES = (ErrorCode.REFUSED, HttpErrorCode.RATE_LIMITED)
 _UNKNOWN_EFFECT_CODES = (ErrorCode.UNCONFIRMED, HttpErrorCode.INTERNAL)
 # Every copy of a request gets the same one of these, whenever it arrives.
-_PERMANENT_CODES = (ErrorCode.DIVERGED, HttpErrorCode.UNAUTHENTICATED, HttpErrorCode.TOO_LARGE)
+_PERMANENT_CODES = (ErrorCode.DIVERGED, HttpErrorCode.TOO_LARGE)
 # For a resident's request, these are permanent too.
 _RESIDENT_PERMANENT_CODES = (
     HttpErrorCode.BAD_REQUEST,

@@ -295,7 +295,9 @@ class JobTable:
         job.outage_limits, job.outage_limits_index = entry.limits, index
         job.excluded_nodes |= excluded_nodes
         if job.missing_nodes:
-            job.missing_nodes, job.reason = BitMap(), "applying the changed outage rules"
+            job.reason = "applying the changed outage rules"
+        if not entry.keeps_hold:  # Otherwise `job continue` may follow, and needs those nodes.
+            job.missing_nodes = BitMap()
         if job.is_held and not entry.keeps_hold:
             # The time of the hold does not count toward the job's expiry.
             job.is_held, job.paused_at_ms = False, None

@@ -269,6 +269,7 @@ class OperatorCore:
     def tick(self, now_ms: float) -> None:
         self.ledger.now_ms = now_ms
         self._divergence.require_agreement()
+        self.peers.detect_clock_jump()
         self.replica.tick(now_ms)
         self._commands.tick()
         self._keys.tick()

@@ -65,7 +65,9 @@ class Coordinator:
 
     def advance(self, may_open_queries: bool, may_seal: bool) -> None:
         state = self._ledger.state
-        if not state.jobs.active or (time_ms := self._peers.compute_time_ms()) is None:
+        if not (state.jobs.active and self._peers.has_settled_readings()):
+            return
+        if (time_ms := self._peers.compute_time_ms()) is None:
             return
         for job in state.jobs.active.values():
             if job.job_id not in self._runs:

@@ -166,7 +166,8 @@ class OutageGate:
         missing_nodes = create_bitmap(np.flatnonzero(missing_counts))
         changed_indices = list(missing_nodes ^ job.missing_nodes)
         changed_count = self._get_eligible_counts(job, time_ms)[changed_indices].sum()
-        if not job.missing_nodes or changed_count >= _MIN_REPORTED_SHARE * eligible_count:
+        is_reported = job.missing_nodes and job.reason.startswith("outage")
+        if not is_reported or changed_count >= _MIN_REPORTED_SHARE * eligible_count:
             reason = _describe_outage(job, missing_counts, eligible_count)
             entry = entries.JobPaused(job.job_id, reason, time_ms, missing_nodes.serialize())
             self._propose_entry(entry)
