@@ -6,7 +6,7 @@ import pytest
 from choiceledger.ledger import entries
 from choiceledger.ledger.cohorts import encode_indices
 from choiceledger.ledger.outcomes import ErrorCode
-from tests.ledger.harness import CERTIFICATES, NODE_SIZE, Ledger
+from tests.ledger.harness import CERTIFICATES, NODE_SIZE, Ledger, get_key
 
 COLUMN_NAMES = ("choice", "cost")
 
@@ -69,6 +69,17 @@ def test_import_that_changes_diaries_counts_its_node_once(keeps_diaries, expecte
     ledger = start_job()
     ledger.apply_statement(1, entries.DiariesImported(2, COLUMN_NAMES, keeps_diaries))
     assert run_next_step(ledger) == run_next_step(ledger) == (1199, expected_count)
+
+
+@pytest.mark.parametrize(("keeps_diaries", "own_count"), [(True, 0), (False, NODE_SIZE)])
+def test_move_between_two_queries_counts_its_residents_once(keeps_diaries, own_count):
+    ledger = start_job()
+    ledger.apply_statement(1, entries.DiariesImported(2, COLUMN_NAMES, keeps_diaries))
+    ledger.enrol_residents(0, [1200])
+    ledger.commit_entry(entries.CredentialRevoked("node-0", "administrator"))
+    public_keys = tuple(map(get_key, [*range(NODE_SIZE), 1200]))
+    ledger.apply_statement(1, entries.ResidentsMoved(0, 1, public_keys))
+    assert run_next_step(ledger) == run_next_step(ledger) == (1199, NODE_SIZE - 1 + own_count)
 
 
 def test_erased_resident_is_neither_eligible_nor_charged():

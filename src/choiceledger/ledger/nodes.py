@@ -1,5 +1,6 @@
 """The registry of data nodes, their mask sessions and the operator keys that sessions use."""
 
+import itertools
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import IntEnum
@@ -77,6 +78,7 @@ class NodeRegistry:
         counts_revoked_nodes: whether revoked nodes raise the collusion bound, as in format 1.
         absence_times_ms: by node index, since when the ledger has listed a node as absent.
         location_revision: a counter that advances with each revocation, move and erased copy.
+        moves: the log index and the residents of each move, oldest first.
     """
 
     nodes: list[Node] = field(default_factory=list)
@@ -87,6 +89,7 @@ class NodeRegistry:
     counts_revoked_nodes: bool = False
     absence_times_ms: dict[int, int] = field(default_factory=dict)
     location_revision: int = 0
+    moves: list[tuple[int, tuple[int, ...]]] = field(default_factory=list)
 
     def __post_init__(self) -> None:
         self.nodes_by_name = {node.name: node for node in self.nodes}
@@ -119,6 +122,11 @@ class NodeRegistry:
         if self._max_diary_index <= index:
             return None
         return np.array([node.diary_index > index for node in self.nodes])
+
+    def list_moved_rows(self, index: int) -> list[int]:
+        """Return the residents who moved after the log index. Their diaries may have changed."""
+        later_moves = itertools.takewhile(lambda move: move[0] > index, reversed(self.moves))
+        return [row for _, rows in later_moves for row in rows]
 
     @property
     def counted_node_count(self) -> int:
@@ -214,7 +222,8 @@ class NodeRegistry:
         node.erased_copy_indices = tuple(sorted({*node.erased_copy_indices, *rows}))
         self.location_revision += 1
 
-    def record_move(self, node: Node, source: Node) -> None:
+    def record_move(self, node: Node, source: Node, rows: Iterable[int], index: int) -> None:
+        self.moves.append((index, tuple(rows)))
         indices = {source.index, *source.source_indices, *node.source_indices}
         node.source_indices = tuple(sorted(indices))
         self.location_revision += 1

@@ -35,5 +35,8 @@ class Population:
     ) -> None:
         """Add the changes since the latest query."""
         self.changed_count += self.eligible_count - int(np.count_nonzero(eligible))
-        if (has_changed := registry.find_changed_nodes(self.opened_index)) is not None:
-            self.changed_count += int(np.count_nonzero(eligible & has_changed.take(resident_nodes)))
+        has_changed = np.zeros(len(eligible), np.bool_)
+        if (changed_nodes := registry.find_changed_nodes(self.opened_index)) is not None:
+            has_changed = changed_nodes.take(resident_nodes)
+        has_changed[registry.list_moved_rows(self.opened_index)] = True
+        self.changed_count += int(np.count_nonzero(eligible & has_changed))

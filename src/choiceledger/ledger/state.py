@@ -388,7 +388,8 @@ class LedgerState:
                 if rows := self.validate_move(node, statement):
                     for row in rows:
                         self.consent.move_resident(row, node.index)
-                    self.registry.record_move(node, self.registry.nodes[statement.source_index])
+                    source = self.registry.nodes[statement.source_index]
+                    self.registry.record_move(node, source, rows, self.applied_index)
             case entries.CopiesErased():
                 self.require_moves()
                 copies = map(self.consent.find_resident, statement.public_keys)
