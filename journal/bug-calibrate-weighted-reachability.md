@@ -1,14 +1,25 @@
-# A weighted `calibrate` accepts a target that a few large weights make unreachable
+# A weighted `calibrate` accepted a target that a few large weights make unreachable
 
-Open. An independent model tester suspected it. Of 10,000 residents, 40 have a weight of 50 and no car, so driving is available on
+An independent model tester suspected it. Of 10,000 residents, 40 have a weight of 50 and no car, so driving is available on
 67% of the weighted trips. A target of 74% gave a model in 35 of 36 jobs at epsilon 0.5 to 2. The adjustments' standard errors were
 about 4 or more, since they do allow for large weights.
 
-**Cause.** The availabilities are clipped without margins for outliers, and `Reachability` ignores the shares' margins.
+**Cause.** The availabilities were clipped without margins for outliers, and `Reachability` ignored the shares' margins.
 
-**Failed attempt.** With `SHARE_LIMITS` on the availabilities and both margins in `Reachability`, 2 of 36 jobs gave a model. But
-reachable targets were then withheld after the charge. With an unused cap of 100, a target of 50% for an availability of 80% gave a
-model in 9 of 36 jobs instead of all. With 100 weights of 5, a target of 70% for 77% gave one in 20 of 36. A fix needs tighter
-margins, as from an unclipped sum of the weights of the trips without each mode.
+**Fix.** Both have their margins. The first attempt subtracted them, and withheld too many reachable targets. Hidden trips also add to the
+denominator, so an availability A with the margin m is at least A / (1 + m / A). The margins are those of the last measurement, which is the more precise.
 
-**Test.** `test_target_that_a_few_large_weights_make_unreachable_is_withheld` is expected to fail.
+**Cost.** Where the budget cannot exclude such residents, a reachable target is withheld after the charge. No test could do otherwise: ten residents more or
+fewer look nearly the same. The cells are the models in 20 jobs at epsilon 0.5, 1 and 2. The median standard error is that of the old adjustment at epsilon 1.
+
+| Weights, and their maximum | Availability, target | Before | First attempt | Now | Standard error |
+|---|---|---|---|---|---|
+| 40 of 50; 50 | 67%, 74% | 15, 20, 18 | 0, 0, 0 | 0, 0, 0 | 4.4 |
+| 10 of 100; 100 | 73%, 76% | 16, 20, 20 | 0, 0, 0 | 0, 0, 0 | 8.8 |
+| Lognormal, 20,000 residents; 10 | 80%, 70% | 20, 20, 20 | 19, 20, 20 | 19, 20, 20 | 0.17 |
+| All 1; 20 | 80%, 65% | 20, 20, 20 | 2, 18, 20 | 12, 20, 20 | 0.41 |
+| All 1; 100 | 80%, 50% | 20, 20, 20 | 0, 0, 16 | 0, 5, 20 | 1.1 |
+| 100 of 5; 5 | 77%, 70% | 18, 20, 20 | 5, 10, 20 | 7, 10, 19 | 0.48 |
+| 100 of 5; 50 | 77%, 70% | 18, 20, 20 | 0, 0, 0 | 0, 0, 4 | 1.7 |
+
+**Tests.** `test_target_that_a_few_large_weights_make_unreachable_is_withheld` and the one after it.

@@ -3,7 +3,7 @@
 Fixed for `tabulate`, and open for fits and their analyses. **Found by** an independent model tester.
 
 **How it showed.** A region of 2% had a mean three standard deviations above the others'. With its nodes down, the interval of the mean missed.
-A weighted share missed too, if that region held all of the large weights.
+A weighted share missed too, if that region held all of the large weights, and a weighted count was half of the truth.
 
 **Cause.** An outage's allowance is two standard deviations of the residents who are present.
 
@@ -27,5 +27,5 @@ that coefficient, and takes it to near 0. So every interval in any outage would 
 
 **Rejected for forecasts.** The same bounds apply, but the range of a change of a share is -1 to 1. An outage of 2% would hide every change below two points, and the fit behind the forecast would still assume an ordinary region.
 
-**Tests.** `test_mean_covers_a_region_that_is_far_from_all_other_residents` and the weighted share's after it.
+**Tests.** `test_mean_covers_a_region_that_is_far_from_all_other_residents` and the two with weights after it.
 `test_fit_covers_a_region_that_is_far_from_all_other_residents` is expected to fail.

@@ -96,7 +96,6 @@ def test_invalid_calibration_names_its_cause(model_text, targets, message):
         describe_task(CalibrationTask((FittedModel(model_text, tuple(TRUTH)),), targets))
 
 
-@pytest.mark.xfail(strict=True, reason="clipping hides a few large weights in the availabilities")
 def test_target_that_a_few_large_weights_make_unreachable_is_withheld():
     diaries = support.create_diaries(np.full(10_000, 4))
     columns = diaries.columns
@@ -106,3 +105,14 @@ def test_target_that_a_few_large_weights_make_unreachable_is_withheld():
     # The car is available on 67% of the weighted trips.
     task = CalibrationTask((support.FIT,), {"drive": 0.74, "bus": 0.26}, Weight("weight", 50))
     assert not run_analysis(task, diaries, 1).tables
+
+
+@pytest.mark.parametrize(("max_weight", "target", "epsilon"), [(20, 0.65, 1), (100, 0.5, 2)])
+def test_reachable_target_gets_a_model_under_an_unused_weight_cap(max_weight, target, epsilon):
+    diaries = support.create_diaries(np.full(10_000, 4))
+    columns = diaries.columns
+    columns["has_car"], columns["weight"] = 1.0 * (columns["row"] >= 2000), columns["has_car"]
+    columns["choice"] = np.maximum(columns["choice"], 1 - columns["has_car"])
+    targets = {"drive": target, "bus": 1 - target}
+    task = CalibrationTask((support.FIT,), targets, Weight("weight", max_weight))
+    assert sum(item.converged for item in support.run_seeds(task, diaries, 10, epsilon)) >= 9

@@ -318,6 +318,23 @@ def test_weighted_share_covers_a_region_that_holds_all_of_the_large_weights():
     assert row.lower < expected < row.upper
 
 
+@pytest.mark.parametrize("segmentation", [(), (Classification("time", edges=(0,)),)])
+def test_weighted_count_covers_a_region_that_holds_all_of_the_large_weights(segmentation):
+    diaries = create_diaries(0, district_count=600)
+    task = TabulationTask(
+        (TableDefinition("count", None, segmentation),), None, Weight("weight", 50)
+    )
+    result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
+    residents, trips = result.estimate.tables[0].rows[:2]
+    weights = diaries.columns["weight"]
+    assert residents.lower < weights.sum() / TRIP_COUNT < residents.upper
+    assert (
+        trips.lower
+        < weights[diaries.columns["time"] < (0 if segmentation else 99)].sum()
+        < trips.upper
+    )
+
+
 @pytest.mark.xfail(strict=True, reason="nothing bounds how far missing diaries move an optimum")
 def test_fit_covers_a_region_that_is_far_from_all_other_residents():
     task, diaries = FitTask(MODEL_TEXT), create_diaries(0)

@@ -34,7 +34,7 @@ from choiceledger.analysis.models import (
 from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
 from choiceledger.analysis.predicted_sums import PredictionSummer
 from choiceledger.analysis.ratio_blocks import validate_size
-from choiceledger.analysis.ratio_sums import Ratio, RatioSource, ResidentSums
+from choiceledger.analysis.ratio_sums import SHARE_LIMITS, Ratio, RatioSource, ResidentSums
 from choiceledger.analysis.ratios import RatioEstimate, RatioSurvey
 from choiceledger.analysis.segments import Segmentation
 from choiceledger.analysis.share_equations import ShareEquations
@@ -68,8 +68,9 @@ _UNREACHED_ESTIMATE = Estimate(
 _UNCONFIRMED_ESTIMATE = Estimate(
     1.0,
     warnings=(
-        "too noisy to confirm that the constants reach the shares: raise epsilon, and check that "
-        "no target is near or above the share of the trips on which its mode is available",
+        "too noisy to confirm that the constants reach the shares: raise epsilon, lower the "
+        "maximum of any weight, and check that no target is near or above the share of the trips "
+        "on which its mode is available",
     ),
 )
 
@@ -94,8 +95,11 @@ class Calibration(ModelAnalysis):
             self._ratios.append(share)
             self._restricted_indexes = Reachability(self.model, self._targets).mode_indexes
             if count := len(self._restricted_indexes):
+                ratio = Ratio(_AVAILABILITY_NAME, SIZE_BLOCK_NAME, (1, count))
+                # With limits, it gets margins for a few residents with large weights.
+                limits = SHARE_LIMITS if self.max_weight else None
                 self._ratios.append(
-                    Ratio(_AVAILABILITY_NAME, SIZE_BLOCK_NAME, (1, count), cost=_AVAILABILITY_COST)
+                    dataclasses.replace(ratio, cost=_AVAILABILITY_COST, limits=limits)
                 )
         else:
             self._ratios += [

@@ -37,7 +37,8 @@ class SizeEstimate:
     """The means of the sizes up to the bound and of the excess, with their noise.
 
     absence_error is the standard deviation that absent residents add to clipped. nonempty_share
-    is the share of the residents with a positive size.
+    is the share of the residents with a positive size. outage_excess is what an outage's region
+    adds to the mean size if it has the maximum weight.
     """
 
     clipped: float
@@ -46,6 +47,7 @@ class SizeEstimate:
     excess_noise: float
     absence_error: float = 0.0
     nonempty_share: float = 1.0
+    outage_excess: float = 0.0
 
     @property
     def detected_excess(self) -> float:
@@ -70,7 +72,7 @@ class SizeEstimate:
             error = math.hypot(error, share_error * noise)
             intervals.append(share * size + bounds.NORMAL_QUANTILE_95 * np.array([-error, error]))
         lower, upper = np.max(intervals, axis=0)
-        return float(lower), float(upper)
+        return float(lower), float(upper) + share * self.outage_excess
 
     def list_warnings(self) -> list[str]:
         if not self.detected_excess:
@@ -118,7 +120,7 @@ class SizeMeasurement:
         return (*blocks, Block(PRIORITY_BLOCK_NAME, 1, 1.0, cost))
 
     def read_answer(self, answer: Answer) -> SizeEstimate:
-        clipped, clipped_noise, variance = self._rough_mean, 0.0, 0.0
+        clipped, clipped_noise, variance, outage_excess = self._rough_mean, 0.0, 0.0, 0.0
         if release := answer.releases.get(_CLIPPED_BLOCK_NAME):
             [offset], clipped_noise = release.sum_layers()
             clipped = max(float(offset) + self._centre, clipped_noise)
@@ -128,12 +130,19 @@ class SizeMeasurement:
                 np.array([max_variance]), self._nonempty_share
             )
             variance += answer.absence_variance * max_variance
+            outage_excess = release.absence.region_share * max(self.weighted_size - clipped, 0)
         [word], noise = answer.releases[PRIORITY_BLOCK_NAME].sum_layers()
         unit = self._max_excess / _EXCESS_RANGE
         noise = math.hypot(noise, bounds.QUANTIZATION_ERROR / _EXCESS_AMPLITUDE)
         excess = unit * (float(word) + 1)
         return SizeEstimate(
-            clipped, clipped_noise, excess, unit * noise, math.sqrt(variance), self._nonempty_share
+            clipped,
+            clipped_noise,
+            excess,
+            unit * noise,
+            math.sqrt(variance),
+            self._nonempty_share,
+            outage_excess,
         )
 
 

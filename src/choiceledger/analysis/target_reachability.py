@@ -38,15 +38,18 @@ class Reachability:
         self._sets = self._members @ groups
         self._targets = self._sets @ targets
         self._precisions, self._weighted_sums = np.zeros((2, len(groups)))
+        # What residents with large weights may subtract from each availability, or add to it.
+        self._margins = np.zeros((2, len(groups)))
 
     def record_availabilities(self, estimate: RatioEstimate) -> None:
-        """Add an independent measurement."""
+        """Add an independent measurement. The last one has the narrowest margins."""
         self._precisions += 1 / estimate.noise_variances[0]
         self._weighted_sums += estimate.values[0] / estimate.noise_variances[0]
+        self._margins = estimate.outlier_margins[0].T
 
     def has_excessive_target(self, threshold: float = NORMAL_QUANTILE_95) -> bool:
         """Return whether a set's target exceeds its groups' availabilities by threshold errors."""
-        limits = self._members @ (self._weighted_sums / self._precisions)
+        limits = self._members @ (self._weighted_sums / self._precisions + self._margins[1])
         deviations = np.sqrt(self._members @ (1 / self._precisions))
         return bool((self._targets > limits + threshold * deviations).any())
 
@@ -56,6 +59,8 @@ class Reachability:
         """Return whether every set's target is below its availability by threshold errors."""
         shares, substitutions = estimates["share"], estimates["substitution"]
         limits = (self._weighted_sums - threshold * np.sqrt(self._precisions)) / self._precisions
+        # Hidden trips without the mode add to the denominator. A margin is linear in their share.
+        limits /= 1 + self._margins[0] * self._precisions / self._weighted_sums.clip(1e-9)
         is_below = self._targets < (self._members * limits).max(axis=1)
         first, second = np.triu_indices(self._sets.shape[1], 1)
         is_cut = self._sets[:, first] != self._sets[:, second]
@@ -64,7 +69,9 @@ class Reachability:
         gaps = self._targets - self._sets @ shares.values[0]
         deviations = np.sqrt(variances + is_cut @ substitutions.noise_variances[0])
         margins = max(threshold, _SUBSTITUTION_THRESHOLD) * deviations
-        is_below |= is_cut @ substitutions.values[0] - gaps > margins
+        below, above = shares.outlier_margins[0].T
+        outlier_margins = np.minimum(self._sets @ below, (1 - self._sets) @ above)
+        is_below |= is_cut @ substitutions.values[0] - gaps > margins + outlier_margins
         # The other modes' targets may be within the noise of 0, as their constants' errors show.
         is_rare = 1 - self._targets < MIN_SIGNAL_RATIO * deviations
         is_rare &= (self._targets > 0.5) & (self._members.sum(axis=1) > 1)
