@@ -10,9 +10,12 @@ codes, which drop a trip if another mode's utility reads the column, and leave n
 
 **Cost.** One query and 0.5% of the budget in those jobs, or 10% more if the count is near 500.
 
-**Open.** A dictionary does not show that stored values violate a narrowed range, and nodes must not tell. Only a count in every
-job would catch it, and its margin would fail ordinary jobs on 500 to 700 residents. For the same reason, availabilities in a
-separate column for each mode take no count.
+**Narrowed ranges.** A stored value that a later dictionary forbids reads as missing, and nodes must not tell. So the ledger keeps the columns that any
+version added or narrowed, and a model that reads one is marked too.
 
-**Tests.** `test_analyses_of_a_fit_that_omits_trips_need_the_minimum_count`.
-`test_narrowed_range_that_selects_residents_needs_the_minimum_count` shows what remains.
+**Open.** The ledger does not show an import that ignored the dictionary, or preceded the first one. Nor does it show how many residents have a choice
+if each mode's availability has its own column, as in every preset. Only a count in nearly every job would catch those, and its margin would fail ordinary
+jobs on 500 to 700 residents, after a charge.
+
+**Tests.** `test_analyses_of_a_fit_that_omits_trips_need_the_minimum_count` and `test_narrowed_range_that_selects_residents_needs_the_minimum_count`.
+The latter's last case, and `test_availabilities_in_separate_columns_need_the_minimum_count`, show what remains.

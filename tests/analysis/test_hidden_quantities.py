@@ -9,8 +9,10 @@ from choiceledger.analysis.registry import describe_task
 from choiceledger.analysis.rows import create_row, create_total_row
 from choiceledger.analysis.table_syntax import parse_table
 from choiceledger.dictionary.constraints import apply_constraints
+from choiceledger.dictionary.narrowing import find_narrowed_columns
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.dictionary.tasks import resolve_task
+from choiceledger.ledger.entries import DictionaryPublished
 from choiceledger.model.errors import ModelError
 from choiceledger.queries.records import (
     CalibrationTask,
@@ -31,6 +33,7 @@ from tests.analysis.support import (
     run_seeds,
 )
 from tests.analysis.travel import MODES, TRUE_VALUES, Travel, format_model
+from tests.ledger.harness import Ledger
 
 FIT = FittedModel(format_model(), TRUE_VALUES)
 
@@ -284,12 +287,45 @@ def test_analyses_of_a_fit_that_omits_trips_need_the_minimum_count(definition):
     assert not describe_task(resolve_task(PredictionTask((FIT,), {}), dictionary)).selects_residents
 
 
-@pytest.mark.xfail(strict=True, reason="a dictionary does not show that stored values violate it")
-def test_narrowed_range_that_selects_residents_needs_the_minimum_count():
+UNCHECKED_IMPORT_BUG = pytest.mark.xfail(strict=True, reason="no dictionary preceded the import")
+
+
+@pytest.mark.parametrize(
+    "earlier_definition",
+    [{}, {"maximum": 1, "optional": True}, pytest.param(None, marks=UNCHECKED_IMPORT_BUG)],
+)
+def test_narrowed_range_that_selects_residents_needs_the_minimum_count(earlier_definition):
     diaries, dictionary = create_fee_survey(maximum=1)
+    earlier = [] if earlier_definition is None else [create_fee_survey(**earlier_definition)[1]]
+    ledger = Ledger()
+    for version, item in enumerate([*earlier, dictionary]):
+        ledger.commit_entry(DictionaryPublished(version, item, "admin"))
+    ledger.restore_from_snapshot()
+
+    def resolve_prediction(fit):
+        return resolve_task(PredictionTask((fit,), {}), dictionary, ledger.state.narrowed_columns)
+
+    assert not describe_task(resolve_prediction(FIT)).selects_residents
     fit = FittedModel(format_model(["b"], walk="b * fee"), (*TRUE_VALUES, 0))
     with pytest.raises(JobStoppedError, match="too few residents"):
-        run_analysis(resolve_task(PredictionTask((fit,), {}), dictionary), diaries, 100)
+        run_analysis(resolve_prediction(fit), diaries, 100)
+
+
+def test_widened_range_needs_no_count():
+    narrow, wide = (create_fee_survey(maximum=maximum)[1] for maximum in (1, 1000))
+    assert not find_narrowed_columns(narrow, wide)
+
+
+@pytest.mark.xfail(strict=True, reason="only one column in all modes but one leads to the count")
+def test_availabilities_in_separate_columns_need_the_minimum_count():
+    travel, text = Travel(2000), format_model()
+    travel.draw_choices()
+    travel.columns["choice"] *= travel.owners < 100
+    for mode in MODES[1:]:
+        travel.columns[f"can_{mode}"] = 1.0 * (travel.owners < 100)
+        text = text.replace(f"{mode} = {{ code", f'{mode} = {{ available = "can_{mode}", code')
+    with pytest.raises(JobStoppedError, match="too few residents"):
+        run_analysis(resolve_task(FitTask(text), None), travel.diaries, 100)
 
 
 def test_ordinary_outliers_give_none_of_many_means_the_margin_of_long_diaries():

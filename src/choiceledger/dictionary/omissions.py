@@ -1,5 +1,7 @@
 """Decides from a dictionary whether a model can leave out valid trips, as a filter would."""
 
+from collections.abc import Set
+
 from choiceledger.dictionary.models import get_column
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.model.costs import list_expressions
@@ -13,9 +15,11 @@ _PARTIAL_OPERANDS = {
 }
 
 
-def can_omit_trips(model: Model, dictionary: Dictionary | None) -> bool:
+def can_omit_trips(model: Model, dictionary: Dictionary | None, narrowed_columns: Set[str]) -> bool:
     """Return whether a trip may lack a value, have an undefined term or choose another mode."""
     if any(map(_can_be_undefined, list_expressions(model.alternatives))):
+        return True
+    if narrowed_columns & {name.casefold() for name in model.column_names}:
         return True
     if dictionary is None:
         return False

@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -35,8 +35,13 @@ MAX_TASK_SIZE = 4 * MAX_MODEL_SIZE
 _MAX_CODE_RANGE = 10
 
 
-def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
-    """Return task with what dictionary implies written out, or raise ModelError."""
+def resolve_task(
+    task: Task, dictionary: Dictionary | None, narrowed_columns: Set[str] = frozenset()
+) -> Task:
+    """Return task with what dictionary implies written out, or raise ModelError.
+
+    narrowed_columns are case-folded, and may have stored values that dictionary does not permit.
+    """
     if isinstance(task, records.FitTask):
         task = replace(task, model_text=resolve_model(task.model_text, dictionary))
         _check_weight_level(task.model_text, dictionary, task.proposer)
@@ -45,11 +50,12 @@ def resolve_task(task: Task, dictionary: Dictionary | None) -> Task:
         columns = map(dictionary.find_column, model.column_names) if dictionary else ()
         return replace(
             task,
-            can_omit_trips=can_omit_trips(model, dictionary),
+            can_omit_trips=can_omit_trips(model, dictionary, narrowed_columns),
             continuous_columns=tuple(x.name.casefold() for x in columns if x and _is_continuous(x)),
         )
     if not isinstance(task, records.TabulationTask):
-        task = replace(task, fits=tuple(_resolve_fit(fit, dictionary) for fit in task.fits))
+        fits = (_resolve_fit(fit, dictionary, narrowed_columns) for fit in task.fits)
+        task = replace(task, fits=tuple(fits))
     if isinstance(task, records.ComparisonTask | records.ScreeningTask):
         for fit in task.fits:
             _check_weight_level(fit.model_text, dictionary)
@@ -137,10 +143,12 @@ def _is_continuous(column: ColumnDefinition) -> bool:
     return column.maximum - column.minimum > (_MAX_CODE_RANGE if column.integer else 1)
 
 
-def _resolve_fit(fit: records.FittedModel, dictionary: Dictionary | None) -> records.FittedModel:
+def _resolve_fit(
+    fit: records.FittedModel, dictionary: Dictionary | None, narrowed_columns: Set[str]
+) -> records.FittedModel:
     """Nodes apply today's codes and ranges, so an earlier fit needs today's conditions."""
     model_text = resolve_model(fit.model_text, dictionary)
-    is_selective = can_omit_trips(parse_model(model_text), dictionary)
+    is_selective = can_omit_trips(parse_model(model_text), dictionary, narrowed_columns)
     return replace(fit, model_text=model_text, can_omit_trips=is_selective or UNSET)
 
 

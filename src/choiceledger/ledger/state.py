@@ -14,6 +14,7 @@ import numpy as np
 
 from choiceledger.consensus.entries import LogEntry, Membership
 from choiceledger.consensus.vouching import is_restored_term
+from choiceledger.dictionary.narrowing import find_narrowed_columns
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.dictionary.unit_history import UnitHistory
 from choiceledger.errors import ChoiceLedgerError
@@ -55,6 +56,7 @@ class LedgerState:
         decision_digest: covers each rejection, count of eligible residents and total of charges.
         skipped_vouch_number_count: the numbers below the latest vouch's that no vouch here has.
         rollback_vouch_number: that of the latest vouch when the jobs were last held, or 0.
+        narrowed_columns: those in which diaries that were imported earlier may lack a valid value.
     """
 
     applied_index: int = 0
@@ -80,6 +82,7 @@ class LedgerState:
     skipped_vouch_number_count: int = 0
     rollback_vouch_number: int = 0
     unit_history: UnitHistory = field(default_factory=UnitHistory)
+    narrowed_columns: set[str] = field(default_factory=set)
 
     def __post_init__(self) -> None:
         self._set_format_version(self.format_version)
@@ -296,6 +299,8 @@ class LedgerState:
         self.require_valid_credential(entry.administrator)
         if entry.dictionary != self.dictionary:
             _require_version("dictionary", entry.replaces_version, self.dictionary_version)
+            if self.dictionary or self.jobs.summaries:
+                self.narrowed_columns |= find_narrowed_columns(self.dictionary, entry.dictionary)
             self.dictionary = entry.dictionary
             self.dictionary_version += 1
             self.unit_history.record_dictionary(entry.dictionary, self.applied_index)

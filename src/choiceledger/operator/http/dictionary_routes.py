@@ -26,7 +26,7 @@ CheckedTask = tuple[Task, TaskDescription, tuple[ColumnDefinition, ...]]
 async def check_task(call: Call, task: Task) -> CheckedTask:
     """Return the task as a job records it, its description, and its columns' constraints."""
     state = call.service.state
-    dictionary = state.dictionary
+    dictionary, narrowed_columns = state.dictionary, frozenset(state.narrowed_columns)
     # A consortium whose jobs predate dictionaries keeps working until it publishes one.
     if dictionary is None and not state.jobs.summaries:
         raise DictionaryError(
@@ -36,7 +36,7 @@ async def check_task(call: Call, task: Task) -> CheckedTask:
 
     def run_checks() -> CheckedTask:
         check_task_size(task)
-        resolved = resolve_task(task, dictionary)
+        resolved = resolve_task(task, dictionary, narrowed_columns)
         description = describe_task(resolved)
         if dictionary:
             description.check_ranges()
