@@ -285,3 +285,13 @@ def test_time_of_an_edit_does_not_hide_a_correction(host):
     assert import_rows(host, "second.csv", rows[3:], header) == 6
     with pytest.raises(InputError, match=OTHER_VALUES):
         import_rows(host, "edits.csv", ["r001,car,25,2026-03-01,2026-03-09T10:31"], header)
+
+
+@pytest.mark.parametrize("name", ["date", "travel_day", "birth_date"])
+def test_one_day_diaries_are_dated_unless_the_date_may_be_of_birth(host, name):
+    header = f"{UNDATED},{name},start_time"
+    rows = [f"r00{index},bus,10,2026-03-02,{hour}:15" for index in (1, 2) for hour in (8, 17)]
+    import_rows(host, "export.csv", rows[:1], header)
+    with pytest.raises(InputError) if name == "birth_date" else contextlib.nullcontext():
+        assert import_rows(host, "export.csv", rows[1:2], header) == 2
+        assert import_rows(host, "export.csv", rows, header) == 4

@@ -13,6 +13,7 @@ from click.testing import CliRunner
 
 from choiceledger.cli.node import node_command
 from choiceledger.dictionary.files import read_dictionary
+from choiceledger.errors import ChoiceLedgerError
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.plausibility import check_plausibility
 from choiceledger.node.inputs.settings import read_settings
@@ -320,3 +321,16 @@ def test_preset_imports_as_generated_under_its_dictionary(tmp_path, preset, file
 
     expected = create_frame(generate_population(spec, 3)[1])
     pd.testing.assert_frame_equal(create_frame(table.diaries), expected, check_exact=True)
+
+
+def test_overlapping_exports_without_identifiers_are_told_to_use_the_departure(host):
+    def write_days(days, name):
+        host.write_file(HEADER + "".join(TRIP.replace("03-02", f"03-0{day}") for day in days), name)
+
+    write_days([1, 2], "own.csv")
+    write_days([2, 3], "later.csv")
+    run_import()
+    with pytest.raises(ChoiceLedgerError, match='set trip_id = "departure_time"'):
+        run_import(diary="later.csv")
+    replace_text(host, "own.toml", "locations", 'trip_id = "departure_time"\nlocations')
+    assert run_import("later.csv", "--replace")["trip_count"] == 3

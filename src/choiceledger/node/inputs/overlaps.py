@@ -31,6 +31,11 @@ _DAY_SECONDS = 86_400
 _TIME_ZONE_STEP_SECONDS = 900
 # A duration may be spelled like a time of day, so only the name tells them apart.
 _DEPARTURE_NAME = re.compile(r".*(?:start|depart|begin).*|time(?:_of_day)?")
+# Any other date that is constant in a diary may be one of birth or of enrolment.
+_TRIP_DATE_NAME = re.compile(
+    r"(?:(?:trip|travel|diary|depart(?:ure)?)_?)?(?:date|day|time|date_?time|timestamp)"
+    r"|departure|start(?:_?time)?"
+)
 # No column of a file has a key with a space.
 _TIME_KEY = "trip time"
 
@@ -108,11 +113,11 @@ def compute_trip_times(
     """Return each row's seconds since 1970 or NaN, and the keys of all columns of dates and times.
 
     A resident's trips are dated by the column with the most distinct dates. A date that is constant
-    in a diary, such as a date of birth, dates nothing. Nor does an instant that most trips of a
-    source share, such as the time of an export.
+    in a diary dates nothing, unless it is named like a trip's. Nor does an instant that most trips
+    of a source share, such as the time of an export.
     """
     residents, time_keys = group.resident_rows, list(date_keys)
-    times, best_counts = np.full(len(group), np.nan), np.ones(len(group), np.int64)
+    times, best_counts = np.full(len(group), np.nan), np.zeros(len(group), np.int64)
     for key in time_keys:
         values = group.columns[key]
         rows = np.flatnonzero(np.isfinite(values))
@@ -121,6 +126,8 @@ def compute_trip_times(
         instant_counts = _count_distinct_values(residents, instants, values, sources)
         row_counts = np.bincount(residents[instants], minlength=len(counts))
         counts[(2 * instant_counts <= row_counts) & (row_counts > 0)] = 0
+        if not _TRIP_DATE_NAME.fullmatch(key):
+            counts[counts == 1] = 0
         times = np.where(counts[residents] > best_counts, values, times)
         best_counts = np.maximum(best_counts, counts[residents])
     times[np.isinf(times)] = np.nan
