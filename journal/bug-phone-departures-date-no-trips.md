@@ -8,6 +8,7 @@
 
 **Fix.** The error names the departure column, and advises it as `trip_id`. It describes `--merge` as being for an export with all earlier trips.
 
-**Rejected.** Making the departure the default identifier: stores of earlier releases have none, so every phone import into them would fail.
+**Rejected.** Making the departure the default identifier: stores of earlier releases have none, so every phone import into them would fail, and so would files whose rounded times repeat.
 
-**Test.** `test_overlapping_exports_without_identifiers_are_told_to_use_the_departure`.
+**Test.** `test_overlapping_exports_without_identifiers_are_told_to_use_the_departure`. Such an export still does not import unaided:
+`test_later_departure_without_an_identifier_is_a_new_trip` is expected to fail.

@@ -334,3 +334,10 @@ def test_overlapping_exports_without_identifiers_are_told_to_use_the_departure(h
         run_import(diary="later.csv")
     replace_text(host, "own.toml", "locations", 'trip_id = "departure_time"\nlocations')
     assert run_import("later.csv", "--replace")["trip_count"] == 3
+
+
+@pytest.mark.xfail(strict=True, reason="the store keeps no departure unless it is the trip_id")
+def test_later_departure_without_an_identifier_is_a_new_trip(host):
+    run_import()
+    replace_text(host, "own.csv", "03-02", "03-03")
+    assert run_import()["trip_count"] == 2
