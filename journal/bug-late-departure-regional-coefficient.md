@@ -17,4 +17,4 @@ tester's term still missed 3 of 4 times. So `screen` also uses the layers of the
 
 **Cost.** None without a departure or an absent node. With one, a small group's coefficient is up to 1 / sqrt(f) times wider than before.
 
-**Tests.** `test_regional_coefficient_describes_those_who_remain` and the two after it.
+**Tests.** `test_regional_coefficient_describes_those_who_remain`, `test_screened_regional_term_describes_those_who_remain` and `test_screened_term_covers_a_district_with_a_tenth_of_the_residents`.

@@ -13,6 +13,12 @@ again, and the earlier ones are dropped. If no round is left, the standard error
 **Failed attempt.** With a new Hessian, the last round's step was long, and a departure just before it left 3 of 3 fits `not converged`. The test for a moving
 parameter now allows for the shift by each parameter's own fraction.
 
+That alone let a wrong answer through. After an import of four more weeks at one node, the old Hessian was too small, the first round overshot, and the long last
+step ended 7.2 standard errors off. Half of the last step now counts as an error, which gives 1.9.
+
+**Open.** In 28 fits with a large import at one of the last four steps, the 20 that converged covered. Eight ended `not identified`, all with the import at the second or third last step.
+No budget is left there to measure the new diaries. A node could keep a job's old diaries instead, but [a restart loses them](bug-population-changes.md).
+
 **Cost.** In one process, departures at the first nine steps of a fit of 13 or 14 gave standard errors 1.1 to 1.6 times the non-private ones. Later ones gave up to 48 times.
 
-**Test.** `test_regional_coefficient_describes_those_who_remain`.
+**Tests.** `test_regional_coefficient_describes_those_who_remain` and `test_fit_describes_the_diaries_after_a_late_import`.

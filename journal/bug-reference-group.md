@@ -21,4 +21,4 @@ income terms to between 0.05 and 0.3. Reference groups changed no fraction in th
 
 **Limit.** A dummy inside a nonlinear term has no such measure. There, only a group of a few percent shows, in the Hessian's far layers.
 
-**Tests.** `test_coefficient_covers_a_district_with_a_tenth_of_the_residents` and the four after it.
+**Tests.** `test_coefficient_covers_a_district_with_a_tenth_of_the_residents`, and the first four of `tests/fit/test_regional_absence.py`.

@@ -60,6 +60,8 @@ class InProcessNodes:
     allows_replicates = False
     # That of the latest cohort.
     imbalance = NodeImbalance()
+    # The residents whose diaries have changed during the job.
+    imported_count = 0
 
     def __init__(self, task: Task, node_diaries: Iterable[Diaries], seed: int) -> None:
         self._sources: list[VectorSource] = []
@@ -164,7 +166,7 @@ def run_job(
                 offline_count,
                 len(rows) - len(cohort) - offline_count,
                 nodes.imbalance,
-                context.resident_count - len(rows),
+                context.resident_count - len(rows) + nodes.imported_count,
             )
         )
         planner_seconds -= time.perf_counter()

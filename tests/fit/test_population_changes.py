@@ -6,8 +6,6 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import InProcessNodes, run_job
-from choiceledger.dictionary.records import ColumnDefinition, Dictionary
-from choiceledger.dictionary.tasks import resolve_task
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
@@ -19,9 +17,8 @@ from choiceledger.queries.records import (
     ScreeningTask,
     TableDefinition,
     TabulationTask,
-    Weight,
 )
-from tests.analysis.support import compute_rows, create_fit
+from tests.analysis.support import create_fit
 
 MODEL_TEXT = """choice = "choice"
 [parameters]
@@ -155,18 +152,6 @@ def test_screened_regional_term_describes_those_who_remain():
     assert row.lower < 0 < row.upper
 
 
-@pytest.mark.parametrize("term", ["district", "1 - district"])
-@with_either_absence
-def test_screened_term_covers_a_district_with_a_tenth_of_the_residents(term, create_nodes):
-    diaries = create_diaries(600, district_count=3000)
-    fit = create_fit(MODEL_TEXT, [0.01, -1.0], 1e-4 * np.eye(2))
-    task = ScreeningTask((fit,), {"b": {"transit": term}})
-    [expected] = compute_rows(task, diaries).values()
-    result = run_job(task, create_nodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
-    [row] = result.estimate.tables[0].rows
-    assert row.lower < expected.value < row.upper
-
-
 @pytest.mark.parametrize(("departed_count", "remaining_step_count"), [(0, 0), (3000, 1), (3000, 5)])
 def test_weighted_log_likelihood_has_a_mean_weight_of_1_per_trip(
     departed_count, remaining_step_count
@@ -226,52 +211,6 @@ def test_coefficient_covers_a_district_with_a_tenth_of_the_residents(term, creat
     assert (compute_z_scores(result, model_text, diaries) < 1.96).all()
 
 
-def fit_with_terms(terms, create_nodes, dictionary=None):
-    """Add a coefficient for each of terms. A district of 3,000 residents has lost 600."""
-    names = [f"b_{index}" for index in range(len(terms))]
-    utility = "".join(f" + {name} * {term}" for name, term in zip(names, terms, strict=True))
-    text = MODEL_TEXT.replace("b_time * time", f"b_time * time{utility}")
-    text = text.replace("b_time = {}", "\n".join(f"{name} = {{}}" for name in ["b_time", *names]))
-    diaries = create_diaries(600, district_count=3000)
-    diaries.columns["zone"] = np.arange(diaries.trip_count) % 3 + 1.0
-    diaries.columns["zone"] *= 1 - diaries.columns["district"]
-    diaries.columns["ward"] = np.arange(diaries.trip_count) // (3000.0 * TRIP_COUNT)
-    diaries.columns["age"] = np.random.default_rng(1).normal(5, 1, diaries.trip_count)
-    task = resolve_task(FitTask(text), dictionary)
-    result = run_job(task, create_nodes(task, diaries, 600), 3.0, 0, offline_fraction=0)
-    return result.standard_errors, compute_z_scores(result, text, diaries)
-
-
-@with_either_absence
-def test_coefficients_cover_the_reference_district_of_several_dummies(create_nodes):
-    _, z_scores = fit_with_terms([f"(zone == {zone})" for zone in (1, 2, 3)], create_nodes)
-    assert (z_scores < 1.96).all()
-
-
-@pytest.mark.parametrize("wards", [range(5), range(1, 10)], ids=["own dummy", "reference"])
-def test_coefficients_cover_one_of_many_districts(wards):
-    _, z_scores = fit_with_terms([f"(ward == {ward})" for ward in wards], OrdinaryAbsenceNodes)
-    assert (z_scores < 1.96).all()
-
-
-@pytest.mark.parametrize("factor", ["1", "time"])
-def test_allowance_does_not_depend_on_the_reference_group(factor):
-    (first, _), (second, _) = (
-        fit_with_terms([f"{factor} * {term}"], OrdinaryAbsenceNodes)
-        for term in ("district", "(1 - district)")
-    )
-    assert second[-1] == pytest.approx(first[-1], rel=0.3)
-
-
-def test_continuous_attribute_has_no_reference_group():
-    names = "choice", "time", "age"
-    dictionary = Dictionary((), tuple(ColumnDefinition(x, minimum=-9, maximum=20) for x in names))
-    (first, _), (second, _) = (
-        fit_with_terms([term], OrdinaryAbsenceNodes, dictionary) for term in ("(age - 5)", "age")
-    )
-    assert second[-1] == pytest.approx(first[-1], rel=0.3)
-
-
 @pytest.mark.parametrize("statistic", ["share", "count"])
 @pytest.mark.parametrize("is_filtered", [True, False])
 @with_either_absence
@@ -306,38 +245,3 @@ def test_mean_covers_a_region_that_is_far_from_all_other_residents():
     result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
     [row] = result.estimate.tables[0].rows
     assert row.lower < diaries.columns["time"].mean() < row.upper
-
-
-def test_weighted_share_covers_a_region_that_holds_all_of_the_large_weights():
-    diaries = create_diaries(600, district_count=600)
-    table = TableDefinition("share", Classification("choice", ("drive", "transit")))
-    task = TabulationTask((table,), weight=Weight("weight", 50))
-    result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
-    row = result.estimate.tables[0].rows[1]
-    expected = np.average(diaries.columns["choice"], weights=diaries.columns["weight"])
-    assert row.lower < expected < row.upper
-
-
-@pytest.mark.parametrize("segmentation", [(), (Classification("time", edges=(0,)),)])
-def test_weighted_count_covers_a_region_that_holds_all_of_the_large_weights(segmentation):
-    diaries = create_diaries(0, district_count=600)
-    task = TabulationTask(
-        (TableDefinition("count", None, segmentation),), None, Weight("weight", 50)
-    )
-    result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
-    residents, trips = result.estimate.tables[0].rows[:2]
-    weights = diaries.columns["weight"]
-    assert residents.lower < weights.sum() / TRIP_COUNT < residents.upper
-    assert (
-        trips.lower
-        < weights[diaries.columns["time"] < (0 if segmentation else 99)].sum()
-        < trips.upper
-    )
-
-
-@pytest.mark.xfail(strict=True, reason="nothing bounds how far missing diaries move an optimum")
-def test_fit_covers_a_region_that_is_far_from_all_other_residents():
-    task, diaries = FitTask(MODEL_TEXT), create_diaries(0)
-    diaries.columns["time"][: 600 * TRIP_COUNT] *= -10
-    result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
-    assert (compute_z_scores(result, MODEL_TEXT, diaries) < 1.96).all()

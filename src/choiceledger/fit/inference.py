@@ -14,7 +14,7 @@ from choiceledger.fit.newton import (
     solve_newton_step,
 )
 from choiceledger.fit.pooling import PooledDerivatives, pool_measurements
-from choiceledger.fit.population_changes import allow_for_outdated_hessian
+from choiceledger.fit.population_changes import allow_for_outdated_hessian, is_hessian_outdated
 from choiceledger.fit.reported_bounds import ReportedBounds
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.fit.tuning import TUNING
@@ -110,6 +110,9 @@ def infer_optimum(
         derivatives.changed_share - derivatives.hessian_measurements[0].hessian_changed_share,
         active_fractions,
     )
+    if is_hessian_outdated(scales, derivatives.recent_changed_share):
+        # The convergence test then permits a long last step, over which the Hessian may change.
+        covariance += np.outer(step, step) / 4
     errors = np.sqrt(np.diag(covariance))
     return Inference(
         derivatives=derivatives,
