@@ -9,11 +9,13 @@ import pytest
 ROOT = Path(__file__).parents[1]
 SOURCE = ROOT / "src" / "choiceledger"
 ESTIMATION = {"errors", "fixed_costs", "model", "privacy", "queries", "transactions"}
+ESTIMATION.add("bounded_memory")
 LIBRARIES = ESTIMATION | {"dictionary", "fit", "analysis", "consensus", "transport", "ledger"}
 SERVERS = LIBRARIES | {"protocol", "peer_links", "runtime"}
 CLIENTS = LIBRARIES | {"api", "consortium"}
 ALLOWED_IMPORTS = {
     "errors": set(),
+    "bounded_memory": set(),
     "fixed_costs": set(),
     "transactions": set(),
     "model": {"errors", "fixed_costs", "transactions"},

@@ -36,18 +36,24 @@ from tests.node.test_padding import clock as clock
 from tests.node.test_shards import JOB, create_task
 
 SHORT_DIARIES, LONG_DIARIES = [100] * 100 + [1], [100] * 100 + [7000]
+# Leaves 225 MiB for the needs of jobs, of which 80 are kept for queries.
+LIMIT_BYTES = 370 * 2**20
+
+
+def count_trips(diaries, rows):
+    return np.diff(diaries.offsets)[rows].sum()
 
 
 def list_outcomes(trip_counts, is_in_query):
     """Limit the address space, and try jobs with more and more bytes for each trip."""
     context, outcomes = PaddingContext(consumes_cpu=False), []
-    limit_bytes = int(Path("/proc/self/statm").read_text().split()[0]) * 4096 + 256 * 2**20
+    limit_bytes = int(Path("/proc/self/statm").read_text().split()[0]) * 4096 + LIMIT_BYTES
     resource.setrlimit(resource.RLIMIT_AS, (limit_bytes, limit_bytes))
-    for trip_bytes in (1000, 2000, 3000, 12_000, 16_000, 20_000, 24_000, 30_000, 100_000):
+    for trip_bytes in (1000, 2000, 3000, 12_000, 16_000, 20_000, 24_000, 30_000, 40_000, 100_000):
 
         def create_source(diaries, size=trip_bytes):
             def compute_vectors(_plan, rows):
-                np.empty((diaries.trip_count, size * is_in_query), np.uint8)
+                np.empty((count_trips(diaries, rows), size * is_in_query), np.uint8)
                 return np.ones((len(rows), 1))
 
             design = np.empty((diaries.trip_count, size * (not is_in_query)), np.uint8)
@@ -71,14 +77,14 @@ def test_running_out_of_memory_does_not_depend_on_one_diary(is_in_query):
         output = subprocess.check_output(
             [sys.executable, "-c", script], cwd=Path(__file__).parents[2], text=True
         )
-        assert output.strip() == str([True] * 2 + [False] * 7)
+        answer_count = 7 if is_in_query else 2
+        assert output.strip() == str([True] * answer_count + [False] * (10 - answer_count))
 
 
 @pytest.fixture
 def limited_context(monkeypatch):
-    """Has 256 MiB."""
     context = PaddingContext(consumes_cpu=False)
-    limits = MemorySizes(np.inf, context.memory._initial_sizes.physical_bytes + 256 * 2**20)
+    limits = MemorySizes(np.inf, context.memory._initial_sizes.physical_bytes + LIMIT_BYTES)
     monkeypatch.setattr(memory, "read_memory_limits", lambda: limits)
     return context
 
@@ -121,10 +127,10 @@ def test_repeated_refusal_needs_no_new_trace(limited_context, trip_bytes):
 def test_jobs_whose_queries_do_not_fit_together_run_one_after_another(limited_context):
     def create_source(diaries):
         def compute_vectors(_plan, rows):
-            np.empty((diaries.trip_count, 1000), np.uint8)
+            np.empty((count_trips(diaries, rows), 16_000), np.uint8)
             return np.ones((len(rows), 1))
 
-        design = np.empty((diaries.trip_count, 500), np.uint8)
+        design = np.empty((diaries.trip_count, 700), np.uint8)
         return SimpleNamespace(compute_vectors=compute_vectors, design=design)
 
     def create_summer(_job, diaries):
@@ -200,7 +206,11 @@ def test_shards_are_limited_by_the_memory_that_one_job_leaves(limited_context, m
     assert budget.count_affordable_processes(10**6) == 1
     limits = MemorySizes(np.inf, budget._initial_sizes.physical_bytes + 2**30)
     monkeypatch.setattr(memory, "read_memory_limits", lambda: limits)
-    assert [budget.count_affordable_processes(count) for count in (10**5, 10**6)] == [3, 2]
+    assert [budget.count_affordable_processes(count) for count in (10**5, 4 * 10**5, 10**6)] == [
+        3,
+        2,
+        1,
+    ]
 
 
 def test_temporary_array_of_a_fixed_size_does_not_refuse_a_job(limited_context):

@@ -1,7 +1,7 @@
 """Sums a fit's predictions over each resident's trips, with derivatives in the parameters."""
 
 import math
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -9,6 +9,7 @@ import numpy as np
 from choiceledger.analysis.handlers import Flags, Rows
 from choiceledger.analysis.models import ModelAnalysis, select_columns, select_terms
 from choiceledger.analysis.segments import Segmentation, SegmentSums
+from choiceledger.bounded_memory import count_as_bounded_memory
 from choiceledger.model.design import build_design
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.prediction import ChoicePredictor, TripPredictions
@@ -22,6 +23,8 @@ _COHORT_GRADIENT_TRIP_COUNT = 2**17
 # In standard errors of the parameters.
 _GRADIENT_STEP = 1e-3
 _CHUNK_ELEMENT_COUNT, _MAX_CHUNK_TRIP_COUNT = 2**18, 2**13
+# Bounds a chunk's `TripValues`, which grow with the numbers of scenarios and measures.
+_CHUNK_VALUE_COUNT = 2**20
 
 # Returns arrays of shape (category_count, set_count, trip_count) to sum, by name. A trip with a
 # non-finite value is undefined.
@@ -116,14 +119,16 @@ class PredictionSummer:
         )
         is_usable, is_counted = is_usable.copy(), is_usable.copy()
 
-        def iterate_chunks() -> Iterator[tuple[Rows, FloatArray]]:
-            for trips in self._split_trips(np.arange(len(is_usable)), draw_count):
-                values, is_defined = self._predict_trips(trips, parameters, draw_count)
-                is_usable[trips] &= is_defined[0]
-                is_counted[trips] &= is_defined.sum(axis=0) == len(is_defined)
-                yield trips, values[:, 0] * (self._weights[trips] * is_counted[trips])
+        def compute_chunk(trips: Rows) -> FloatArray:
+            values, is_defined = self._predict_trips(trips, parameters, draw_count)
+            is_usable[trips] &= is_defined[0]
+            is_counted[trips] &= is_defined.sum(axis=0) == len(is_defined)
+            weighted: FloatArray = values[:, 0] * (self._weights[trips] * is_counted[trips])
+            return weighted
 
-        return self._accumulate_chunks(targets, iterate_chunks()), is_usable, is_counted
+        trips, chunk_size = np.arange(len(is_usable)), self._compute_chunk_size(draw_count)
+        sums = self._accumulate_chunks(targets, compute_chunk, trips, chunk_size)
+        return sums, is_usable, is_counted
 
     def _sum_gradients(self, targets: Sequence[SegmentSums], is_counted: Flags) -> list[FloatArray]:
         """A standard error needs few digits, so each resident contributes a sample of trips."""
@@ -135,22 +140,26 @@ class PredictionSummer:
         sample, factors = _sample_trips(offsets, sample_size, self._generator)
         factors = np.repeat(factors / _GRADIENT_STEP, np.diff(offsets)) * is_counted * self._weights
 
-        def iterate_chunks() -> Iterator[tuple[Rows, FloatArray]]:
-            for trips in (
-                self._split_trips(sample, _MIN_DRAW_COUNT, len(steps)) if root.size else ()
-            ):
-                values, _ = self._predict_trips(trips, parameters, _MIN_DRAW_COUNT)
-                yield trips, (values[:, 1:] - values[:, :1]) * factors[trips]
+        def compute_chunk(trips: Rows) -> FloatArray:
+            values, _ = self._predict_trips(trips, parameters, _MIN_DRAW_COUNT)
+            differences: FloatArray = (values[:, 1:] - values[:, :1]) * factors[trips]
+            return differences
 
-        return self._accumulate_chunks(targets, iterate_chunks(), root.shape[1])
+        trips = sample if root.size else sample[:0]
+        chunk_size = self._compute_chunk_size(_MIN_DRAW_COUNT, len(steps))
+        return self._accumulate_chunks(targets, compute_chunk, trips, chunk_size, root.shape[1])
 
-    def _split_trips(self, trips: Rows, draw_count: int, set_count: int = 1) -> list[Rows]:
+    def _compute_chunk_size(self, draw_count: int, set_count: int = 1) -> int:
         model = self._analysis.model
         size = (
             len(model.alternatives) * set_count * (draw_count if model.random_coefficients else 1)
         )
-        chunk_size = min(math.ceil(_CHUNK_ELEMENT_COUNT / size), _MAX_CHUNK_TRIP_COUNT)
-        return [trips[start : start + chunk_size] for start in range(0, len(trips), chunk_size)]
+        value_count = set_count * sum(self._category_counts.values())
+        return min(
+            math.ceil(_CHUNK_ELEMENT_COUNT / size),
+            math.ceil(_CHUNK_VALUE_COUNT / value_count),
+            _MAX_CHUNK_TRIP_COUNT,
+        )
 
     def _predict_trips(
         self, trips: Rows, parameters: FloatArray, draw_count: int
@@ -166,14 +175,25 @@ class PredictionSummer:
     def _accumulate_chunks(
         self,
         targets: Sequence[SegmentSums],
-        chunks: Iterator[tuple[Rows, FloatArray]],
+        compute_chunk: Callable[[Rows], FloatArray],
+        trips: Rows,
+        chunk_size: int,
         *trailing_shape: int,
     ) -> list[FloatArray]:
         shape = sum(self._category_counts.values()), *trailing_shape
         totals = [(target, target.create_totals(*shape)) for target in targets]
-        for trips, values in chunks:
+
+        def add_chunk(chunk: Rows) -> None:
+            values = compute_chunk(chunk)
             for target, array in totals:
-                target.add_values(array, trips, values)
+                target.add_values(array, chunk, values)
+
+        growth_factor = max(chunk_size / max(len(trips), 1), 1)
+        # A chunk can span all residents, and `add_values` has a temporary row for each.
+        total_bytes = max((array.nbytes for _, array in totals), default=0)
+        with count_as_bounded_memory(growth_factor, total_bytes):
+            for start in range(0, len(trips), chunk_size):
+                add_chunk(trips[start : start + chunk_size])
         return [target.split_totals(array) for target, array in totals]
 
 

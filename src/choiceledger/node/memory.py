@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 import psutil
 
+from choiceledger.bounded_memory import phase_recorder
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.model.interruptions import check_interruptions
 from choiceledger.node.host import MemorySizes, read_memory_limits
@@ -28,8 +29,12 @@ _SAMPLE_FRACTION = 1 / 8
 _MAX_CACHED_NEED_COUNT = 256
 # A trace also counts what other threads allocate meanwhile, so a decline's traces expire.
 _CACHE_SECONDS = 600
-# What an ordinary job needs: for each trip of capacity, and for each process that works on it.
-_TYPICAL_TRIP_BYTES, _TYPICAL_PROCESS_BYTES = 320, 2**28
+# What the largest ordinary job, a screen of 20 terms against 40 parameters, needs: for each trip of
+# capacity, and for each process that works on it.
+_TYPICAL_TRIP_BYTES, _TYPICAL_PROCESS_BYTES = 900, 300 * 2**20
+# Admission keeps this much for later queries, and a larger query is divided into batches that fit
+# it. So a job is declined at its first query, before any charge.
+QUERY_BYTES = 80 * 2**20
 
 
 class MemoryLimitError(ChoiceLedgerError):
@@ -45,6 +50,22 @@ class MemoryNeed(NamedTuple):
     retained_bytes: float
     peak_bytes: float
     is_complete: bool = True
+
+
+class _ScaledPeak:
+    """The peak of the current trace on scale times as many trips and residents."""
+
+    def __init__(self, scale: float) -> None:
+        self._scale, self._start_bytes = scale, 0
+        self.peak_bytes = 0.0
+
+    def record_phase(self, max_growth_factor: float = math.inf, growing_bytes: int = 0) -> None:
+        current_bytes, peak_bytes = tracemalloc.get_traced_memory()
+        own_bytes = min(self._scale, max_growth_factor) * (peak_bytes - self._start_bytes)
+        scaled_bytes = self._scale * (self._start_bytes + growing_bytes)
+        self.peak_bytes = max(self.peak_bytes, scaled_bytes + own_bytes)
+        self._start_bytes = current_bytes
+        tracemalloc.reset_peak()
 
 
 class MemoryBudget:
@@ -67,7 +88,10 @@ class MemoryBudget:
         self.process_count = 1
 
     def count_affordable_processes(self, trip_capacity: int) -> int:
-        """Return how many shards leave room for one ordinary job, and at least 1."""
+        """Return how many shards leave room for one ordinary job, and at least 1.
+
+        trip_capacity is the sum over the shards.
+        """
         free_bytes = read_memory_limits().physical_bytes - self._initial_sizes.physical_bytes
         spare_bytes = free_bytes - _TYPICAL_TRIP_BYTES * trip_capacity
         return max(1, int(spare_bytes // _TYPICAL_PROCESS_BYTES))
@@ -101,17 +125,21 @@ class MemoryBudget:
             if tracemalloc.get_traced_memory()[1] > max_bytes:
                 raise MemoryError
 
+        peak = _ScaledPeak(scale)
+        token = phase_recorder.set(peak.record_phase)
         tracemalloc.stop()  # An earlier trace would count towards the peak.
         tracemalloc.start()
         try:
             with check_interruptions(check_sample):
                 _result = compute()
-            retained_bytes, peak_bytes = tracemalloc.get_traced_memory()
+            peak.record_phase()
+            retained_bytes, _ = tracemalloc.get_traced_memory()
         except MemoryError:
             return MemoryNeed(0, scale * max(max_bytes, 1), is_complete=False)
         finally:
             tracemalloc.stop()
-        return MemoryNeed(scale * retained_bytes, scale * peak_bytes)
+            phase_recorder.reset(token)
+        return MemoryNeed(scale * retained_bytes, peak.peak_bytes)
 
     def check_need(self, need: MemoryNeed) -> None:
         """Raise MemoryLimitError unless need fits beside the arrays that jobs retain."""
@@ -137,7 +165,7 @@ class MemoryBudget:
         A job is not admitted if its arrays would displace a query of its own or of another job.
         """
         keys = job_key, *self._job_keys.values()
-        query_bytes = max(self._query_peak_bytes.get(key, 0) for key in keys)
+        query_bytes = max(QUERY_BYTES, *(self._query_peak_bytes.get(key, 0) for key in keys))
         peak_bytes = max(need.peak_bytes, need.retained_bytes + query_bytes)
         self.check_need(need._replace(peak_bytes=peak_bytes))
         self._retained_bytes[owner], self._job_keys[owner] = need.retained_bytes, job_key

@@ -33,7 +33,7 @@ from choiceledger.node.capacity import (
     RESERVED_TRIP_COUNT,
 )
 from choiceledger.node.host import release_freed_memory
-from choiceledger.node.memory import MemoryBudget, MemoryLimitError
+from choiceledger.node.memory import QUERY_BYTES, MemoryBudget, MemoryLimitError, MemoryNeed
 from choiceledger.node.store import StoredColumn, create_diaries
 from choiceledger.privacy.clipping import FactoredVectors, sum_clipped_vectors
 from choiceledger.queries.absence import Weighting, create_unit_weighting
@@ -92,6 +92,18 @@ def _divide_rows(
     return [ordered[index::slice_count] for index in range(min(slice_count, len(rows)))]
 
 
+def _split_batches(
+    rows: NDArray[np.int64], trip_counts: NDArray[np.int64], max_row_count: int, max_trip_count: int
+) -> Iterator[NDArray[np.int64]]:
+    """Yield consecutive parts of rows. Only a single diary can exceed max_trip_count."""
+    offsets, start = np.cumulative_sum(trip_counts[rows], include_initial=True), 0
+    while start < len(rows):
+        stop = int(np.searchsorted(offsets, offsets[start] + max_trip_count, "right")) - 1
+        stop = min(max(stop, start + 1), start + max_row_count)
+        yield rows[start:stop]
+        start = stop
+
+
 class _BatchSummer:
     """Sums one query's vectors. Once they have proved to be factored, it uses larger batches."""
 
@@ -147,18 +159,25 @@ class PaddedSource:
         self._sample_divisor = _MAX_SAMPLE_DIVISOR * multiple_count / math.ceil(multiple_count)
 
         def create_sample(factor: int) -> Diaries:
-            resident_count = factor * math.ceil(multiple_count) * _SAMPLE_RESIDENT_MULTIPLE
+            resident_count = math.ceil(multiple_count) * _SAMPLE_RESIDENT_MULTIPLE
+            scaled_count = factor * diaries.resident_count / self._sample_divisor
+            if factor > 1:
+                resident_count = max(resident_count, 2 * math.ceil(scaled_count / 2))
             trip_count = math.ceil(factor * trip_capacity / self._sample_divisor)
             return _create_sample(diaries, resident_count, trip_count, shard_count)
 
         sample = create_sample(1)
         self._sample_rows = np.arange(sample.resident_count)
+        self._sample_trip_count = sample.trip_count
         self._trip_counts = np.diff(diaries.offsets)
         # Only an earlier release stored such a diary. It could outlast the budget of one slice.
         has_overlong_diary = self._trip_counts.max(initial=0) > MAX_DIARY_TRIP_COUNT
         slice_count = max(1, trip_capacity // MINIMUM_TRIP_CAPACITY)
         self._slice_count = 1 if has_overlong_diary else slice_count
         self._reserved_fraction = RESERVED_TRIP_COUNT / trip_capacity
+        # The size of the largest possible slice over that of the sample.
+        slice_fraction = min(1 / self._slice_count + MAX_DIARY_TRIP_COUNT / trip_capacity, 1)
+        self._slice_scale = max(self._sample_divisor * slice_fraction, 1)
 
         def reserve_memory(factor: int) -> None:
             with check_interruptions(_IntervalTimer(context.cancellation).record_interval):
@@ -177,7 +196,7 @@ class PaddedSource:
 
         timer = _IntervalTimer(context.cancellation)
         with check_interruptions(timer.record_interval):
-            self._sample_source, budget_seconds = self._measure_budget(
+            self._sample_source, budget_seconds, _ = self._measure_budget(
                 lambda: create_source(sample)
             )
         timer.record_interval()
@@ -203,18 +222,30 @@ class PaddedSource:
         summer, transaction = _BatchSummer(plan), Transaction()
         sample_weighting = weighting and create_unit_weighting(len(self._sample_rows))
         with transaction.collect_updates():
-            _, budget_seconds = self._measure_budget(
+            _, budget_seconds, fixed_seconds = self._measure_budget(
                 lambda: summer.sum_vectors(self._sample_source, self._sample_rows, sample_weighting)
             )
-        self._check_query_memory(plan, sample_weighting)
+        batch_scale = self._choose_batch_scale(plan, sample_weighting)
+        is_batched = batch_scale < self._slice_scale
+        if is_batched:  # Any two batches that the trip limit ends exceed it together.
+            budget_seconds += fixed_seconds * 3 * self._sample_divisor / batch_scale
+        limits = (
+            int(batch_scale * len(self._sample_rows)),
+            int(batch_scale * self._sample_trip_count),
+        )
         slices: list[NDArray[np.int64]] = []
         slice_count = min(self._slice_count, len(rows))
 
         def sum_slice(index: int) -> NDArray[np.int64]:
             if not slices:  # The sort's duration depends on the lengths, so it is padded too.
                 slices.extend(_divide_rows(rows, self._trip_counts, self._slice_count))
+            batches = [slices[index]]
+            if is_batched:
+                batches = list(_split_batches(slices[index], self._trip_counts, *limits))
             with transaction.collect_updates():
-                total = summer.sum_vectors(self._source, slices[index], weighting)
+                total = np.zeros(plan.word_count, np.int64)
+                for batch in batches:
+                    total += summer.sum_vectors(self._source, batch, weighting)
             if index == slice_count - 1:
                 transaction.commit_updates()
             return total
@@ -225,24 +256,38 @@ class PaddedSource:
             compute = functools.partial(sum_slice, index)
             yield run_padded(budget_seconds * fraction, compute, self._context)
 
-    def _check_query_memory(self, plan: QueryPlan, weighting: Weighting | None) -> None:
-        """Trace the first query of each size, in a transaction that is never committed."""
-        size_class = plan.word_count.bit_length(), len(plan.candidates).bit_length()
+    def _choose_batch_scale(self, plan: QueryPlan, weighting: Weighting | None) -> float:
+        """Return the largest size of a batch over that of the sample, or raise MemoryLimitError.
+
+        It traces the first query of each size, in a transaction that is never committed. A query's
+        temporary arrays follow the rows of a batch, and its deferred updates all rows.
+        """
+        size_class: object = plan.word_count.bit_length(), len(plan.candidates).bit_length()
+        if len(plan.candidates) <= 4 * plan.parameter_count:  # An analysis's stages all differ.
+            size_class = plan.word_count, hash(plan.statistic)
         with Transaction().collect_updates():
             need = self._context.memory.measure_need(
                 (self._memory_key, size_class),
                 lambda: sum_vectors(self._sample_source, plan, self._sample_rows, weighting),
-                self._sample_divisor,
+                1,
             )
+        retained_bytes = self._sample_divisor * need.retained_bytes
+        min_scale = max(MAX_DIARY_TRIP_COUNT / self._sample_trip_count, 1)
+        scale = (QUERY_BYTES - retained_bytes) / max(need.peak_bytes, 1)
+        scale = min(max(scale, min_scale), self._slice_scale)
+        need = MemoryNeed(retained_bytes, retained_bytes + scale * need.peak_bytes)
         self._context.memory.check_query_need(self._memory_key, need)
+        return scale
 
-    def _measure_budget(self, calibrate: Callable[[], _Result]) -> tuple[_Result, float]:
+    def _measure_budget(self, calibrate: Callable[[], _Result]) -> tuple[_Result, float, float]:
+        """Return the result, the budget, and the CPU time that does not grow with the diaries."""
         start_seconds, fixed_start_seconds = time.thread_time(), read_fixed_cost_seconds()
         result = calibrate()
         fixed_seconds = read_fixed_cost_seconds() - fixed_start_seconds
         sample_seconds = time.thread_time() - start_seconds - fixed_seconds
         sample_seconds = max(sample_seconds, _CPU_CLOCK_RESOLUTION_SECONDS)
-        return result, (fixed_seconds + sample_seconds * self._sample_divisor) * _BUDGET_MARGIN
+        budget_seconds = (fixed_seconds + sample_seconds * self._sample_divisor) * _BUDGET_MARGIN
+        return result, budget_seconds, fixed_seconds
 
 
 class _IntervalTimer:

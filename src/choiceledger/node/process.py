@@ -237,9 +237,13 @@ class _NodeDriver:
     def _start_shards(self, core_share: float) -> ShardPool | None:
         diaries = self._store.load_snapshot().diaries
         trip_capacity = self._compute_capacity(diaries)
+        shard_count = compute_shard_count(diaries.resident_count, trip_capacity, core_share)
+        if self._fixed_capacity:
+            sharded = msgspec.structs.replace(self._fixed_capacity, shard_count=shard_count)
+            resident_count = -(-diaries.resident_count // shard_count)
+            trip_capacity = shard_count * sharded.compute_shard_capacity(resident_count)
         shard_count = min(
-            compute_shard_count(diaries.resident_count, trip_capacity, core_share),
-            self._padding_context.memory.count_affordable_processes(trip_capacity),
+            shard_count, self._padding_context.memory.count_affordable_processes(trip_capacity)
         )
         self._padding_context.memory.process_count = shard_count
         if self._fixed_capacity:

@@ -115,7 +115,8 @@ class ScoringWorker:
             # The cause stays in this node's log. The relay learns only that the node declined.
             expected_types = MemoryLimitError, StoreChangedError, ShardExitedError
             is_unexpected = not isinstance(error, expected_types)
-            logger.error("Declining a query: %s", error, exc_info=is_unexpected)
+            job_id = task.entry.job_id
+            logger.error("Declining a query of job %r: %s", job_id, error, exc_info=is_unexpected)
             self._core.finish_task(task, None)
             return
         finally:
