@@ -11,6 +11,9 @@ afterwards, and a running node read the markers only when its store changed.
 each query, leaves the diary out, reports the erasure to the ledger, and tries the deletion every 30 seconds. `node residents` shows the erasure.
 The command still fails, since the values are on the disk, and says which of the two states holds.
 
+An independent model tester found that the retries ended once one of them had written the header, which marks the row as erased. The node now
+finishes such an erasure too, and the link is blanked before the header is cleared (`test_node_finishes_an_erasure_that_ran_out_of_space`).
+
 **Still open.** The values stay until space is freed. With Btrfs's metadata full too, no file can be created, and the host must stop the node.
 
 | Attempt at deleting without space | Result |

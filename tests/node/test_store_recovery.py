@@ -351,6 +351,23 @@ def test_no_query_uses_a_diary_that_a_full_disk_cannot_delete(host, monkeypatch,
     assert b"dialysis" not in host.store.path.read_bytes()
 
 
+@pytest.mark.parametrize("write_count", [1, 2, 3])
+def test_node_finishes_an_erasure_that_ran_out_of_space(host, tmp_path, monkeypatch, write_count):
+    consortium, write_durably = Consortium(monkeypatch), erasure._write_durably
+    host.import_files(Host(tmp_path).write_file(MARCH + "r002,1,bus,dialysis\n"), **RANDOM_KEYS)
+    consortium.start_node("clinic", host.directory)
+    writers = iter([write_durably] * write_count)
+    with fill_disk(), monkeypatch.context() as patch:
+        patch.setattr(erasure, "_write_durably", lambda *args: next(writers, fail_write)(*args))
+        with pytest.raises(IncompleteErasureError):
+            erase_diary(host.directory, "r002")
+        consortium.run_rounds()
+    consortium.run_rounds(20)
+    content = read_all_files(host.directory)
+    assert [each for each in (b"dialysis", b"r002,https", b"CLERASE") if each in content] == []
+    assert consortium.read_used_diaries("clinic", "choice").keys() == {"r001", "r003"}
+
+
 def test_erasure_that_leaves_no_record_says_so(host, monkeypatch):
     host.import_files(MARCH)
     monkeypatch.setattr(pathlib.Path, "touch", fail_write)

@@ -37,12 +37,11 @@ def erase_in_place(store: DiaryStore, row: int) -> int:
         groups = store.load_snapshot().read_row_groups()
         trip_count = sum(int(np.count_nonzero(rows == row)) for rows, _ in groups)
         if (interrupted := StoreFile(store.path)).header.erasing_row is not None:
-            _finish_erasure(interrupted, output)
+            _finish_erasure(store, interrupted, output)
         header = StoreFile(store.path).header
         import_counter = header.import_counter + 1
         _write_durably(output, 0, Header(import_counter, header.manifest_offset, 0, row).encode())
-        _finish_erasure(StoreFile(store.path), output)
-        erase_link(store, store.load_snapshot().residents[row].resident_id)
+        _finish_erasure(store, StoreFile(store.path), output)
     return trip_count
 
 
@@ -54,9 +53,10 @@ def erase_link(store: DiaryStore, resident_id: str) -> None:
             _write_durably(output, match.start(), b" " * len(match[0]))
 
 
-def _finish_erasure(file: StoreFile, output: BinaryIO) -> None:
+def _finish_erasure(store: DiaryStore, file: StoreFile, output: BinaryIO) -> None:
     manifest, offset = file.read_manifest(), file.header.manifest_offset
     row = file.header.erasing_row
+    assert row is not None
     groups = [
         _blank_trips(file, output, group, rows == row) if row in rows else group
         for group, rows in manifest.locate_row_groups()
@@ -68,6 +68,7 @@ def _finish_erasure(file: StoreFile, output: BinaryIO) -> None:
     ]
     data = msgspec.msgpack.encode(replace(manifest, row_groups=groups, columns=columns))
     _write_durably(output, offset, data)
+    erase_link(store, manifest.residents[row].resident_id)
     _write_durably(output, 0, Header(file.header.import_counter, offset, zlib.crc32(data)).encode())
 
 

@@ -196,7 +196,7 @@ class _NodeDriver:
         """Exclude the erased diaries that a store still has, as after a backup or a full disk."""
         sync = self._core.sync
         self._erasure_markers = self._records.list_erasure_markers()
-        stored_ids = _list_retained_ids(sync.store)
+        stored_ids = set(_find_undeleted_rows(sync.store))
         sync.erased_ids |= self._records.select_erased(stored_ids)
         self._pending_erasure_ids = stored_ids & sync.erased_ids
 
@@ -213,18 +213,19 @@ class _NodeDriver:
         if new_ids := sync.erased_ids - self._saved_erased_ids:
             self._saved_erased_ids = sync.erased_ids
             self._records.save_erasures(new_ids)
-            self._pending_erasure_ids |= new_ids.intersection(_list_retained_ids(sync.store))
+            self._pending_erasure_ids |= new_ids.intersection(_find_undeleted_rows(sync.store))
 
     def _erase_pending_diaries(self, now_ms: float) -> None:
         """Erase one diary for each poll, since each erasure reads the whole store."""
         if not self._pending_erasure_ids or now_ms < self._erasure_due_ms:
             return
         try:
-            for row, resident in enumerate(self._store.load_snapshot().residents):
-                if resident.resident_id in self._pending_erasure_ids and not resident.is_erased:
+            for resident_id, row in _find_undeleted_rows(self._store.load_snapshot()).items():
+                if resident_id in self._pending_erasure_ids:
                     erase_in_place(self._store, row)
-                    logger.warning("Erased the diary of %s again", resident.resident_id)
+                    logger.warning("Erased the diary of %s again", resident_id)
                     return
+            self._pending_erasure_ids = set()
         except (OSError, DirectoryLockedError, StoreChangedError) as error:
             logger.error("Cannot delete an erased diary, which no query uses: %s", error)
             if isinstance(error, OSError):
@@ -289,8 +290,13 @@ class _NodeDriver:
         return compute_trip_capacity(diaries.offsets, self._capacity_dither)
 
 
-def _list_retained_ids(store: StoreSnapshot) -> set[str]:
-    return {each.resident_id for each in store.residents if not each.is_erased}
+def _find_undeleted_rows(store: StoreSnapshot) -> dict[str, int]:
+    """Return, by identifier, the rows whose values are in the file, even if partly overwritten."""
+    return {
+        each.resident_id: row
+        for row, each in enumerate(store.residents)
+        if not each.is_erased or row == store.erasing_row
+    }
 
 
 def _create_source(job: JobSubmitted, diaries: Diaries) -> VectorSource:

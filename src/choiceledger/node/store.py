@@ -125,6 +125,7 @@ class StoreSnapshot:
         self._manifest = manifest = file.read_manifest() if file else Manifest()
         self._is_retained = np.array([not each.is_erased for each in manifest.residents], np.bool_)
         self.import_counter = file.header.import_counter if file else 0
+        self.erasing_row = file.header.erasing_row if file else None
         is_unknown = manifest.diary_counter is msgspec.UNSET
         self.diary_counter = self.import_counter if is_unknown else manifest.diary_counter or 0
         self.residents = manifest.residents
