@@ -15,7 +15,8 @@ row of a resident with earlier trips stops the import, and the error gives the c
 column of file name hashes, the similarity tests and their five thresholds are deleted, and so are the cell counts for renumbered trips.
 
 A stored column may also date a row's export or last edit. So an instant that a diary's trips share dates nothing, and a row is not new
-while another of its dates, two or more days from its time, equals an omitted trip's.
+while another of its dates equals an omitted trip's, unless its time is on that date and named like a departure or an arrival. A margin of two days
+alone let a tester's edits of the next morning through (`test_time_of_an_edit_does_not_hide_a_correction`).
 
 **Failed attempts.** All earlier ones were guesses: see the entries on equal weeks, corrected rows, new skims, growing exports and
 incremental exports. A second reading of the last showed that it still lost a return trip that equalled its outbound trip. A digest of the

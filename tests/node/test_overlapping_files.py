@@ -276,15 +276,16 @@ def test_time_of_an_export_dates_no_trip(host):
         import_rows(host, "export.csv", list_rows(8), UNDATED + ",exported")
 
 
-def test_time_of_an_edit_does_not_hide_a_correction(host):
+@pytest.mark.parametrize("day", [1, 2, 9])
+def test_time_of_an_edit_does_not_hide_a_correction(host, day):
     header = UNDATED + ",date,edited"
     rows = [
         f"r001,bus,10,2026-03-0{1 + at // 2},2026-03-0{1 + at // 2}T19:0{at}" for at in range(6)
     ]
-    import_rows(host, "first.csv", rows[:3], header)
-    assert import_rows(host, "second.csv", rows[3:], header) == 6
+    import_rows(host, "first.csv", rows[:4], header)
+    assert import_rows(host, "second.csv", rows[4:], header) == 6
     with pytest.raises(InputError, match=OTHER_VALUES):
-        import_rows(host, "edits.csv", ["r001,car,25,2026-03-01,2026-03-09T10:31"], header)
+        import_rows(host, "edits.csv", [f"r001,car,25,2026-03-01,2026-03-0{day}T22:31"], header)
 
 
 @pytest.mark.parametrize("name", ["date", "travel_day", "birth_date"])

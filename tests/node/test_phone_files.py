@@ -14,6 +14,8 @@ from click.testing import CliRunner
 from choiceledger.cli.node import node_command
 from choiceledger.dictionary.files import read_dictionary
 from choiceledger.errors import ChoiceLedgerError
+from choiceledger.node.inputs import merger
+from choiceledger.node.inputs.diary_files import ImportContext
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.plausibility import check_plausibility
 from choiceledger.node.inputs.settings import read_settings
@@ -243,7 +245,7 @@ def test_later_export_without_identifiers_removes_a_relabelled_trip(host, modes)
     host.write_file(HEADER + TRIP + TRIP.replace("08:00", "12:00"), "own.csv")
     run_import()
     replace_text(host, "own.csv", "drive,2026-03-02 08", "not_a_trip,2026-03-02 08")
-    summary = run_import("--merge")
+    summary = run_import()
     assert [summary[f"{kind}_trip_count"] for kind in ("new", "duplicate", "removed")] == [0, 1, 1]
     assert host.read_column("period") == ["offpeak"]
 
@@ -323,21 +325,43 @@ def test_preset_imports_as_generated_under_its_dictionary(tmp_path, preset, file
     pd.testing.assert_frame_equal(create_frame(table.diaries), expected, check_exact=True)
 
 
-def test_overlapping_exports_without_identifiers_are_told_to_use_the_departure(host):
-    def write_days(days, name):
-        host.write_file(HEADER + "".join(TRIP.replace("03-02", f"03-0{day}") for day in days), name)
+def write_days(host, days, name="own.csv"):
+    host.write_file(HEADER + "".join(TRIP.replace("03-02", f"03-0{day}") for day in days), name)
 
-    write_days([1, 2], "own.csv")
-    write_days([2, 3], "later.csv")
-    run_import()
-    with pytest.raises(ChoiceLedgerError, match='set trip_id = "departure_time"'):
+
+def test_rolling_exports_without_identifiers_are_dated_by_their_departures(host):
+    for days, expected in (([1], 1), ([1, 2], 2), ([2, 3, 4], 4), ([5], 5), ([3, 4, 5], 5)):
+        write_days(host, days)
+        assert run_import()["trip_count"] == expected
+    assert not any("departure" in name for name in host.store.load_snapshot().column_names)
+    assert not any("departure" in name for name in host.read_trips()["r001"][0])
+    replace_text(host, "own.csv", "-104.95", "-105.05")
+    with pytest.raises(ChoiceLedgerError, match="that trip with other values"):
+        run_import()
+
+
+def test_store_without_departures_stays_undated_until_it_is_replaced(host, monkeypatch):
+    write_days(host, [1, 2])
+    write_days(host, [2, 3], "later.csv")
+    with monkeypatch.context() as patch:
+        patch.setattr(merger, "ImportContext", lambda *each: ImportContext(*each[:-1], ["choice"]))
+        run_import()
+    assert run_import()["trip_count"] == 2
+    with pytest.raises(ChoiceLedgerError, match="overlap only in part"):
         run_import(diary="later.csv")
-    replace_text(host, "own.toml", "locations", 'trip_id = "departure_time"\nlocations')
     assert run_import("later.csv", "--replace")["trip_count"] == 3
 
 
-@pytest.mark.xfail(strict=True, reason="the store keeps no departure unless it is the trip_id")
-def test_later_departure_without_an_identifier_is_a_new_trip(host):
-    run_import()
-    replace_text(host, "own.csv", "03-02", "03-03")
-    assert run_import()["trip_count"] == 2
+@pytest.mark.parametrize("cell", [None, "08:15", ""])
+def test_departure_without_a_date_dates_no_trip(host, cell):
+    pairs = pd.read_csv("skims.csv")[["origin", "destination"]]
+    pairs.assign(time_drive=9).to_csv("day.csv", index=False)
+    text = HEADER + TRIP.replace("2026-03-02 08:00", cell or "") * 2
+    for index in range(2):
+        host.write_file(
+            text if cell is not None else text.replace("departure_time", "note"), f"{index}.csv"
+        )
+    assert run_import(diary="0.csv", skims="day.csv")["trip_count"] == 2
+    with pytest.raises(ChoiceLedgerError, match="another week"):
+        run_import(diary="1.csv", skims="day.csv")
+    assert run_import("--append", diary="1.csv", skims="day.csv")["trip_count"] == 4

@@ -30,6 +30,9 @@ from choiceledger.transport.files import create_directory, lock_directory, open_
 
 # Holds the trip's identifier or a hash of it. Only imports read it.
 TRIP_ID_COLUMN = "trip_id"
+# Holds the departure of a phone's trip without an identifier. Only imports read it. No column of a
+# file has a name with a space.
+DEPARTURE_COLUMN = "departure time"
 
 _Value = TypeVar("_Value")
 
@@ -66,7 +69,7 @@ def create_diaries(
             {
                 column.name: functools.partial(load_column, index)
                 for index, column in enumerate(columns)
-                if column.name != TRIP_ID_COLUMN
+                if column.name not in (TRIP_ID_COLUMN, DEPARTURE_COLUMN)
             }
         ),
         labels=_ColumnLookup(

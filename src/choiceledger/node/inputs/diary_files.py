@@ -128,6 +128,7 @@ class ImportContext:
         encoders: by stored column key; it creates missing ones.
         resident_id_parts: the parts of each composite resident identifier that has been read.
         stored_hashes: the store's trip identifiers that are not serial numbers.
+        earlier_keys: the columns of the earlier sources' trips, if there are any.
     """
 
     settings: ImportSettings
@@ -136,6 +137,7 @@ class ImportContext:
     spill_directory: Path | None
     resident_id_parts: dict[str, tuple[str, ...]] = field(default_factory=dict)
     stored_hashes: Collection[float] = ()
+    earlier_keys: Collection[str] = ()
 
 
 class DiaryFile:

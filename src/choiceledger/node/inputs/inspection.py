@@ -24,7 +24,7 @@ from choiceledger.node.inputs.profiles import (
 )
 from choiceledger.node.inputs.sorter import TripBlock
 from choiceledger.node.inputs.table_files import format_location
-from choiceledger.node.store import TRIP_ID_COLUMN
+from choiceledger.node.store import DEPARTURE_COLUMN, TRIP_ID_COLUMN
 
 
 class FileInspector:
@@ -42,7 +42,7 @@ class FileInspector:
         verified_keys = set(map(compute_column_key, settings.mapping.verified))
         self._profiles: dict[str, ColumnProfile] = {}
         for key, name in file.column_names.items():
-            if key == TRIP_ID_COLUMN or not settings.is_checked(key):
+            if key in (TRIP_ID_COLUMN, DEPARTURE_COLUMN) or not settings.is_checked(key):
                 continue
             source_name, definition = file.get_source_name(key), settings.definitions.get(key)
             is_verified = not verified_keys.isdisjoint((key, source_name.casefold()))

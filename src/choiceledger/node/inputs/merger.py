@@ -27,7 +27,7 @@ from choiceledger.node.inputs.diary_files import DiaryFile, ImportContext
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.inspection import FileInspector
 from choiceledger.node.inputs.long_format import LongDiaryFile
-from choiceledger.node.inputs.mapping import CHOICE_COLUMN, Locations
+from choiceledger.node.inputs.mapping import CHOICE_COLUMN
 from choiceledger.node.inputs.overlaps import (
     AmbiguousTripsError,
     FileComparison,
@@ -69,6 +69,10 @@ _SKIPPED_SOURCE = "skipped trips of a file"
 _REUSE_REMEDY = (
     "if each file numbers its trips anew, add a column that tells them apart, such as the date, to "
     "trip_id in the mapping file, and import every file with --replace"
+)
+_IDENTIFIER_REMEDY = (
+    "; files that overlap only in part need a stored column or a trip_id with each trip's date and "
+    "time, and one import of all current files with --replace"
 )
 _CORRECTION_MEANINGS = {"merge": "rows with an earlier trip's trip_id are corrections"}
 _OVERLAP_MEANINGS = {
@@ -117,7 +121,6 @@ class TripMerger(ResidentSorter):
         # By stored key, the indices of the labels that are compared as missing values.
         self._missing_label_indices: dict[str, list[int]] = {}
         self._latest_file: DiaryFile | None = None
-        self._identifier_advice = ""
         # The indices of the files that the host has declared, and of those that were added before.
         self._merged_sources: list[int] = []
         self._known_sources: list[int] = []
@@ -202,6 +205,7 @@ class TripMerger(ResidentSorter):
             self._spill_directory,
             self._resident_id_parts,
             self._stored_hashes,
+            self._column_names if self.input_trip_count else (),
         )
         for encoder in self._encoders.values():
             encoder.start_file()
@@ -321,7 +325,6 @@ class TripMerger(ResidentSorter):
             self._appended_sources[source_index] = 0
         if not file.trip_id_keys:
             self.file_fingerprints.add(fingerprint)
-            self._identifier_advice = _format_identifier_advice(file)
 
     def _check_appended_copies(self) -> None:
         """Raise InputError if append, meant for another file, may add a stored file's copy."""
@@ -349,7 +352,7 @@ class TripMerger(ResidentSorter):
         if source_index not in self._merged_sources:
             source = self._sources[source_index]
             if "append" in meanings:
-                message += self._identifier_advice
+                message += _IDENTIFIER_REMEDY
             raise AmbiguousTripsError(f"{source}, row {row_number}: {message}", meanings)
 
     def _index_missing_labels(self) -> dict[str, list[int]]:
@@ -792,22 +795,6 @@ class TripMerger(ResidentSorter):
 
     def _list_mode_keys(self) -> list[str]:
         return [CHOICE_COLUMN] if CHOICE_COLUMN in self._column_names else []
-
-
-def _format_identifier_advice(file: DiaryFile) -> str:
-    """Neither append nor merge fits undated exports that overlap only in part."""
-    departure = (file.mapping.locations or Locations()).departure
-    if compute_column_key(departure) in file.table.column_names.keys() - file.source_keys.values():
-        condition, name = (
-            f"column {departure} is not stored, so it dates no trip; to use it",
-            departure,
-        )
-    else:
-        condition, name = "if a column that is not stored has each trip's date and time", "COLUMN"
-    return (
-        f'; {condition}, set trip_id = "{name}" in the mapping file and import all current files '
-        "with --replace, which files that overlap only in part need"
-    )
 
 
 def _open_diary_file(path: Path, context: ImportContext) -> DiaryFile:

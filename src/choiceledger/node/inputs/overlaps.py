@@ -33,9 +33,10 @@ _TIME_ZONE_STEP_SECONDS = 900
 _DEPARTURE_NAME = re.compile(r".*(?:start|depart|begin).*|time(?:_of_day)?")
 # Any other date that is constant in a diary may be one of birth or of enrolment.
 _TRIP_DATE_NAME = re.compile(
-    r"(?:(?:trip|travel|diary|depart(?:ure)?)_?)?(?:date|day|time|date_?time|timestamp)"
+    r"(?:(?:trip|travel|diary|depart(?:ure)?)[_ ]?)?(?:date|day|time|date_?time|timestamp)"
     r"|departure|start(?:_?time)?"
 )
+_ARRIVAL_NAME = re.compile(r"(?:.*_)?(?:end|arriv).*")
 # No column of a file has a key with a space.
 _TIME_KEY = "trip time"
 
@@ -221,17 +222,24 @@ def find_possible_corrections(
 
 
 def find_contradicted_dates(
-    group: TripBlock, times: NDArray[np.float64], rows: FileComparison, date_keys: Iterable[str]
+    group: TripBlock, times: NDArray[np.float64], rows: FileComparison, date_keys: Sequence[str]
 ) -> NDArray[np.intp]:
-    """Return the added rows that share a date with an omitted trip, on another day than their time.
+    """Return the added rows that share a date with an omitted trip, and may be its edit.
 
-    Either column may date the trip, and the other its last edit.
+    Only a time that is named like a trip's, and is on that date, tells two trips of a date apart.
     """
-    is_doubtful = np.zeros(len(rows.added), np.bool_)
+    patterns = _TRIP_DATE_NAME, _DEPARTURE_NAME, _ARRIVAL_NAME
+    is_doubtful, may_be_edit = np.zeros(len(rows.added), np.bool_), np.zeros(len(group), np.bool_)
+    for key in date_keys:
+        if not any(pattern.fullmatch(key) for pattern in patterns):
+            may_be_edit |= times == group.columns[key]
     for key in date_keys:
         dates = group.columns[key]
+        is_dated = (
+            np.isfinite(dates) if _TRIP_DATE_NAME.fullmatch(key) else find_dated_rows(group, [key])
+        )
         # The margin allows for a local date beside a time in UTC.
-        is_other = (np.abs(times - dates) >= 2 * _DAY_SECONDS) & find_dated_rows(group, [key])
+        is_other = is_dated & (may_be_edit | (np.abs(times - dates) >= 2 * _DAY_SECONDS))
         if is_other[rows.added].any():
             is_doubtful |= is_other[rows.added] & _match_rows(
                 group, dates, rows.added, rows.omitted

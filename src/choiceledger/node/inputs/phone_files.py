@@ -21,6 +21,7 @@ from choiceledger.node.inputs.sorter import TripBlock
 from choiceledger.node.inputs.table_files import Batch, Cells
 from choiceledger.node.inputs.values import ColumnEncoder, ValueParser, parse_time
 from choiceledger.node.inputs.wide_format import WideDiaryFile
+from choiceledger.node.store import DEPARTURE_COLUMN
 
 if TYPE_CHECKING:
     from choiceledger.node.inputs.network import Network
@@ -37,7 +38,10 @@ _TIMESTAMP_RANGE = (1e8, 1e10)
 
 
 class PhoneDiaryFile(WideDiaryFile):
-    """Stores each mode's attributes and availability, and the period; no location or time."""
+    """Stores each mode's attributes and availability, and the period; no location.
+
+    Without identifiers it also stores the departure, by which later imports recognize a trip.
+    """
 
     def __init__(self, path: Path, context: ImportContext, network: "Network") -> None:
         self._network = network
@@ -57,10 +61,17 @@ class PhoneDiaryFile(WideDiaryFile):
             for name in (*names.values(), f"available_{mode}"):
                 self.add_column(name, network.path)
         self.omit_undefined_columns(self.source_paths)
+        self._departure_key = compute_column_key(locations.departure)
+        # Earlier releases stored no departures, and their trips must still equal their rows.
+        is_compatible = not context.earlier_keys or DEPARTURE_COLUMN in context.earlier_keys
+        is_stored = self._departure_key in self.source_keys.values()
+        if is_compatible and not (self.trip_id_keys or is_stored):
+            self.column_names[DEPARTURE_COLUMN] = DEPARTURE_COLUMN
 
     def read_blocks(self) -> Iterator[TripBlock]:
         network, located_count = self._network, 0
         for batch, block in self.encode_batches():
+            block.columns.update(self._encode_departures(batch))
             points = [self._parse_coordinates(batch, names) for names in self._point_names]
             origins, destinations = map(network.zones.locate_points, points)
             is_located = (origins >= 0) & (destinations >= 0)
@@ -75,7 +86,7 @@ class PhoneDiaryFile(WideDiaryFile):
             periods = np.zeros(len(block), np.int64)
             is_complete = np.ones(len(block), np.bool_)
             if self._has_periods:
-                cells = batch.get_cells(compute_column_key(self._locations.departure))
+                cells = batch.get_cells(self._departure_key)
                 seconds = cells.parse_numbers(lambda text: self._parse_departure(text, self.parser))
                 is_complete = ~np.isnan(seconds)
                 for index in np.flatnonzero(~is_complete)[:1]:
@@ -111,14 +122,17 @@ class PhoneDiaryFile(WideDiaryFile):
             )
 
     def encode_skipped_rows(self, batch: Batch) -> dict[str, NDArray[np.float64]]:
-        network, columns = self._network, super().encode_skipped_rows(batch)
+        network, columns = (
+            self._network,
+            super().encode_skipped_rows(batch) | self._encode_departures(batch),
+        )
         origins, destinations = (
             network.zones.locate_points(self._parse_skipped_coordinates(batch, names))
             for names in self._point_names
         )
         is_known, periods = (origins >= 0) & (destinations >= 0), np.zeros_like(origins)
         if self._has_periods:
-            seconds = batch.get_cells(compute_column_key(self._locations.departure)).parse_numbers(
+            seconds = batch.get_cells(self._departure_key).parse_numbers(
                 lambda text: self._parse_departure(text, self.create_parser()), fallback=math.nan
             )
             periods = network.find_periods(seconds)
@@ -127,6 +141,25 @@ class PhoneDiaryFile(WideDiaryFile):
             columns[PERIOD_COLUMN] = np.take(list(map(find_value, network.period_names)), periods)
         skims = network.look_up_trips(periods, origins * is_known, destinations * is_known)
         return columns | {key: np.where(is_known, values, np.inf) for key, values in skims.items()}
+
+    def _encode_departures(self, batch: Batch) -> dict[str, NDArray[np.float64]]:
+        """Return DEPARTURE_COLUMN if it is stored: seconds since 1970, or NaN without a date."""
+        if DEPARTURE_COLUMN not in self.column_names:
+            return {}
+
+        def parse_cell(text: str) -> float:
+            parser = self.create_parser()
+            if parser.is_missing(text):
+                return math.nan
+            if (number := parser.parse_number(text)) is None:
+                return parse_time(text, self._network.time_zone).timestamp()
+            return number if _TIMESTAMP_RANGE[0] <= number <= _TIMESTAMP_RANGE[1] else math.nan
+
+        seconds = np.full(len(batch.row_numbers), np.nan)
+        if self._departure_key in self.table.column_names:
+            seconds = batch.get_cells(self._departure_key).parse_numbers(parse_cell, math.nan)
+        encoder = self.context.encoders[DEPARTURE_COLUMN]
+        return {DEPARTURE_COLUMN: encoder.recode_values(seconds, "time", (), str(self.table.path))}
 
     def _parse_skipped_coordinates(
         self, batch: Batch, names: str | tuple[str, str]
