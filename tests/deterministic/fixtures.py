@@ -116,6 +116,7 @@ class Store:
     column_names: tuple[str, ...] = COLUMN_NAMES
     diary_counter: int = 1
     additions: tuple[tuple[int, int], ...] = ()
+    omitted_rows: frozenset[int] = frozenset()
 
     @property
     def lineage(self) -> tuple[tuple[int, int], ...]:

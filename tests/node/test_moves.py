@@ -50,9 +50,8 @@ class ModelledHosts:
             ResidentRow(each, (), 1.0, public_key=None if each in new_key_ids else get_key(each))
             for each in weeks
         ]
-        Host(self.directory / name).import_files(
-            path, mapping='verified = ["week"]', residents=residents, **options
-        )
+        options.setdefault("residents", residents)
+        Host(self.directory / name).import_files(path, mapping='verified = ["week"]', **options)
 
     def import_diaries(self, name, resident_ids=None, **options):
         resident_ids = self.resident_ids[name] if resident_ids is None else resident_ids
@@ -149,13 +148,13 @@ class ModelledHosts:
         parts = [east_ids, [each for each in resident_ids if each not in east_ids]]
         names = [self.create_name(part, self.deleted_ids[earlier_name]) for part in parts]
         for name, other_ids in zip(names, parts[::-1], strict=True):
-            origin = self.generator.choice(["own files", "all files", "directory"])
-            if origin == "directory":
+            origin = self.generator.choice(["own files", "all files", "directory", "replaced"])
+            if origin in ("directory", "replaced"):
                 shutil.copytree(self.directory / earlier_name, self.directory / name)
-            else:
+            if origin != "directory":
                 imported_ids = resident_ids if origin == "all files" else None
                 self.import_diaries(name, imported_ids, replace_trips=True)
-            for each in other_ids if origin != "own files" else ():
+            for each in other_ids if origin in ("all files", "directory") else ():
                 erase_diary(self.directory / name, each)
                 self.deleted_ids[name].add(each)
         for name in self.generator.sample(names, 2):
@@ -290,6 +289,42 @@ def test_weekly_import_into_a_store_that_never_ran_is_no_takeover(hosts):
     hosts.import_weeks(name, weeks)
     hosts.start_node(name)
     assert list_rosters(hosts)[name] == set(new_ids)
+
+
+@pytest.mark.parametrize("is_in_service", [False, True])
+@pytest.mark.parametrize("has_residents_file", [False, True])
+def test_replacement_takes_no_resident_whom_it_omits(hosts, is_in_service, has_residents_file):
+    earlier_name = hosts.found_node(4)
+    resident_ids = hosts.close_node(earlier_name)
+    if is_in_service:
+        north = hosts.found_node(1)
+        hosts.import_diaries(north, resident_ids)
+    else:
+        north = hosts.create_name()
+        shutil.copytree(hosts.directory / earlier_name, hosts.directory / north)
+    hosts.resident_ids[north] += resident_ids[2:]
+    options = {} if has_residents_file else {"residents": []}
+    hosts.import_diaries(north, replace_trips=True, **options)
+    hosts.add_week(north)
+    hosts.erase_resident(north)
+    hosts.consortium.run_rounds()
+    hosts.consortium.revoke_node(earlier_name)
+    hosts.start_node(north)
+    south = hosts.create_name(resident_ids[:2])
+    hosts.import_diaries(south, replace_trips=True)
+    hosts.start_node(south)
+    hosts.check_completeness()
+
+
+def test_resident_whose_trips_the_earlier_name_discarded_moves_like_any_other(hosts):
+    earlier_name = hosts.found_node(3)
+    hosts.import_diaries(earlier_name, hosts.resident_ids[earlier_name][1:], replace_trips=True)
+    hosts.consortium.run_rounds()
+    name = replace_node(hosts, earlier_name)
+    shutil.copytree(hosts.directory / earlier_name, hosts.directory / name)
+    hosts.consortium.start_node(name, hosts.directory / name)
+    hosts.consortium.run_rounds()
+    assert list_rosters(hosts)[name] == set(hosts.resident_ids[name])
 
 
 def test_backup_takes_no_resident_whom_a_later_week_added(hosts):

@@ -25,7 +25,7 @@ from choiceledger.node.inputs.plausibility import check_plausibility
 from choiceledger.node.inputs.settings import create_settings
 from choiceledger.node.recovery import ImportHistoryGuard
 from choiceledger.node.residents import ResidentRow
-from choiceledger.node.store import DiaryStore, StoredResident, StoreWriter
+from choiceledger.node.store import DiaryStore, StoredResident, StoreSnapshot, StoreWriter
 from choiceledger.node.store_file import descends_from
 from choiceledger.node.store_records import StoreRecords
 
@@ -110,6 +110,7 @@ def import_diaries(
             records.read_enrolled_keys(),
         )
         writer.is_enrolled = bool(enrolled_keys)
+        writer.unlisted_rows = _find_unlisted_rows(previous, residents, replace_trips)
         get_seed = derive_seed or links.issue_seed
         merged = merge_residents(
             previous.residents, residents, get_seed, erased_ids, replace_trips, enrolled_keys
@@ -230,6 +231,20 @@ def _rewrite_without_diary(store: DiaryStore, row: int) -> int:
         erase_link(store, residents[row].resident_id)
         trip_counts = _write_store(writer, merger, residents)
         return writer.previous.diaries.trip_count - int(trip_counts.sum())
+
+
+def _find_unlisted_rows(
+    store: StoreSnapshot, residents: Sequence[ResidentRow], replace_trips: bool
+) -> frozenset[int]:
+    """Without a residents file, a replacement can omit only those whose trips it discards."""
+    rows = set(store.omitted_rows)
+    if replace_trips:
+        has_trips = np.diff(store.diaries.offsets) > 0
+        rows.update(
+            range(len(store.residents)) if residents else np.flatnonzero(has_trips).tolist()
+        )
+    listed_ids = {each.resident_id for each in residents}
+    return frozenset(row for row in rows if store.residents[row].resident_id not in listed_ids)
 
 
 def _list_erased_rows(residents: Sequence[StoredResident]) -> list[int]:

@@ -39,6 +39,7 @@ _IS_NAMESAKE = (
     "the store has the keys of other enrolled people under their identifiers; import this node's "
     "own diaries and saved residents with --replace"
 )
+_OMITTED = "the last import with --replace had neither their rows of residents nor their trips"
 _OUTDATED = (
     "the diary store is behind the ledger's last import of their revoked node; "
     + OUTDATED_STORE_REMEDY
@@ -121,11 +122,18 @@ class RosterPlanner:
         """Return, by node index, the key of one of its residents whose diary this store has."""
         return {
             location.node_index: each.public_key
-            for each in self._residents.values()
+            for row, each in self._residents.items()
             if (location := self._locations.get(each.public_key))
             and location.resident_id == each.resident_id
-            and not (each.is_erased or location.is_erased)
+            and not (each.is_erased or location.is_erased or self._is_omitted(row, location))
         }
+
+    def _is_omitted(self, row: int, location: ResidentLocation) -> bool:
+        """A replacement that the resident's own node has reported omits nobody."""
+        lineage, counter = self._store.lineage, location.import_counter
+        return row in self._store.omitted_rows and not (
+            counter >= lineage[0][0] and descends_from(lineage, counter)
+        )
 
     def _create_plan(self) -> None:
         plan, overlapping_indices = self.plan, self._find_overlapping_nodes().keys()
@@ -140,6 +148,8 @@ class RosterPlanner:
             if location and location.resident_id == resident.resident_id:
                 if resident.is_erased or location.is_erased:
                     erased_keys.append(resident.public_key)
+                elif self._is_omitted(row, location):
+                    plan.left_out_counts.update([_OMITTED] if location.is_revoked else [])
                 elif not location.is_revoked:
                     plan.left_out_counts[ON_OTHER_NODE] += 1
                 elif not overlapping_indices.isdisjoint(location.erasing_node_indices):

@@ -134,6 +134,7 @@ class StoreSnapshot:
         self.residents = manifest.residents
         self.columns = manifest.columns
         self.resident_id_parts = manifest.resident_id_parts or ()
+        self.omitted_rows = frozenset(manifest.omitted_rows or ())
         self.additions = manifest.additions or ()
         self.file_fingerprints = manifest.file_fingerprints or ()
         self.diaries = Diaries(np.zeros(1, np.int64), {})
@@ -167,6 +168,8 @@ class StoreWriter:
         self.previous = previous
         # Whether the node has run with residents of its own.
         self.is_enrolled = False
+        # The rows that count as omitted unless they get a trip.
+        self.unlisted_rows = previous.omitted_rows
         self.import_counter = advance_import_counter(previous.import_counter)
         self._earlier_lineage = previous.lineage or ((0, 0),)
         self._file = file
@@ -205,8 +208,9 @@ class StoreWriter:
         additions, first_row = self.previous.additions, len(self.previous.residents)
         if self.is_enrolled and 0 < first_row < len(residents):
             additions = (*additions, (first_row, self.import_counter))
+        omitted_rows = sorted(row for row in self.unlisted_rows if not trip_counts[row])
         data = msgspec.msgpack.encode(
-            Manifest(*fields, diary_counter, additions, file_fingerprints)
+            Manifest(*fields, diary_counter, additions, file_fingerprints, omitted_rows)
         )
         header = Header(self.import_counter, self._file.tell(), zlib.crc32(data))
         self._file.write(data)

@@ -107,7 +107,8 @@ class Manifest(msgspec.Struct, frozen=True):
     lineage is as of the file's creation. resident_id_parts has the composite identifiers that
     other parts could spell too. diary_counter is that of the latest import that changed the diary
     of an earlier resident. file_fingerprints identify the imported files without trip identifiers.
-    Older files lack all four and additions, and must keep their layout.
+    omitted_rows are the residents whom no import has listed or given a trip since all trips were
+    replaced. Older files lack these fields and additions, and must keep their layout.
     """
 
     residents: Sequence[StoredResident] = ()
@@ -119,6 +120,7 @@ class Manifest(msgspec.Struct, frozen=True):
     diary_counter: int | msgspec.UnsetType = msgspec.UNSET
     additions: Additions | msgspec.UnsetType = msgspec.UNSET
     file_fingerprints: Sequence[bytes] | msgspec.UnsetType = msgspec.UNSET
+    omitted_rows: Sequence[int] | msgspec.UnsetType = msgspec.UNSET
 
     def locate_row_groups(self) -> Iterator[tuple[RowGroup, NDArray[np.int64]]]:
         """Yield each row group with its resident rows, one per trip."""

@@ -361,7 +361,9 @@ class LedgerSync:
             for row, (_, _, public_key) in zip(rows, self._roster, strict=True)
         )
         skipped_count = len(rows_by_id) - sum(row >= 0 for row in rows)
-        counts = self._get_plan().left_out_counts or {ON_OTHER_NODE: skipped_count}
+        counts = dict(self._get_plan().left_out_counts)
+        if self._planner and self._planner.location_revision is None:
+            counts[ON_OTHER_NODE] = skipped_count  # Only the ledger knows why it skipped them.
         problems = [
             f"{count} residents are left out, because {reason}"
             for reason, count in counts.items()
