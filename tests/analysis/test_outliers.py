@@ -146,6 +146,7 @@ def submit_with_open_ranges(task):
     tables = {name: table | {"description": name} for name, table in columns.items()}
     modes = {code: {"description": code} for code in "01"}
     call = Mock()
+    call.service.state.narrowed_columns = set()
     call.service.state.dictionary = create_dictionary({"modes": modes, "columns": tables})
     return asyncio.run(check_task(call, task))[0]
 
