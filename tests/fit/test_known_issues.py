@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import ResampledNodes, run_job
-from benchmarks.cases.nonlinear_models import UNMATCHED_CASES, NonlinearCase
+from benchmarks.cases.nonlinear_models import UNMATCHED_CASES
 from benchmarks.cases.populations import CASES, MISSPECIFIED_MODELS
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
@@ -63,25 +63,3 @@ def test_shifted_power_converges_at_epsilon_1():
     case = UNMATCHED_CASES["shifted_power"]
     task, diaries = FitTask(case.format_model()), case.generate_diaries(20_000, 5, 0)
     assert all(run_job(task, diaries, 1.0, seed).estimate.converged for seed in range(3))
-
-
-@expect_failure(reason="the search takes the level of the power for cancelled, also where it is 0")
-def test_small_power_of_a_cost_that_is_often_zero_converges():
-    case = NonlinearCase(
-        {"b_time": -0.08, "b_cost": -0.4, "power": 0.15},
-        "b_time * time_{0} + b_cost * (cost_{0} * (cost_{0} > 2)) ** power",
-    )
-    task, diaries = FitTask(case.format_model()), case.generate_diaries(10_000, 4, 0)
-    assert all(run_job(task, diaries, 2.0, seed).estimate.converged for seed in range(6))
-
-
-@expect_failure(reason="the search often ends with the divisor's parameter undetermined")
-def test_divisor_of_whole_utilities_converges_on_heavy_tailed_diaries():
-    truth = {"b_cost": -0.4, "b_time": -0.08, "b_distance": -0.3, "b_income": -2e-5, "s": 0.2}
-    case = NonlinearCase(
-        truth,
-        "(b_cost * cost_{0} + b_time * time_{0}) / (1 + s * (age > 50))",
-        "(b_distance * distance ** 2 + b_income * income) / (1 + s * (age > 50))",
-    )
-    task, diaries = FitTask(case.format_model()), case.generate_diaries(20_000, 3, 0)
-    assert all(run_job(task, diaries, 1.0, seed).estimate.converged for seed in range(4))

@@ -215,9 +215,11 @@ def compute_fit_statistics(
 
 
 def _find_transform_parameters(model: Model) -> Mask:
-    """Return the parameters of the terms that have a coefficient inside a function."""
+    """Return the coefficients inside functions, and those that multiply all the terms of one."""
     terms = list_terms(model) if model.nonlinear_names else []
-    names = {name for x in terms if x.inner_names for name in x.names | x.inner_names}
+    names = {name for x in terms for name in x.inner_names}
+    for name in sorted(names):
+        names |= frozenset.intersection(*(x.names for x in terms if name in x.inner_names))
     return np.isin(
         model.parameter_names, [x.location.name for x in model.coefficients if x.name in names]
     )

@@ -22,6 +22,7 @@ from choiceledger.fit.newton import (
 from choiceledger.fit.optimizer import SearchResult
 from choiceledger.fit.pooling import PooledDerivatives, merge_measurements
 from choiceledger.fit.population_changes import is_hessian_outdated
+from choiceledger.fit.ridge_probes import compute_end_ratios
 from choiceledger.fit.scaling import SCALAR_LAYER_COUNT, Scales, create_unusable_block
 from choiceledger.fit.schedule import LAST_MOVE_ATTEMPT_COUNT, EstimationSchedule
 from choiceledger.fit.separation import find_separated_parameters
@@ -62,14 +63,13 @@ def estimate_optimum(
                 return inference, create_failed_estimate(session.model, UNCONVERGED)
             is_free = ~inference.is_at_bound & [x is not None for x in estimate.standard_errors]
             ratios = yield from measure_information_ratios(session, scales, inference, is_free)
-            if session.ridge_map:
-                # The map is a quadratic, so it holds only over a part of a unit.
-                errors = np.nan_to_num(np.array(estimate.standard_errors, float))
-                is_wide = errors > TUNING.max_conditional_error * scales.units
-                ratios[is_free & session.ridge_map.is_inner & is_wide] = 0
+            if search.error_slopes is not None:
+                errors = np.nan_to_num(np.array(estimate.standard_errors, float)) * is_free
+                ratios = np.minimum(ratios, compute_end_ratios(search.error_slopes, errors))
             estimate = convert_inference(session.model, scales, inference, is_separated, ratios)
             return inference, estimate
         point = _choose_next_point(scales, inference, len(measurements) == 1)
+        point = _limit_exponent_step(session, scales, inference.derivatives.centre, point)
         allocation = allocate_round(
             scales, inference, session.precision.hessian_error, schedule.forecast_noise(inference)
         )
@@ -187,6 +187,17 @@ def _choose_next_point(scales: Scales, inference: Inference, is_first_round: boo
     distance = basis.measure_distance(step)
     noise_fraction = 0.0 if is_first_round else noise**2 / (noise**2 + distance**2)
     return centre + (1 - noise_fraction / 2) * step
+
+
+def _limit_exponent_step(
+    session: FitSession, scales: Scales, centre: FloatArray, point: FloatArray
+) -> FloatArray:
+    """Shorten a move that would measure where the curvature differs, as near a function's pole."""
+    is_exponent = [item.kind == "exponent" for item in session.model.parameters]
+    unit_count = np.abs((point - centre) / scales.units)[is_exponent].max(initial=0)
+    if unit_count <= TUNING.max_conditional_error:
+        return point
+    return centre + (point - centre) * float(TUNING.max_conditional_error / unit_count)
 
 
 def _whiten_scores(scales: Scales, derivatives: PooledDerivatives, power: float) -> WhiteningBasis:

@@ -8,6 +8,7 @@ information identity it equals the curvature along the ridge itself, in any para
 
 import math
 from dataclasses import dataclass, replace
+from itertools import compress
 
 import numpy as np
 
@@ -18,12 +19,15 @@ from choiceledger.fit.measurements import count_iterations, measure_move
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.tuning import TUNING
+from choiceledger.model.families.reparameterization import list_terms
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.model.structure import Model
 from choiceledger.queries.radial_code import FloatArray
 
 # A ratio is confirmed if it exceeds this limit by this many standard errors.
 _MIN_CONFIRMED_RATIO, _CONFIDENCE_Z = 0.15, 2.5
+# The limit for nests and correlations. Their ranges are short, so widening covers any error.
+_MIN_BOUNDED_RATIO = 0.05
 # Misspecification raises the ratio along every axis. This quantile of the others is the reference.
 _REFERENCE_QUANTILE = 0.25
 # Above this noise, the axes outside the ridges get less of the clip norm.
@@ -49,8 +53,14 @@ class _Information:
 
 
 def find_curved_parameters(model: Model) -> Mask:
-    """Return the parameters of nonlinear terms, nests and correlations."""
-    names = {x.location.name for x in model.coefficients if x.name in model.nonlinear_names}
+    """Return the parameters of nests, correlations, functions and products of coefficients.
+
+    While these are fixed, the utilities are linear in the other coefficients.
+    """
+    terms = list_terms(model) if model.nonlinear_names else []
+    curved = {name for x in terms for name in x.inner_names | x.divisor_names}
+    curved |= {name for x in terms if len(x.names) > 1 for name in x.names}
+    names = {x.location.name for x in model.coefficients if x.name in curved}
     return np.array([item.name in names or item.is_dimensionless for item in model.parameters])
 
 
@@ -68,7 +78,7 @@ def compute_test_share(session: FitSession) -> float:
 def measure_information_ratios(
     session: FitSession, scales: Scales, inference: Inference, is_free: Mask
 ) -> Procedure[FloatArray]:
-    """Return, per parameter, the factor by which the Hessian's standard error is too short.
+    """Return, per parameter, the Hessian's standard error over the one that the test allows.
 
     The result is 0 for a parameter that fails the test, and 1 outside is_free.
     """
@@ -80,7 +90,11 @@ def measure_information_ratios(
     if is_curved.any() or (model.weight_column and is_mixing.any()):
         information = yield from _measure_information(session, scales, inference, is_curved)
         if is_curved.any():
-            ratios[is_curved] = _compute_curved_ratios(inference, information, is_curved)
+            kinds = {item.kind for item in compress(model.parameters, is_curved)}
+            is_bounded = kinds <= {"nest", "correlation"}
+            ratios[is_curved] = _compute_curved_ratios(
+                inference, information, is_curved, is_bounded
+            )
         if model.weight_column:
             # The estimation's outer products have the squares of the weights.
             inverse = np.asarray(np.linalg.inv(information.transform).T, np.float64)
@@ -88,6 +102,22 @@ def measure_information_ratios(
             possible = detected + information.hidden_value * inverse @ inverse.T
     mixing_ratio = _compute_mixing_ratio(inference, detected, possible, is_mixing)
     return np.where(is_mixing, np.minimum(ratios, mixing_ratio), ratios)
+
+
+def regress_ridges(
+    products: FloatArray, size: int, min_value: float
+) -> tuple[FloatArray, FloatArray, FloatArray]:
+    """Regress the scores along the first size axes on those along the others.
+
+    The other axes have no curved ridge, so only noise or clipping gives them less than min_value.
+
+    Returns:
+        The residuals' outer products, the slopes, and the other axes' floored eigenvalues.
+    """
+    values, vectors = np.linalg.eigh(products[size:, size:])
+    values = np.maximum(values, min_value)
+    slopes = vectors / values @ vectors.T @ products[size:, :size]
+    return products[:size, :size] - products[:size, size:] @ slopes, slopes, values
 
 
 def _find_mixing_parameters(model: Model) -> Mask:
@@ -155,7 +185,7 @@ def _measure_information(
 
 
 def _compute_curved_ratios(
-    inference: Inference, information: _Information, is_tested: Mask
+    inference: Inference, information: _Information, is_tested: Mask, is_bounded: bool
 ) -> FloatArray:
     """Return each tested parameter's variance by the Hessian over that by the outer products.
 
@@ -164,21 +194,21 @@ def _compute_curved_ratios(
     of their noise in every direction: too noisy a release confirms nothing.
     """
     matrix, size = information.matrix, int(is_tested.sum())
-    other_values, other_vectors = np.linalg.eigh(matrix[size:, size:])
-    # The other axes have no curved ridge, so only noise or clipping gives them less.
-    other_values = np.maximum(other_values, TUNING.min_information_ratio)
-    slopes = other_vectors / other_values @ other_vectors.T @ matrix[size:, :size]
-    values, vectors = np.linalg.eigh(matrix[:size, :size] - matrix[:size, size:] @ slopes)
+    residuals, slopes, other_values = regress_ridges(matrix, size, TUNING.min_information_ratio)
+    values, vectors = np.linalg.eigh(residuals)
     squares = (np.vstack([vectors, -slopes @ vectors]).T @ information.loadings) ** 2
     variances = information.variances * (2 - np.eye(len(matrix)))
     errors = np.sqrt(np.vecdot(squares @ variances, squares))
     reference = max(np.quantile(other_values, _REFERENCE_QUANTILE), 1) if len(slopes) else 1
-    is_refuted = values + errors < TUNING.min_information_ratio
-    if (is_refuted | (values - _CONFIDENCE_Z * errors < _MIN_CONFIRMED_RATIO * reference)).any():
+    lower_limits = values - _CONFIDENCE_Z * errors
+    is_confirmed = lower_limits > _MIN_CONFIRMED_RATIO * reference
+    is_confirmed &= values + errors > TUNING.min_information_ratio
+    if not (lower_limits > _MIN_BOUNDED_RATIO if is_bounded else is_confirmed).all():
         return np.zeros(size)
     root, directions, transform = _find_ridges(inference, is_tested)
     weights = (directions @ np.linalg.solve(root, transform)[:, :size] @ vectors) ** 2
-    ratios: FloatArray = 1 / (weights @ (reference / values))
+    typical = max(np.median(other_values), 1) if len(slopes) else 1
+    ratios: FloatArray = 1 / (weights @ (typical / values))
     return ratios
 
 

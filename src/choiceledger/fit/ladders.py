@@ -64,10 +64,12 @@ def measure_ladders(
     other_blocks: Sequence[Block] = (),
     origin: FloatArray | None = None,
     argument_signs: Mapping[str, float] | None = None,
+    follower_slopes: FloatArray | None = None,
 ) -> Procedure[tuple[FloatArray, FloatArray, dict[str, Release]]]:
     """Climb a ladder for each of the parameters at indices, by default from the null parameters.
 
     argument_signs has the direction of each ladder whose parameter is inside a function.
+    follower_slopes, shape (size, size), has in each row the changes per unit of that parameter.
 
     Returns:
         For each, the typical standard deviation of its attribute across a trip's alternatives, or
@@ -87,6 +89,7 @@ def measure_ladders(
             (block, *(() if index else other_blocks)),
             origin,
             argument_signs or {},
+            follower_slopes,
         )
         for index, row in enumerate(slots)
     ]
@@ -105,6 +108,7 @@ def _create_plan(
     blocks: tuple[Block, ...],
     origin: FloatArray | None,
     argument_signs: Mapping[str, float],
+    follower_slopes: FloatArray | None,
 ) -> QueryPlan:
     parameters = [session.model.parameters[index] for index in indices]
     is_null = session.is_first_start and origin is None
@@ -120,6 +124,8 @@ def _create_plan(
             # A negative coefficient loses nothing on a huge time that stands for a missing path.
             sign = argument_signs.get(parameter.name, 1 if parameter.lower >= 0 else -1)
             candidates[slot, :, index] = value + sign * changes
+            if follower_slopes is not None:
+                candidates[slot] += np.outer(sign * changes, follower_slopes[index])
     # Where the log-likelihood never straightens, only its first bend counts.
     curved_names = {*find_integrated_names(session.model), *argument_signs}
     limits = tuple(1.0 if item.name in curved_names else math.inf for item in parameters)

@@ -36,6 +36,10 @@ from choiceledger.queries.records import FitTask
 _NEGLIGIBLE_VALUE = 1e-20
 # A ladder that bends below this value bends at every scale, as log(k + x) does where x is 0.
 _MIN_OFFSET = 1e-5
+# Halfway between the first two lengths of a long ladder.
+_MAX_POLE_MAGNITUDE = 6e-8
+# Of an indicator across a trip's alternatives. Rounding gives far less.
+_MIN_LEVEL_STDDEV = 0.01
 # Three ladders share a resident's vector, and each peak must show at a third of its usual mass.
 _MIN_PEAK_MASS = 1 / 8
 # Halfway between a logarithm and a straight line, either of which may be another term.
@@ -55,6 +59,7 @@ class NonlinearStarts:
     """
 
     model: Model
+    products: list[Product]
     references: dict[str, FloatArray]
     argument_scales: dict[str, ArgumentScale]
     given_values: dict[str, float]
@@ -70,6 +75,11 @@ def measure_nonlinear_starts(session: FitSession, task: FitTask) -> Procedure[No
     scaler = _Scaler(session, task)
     yield from scaler.measure_coefficients()
     yield from scaler.measure_arguments()
+    if pole_names := scaler.find_poles():
+        scaler = _Scaler(session, task, pole_names)
+        yield from scaler.measure_coefficients()
+        yield from scaler.measure_arguments()
+    yield from scaler.measure_levels()
     references = yield from scaler.measure_references()
     return scaler.collect_starts(references)
 
@@ -81,9 +91,15 @@ def _find_outer_names(model: Model) -> set[str]:
 
 
 class _Scaler:
-    """Keys are coefficient names. A lognormal coefficient's value is its median."""
+    """Keys are coefficient names. A lognormal coefficient's value is its median.
 
-    def __init__(self, session: FitSession, task: FitTask) -> None:
+    The parameters in pole_names make a utility infinite at 0. They are ratios, and start at 1.
+    """
+
+    def __init__(
+        self, session: FitSession, task: FitTask, pole_names: Collection[str] = ()
+    ) -> None:
+        self._pole_names = pole_names
         self._session, self._model = session, (model := session.model)
         self._terms = list_terms(model)
         self._products = {item.name: item for item in find_products(model)}
@@ -118,7 +134,9 @@ class _Scaler:
         self._origin = create_first_incumbent(model)
         for name, argument in self._arguments.items():
             if argument.role != "exponent":
-                self._set_value(name, argument.sign * _NEGLIGIBLE_VALUE)
+                self._set_value(
+                    name, argument.sign * (1 if name in pole_names else _NEGLIGIBLE_VALUE)
+                )
             elif self._locations[name].kind == "coefficient":
                 self._set_value(name, argument.root + argument.sign * _EXPONENT_START)
         for name in (name for name, item in self._products.items() if item.is_divisor):
@@ -161,6 +179,7 @@ class _Scaler:
         signs = {name: x.sign for name, x in self._arguments.items() if x.role != "exponent"}
         signs |= {x: 1.0 for x in self._unmatched_names if self._locations[x].kind == "coefficient"}
         self._magnitudes = {x: scale for x in signs if (scale := self._locations[x].scale)}
+        self._magnitudes |= dict.fromkeys(self._pole_names, 1.0)
         names = sorted(signs.keys() - self._magnitudes.keys())
         while names:
             for name in self._loose_arguments.keys() & self._magnitudes.keys():
@@ -176,6 +195,47 @@ class _Scaler:
             names = sorted(loose_names - self._magnitudes.keys()) if has_progress else []
         for name in signs.keys() & self._arguments.keys():
             self._magnitudes.setdefault(name, 1.0)
+
+    def find_poles(self) -> set[str]:
+        """Return each s whose ladder bends at its first length, as in 1 / (1 - z + s * z).
+
+        The rate of a single attribute has no pole, and may be that small.
+        """
+        rate_names = {
+            item.name
+            for term in self._terms
+            if term.transform and term.transform.attribute_count == 1
+            for item in term.transform.arguments
+            if item.role != "divisor"
+        }
+        names = self._arguments.keys() - rate_names
+        return {x for x in names if self._magnitudes.get(x, 1) < _MAX_POLE_MAGNITUDE}
+
+    def measure_levels(self) -> Procedure[None]:
+        """Find each b * x ** k whose level constants do not take up, because x is often 0.
+
+        At k = 0 the term is b * (x > 0). So b's ladder bends although the constants follow it.
+        """
+        origin, names = create_first_incumbent(self._model), []
+        slopes = np.zeros((len(origin), len(origin)))
+        for name, product in self._products.items():
+            transform, own = product.transform, [x for x in self._terms if name in x.names]
+            if not (transform and product.has_level) or self._locations[name].kind == "mu":
+                continue
+            roots = {x.name: np.array(x.root) for x in transform.arguments}
+            if (
+                all(x.role == "exponent" and x.name in self._locations for x in transform.arguments)
+                and not any(x.attributes or len(x.names) > 1 for x in own)
+                and np.isclose(transform.evaluate(roots, 1.0)[0], 1)
+            ):
+                names.append(name)
+                origin[[*map(self._get_index, roots)]] = [*roots.values()]
+                for item in (x for x in self._model.coefficients if x.name in product.levels):
+                    index = self._model.parameter_names.index(item.location.name)
+                    slopes[self._get_index(name), index] = -product.levels[item.name]
+        stddevs = yield from self._measure_stddevs(names, origin, None, slopes)
+        for name in (name for name, x in stddevs.items() if x > _MIN_LEVEL_STDDEV):
+            self._products[name] = self._products[name]._replace(has_level=False)
 
     def measure_references(self) -> Procedure[dict[str, FloatArray]]:
         """Return the typical attributes of each product's transform."""
@@ -224,7 +284,8 @@ class _Scaler:
         given_values = {x: y for x, y in self._given_values.items() if x not in self._arguments}
         model = self._model.replace_parameters(replace_start)
         names = frozenset(x for x, item in self._arguments.items() if item.role == "exponent")
-        return NonlinearStarts(model, references, scales, given_values, names)
+        products = [*self._products.values()]
+        return NonlinearStarts(model, products, references, scales, given_values, names)
 
     def _scale_coefficient(self, name: str, stddev: float, is_multiplier: bool) -> None:
         location, product = self._locations[name], self._products.get(name)
@@ -256,7 +317,8 @@ class _Scaler:
         if argument.role == "rate" and argument.sign < 0:
             # Whoever writes log(1 - k * x) expects k > 0, where only a small k is defined.
             magnitude *= -2 * _SINGULAR_RATE_FRACTION
-        if name in self._loose_arguments and argument.role != "exponent":
+        is_singular |= name in self._pole_names
+        if name in self._loose_arguments.keys() - self._pole_names and argument.role != "exponent":
             # At the bend itself, a term with two such parameters may be saturated.
             magnitude /= 2
         if value is None or value == argument.root:
@@ -276,7 +338,7 @@ class _Scaler:
             values = {x.name: np.array(x.root + (x != argument)) for x in term.transform.arguments}
             group = [item for item in own if item.names == term.names]
             if (
-                not (term.attributes and term.transform.has_references)
+                not (any(item.attributes for item in own) and term.transform.has_references)
                 or term.transform.evaluate(values, 1.0)[0] == 0
                 or solve_levels(self._model, self._terms, group)[1]
             ):
@@ -333,7 +395,11 @@ class _Scaler:
         return step * float(np.log(np.abs(first / second)))
 
     def _measure_stddevs(
-        self, names: list[str], origin: FloatArray, signs: Mapping[str, float] | None = None
+        self,
+        names: list[str],
+        origin: FloatArray,
+        signs: Mapping[str, float] | None = None,
+        follower_slopes: FloatArray | None = None,
     ) -> Procedure[dict[str, float]]:
         if not names:
             return {}
@@ -342,7 +408,7 @@ class _Scaler:
         share = min(max(share, TUNING.min_round_share / 2), TUNING.scale_share)
         indices = np.array([*map(self._get_index, names)])
         stddevs, _, _ = yield from measure_ladders(
-            self._session, indices, LONG_LADDER_LENGTH, share, (), origin, signs
+            self._session, indices, LONG_LADDER_LENGTH, share, (), origin, signs, follower_slopes
         )
         return dict(zip(names, stddevs.tolist(), strict=True))
 

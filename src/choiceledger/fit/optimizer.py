@@ -54,6 +54,8 @@ class SearchResult:
         budget_deficit: the factor by which the budget is too small to go on, if above 1.
         hessian: along the axes of basis, if the search arrived where it was measured.
         is_regular: whether it arrived by outer products, so that the point should hardly move.
+        error_slopes: per parameter, how fast the logarithm of its standard error changes along its
+            own ridge, if that is a measured one.
     """
 
     point: FloatArray
@@ -61,6 +63,7 @@ class SearchResult:
     budget_deficit: float = 0.0
     hessian: Release | None = None
     is_regular: bool = False
+    error_slopes: FloatArray | None = None
 
 
 def search_optimum(

@@ -26,11 +26,7 @@ from choiceledger.fit.ridges import create_ridge_map
 from choiceledger.fit.scale_factors import ScaleFactors, find_scale_factors
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.widening import compute_skew_factors
-from choiceledger.model.families.reparameterization import (
-    Product,
-    Reparameterization,
-    find_products,
-)
+from choiceledger.model.families.reparameterization import Product, Reparameterization
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.model.structure import Model
 from choiceledger.queries.radial_code import FloatArray
@@ -61,7 +57,7 @@ def run_reparameterized_fit(
         procedure = run_reparameterized_fit(run_fit, inner, task)
         return (yield from _run_procedure(factors, procedure, inner, session))
     starts = yield from measure_nonlinear_starts(session, task)
-    products = find_products(model)
+    products = starts.products
     ridge_map = create_ridge_map(model, products)
     if ridge_map and (deficit := compute_ridge_deficit(session)) > 1:
         if starts.exponent_names.intersection(compress(model.parameter_names, ridge_map.is_inner)):

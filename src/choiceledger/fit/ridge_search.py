@@ -17,6 +17,7 @@ from choiceledger.fit.optimizer import (
     has_spare_iterations,
     search_optimum,
 )
+from choiceledger.fit.ridge_probes import compute_error_slopes, compute_ridge_ratio
 from choiceledger.fit.ridges import RidgeMap
 from choiceledger.fit.scaling import Scales
 from choiceledger.fit.session import FitSession, Procedure
@@ -44,6 +45,8 @@ _MIN_RADIUS, _MAX_RADIUS = 0.4, 1.5
 # Of the logarithm of a multiplier, per unit. It limits the noise of a multiplier near zero.
 _MAX_SLOPE = 8.0
 _MAX_MULTIPLIER_CHANGE = 0.5
+# Below this result of `compute_ridge_ratio`, a fit almost never passes the information test.
+_MIN_RIDGE_RATIO = 0.15
 
 
 def search_ridge(session: FitSession, scales: Scales) -> Procedure[SearchResult | None]:
@@ -69,8 +72,13 @@ def search_ridge(session: FitSession, scales: Scales) -> Procedure[SearchResult 
     if search.budget_deficit > 1:
         return search
     ridge.point, ridge.basis = search.point, search.basis
-    yield from ridge.measure_curvatures(_LAST_PROBE_DISTANCE)
-    return SearchResult(ridge.point, ridge.basis)
+    assert session.ridge_map
+    is_inner = session.ridge_map.is_inner
+    probes = yield from ridge.measure_curvatures(_LAST_PROBE_DISTANCE)
+    if probes and compute_ridge_ratio(probes, is_inner) < _MIN_RIDGE_RATIO:
+        return None
+    slopes = compute_error_slopes(probes, is_inner, scales.units)
+    return SearchResult(ridge.point, ridge.basis, error_slopes=slopes)
 
 
 def compute_ridge_deficit(session: FitSession) -> float:
@@ -121,18 +129,22 @@ class _RidgeSearch:
             if self._moves_inner_parameters(step):
                 divisor, last_step = divisor + int(current @ previous <= 0), step
 
-    def measure_curvatures(self, distance: float) -> Procedure[None]:
-        """Measure the slopes at that whitened distance on both sides, along each ridge."""
+    def measure_curvatures(self, distance: float) -> Procedure[list[Measurement]]:
+        """Measure the slopes at that whitened distance on both sides, along each ridge.
+
+        Returns those measurements in pairs, or none if the budget ends first.
+        """
         scales, is_inner = self._scales, self._map.is_inner
         loadings = (self.basis.axes / scales.units[:, None])[is_inner]
-        offsets, slopes = [], []
+        offsets, slopes, probes = [], [], []
         for direction in np.linalg.svd(loadings, full_matrices=False)[2]:
             direction *= np.copysign(1, direction.sum())  # The same for every operator.
             length = min(distance, 1 / 2 / np.abs(loadings @ direction).max())
             for step in np.outer([length, -length], self.basis.axes @ direction):
                 if not self._can_continue(_MAX_CURVATURE_SHARE):
-                    return
+                    return []
                 measurement = yield from self._measure_products(self.point + step, True, False)
+                probes.append(measurement)
                 offsets.append([1, *((measurement.centre - self.point) / scales.units)[is_inner]])
                 slopes.append(self._compute_slopes(measurement))
         mean, *changes = np.tensordot(np.linalg.pinv(np.array(offsets)), slopes, 1)
@@ -141,6 +153,7 @@ class _RidgeSearch:
         ridge_map = self._map.move_anchor(straight, mean)
         ridge_map = replace(ridge_map, curvatures=(curvatures + curvatures.mT) / 2)
         self._replace_map(ridge_map, self.point, 0 * self.point)
+        return probes
 
     @property
     def _map(self) -> RidgeMap:
@@ -253,10 +266,14 @@ class _RidgeSearch:
         def convert_parameters(parameters: FloatArray) -> FloatArray:
             return ridge_map.straighten_parameters(old.bend_parameters(parameters))
 
-        steps = _DIFFERENCE_STEP * np.vstack([0 * centre, self.basis.axes.T, step])
-        parameters = convert_parameters(scales.coordinates.convert_to_parameters(centre + steps))
+        directions = np.vstack([self.basis.axes.T, step])
+        # An axis may be so short that rounding would lose a whitened difference step along it.
+        sizes = np.abs(directions / np.maximum(scales.units, np.abs(centre))).max(1, keepdims=True)
+        lengths = _DIFFERENCE_STEP / np.where(sizes > 0, sizes, 1)
+        points = np.vstack([centre, centre + lengths * directions])
+        parameters = convert_parameters(scales.coordinates.convert_to_parameters(points))
         centre, *nearby = scales.coordinates.convert_to_point(parameters)
-        changes = (np.array(nearby) - centre) / _DIFFERENCE_STEP
+        changes = (np.array(nearby) - centre) / lengths
         axes = changes[:-1]
         step = np.asarray(changes[-1], np.float64)
         self.point = np.clip(centre + step, scales.lowest_centre, scales.upper)

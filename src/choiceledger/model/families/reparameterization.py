@@ -228,6 +228,9 @@ class Reparameterization:
         reported = self.convert_to_reported(points)
         for product in (x for x in self._products if x.transform and x.name in self._references):
             assert product.transform
+            if product.levels and not product.has_level:
+                # Constants take up a part of this level, which slants the ridge at any reference.
+                continue
             for argument in product.transform.primary_arguments:
                 if (name := self._coefficients[argument.name].location.name) in names:
                     ridge = axes @ axes[names.index(name)]
@@ -265,7 +268,8 @@ class Reparameterization:
             slope = compute_residual(change + 1 / 2) - compute_residual(change - 1 / 2)
             change -= float(np.nan_to_num(np.divide(compute_residual(change), slope)))
             change = min(max(change, -_MAX_CORRECTION), _MAX_CORRECTION)
-        compute_residual(change)
+        # Noise must not take the reference to a pole of the transform, as of 1 / (1 + k * x).
+        compute_residual(change if argument.is_exponential else change / 3)
 
     def _convert_parameter(self, parameter: Parameter) -> Parameter:
         if scale := self._argument_scales.get(parameter.name):

@@ -105,9 +105,14 @@ def separate_factors(expression: Expression) -> Expression:
             polynomials = [*map(expand_expression, operands)] if operator == "multiply" else []
             if polynomials and min(map(len, polynomials)) > 1:
                 # No product of sums is expanded, so 1 + k * x becomes a single factor.
+                is_factor = [frozenset() in item for item in polynomials]
+                if not any(is_factor):
+                    # So does (g == 0) + s * (g == 1), beside a sum of more coefficients.
+                    counts = [len({*iterate_references(item)}) for item in operands]
+                    is_factor = [count < max(counts) for count in counts]
                 operands = tuple(
-                    Operation("power", (item, ONE)) if frozenset() in polynomial else item
-                    for item, polynomial in zip(operands, polynomials, strict=True)
+                    Operation("power", (item, ONE)) if is_single else item
+                    for item, is_single in zip(operands, is_factor, strict=True)
                 )
             return Operation(operator, operands)
         case Operation("divide", (dividend, divisor)) if has_reference(expression):
