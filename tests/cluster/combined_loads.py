@@ -1,6 +1,6 @@
 """Applies every kind of hostile load at once, and checks that other users are still served.
 
-    python -m tests.cluster.combined_loads [--addresses 1000] [--connections 1000]
+    python -m tests.cluster.combined_loads [--addresses 1000] [--connections 1000] [--shared]
 
 Each operator gets all loads. Then 100 residents revoke at once, each from a new address, and
 another researcher fits a model. The exit status is 1 unless every revocation commits within 10 s
@@ -184,9 +184,10 @@ def time_revocation(resident):
     return None
 
 
-def connect_resident(cluster, index):
+def connect_resident(cluster, index, is_shared):
     connection = Connection.from_config(load_config(cluster.config_path), None)
-    options = {"verify": connection._pool._ssl_context, "local_address": f"127.200.{index}.1"}
+    source_host = f"127.200.{0 if is_shared else index}.1"
+    options = {"verify": connection._pool._ssl_context, "local_address": source_host}
     connection._pool.borrow_client = lambda _: httpx.Client(
         transport=httpx.HTTPTransport(**options), trust_env=False
     )
@@ -194,8 +195,8 @@ def connect_resident(cluster, index):
     return ResidentClient(seed, connection)
 
 
-def measure_service(cluster):
-    residents = [connect_resident(cluster, index) for index in range(REVOCATION_COUNT)]
+def measure_service(cluster, is_shared):
+    residents = [connect_resident(cluster, index, is_shared) for index in range(REVOCATION_COUNT)]
     start_time, job_id = time.monotonic(), cluster.submit_job()
     with ThreadPoolExecutor(REVOCATION_COUNT) as executor:
         durations = [each for each in executor.map(time_revocation, residents) if each]
@@ -217,6 +218,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--addresses", type=int, default=1000, help="that flood with handshakes")
     parser.add_argument("--connections", type=int, default=1000, help="that flood with errors")
+    parser.add_argument("--shared", action="store_true", help="the residents share one address")
     arguments = parser.parse_args()
     address_space_limits = resource.getrlimit(resource.RLIMIT_AS)
     resource.setrlimit(resource.RLIMIT_AS, (_ADDRESS_SPACE_BYTES, address_space_limits[1]))
@@ -230,7 +232,7 @@ def main():
             with apply_loads(cluster, arguments.addresses, arguments.connections):
                 # The limit is for the other processes. Each client thread reserves an arena.
                 resource.setrlimit(resource.RLIMIT_AS, address_space_limits)
-                return int(not measure_service(cluster))
+                return int(not measure_service(cluster, arguments.shared))
         finally:
             cluster.stop_processes()
 
