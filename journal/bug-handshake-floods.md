@@ -6,12 +6,16 @@ Found by the developers' [flood benchmark](http-api.md#revocations-under-floods)
 
 **Cause.** Addresses took equal turns, so a new connection waited for one handshake of every flooding address.
 
-**Fix.** The listener counts each address's connections of the last minute or two that did not complete a handshake, plus 1/256 of those of its /24 or /48. Every second
+**Fix.** The listener counts each address's unfinished handshakes of the last minute or two for each completed one, plus 1/256 of those of its /24 or /48. Every second
 handshake goes to the waiting address with the lowest count; the others keep the round robin, so a busy address is not starved. The limits on
 queued connections and unfinished handshakes evict the more active of a few candidates. Scanning all queues for each eviction was itself a load.
 
 **Failed attempt.** Counting all connections alike. On shared cores, 4,000 addresses each connected only twice in ten seconds, less than the
 resident had before, and 2 of 2 revocations failed. Completed handshakes now only break ties.
+
+**Second failed attempt.** Counting a connection as unfinished from its arrival. A hundred residents who connected from one address in the same second then ranked behind
+a thousand flooding addresses, and 24 to 47 succeeded (`combined_loads --shared`). Only started handshakes now count, relative to the completed ones. While only
+addresses with mostly unfinished handshakes wait, a busy process also starts 3 in a loop iteration instead of up to 16, since every step of a revocation waits for one iteration.
 
 **Result.** With the three operators and the flood on 4 cores, 0 of 29 revocations failed under 4,000 addresses; the slowest took 3.3 s.
 Under 100 addresses it was 0 of 20.
@@ -19,8 +23,7 @@ Under 100 addresses it was 0 of 20.
 **What remains.** A flood from the resident's own address that opens connections faster than they are served. Before the handshake, an operator
 knows only the address and the ClientHello, and a flood can copy a browser's. So every order of service gives the resident the flood's own
 chance. Dropping repeated ClientHellos is avoided at no cost. The revocation fails with an error that is safe to retry, also from another network.
-A flood from so many networks that none connects twice in a minute is the same case, and so are a hundred residents who
-connect from one address in the same second during a flood from a thousand others: 37 of 100 succeeded.
+A flood from so many networks that none connects twice in a minute is the same case.
 
-**Tests.** `test_wait_of_a_new_address_does_not_grow_with_the_flooding_addresses` and the three after it;
+**Tests.** `test_wait_of_a_new_address_does_not_grow_with_the_flooding_addresses` and the four after it;
 `test_flood_that_fills_the_queue_admits_a_resident_of_its_own_address` is expected to fail.

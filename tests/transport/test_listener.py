@@ -302,6 +302,29 @@ async def test_address_that_completes_many_handshakes_precedes_one_that_abandons
     assert count_connections("127.0.0.1") + 1 < count_connections("127.1.0.1")
 
 
+@with_network
+async def test_burst_from_a_shared_address_precedes_many_addresses_that_abandon_few(network):
+    [server] = await start_dedicated_listeners(network, 1)
+    hosts = [f"127.1.{index}.1" for index in range(200)]
+    open_silent_connections(network, server, hosts)
+    await wait_until(lambda: len(server._handshakes) == 200)
+    set_limits(network, MAX_HANDSHAKE_BATCH_SIZE=0)
+    open_silent_connections(network, server, hosts)
+    context = network.node.create_client_context(check_hostname=False)
+    connections = asyncio.gather(
+        *(asyncio.open_connection("127.0.0.1", server.port, ssl=context) for _ in range(30))
+    )
+    await wait_until(lambda: server._queued_count == 230)
+    for _ in range(60):
+        server._start_next_handshake()
+        await wait_until(
+            lambda: all(each != "127.0.0.1" for each, _ in server._handshakes.values())
+        )
+    assert "127.0.0.1" not in server._queues
+    for _, writer in await connections:
+        writer.close()
+
+
 def test_addresses_of_a_flooding_network_count_as_active():
     history = SourceHistory()
     sources = [listener.get_source(f"2001:db8:1:{index:x}::1") for index in range(1000)]

@@ -8,7 +8,7 @@ This listener accepts at once, which costs microseconds, and queues each connect
 source. It starts one handshake per interval, taking the sources in round-robin order. A
 connection that has waited for QUEUE_TIMEOUT_SECONDS is closed, so that its client tries elsewhere.
 A round lasts seconds if thousands of sources flood, so every second handshake goes to the waiting
-source with the fewest recent connections that did not complete their handshake.
+source with the fewest unfinished handshakes for each completed one.
 
 A process that does nothing but serve its clients needs no interval. Its listener starts a few
 handshakes in every loop iteration, so they take the CPU time that open connections leave. Many of
@@ -144,7 +144,7 @@ class TlsListener:
         self._queues: dict[str, collections.deque[_QueuedConnection]] = {}
         self._queued_count = 0
         self._history = SourceHistory()
-        # For each source in _queues, its recent connections as of its latest.
+        # For each source in _queues, its count in _history as of its latest event.
         self._connection_counts: dict[str, float] = {}
         self._is_priority_turn = False
         self._longest_source = ""  # As of the last time that a queue grew.
@@ -218,9 +218,13 @@ class TlsListener:
         queued = _QueuedConnection(connection, self._loop.time() + self._queue_timeout_seconds)
         self._queues.setdefault(source, collections.deque()).append(queued)
         self._queued_count += 1
-        self._connection_counts[source] = self._history.count_connections(source)
+        self._update_connection_count(source)
         if len(self._queues[source]) > len(self._queues.get(self._longest_source, ())):
             self._longest_source = source
+
+    def _update_connection_count(self, source: str) -> None:
+        if source in self._queues:
+            self._connection_counts[source] = self._history.count_connections(source)
 
     def _select_evicted_source(self) -> str:
         """Return the longest queue's source, comparing only a few: a flood evicts very often."""
@@ -257,6 +261,9 @@ class TlsListener:
             DEDICATED_BATCH_SIZE if self._dedicated_process else 1,
             int((now - previous_time) / BUSY_HANDSHAKE_INTERVAL_SECONDS),
         )
+        if self._dedicated_process and min(self._connection_counts.values()) >= 1:
+            # Only floods wait. A larger batch would delay each step of every open request.
+            due_count = DEDICATED_BATCH_SIZE
         started_count = sum(
             self._start_next_handshake() for _ in range(min(due_count, MAX_HANDSHAKE_BATCH_SIZE))
         )
@@ -289,6 +296,8 @@ class TlsListener:
         if len(self._handshakes) >= self._capacity_factor * MAX_HANDSHAKE_COUNT:
             # Waiting for a timeout instead would let silent connections block all others.
             self._abort_handshake(self._select_aborted_handshake())
+        self._history.record_started_handshake(source)
+        self._update_connection_count(source)
         task = self._loop.create_task(self._perform_handshake(source, connection))
         self._handshakes[task] = source, self._loop.time()
         task.add_done_callback(lambda _: self._handshakes.pop(task, None))
@@ -355,6 +364,7 @@ class TlsListener:
                 ssl_shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
             )
             self._history.record_completed_handshake(source)
+            self._update_connection_count(source)
 
 
 async def listen_for_tls(

@@ -1,12 +1,21 @@
-"""Counts each source's recent connections, which tell a flood's addresses from a person's."""
+"""Counts each source's recent handshakes, which tell a flood's addresses from people's."""
+
+import collections
+import enum
 
 _PERIOD_SECONDS = 60.0
-# Bounds the memory: a period ends early at this many sources and networks.
-_MAX_KEY_COUNT = 2**17
+# Bounds the memory: a period ends early at this many counters.
+_MAX_KEY_COUNT = 2**18
 # A network with this many connections weighs as much as one more from each of its addresses.
 _NETWORK_DIVISOR = 256
-# A person completes each handshake, and a cheap flood none, so completed ones only break ties.
-_COMPLETED_WEIGHT = 2**-10
+# Many people can share an address, so connections that are waiting or completed only break ties.
+_CONNECTION_WEIGHT = 2**-10
+
+
+class _Event(enum.IntEnum):
+    ACCEPTED = enum.auto()
+    STARTED = enum.auto()
+    COMPLETED = enum.auto()
 
 
 def get_network(source: str) -> str:
@@ -18,28 +27,39 @@ class SourceHistory:
     """Remembers the current period and the one before."""
 
     def __init__(self) -> None:
-        self._counts: dict[str, float] = {}
-        self._previous_counts: dict[str, float] = {}
+        self._counts = collections.Counter[tuple[_Event, str]]()
+        self._previous_counts = collections.Counter[tuple[_Event, str]]()
         self._period_end_time = 0.0
 
     def record_connection(self, source: str, now: float) -> None:
         if now >= self._period_end_time or len(self._counts) >= _MAX_KEY_COUNT:
-            self._previous_counts, self._counts = self._counts, {}
+            self._previous_counts, self._counts = self._counts, collections.Counter()
             self._period_end_time = now + _PERIOD_SECONDS
-        for key in (source, f"{get_network(source)}/"):
-            self._counts[key] = self._counts.get(key, 0) + 1
+        self._record_event(_Event.ACCEPTED, source)
+
+    def record_started_handshake(self, source: str) -> None:
+        self._record_event(_Event.STARTED, source)
 
     def record_completed_handshake(self, source: str) -> None:
-        for key in (source, f"{get_network(source)}/"):
-            for counts in (self._previous_counts, self._counts):
-                if counts.get(key, 0) >= 1:
-                    counts[key] -= 1 - _COMPLETED_WEIGHT
-                    break
+        self._record_event(_Event.COMPLETED, source)
 
     def count_connections(self, source: str) -> float:
-        """Include a fraction of the connections from the network of source."""
-        network = f"{get_network(source)}/"
+        """Return the weighted number of connections, which is mostly the unfinished handshakes.
+
+        A person completes each handshake, and a cheap flood none. Those of a busy address that are
+        still in progress are few for each completed one, so the count is relative to these.
+        """
+        accepted, started, completed = (self._count_events(event, source) for event in _Event)
+        return max(started - completed, 0) / (1 + completed) + _CONNECTION_WEIGHT * accepted
+
+    def _record_event(self, event: _Event, source: str) -> None:
+        for key in (source, f"{get_network(source)}/"):
+            self._counts[event, key] += 1
+
+    def _count_events(self, event: _Event, source: str) -> float:
+        """Include a fraction of those from the network of source."""
+        key, network_key = (event, source), (event, f"{get_network(source)}/")
         return sum(
-            counts.get(source, 0) + counts.get(network, 0) / _NETWORK_DIVISOR
+            counts.get(key, 0) + counts.get(network_key, 0) / _NETWORK_DIVISOR
             for counts in (self._counts, self._previous_counts)
         )
