@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from functools import partial
 
 import numpy as np
+from numpy.typing import NDArray
 
 from choiceledger.model.design import Design
 from choiceledger.model.families.differences import compute_central_differences
@@ -12,14 +13,24 @@ from choiceledger.model.families.integration import (
     describe_anchor,
     integrate_likelihoods,
 )
-from choiceledger.model.families.posteriors import create_posteriors
-from choiceledger.model.families.proposals import NEWTON_STEP_COUNT, find_proposals
+from choiceledger.model.families.posteriors import Posteriors, create_posteriors
+from choiceledger.model.families.proposals import (
+    NEWTON_STEP_COUNT,
+    Proposals,
+    create_layout,
+    find_proposals,
+)
 from choiceledger.model.formulas import Array
 from choiceledger.model.pooled.derivatives import RowDerivatives
+from choiceledger.model.pooled.integration import compute_edge_precisions
 from choiceledger.model.pooled.kernel import Indexes
 from choiceledger.model.structure import Model
 
 _MAX_ELEMENT_COUNT = 1 << 20
+# In prior standard deviations from the mode. Hardly any draw with weight lies beyond it.
+_EDGE_DISTANCE = 5.0
+# Below it, a variance is rounding error: the draws are already held along that direction.
+_MIN_VARIANCE = 1e-6
 
 
 def differentiate_design(
@@ -43,6 +54,7 @@ def differentiate_design(
             return selected.compute_log_likelihoods(candidates)
         anchor, starts = describe_anchor(model, candidates), np.zeros((len(rows), size, 1))
         proposals = find_proposals(selected, values, anchor.sigmas, starts, NEWTON_STEP_COUNT)
+        _hold_draws_at_edges(selected, values, anchor.sigmas == 0, proposals)
         uniforms = shifts[rows, np.newaxis, 1 : 1 + size], shifts[rows, 0]
         return integrate_likelihoods(selected, anchor, effort, proposals, *uniforms)[0]
 
@@ -55,3 +67,28 @@ def differentiate_design(
         yield RowDerivatives(
             rows, log_likelihoods, scores / steps, hessians / np.outer(steps, steps)
         )
+
+
+@np.errstate(all="ignore")
+def _hold_draws_at_edges(
+    posteriors: Posteriors, values: Array, is_normal: NDArray[np.bool], proposals: Proposals
+) -> None:
+    """Change proposals so that probes move no draw across a steep edge of its posterior.
+
+    A normal coefficient has one at 0 if an attribute is a code, such as 99,999. Beyond the edge,
+    the gradient is its normal vector times its steepness.
+    """
+    if not is_normal.any():
+        return
+    fields = proposals.view(create_layout(posteriors.model))[:, 0]
+    offsets = _EDGE_DISTANCE * np.eye(len(is_normal))[:, is_normal]
+    points = fields["points"][:, 0] + np.hstack([offsets, -offsets])
+    gradients = posteriors.differentiate_densities(values, points)[:, 1 : 1 + len(is_normal)]
+    trip_counts = np.diff(posteriors.trip_ranges)
+    for gradient in np.moveaxis(gradients + points, 2, 0):
+        norms = np.linalg.norm(gradient, axis=1, keepdims=True)
+        precisions = compute_edge_precisions(norms / np.sqrt(trip_counts))
+        columns = np.vecdot(fields["covariances"], (gradient / norms)[:, np.newaxis])
+        variances = np.sum(columns * gradient / norms, axis=1, keepdims=True)
+        gains = columns / (np.maximum(variances, _MIN_VARIANCE) + 1 / precisions)
+        fields["covariances"] -= np.nan_to_num(gains[..., None] * columns[:, None])

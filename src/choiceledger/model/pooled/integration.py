@@ -58,6 +58,12 @@ def integrate_design(
         yield RowDerivatives(rows, *results)
 
 
+def compute_edge_precisions(steepness: Array) -> Array:
+    """Return the information that holds draws in place, which is small unless an edge is steep."""
+    precisions: Array = np.minimum((steepness / _EDGE_STEEPNESS) ** 4, _MAX_EDGE_PRECISION)
+    return precisions
+
+
 class _MovingDraws:
     """The change of variables under which the draws of some residents follow their modes."""
 
@@ -72,8 +78,7 @@ class _MovingDraws:
         # Beside its mode, a wide lognormal coefficient's posterior has a steep edge. This added
         # information holds the coefficient nearly constant, so that no draw crosses that edge.
         # A normal coefficient has such an edge at 0 if an attribute is a code, such as 99,999.
-        steepness = posteriors.measure_steepness(rows)[..., None] / _EDGE_STEEPNESS
-        edge_precisions = np.minimum(steepness**4, _MAX_EDGE_PRECISION)
+        edge_precisions = compute_edge_precisions(posteriors.measure_steepness(rows)[..., None])
         self._edge_weights = edge_precisions / (1 + edge_precisions)
         edges = (posteriors.signs[:, None] * scales) ** 4 + edge_precisions / self._divisors**2
         edges = edges * np.eye(random_count, coefficient_count)
