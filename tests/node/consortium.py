@@ -29,6 +29,8 @@ from choiceledger.protocol import (
 from tests.deterministic import fixtures
 
 VIEW = View(1, b"view", (), QUERY_VERSION)
+_MEMBERSHIP = Membership((Member("north", "north:1", "north:2"),), 1, 0)
+_OPERATOR_KEY = bytes(PrivateKey(bytes(32)).public_key)
 _decode_message = msgspec.msgpack.Decoder(NodeToRelay).decode
 
 
@@ -43,10 +45,12 @@ class Consortium:
         times_ns = itertools.count(fixtures.START_TIME_MS * 10**6, 10**9)
         monkeypatch.setattr(store_file, "time", SimpleNamespace(time_ns=times_ns.__next__))
         monkeypatch.setattr(process, "read_monotonic_ms", lambda: self._now_ms)
-        membership = Membership((Member("north", "north:1", "north:2"),), 1, 0)
-        self._apply_payload(fixtures.create_genesis_payload(format_version), membership)
-        public_key = bytes(PrivateKey(bytes(32)).public_key)
-        self.propose(entries.OperatorKeyPublished("north", 1, public_key))
+        self._apply_payload(fixtures.create_genesis_payload(format_version), _MEMBERSHIP)
+        self._start_term()
+
+    def _start_term(self):
+        epoch = self.state.membership.epoch
+        self.propose(entries.OperatorKeyPublished("north", epoch, _OPERATOR_KEY))
         witnesses = SimpleNamespace(admit_node=lambda *_: True)
         self._server = NodeSyncServer(self, SimpleNamespace(view=VIEW), witnesses, self._send_reply)
 
@@ -67,10 +71,21 @@ class Consortium:
         return create_checkpoint(self.state)
 
     def require_checkpoint(self, checkpoint):
-        assert checkpoint.index <= self.state.applied_index
+        is_vouched = checkpoint.vouch_count < self.get_checkpoint().vouch_count
+        assert is_vouched or checkpoint.index <= self.state.applied_index
 
     def restore_from_snapshot(self):
         self.state = decode_snapshot(encode_snapshot(self.state), self.state.jobs.archive)
+
+    def vouch_for_backup(self, entry_count):
+        """Lose all later entries. Nodes notice at their next sync."""
+        genesis, *payloads = self.payloads[:entry_count]
+        self.state, self.payloads = LedgerState(), []
+        self._apply_payload(genesis, _MEMBERSHIP)
+        for payload in payloads:
+            self._apply_payload(payload)
+        self._apply_payload(b"", Membership(_MEMBERSHIP.members, 2, 1))
+        self._start_term()
 
     def revoke_node(self, name):
         self.propose(entries.CredentialRevoked(name, "administrator"))

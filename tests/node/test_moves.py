@@ -400,6 +400,27 @@ def test_resident_whom_the_saved_keys_lack_gets_no_second_record(hosts, is_revok
     hosts.check_completeness()
 
 
+@pytest.mark.parametrize("is_revocation_lost", [False, True])
+def test_move_is_repeated_after_a_vouch_has_lost_it(hosts, is_revocation_lost):
+    earlier_name, consortium = hosts.found_node(5), hosts.consortium
+    entry_count = len(consortium.payloads) + (not is_revocation_lost)
+    name = replace_node(hosts, earlier_name)
+    hosts.import_diaries(name, replace_trips=True)
+    hosts.erase_resident(name)
+    hosts.start_node(name)
+    hosts.add_residents(name, 2)
+    hosts.add_week(name)
+    hosts.erase_resident(name, hosts.list_live_ids(name)[0])
+    consortium.run_rounds()
+    consortium.vouch_for_backup(entry_count)
+    consortium.run_rounds(70)
+    assert len(consortium.read_used_diaries(name)) == (2 if is_revocation_lost else 5)
+    consortium.revoke_node(earlier_name)
+    hosts.check_completeness()
+    hosts.lose_disk(name)
+    hosts.check_completeness()
+
+
 def found_namesakes(hosts):
     """Return a node and its diaries. A revoked node has its identifiers, with other keys."""
     earlier_name = hosts.found_node(3)
