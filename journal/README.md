@@ -114,7 +114,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [TRUE and 1 did not match the label yes](bug-boolean-spellings-miss-category.md)
 - [Bounds that spoiled a fit](bug-bounds-in-fits.md)
 - [A burst on a busy machine had its connections closed](bug-burst-closes-connections.md)
-- [A weighted `calibrate` accepts a target that a few large weights make unreachable](bug-calibrate-weighted-reachability.md)
+- [A weighted `calibrate` accepted a target that a few large weights make unreachable](bug-calibrate-weighted-reachability.md)
 - [A calibrated model was taken for a maximum](bug-calibrated-model-as-maximum.md)
 - [A calibration returned a model for targets that two modes could not reach together](bug-calibration-joint-targets.md)
 - [A calibration passed unreachable joint targets, and withheld reachable ones](bug-calibration-overlapping-availabilities.md)
@@ -185,6 +185,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Floods of handshakes made revocations fail (partly open)](bug-handshake-floods.md)
 - [Weekly files with household numbers in their identifiers overwrote each other](bug-household-trip-ids-overwrite.md)
 - [Calibration, screening and comparison ignored a few huge weights](bug-huge-weights-in-model-analyses.md)
+- [Idle nodes declined ordinary analyses for lack of memory](bug-idle-node-declines-analyses.md)
 - [A longer export needed 3.6 times the store's size](bug-import-needs-more-space.md)
 - [Imports guessed whether a row without an identifier was a stored trip](bug-imports-guess-trip-identity.md)
 - [A return trip on the day of the last export stopped an import](bug-incremental-export-refused.md)
@@ -219,6 +220,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The dictionary's label n/a was read as missing](bug-missing-text-label-unreachable.md)
 - [Missing-value codes were stored as identifiers](bug-missing-values-skip-identifiers.md)
 - [Linear mixed logits took no information test](bug-mixed-logit-information-test.md)
+- [A move hid changed diaries from a paused fit](bug-move-hides-changed-diaries.md)
 - [Moves between nodes lost diaries, used backups, enrolled erased residents and stopped running nodes](bug-moves-lack-lineage.md)
 - [Two spellings of a negative offset stored a trip twice](bug-negative-offset-duplicates-trips.md)
 - [The new client could not change limits on old operators](bug-new-client-rejected-by-old-operators.md)
@@ -236,6 +238,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An old job claimed that its intervals were widened](bug-old-job-outage-warning.md)
 - [The earlier release adopted new caches, and then restarted](bug-old-operator-adopts-new-caches.md)
 - [A forecast left out a fifth of the trips with no warning](bug-omitted-trips-without-warning.md)
+- [A longer export of a one-day survey was refused](bug-one-day-diaries-refused.md)
 - [One fast clock set the ledger's time](bug-one-fast-clock.md)
 - [One cell decided how a column was stored for everyone](bug-one-value-decides-column-kind.md)
 - [A change of operators, or a vouch, discarded a sealed query](bug-operator-change-fails-job.md)
@@ -251,6 +254,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One long Parquet label exhausted the memory](bug-parquet-label-exhausts-memory.md)
 - [A waiting job did not notice expiries or enrolments](bug-paused-job-stale-counts.md)
 - [A frozen leader voided its sealed query](bug-paused-leader-voids-query.md)
+- [Both advised commands were wrong for overlapping phone exports](bug-phone-departures-date-no-trips.md)
 - [A 4 KB model took 1.8 GB to check](bug-plan-exhausts-operator.md)
 - [`plan` overstated the steps of a large fit](bug-plan-overstates-steps.md)
 - [`pooled` took a dip for a bell curve](bug-pooled-bell-curve-local-maximum.md)
@@ -341,6 +345,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An import could skip most of one mode's trips](bug-skipped-trips-of-one-mode.md)
 - [A small cohort's count of trips was far too low, with a narrow interval](bug-small-cohort-trip-total.md)
 - [A file of five corrections was refused](bug-small-corrections-refused.md)
+- [After a split, one node took the other's residents without their diaries](bug-split-takes-residents-without-diaries.md)
 - [`--start-from` a failed calibration crashed the handler](bug-start-from-failed-calibration.md)
 - [`status` took one operator's report for another's](bug-status-trusts-reused-address.md)
 - [The status took a lost leader for lost relays](bug-status-without-leader.md)
@@ -349,6 +354,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A tiny range looked like an outage, and 150 labels were refused](bug-table-limits.md)
 - [Long table descriptions made revocations fail](bug-table-parsing-blocks-revocations.md)
 - [`job table --output` replaced a researcher's own file](bug-table-replaces-foreign-files.md)
+- [A takeover put diaries under the consent of other people with the same identifiers](bug-takeover-mixes-namesakes.md)
 - [The limit on texts counted the store](bug-text-limit-counts-store.md)
 - [Texts that spell one number merged two trips](bug-text-zones-merge-trips.md)
 - [08.45 was read as a fraction of a second](bug-time-of-day-misread.md)
