@@ -199,6 +199,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A large cookie blocked the resident's page and was logged](bug-large-cookie-logs-address.md)
 - [A large node never returned after a restart](bug-large-node-cannot-restart.md)
 - [Late copies of a write took effect](bug-late-copies-of-writes.md)
+- [A step's late count shows which nodes were slow](bug-late-count-shows-slow-nodes.md)
 - [A late departure missed a regional coefficient](bug-late-departure-regional-coefficient.md)
 - [A late import hid that a third of the residents were left out](bug-late-import-hides-omitted-residents.md)
 - [Stopping or removing the leader was allowed while its followers were disconnected](bug-leader-removal-stops-ledger.md)
@@ -368,6 +369,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An unconfirmed fit was said to be safe to repeat](bug-unconfirmed-fit-unsafe-to-repeat.md)
 - [A revocation can be unconfirmed](bug-unconfirmed-revocations.md)
 - [A fit converged where most residents' utilities were undefined](bug-undefined-utility-drops-residents.md)
+- [Five stalls without a known cause](bug-undiagnosed-stalls.md)
 - [Operators on different Python versions derived different consent](bug-unicode-version-forks-state.md)
 - [Perfect prediction and a duplicated column passed for converged](bug-unidentified-parameters-converge.md)
 - [Requests that no rate limit covered made revocations fail](bug-unlimited-errors-block-revocations.md)
