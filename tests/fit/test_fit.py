@@ -243,7 +243,9 @@ def test_bound_is_respected_and_reported():
         >= -0.3
     )
     assert result.parameters[2] == pytest.approx(-0.3)
-    assert result.estimate.warnings == ("at a bound: b_cost (the interval is one-sided)",)
+    assert result.estimate.warnings == (
+        "at a bound: b_cost (read its interval only up to the bound)",
+    )
 
 
 def test_hopeless_budget_is_forecast_and_reported():

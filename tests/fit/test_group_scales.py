@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
-from benchmarks.accuracy.harness import run_job
+from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.cases.nonlinear_models import MODES, NonlinearCase
+from choiceledger.model.diaries import Diaries
 from choiceledger.queries.records import FitTask
 
 
@@ -64,3 +65,31 @@ def test_scale_that_selects_its_group_by_comparisons_converges():
     result = run_job(FitTask(case.format_model()), case.generate_diaries(10_000, 4, 0), 2.0, 0)
     assert result.estimate.converged, result.estimate.warnings
     assert abs(result.parameters[-1] - 5) < 3 * result.standard_errors[-1] < 3
+
+
+class SurveyCase(NonlinearCase):
+    """Thirteen parameters, some of them with heavy tails, and a scale for one group."""
+
+    @property
+    def utilities(self):
+        texts = [
+            f"b_cost * cost_{x} + b_{x} * time_{x}" + f" + asc_{x}" * (x != "car") for x in MODES
+        ]
+        texts[0] += " + b_income * income + b_far * (distance > 10)"
+        texts[1] += " + b_age * age"
+        return [f"({text}) * (1 - (age > 50) + (age > 50) * exp(s))" for text in texts]
+
+
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_group_scale_converges_with_many_coefficients_and_repeated_trips(seed):
+    truth = {"b_cost": -0.2, "b_car": -0.1, "b_bus": -0.05, "b_rail": -0.06, "b_bike": -0.3}
+    truth |= {"asc_bike": 3.0, "b_income": 2e-5, "b_far": -2.0, "b_age": -0.02, "s": 0.2}
+    case = SurveyCase(truth, "")
+    diaries = case.generate_diaries(3000, 3, 0)
+    columns = {name: np.repeat(item, 3) for name, item in diaries.columns.items()}
+    task, rows = FitTask(case.format_model()), np.tile(np.arange(3000), 10)
+    nodes = ResampledNodes(task, Diaries(3 * diaries.offsets, columns), rows, seed)
+    result = run_job(task, nodes, 2.0, seed)
+    assert result.estimate.converged, result.estimate.warnings
+    errors = np.abs(result.parameters - case.maximize_likelihood(diaries)[0])
+    assert (errors < 3 * result.standard_errors).all()

@@ -160,7 +160,9 @@ def test_bound_where_the_likelihood_is_convex_is_not_taken_for_a_lack_of_identif
     result = run_job(FitTask(family.model_text), diaries, 2.0, 0)
     expected = fit_pooled(replace(family, tables={"theta": "{ fixed = 0.9 }"}).model, diaries)
     assert result.estimate.converged
-    assert result.estimate.warnings == ("at a bound: theta (the interval is one-sided)",)
+    assert result.estimate.warnings == (
+        "at a bound: theta (read its interval only up to the bound)",
+    )
     errors = result.standard_errors[:-1]
     assert (np.abs(result.parameters[:-1] - expected.estimates) < 2 * errors).all()
     assert (errors > 0.9 * expected.standard_errors).all()

@@ -53,7 +53,7 @@ _UNSCALED = (
     "too few residents have the attribute to find its unit: {} (check that it is not always zero, "
     "then give the parameter a scale or raise epsilon)"
 )
-_AT_BOUND = "at a bound: {} (the interval is one-sided)"
+_AT_BOUND = "at a bound: {} (read its interval only up to the bound)"
 _SENSITIVE = "sensitive to a few extreme residents: {} (look for outliers in the attributes)"
 _UNDEFINED = (
     "not converged: {} (about {:.1%} of the residents have an undefined utility at the last point; "

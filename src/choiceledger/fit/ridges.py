@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.model.families.reparameterization import Product, list_terms
+from choiceledger.model.families.reparameterization import Product, Term, list_terms
 from choiceledger.model.structure import Model
 from choiceledger.queries.radial_code import FloatArray
 
@@ -82,7 +82,7 @@ class RidgeMap:
 
 
 def create_ridge_map(model: Model, products: list[Product]) -> RidgeMap | None:
-    """Return the identity, or None if products already straighten the ridge of every term."""
+    """Return the identity, or None if products already straighten every ridge that needs it."""
     coefficients, size = {item.name: item for item in model.coefficients}, len(model.parameters)
     indices = {name: index for index, name in enumerate(model.parameter_names)}
     transforms = {item.name: item.transform for item in products}
@@ -98,7 +98,7 @@ def create_ridge_map(model: Model, products: list[Product]) -> RidgeMap | None:
             owners[indices[coefficients[name].location.name], inner] = 1
             transform = transforms.get(name)
             is_needed |= not transform or len(transform.arguments) > transform.attribute_count
-    if not is_needed:
+    if not is_needed or _is_scale_of_utilities(list_terms(model), inner_names):
         return None
     is_inner, is_multiplier = np.isin(model.parameter_names, [*inner_names]), owners.sum(axis=1) > 0
     is_shifted, scaled_by = np.zeros(size, bool), np.zeros((size, size))
@@ -122,4 +122,16 @@ def create_ridge_map(model: Model, products: list[Product]) -> RidgeMap | None:
         levels=np.zeros(size),
         slopes=np.zeros((size, count)),
         curvatures=np.zeros((size, count, count)),
+    )
+
+
+def _is_scale_of_utilities(terms: list[Term], inner_names: set[str]) -> bool:
+    """Return whether each inner parameter scales all coefficients, as in (V) * (1 - z + s * z).
+
+    That ridge is mild, and the noise in many multipliers' measured slopes would bend it more.
+    """
+    names = {name for term in terms for name in term.names} - inner_names
+    return len(names) > 2 and all(
+        names <= {name for x in terms if inner in x.names | x.inner_names for name in x.names}
+        for inner in inner_names
     )
