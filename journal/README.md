@@ -265,7 +265,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`pooled` failed on a normal coefficient of an attribute of 99,999](bug-pooled-normal-coefficient-on-code.md)
 - [`pooled` reported an unidentified nest parameter as converged at 1](bug-pooled-unidentified-nest-converges.md)
 - [A fit pooled rounds over different populations](bug-population-changes.md)
-- [A small power of a cost that is often 0 fails in half of its fits (open)](bug-power-of-cost-often-fails.md)
+- [A small power of a cost that is often 0 failed in half of its fits](bug-power-of-cost-often-fails.md)
 - [Powers that the fit did not recognize](bug-power-spellings.md)
 - [One damaged file stopped all of a simulated host's nodes](bug-presence-file-stops-all-nodes.md)
 - [The public host name accepted TLS 1.2](bug-public-name-accepts-tls12.md)

@@ -33,11 +33,12 @@ fits of `boxcox(1 + time + v * fare, p)`. If the ridge cannot be measured, no ra
 
 Those limits did not hold on new seeds. Of 24 fits of `b_km * km ** (p + q * female)` (seeds from 72000, epsilon 2), 3 converged, and they were 4.3, 6.7 and 15.6 standard errors
 from `pooled`, which itself gives that model's constants no errors. None of 24 fits with such an exponent on every travel time converged.
+The limits were [replaced](bug-noise-passes-information-test.md), and [scales of whole utilities](bug-group-scale-fails.md) no longer have their ridge measured.
 
 **Result.** See [Accuracy](../docs/estimation.md#nonlinear-models).
 
-**Still open.** On London (29,455 residents, epsilon 2, 13 or 14 parameters), terms with two inner parameters seldom converge. Nor does `(V) / (1 + s * female)`, in 0 of 6 fits, and
-`(V) * (1 - female + female / s)` has once ended in a numerical error. The regression has no test of its own: no synthetic case reproduced it.
+**Still open.** On London (29,455 residents, epsilon 2, 13 or 14 parameters), terms with two inner parameters seldom converge. Steps by outer products are as much too short as misspecification inflates them, about threefold there.
+Writing `x ** (p + q * z)` as two transforms converged in 3 of 8 fits with an exponent on every travel time, and in none with one near 0.
 The map does not bend one inner parameter along another, and heavy tails slow the steps by outer products. See `test_shifted_power_converges_at_epsilon_1`.
 
 **Cost.** Up to 55% of the budget for the search, and up to 4% for the second test. Mild terms that converged before, such as `log(time + k * cost)`, took about 8 more steps,

@@ -19,6 +19,12 @@ COLLINEAR_TERMS = {
 MIXED_TEXT = create_logit_text().replace("asc = {}", 'asc.distribution = "normal"')
 
 
+def create_collinear_case(name):
+    term, truth = COLLINEAR_TERMS[name]
+    truth = LINEAR_TRUTH | {"b_distance": -0.1} | truth
+    return NonlinearCase(truth, LINEAR_TERMS, f"b_distance * distance + {term}")
+
+
 def run_fit_on_repeated_trips(case, epsilon, seed):
     """Each of 3,000 diaries has its trips three times, and belongs to four residents."""
     diaries = case.generate_diaries(3000, 3, 0)
@@ -42,11 +48,18 @@ def add_stratum_weights(diaries, other_columns):
     ("name", "seed"), [("power", 12), ("decay", 11), ("decay", 17), ("decay", 18)]
 )
 def test_term_that_is_collinear_with_a_linear_one_has_no_wrong_parameter(name, seed):
-    term, truth = COLLINEAR_TERMS[name]
-    truth = LINEAR_TRUTH | {"b_distance": -0.1} | truth
-    case = NonlinearCase(truth, LINEAR_TERMS, f"b_distance * distance + {term}")
-    result, expected = run_fit_on_repeated_trips(case, 1.0, seed)
+    result, expected = run_fit_on_repeated_trips(create_collinear_case(name), 1.0, seed)
     assert not (np.abs(result.parameters - expected) > 4 * result.standard_errors).any()
+
+
+@pytest.mark.xfail(
+    reason="only the last query shows that the ridge is too flat",
+    raises=AssertionError,
+    strict=False,
+)
+def test_weakly_determined_term_gives_an_estimate_or_keeps_a_third_of_the_budget():
+    result, _ = run_fit_on_repeated_trips(create_collinear_case("decay"), 1.0, 11)
+    assert np.isfinite(result.standard_errors).any() or result.spent_share < 2 / 3
 
 
 def test_nest_converges_on_repeated_trips():
