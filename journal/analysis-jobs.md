@@ -455,3 +455,15 @@ A narrower range, as in `mean distance_km(0, 100)`, gives a narrower interval fo
 it. Surplus, revenue and distance have no such range, and are assumed to be at most 32 times their
 mean magnitude. If too few residents have any, they are `too noisy`. The `standard_error` of a
 widened interval is that of a symmetric interval of the same width.
+
+## Coverage at ec9b233
+
+At epsilon 1 with 20,000 residents, on 40 new seeds of each of four surveys (from 91000) and 30 of `town` (from 910). The release 840798c ran on the same seeds.
+
+- Counts of residents on the surveys covered 90.0% of 320 in both versions, and 87.5% of 80 on Swissmetro. Each other kind of statistic covered at least 94.1%.
+  On 300 further seeds of three surveys, 1,800 such counts covered 94.2%, at least 92.3% each, and their errors had standard deviations of 0.94 to 1.07 standard errors.
+- The largest error was 3.4 standard errors on the surveys, and 3.5 in `town`.
+- Of 14,566 statistics that the release gave a value, 99.6% still have one. For `screen` on the surveys it is 94%.
+- `screen`'s median interval is 2.3 to 2.4 times as wide as the release's. For the other kinds the factor is 0.94 to 1.15.
+- In 2,000 tables on 1,500 to 3,000 residents (seeds from 93000), each statistic covered at least 97.2%, and the largest error was 3.7 standard errors.
+- `compare` rejected a true restriction in 0.7% of 150 seeds at the 5% level, and `screen` in 4.0%.

@@ -10,6 +10,10 @@ A weighted share missed too, if that region held all of the large weights, and a
 **Fix for tables.** A table's values have a public range, and weights a maximum. The interval now holds the result for any values of the missing nodes'
 residents within them (Manski's bounds), if their diaries have the mean length. Offline residents of present nodes keep the smaller allowance.
 
+A tester then showed two gaps. With a filter, the region was assumed to pass it as seldom as others do, so a filtered table now measures the diaries' full length.
+And a node with a history of absence is no outage, so one absent node may now always have any values in the range. It keeps ordinary weights: with a maximum
+of 10 times the mean, one node of 50 would add 0.16 to a share's interval in most jobs, by arithmetic.
+
 **Cost.** With 2% of 30,000 residents in an outage, at epsilon 2 (one seed), a mean of 3.5 had these interval widths:
 
 | Statistic | Before | After |
@@ -18,7 +22,7 @@ residents within them (Manski's bounds), if their diaries have the mean length. 
 | The mean in a range up to 25 | 0.12 | 0.54 |
 | A share of 0.3, and that of a segment | 0.020, 0.098 | 0.025, 0.125 |
 
-Without an outage nothing changes. If 20 to 50 nodes are each absent 3% of the time, a tenth to over a quarter of the queries lack over 5%, and count as outages.
+One absent node of that size costs a mean or an unweighted share the same. If 20 to 50 nodes are each absent 3% of the time, a tenth to over a quarter of the queries lack over 5%, and count as outages.
 
 **Why a fit has no such fix.** A log-likelihood has no useful range. Take two populations that differ only in the missing region. Every release is the same for
 both, so an interval must hold both optima. A region of 2% whose times are fifty times the others', with the opposite effect, holds most of the information on

@@ -10,6 +10,10 @@ node had left, another was 23% too small. AIC and BIC followed. The estimates we
 **Fix.** The query that measures the log-likelihood also sums the weighted and the plain numbers of trips, and scales the result by their ratio.
 The first mean now only sets the units of the search.
 
-**Cost.** The two sums share that block's budget.
+**A regression on the way.** A tester found that rho-squared then had the error of all layers and the noise of the first few. It has the precise layers' ratio again.
+Where noise hid 2% of the residents with 20 times the weight, the result was that of the others, 4.5 times its noise off at epsilon 4 (root mean square).
+More layers now count if their weighted trips stand out together, which gives 1.3. At epsilon 1 they do not stand out, and the error is 2.3 times the noise.
 
-**Test.** `test_weighted_log_likelihood_has_a_mean_weight_of_1_per_trip`.
+**Cost.** The two sums share that block's budget. With 20,000 residents and lognormal weights at epsilon 1, the noise is a quarter of the log-likelihood.
+
+**Tests.** `test_weighted_log_likelihood_has_a_mean_weight_of_1_per_trip` and `test_weighted_log_likelihood_is_within_its_noise`.

@@ -84,11 +84,17 @@ def test_screened_term_covers_a_district_with_a_tenth_of_the_residents(term, cre
     assert row.lower < expected.value < row.upper
 
 
-def test_weighted_share_covers_a_region_that_holds_all_of_the_large_weights():
+ORDINARY_ABSENCE_BUG = pytest.mark.xfail(strict=True, reason="only an outage has large weights")
+
+
+@pytest.mark.parametrize(
+    "create_nodes", [OutageNodes, pytest.param(OrdinaryAbsenceNodes, marks=ORDINARY_ABSENCE_BUG)]
+)
+def test_weighted_share_covers_a_region_that_holds_all_of_the_large_weights(create_nodes):
     diaries = create_diaries(600, district_count=600)
     table = TableDefinition("share", Classification("choice", ("drive", "transit")))
     task = TabulationTask((table,), weight=Weight("weight", 50))
-    result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
+    result = run_job(task, create_nodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
     row = result.estimate.tables[0].rows[1]
     expected = np.average(diaries.columns["choice"], weights=diaries.columns["weight"])
     assert row.lower < expected < row.upper
@@ -117,3 +123,17 @@ def test_fit_covers_a_region_that_is_far_from_all_other_residents():
     diaries.columns["time"][: 600 * TRIP_COUNT] *= -10
     result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
     assert (compute_z_scores(result, MODEL_TEXT, diaries) < 1.96).all()
+
+
+@with_either_absence
+@pytest.mark.parametrize("text", [None, "ferry == 1"])
+def test_mean_covers_a_distant_node_whose_trips_all_pass_the_filter(text, create_nodes):
+    diaries = create_diaries(0, district_count=600)
+    columns = diaries.columns
+    columns["time"] += 8 * columns["district"]
+    columns["ferry"] = np.maximum(columns["district"], np.arange(diaries.trip_count) % 12 == 0)
+    table = TableDefinition("mean", Classification("time", edges=(-12, 12)))
+    task = TabulationTask((table,), text)
+    result = run_job(task, create_nodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
+    [row] = result.estimate.tables[0].rows
+    assert row.lower < columns["time"][columns["ferry"] >= bool(text)].mean() < row.upper

@@ -13,7 +13,7 @@ import numpy as np
 
 from choiceledger.analysis import bounds
 from choiceledger.analysis.handlers import PRIORITY_BLOCK_NAME, Answer, Query
-from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
+from choiceledger.analysis.outliers import FULL_LENGTH_BLOCK_NAME, LENGTH_BLOCK_NAME
 from choiceledger.queries.blocks import Block
 from choiceledger.queries.radial_code import FloatArray
 
@@ -38,7 +38,7 @@ class SizeEstimate:
 
     absence_error is the standard deviation that absent residents add to clipped. nonempty_share
     is the share of the residents with a positive size. outage_excess is what an outage's region
-    adds to the mean size if it has the maximum weight.
+    adds to the mean size if it has the maximum weight and passes the filter.
     """
 
     clipped: float
@@ -88,6 +88,7 @@ class SizeMeasurement:
     """Plans and reads the main query's blocks about sizes. Few sizes in pilot exceed bound.
 
     weighted_size is the size of a diary of mean length whose trips have max_weight, or else 0.
+    filter_factor is how many times longer such a diary is if all of its trips pass the filter.
     """
 
     def __init__(self, pilot: Answer, bound: float, max_weight: float | None) -> None:
@@ -100,12 +101,17 @@ class SizeMeasurement:
         fuller_mean = bounds.estimate_mean_norm(pilot.releases[SIZE_BLOCK_NAME], margin=1)
         self.unclipped_mean_size = max(self._rough_mean, fuller_mean) / nonempty_share
         self._max_excess = max(MAX_EXCESS_RATIO * self.mean_nonempty_size, bound)
-        self.weighted_size = 0.0
+        self.weighted_size, length = 0.0, self.unclipped_mean_size
+        if max_weight:
+            length = bounds.estimate_mean_norm(pilot.releases[LENGTH_BLOCK_NAME], margin=1)
+            length = max(length / nonempty_share, 1)
+        self.filter_factor = 1.0
+        if full_lengths := pilot.releases.get(FULL_LENGTH_BLOCK_NAME):
+            self.filter_factor = max(bounds.estimate_mean_norm(full_lengths, margin=1) / length, 1)
         if max_weight == math.inf:
             self.weighted_size = self._max_excess / _MAX_LENGTH_RATIO
         elif max_weight:
-            length = bounds.estimate_mean_norm(pilot.releases[LENGTH_BLOCK_NAME], margin=1)
-            self.weighted_size = max_weight * max(length / nonempty_share, 1)
+            self.weighted_size = max_weight * length
             self._max_excess = max(self._max_excess, _MAX_LENGTH_RATIO * self.weighted_size)
         # About their mean, typical sizes leave room for presence weights within the clip bound.
         self._centre = min(self._rough_mean, bound)
@@ -130,7 +136,9 @@ class SizeMeasurement:
                 np.array([max_variance]), self._nonempty_share
             )
             variance += answer.absence_variance * max_variance
-            outage_excess = release.absence.region_share * max(self.weighted_size - clipped, 0)
+            if self.weighted_size or self.filter_factor > 1:
+                size = self.filter_factor * max(self.weighted_size, self.unclipped_mean_size)
+                outage_excess = release.absence.region_share * max(size - clipped, 0)
         [word], noise = answer.releases[PRIORITY_BLOCK_NAME].sum_layers()
         unit = self._max_excess / _EXCESS_RANGE
         noise = math.hypot(noise, bounds.QUANTIZATION_ERROR / _EXCESS_AMPLITUDE)

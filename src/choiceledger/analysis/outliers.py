@@ -21,6 +21,8 @@ from choiceledger.queries.radial_code import FloatArray
 OUTLIER_BLOCK_NAME = "outliers"
 # In a weighted job, the number of a resident's trips that have a positive weight.
 LENGTH_BLOCK_NAME = "lengths"
+# In a filtered table, the number of all of a resident's trips.
+FULL_LENGTH_BLOCK_NAME = "full lengths"
 # If a column has no range, a value is assumed to be at most this many times its mean magnitude.
 MAX_VALUE_RATIO = 32
 # The mean value of residents with the maximum weight is assumed to differ from the others' by at

@@ -23,6 +23,8 @@ _MEMBER_SHARE, _NORM_SHARE, CENTRE_SHARE = 0.2, 0.08, 0.08
 # The sizes' part of the norms' share.
 _SIZE_NORM_FRACTION = 0.25
 _NORM_COSTS = {Part.RESIDUALS: 1.0, Part.DENOMINATORS: 0.5, Part.GRADIENTS: 0.5}
+# Every resident has a length, so it takes little to detect.
+_FULL_LENGTH_COST = 0.15
 # A denominator's error matters only in proportion to a ratio's distance from its centre.
 _SUM_COSTS = {
     Part.RESIDUALS: 1.0,
@@ -58,7 +60,9 @@ def count_max_words(ratios: Sequence[Ratio]) -> int:
         + 2
         for ratio in ratios
     )
-    first_blocks = create_member_blocks(ratios) + BlockPlanner(ratios, True).create_norm_blocks()
+    first_blocks = (
+        create_member_blocks(ratios) + BlockPlanner(ratios, True, True).create_norm_blocks()
+    )
     return max(word_count, count_words(first_blocks))
 
 
@@ -80,8 +84,8 @@ class BlockPlanner:
         pair_scales: the arguments of the pairs' query.
     """
 
-    def __init__(self, ratios: Sequence[Ratio], is_weighted: bool) -> None:
-        self._is_weighted = is_weighted
+    def __init__(self, ratios: Sequence[Ratio], is_weighted: bool, is_filtered: bool) -> None:
+        self._is_weighted, self._is_filtered = is_weighted, is_filtered
         self.cell_counts = {ratio: ratio.cell_count for ratio in ratios}
         self.default_names: set[str] = set()
         self.pair_scales: dict[str, list[float]] = {}
@@ -153,6 +157,8 @@ class BlockPlanner:
         }
         if self._is_weighted:
             settings[outliers.LENGTH_BLOCK_NAME] = 1, _NORM_COSTS[Part.DENOMINATORS]
+        if self._is_filtered:
+            settings[outliers.FULL_LENGTH_BLOCK_NAME] = 1, _FULL_LENGTH_COST
         size_cost = _SIZE_NORM_FRACTION * _NORM_SHARE
         factor = (_NORM_SHARE - size_cost) / sum(cost for _, cost in settings.values())
         return long_diaries.create_pilot_blocks(size_cost) + [

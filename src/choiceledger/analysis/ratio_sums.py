@@ -11,6 +11,7 @@ from choiceledger.analysis.bounds import compute_norms
 from choiceledger.analysis.handlers import Query, Rows
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME, compute_size_blocks
 from choiceledger.analysis.outliers import (
+    FULL_LENGTH_BLOCK_NAME,
     LENGTH_BLOCK_NAME,
     OUTLIER_BLOCK_NAME,
     compute_outlier_words,
@@ -128,7 +129,7 @@ class RatioSource:
         for block in query.blocks:
             if block.name == OUTLIER_BLOCK_NAME:
                 blocks[block.name] = self._compute_outlier_words(query, rows)
-            elif block.name == LENGTH_BLOCK_NAME:
+            elif block.name in (LENGTH_BLOCK_NAME, FULL_LENGTH_BLOCK_NAME):
                 blocks[block.name] = self._sums.values[block.name][rows]
             elif block.name not in blocks:
                 part, ratio = self._parts[block.name]

@@ -76,15 +76,18 @@ class RatioEstimate:
 class RatioSurvey:
     """estimates, sizes and the counts are final once `run_queries` has returned.
 
-    With max_weight, the intervals allow for a few residents whose weights reach it.
+    With max_weight, the intervals allow for a few residents whose weights reach it. With
+    is_filtered, the sums must include the diaries' full lengths.
 
     Attributes:
         arguments: what the queries of centres and sums pass to the task's own block source.
     """
 
-    def __init__(self, ratios: Sequence[Ratio], max_weight: float | None = None) -> None:
+    def __init__(
+        self, ratios: Sequence[Ratio], max_weight: float | None = None, is_filtered: bool = False
+    ) -> None:
         self._ratios, self._max_weight = list(ratios), max_weight
-        self._planner = BlockPlanner(ratios, max_weight is not None)
+        self._planner = BlockPlanner(ratios, max_weight is not None, is_filtered)
         self._ranges: dict[Ratio, outliers.ResidualRange] = {}
         self.arguments: dict[str, list[float]] = {}
         self.cohort_size = self.eligible_count = 0
@@ -129,7 +132,9 @@ class RatioSurvey:
         self.sizes = measurement.read_answer(answer)
         for ratio in self._ratios:
             cells = self._find_cells(ratio)
-            self._record_variances(ratio, answer, cells, self._record_sums(ratio, answer)[cells])
+            self._record_variances(
+                ratio, answer, cells, self._record_sums(ratio, answer)[cells], measurement
+            )
 
     def drop_ratio(self, name: str) -> None:
         """Leave the named ratio out of the later queries."""
@@ -277,7 +282,12 @@ class RatioSurvey:
         return fractions
 
     def _record_variances(
-        self, ratio: Ratio, answer: Answer, cells: Flags, denominators: FloatArray
+        self,
+        ratio: Ratio,
+        answer: Answer,
+        cells: Flags,
+        denominators: FloatArray,
+        measurement: SizeMeasurement,
     ) -> None:
         estimate = self.estimates[ratio.name]
         # Together, the clipped diaries may differ from the others as much as one resident does.
@@ -290,6 +300,11 @@ class RatioSurvey:
         variances = absence.compute_variances(squares.clip(square_noise), active_fractions)
         if ratio.allows_any_values and (residual_range := self._ranges.get(ratio)):
             margins = residual_range.compute_outage_margins(absence.region_share)
+            if ratio.grows_with_size:
+                # One node in ordinary absence may have any values too, with ordinary weights.
+                size = absence.node_share * measurement.unclipped_mean_size
+                margins = np.maximum(margins, size * residual_range.distances)
+                margins *= measurement.filter_factor
             margins -= bounds.NORMAL_QUANTILE_95 * np.sqrt(variances)[:, np.newaxis]
             estimate.outlier_margins[cells] += margins.clip(0) / denominators[:, np.newaxis]
         variances += factor * squares.clip(0)

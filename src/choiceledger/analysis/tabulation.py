@@ -20,7 +20,7 @@ from choiceledger.analysis.handlers import (
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
 from choiceledger.analysis.minimum_count import MINIMUM_RESIDENT_COUNT
 from choiceledger.analysis.models import merge_column_names, parse_expression, select_columns
-from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
+from choiceledger.analysis.outliers import FULL_LENGTH_BLOCK_NAME, LENGTH_BLOCK_NAME
 from choiceledger.analysis.population_changes import widen_row
 from choiceledger.analysis.ratio_blocks import count_max_words, validate_size
 from choiceledger.analysis.ratio_sums import (
@@ -91,7 +91,8 @@ class Tabulation(Analysis):
         ]
         self.column_names = merge_column_names(names, [self._filter])
         # Without a filter or a weight, the test of each cell's count is the first release.
-        self.selects_residents = task.filter is not None or task.weight is not None
+        self._is_filtered = task.filter is not None
+        self.selects_residents = self._is_filtered or task.weight is not None
 
     def find_usable_trips(self, diaries: Diaries) -> Flags:
         return self._compute_weights(diaries) > 0
@@ -99,7 +100,7 @@ class Tabulation(Analysis):
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
         results, warnings, remaining_count = [], list[str](), len(self._tables)
         for index, group in enumerate(self._groups):
-            survey = RatioSurvey(_list_ratios(group), self._max_weight)
+            survey = RatioSurvey(_list_ratios(group), self._max_weight, self._is_filtered)
             arguments, share = {_GROUP_NAME: [float(index)]}, len(group) / remaining_count
             _, answer = yield from run_group(survey.run_queries(), arguments, share)
             results += [(table.create_result(survey), answer) for table in group]
@@ -135,6 +136,7 @@ class Tabulation(Analysis):
         sizes = diaries.sum_by_resident(trips.weights).reshape(-1, 1, 1)
         sums = {SIZE_BLOCK_NAME: sizes, _COHORT_NAME: np.ones_like(sizes)}
         sums[LENGTH_BLOCK_NAME] = diaries.sum_by_resident(1.0 * (trips.weights > 0))
+        sums[FULL_LENGTH_BLOCK_NAME] = 1.0 * np.diff(diaries.offsets)
         for table in tables:
             sums |= table.compute_sums(trips)
         return RatioSource(_list_ratios(tables), ResidentSums(sums))

@@ -25,6 +25,8 @@ Statistics = dict[str, tuple[float, float]]
 
 # Smaller shares of unusable trips are reported without a warning.
 _MAX_UNUSABLE_SHARE = 0.01
+# In standard deviations of the noise.
+_LARGE_WEIGHT_THRESHOLD = 2.5
 
 UNCONVERGED = "not converged: {} (allow more iterations or raise epsilon)"
 _UNIDENTIFIED = (
@@ -189,18 +191,20 @@ def compute_fit_statistics(
     precise_count = int(np.sum(release.noise < abs(means.values[1]) / 100))
     layer_count = min(max(precise_count, 1 + int(np.argmax(fractions > 3 / 4))), means.layer_count)
     pair, pair_noise = release.sum_layers(layer_count)
-    if "trip_count" in releases:
+    pair, values, is_weighted = pair[:2], means.values, "trip_count" in releases
+    if is_weighted:
+        values, mean_noise = _include_large_weights(release, values, mean_noise)
+    totals = cohort_size * pair * (pair @ values[:2]) / (pair @ pair)
+    noises = np.full(2, cohort_size * mean_noise)
+    if is_weighted:
         # The weights are scaled to a mean of 1 over the trips of this query's cohort.
-        trip_counts, size = estimate_mean(releases["trip_count"]), max(means.values[2], mean_noise)
-        trip_count, ratios = float(trip_counts.values[0]), means.values[:2] / size
-        totals = cohort_size * trip_count * ratios
-        noises = cohort_size * np.hypot(
-            trip_count * np.hypot(1, ratios) * mean_noise / size,
-            ratios * math.sqrt(trip_counts.variance),
+        trip_counts, size = estimate_mean(releases["trip_count"]), max(values[2], mean_noise)
+        errors = totals * mean_noise / size
+        noises = np.hypot(
+            np.hypot(noises, errors) * trip_counts.values[0],
+            totals * math.sqrt(trip_counts.variance),
         )
-    else:
-        totals = cohort_size * pair * (pair @ means.values) / (pair @ pair)
-        noises = np.full(2, cohort_size * mean_noise)
+        totals, noises = totals * trip_counts.values[0] / size, noises / size
     (value, null_value), (noise, null_noise) = totals.tolist(), noises.tolist()
     statistics = {
         "log_likelihood": (value, noise),
@@ -212,6 +216,20 @@ def compute_fit_statistics(
         ratio = value / null_value
         statistics["rho_squared"] = (1 - ratio, math.hypot(1, ratio) * pair_noise / -float(pair[1]))
     return statistics
+
+
+def _include_large_weights(
+    release: Release, values: FloatArray, noise: float
+) -> tuple[FloatArray, float]:
+    """Return a sum of more layers, and its noise, if its weighted trips exceed those of values.
+
+    A small group with large weights is spread over several layers, none of which stands out.
+    """
+    sums = [release.sum_layers(count + 1) for count in range(len(release.knots))]
+    scores = [(means[2] - values[2]) / error * (error > noise) for means, error in sums]
+    return (
+        sums[int(np.argmax(scores))] if max(scores) > _LARGE_WEIGHT_THRESHOLD else (values, noise)
+    )
 
 
 def _find_transform_parameters(model: Model) -> Mask:
