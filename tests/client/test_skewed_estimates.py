@@ -10,10 +10,11 @@ from choiceledger.client.results import FitResult
 from tests.client.documents import create_details, create_model_text
 
 
-def create_skewed_fit(factor, correlation=0.0):
+def create_skewed_fit(factor, correlation=0.0, time_factor=1):
     correlations = np.array([[1, 0, 0], [0, 1, correlation], [0, correlation, 1]])
     details = create_details(create_model_text(), [0.1, -2, -1], [0.1, 0.1, 0.05], correlations)
     parameters = details.job.parameters | {"b_cost": ParameterEstimate(-1, 0.05 * factor)}
+    parameters["b_time"] = ParameterEstimate(-2, 0.1 * time_factor)
     job = msgspec.structs.replace(details.job, parameters=parameters)
     return FitResult(msgspec.structs.replace(details, job=job))
 
@@ -25,7 +26,7 @@ def test_every_view_has_the_standard_errors_of_the_job(correlation):
     assert fit.standard_errors == {"asc": 0.1, "b_time": 0.1, "b_cost": 0.2}
     row = fit.to_dataframe().loc["b_cost"]
     assert [row.t_ratio, row.upper] == pytest.approx([-5, -1 + 1.96 * 0.2], abs=1e-3)
-    assert fit.covariance.loc["b_cost", "b_cost"] == pytest.approx(0.2**2)
+    assert np.sqrt(np.diag(fit.covariance)) == pytest.approx([0.1, 0.1, 0.2])
 
 
 def test_ratio_has_the_skew_of_its_terms():
@@ -34,7 +35,7 @@ def test_ratio_has_the_skew_of_its_terms():
 
 
 def test_ratio_stays_precise_if_its_terms_share_a_skewed_factor():
-    ratio = create_skewed_fit(4, 0.9999).compute_ratio("b_time", "b_cost")
+    ratio = create_skewed_fit(4, 0.9999, time_factor=4).compute_ratio("b_time", "b_cost")
     assert [ratio.lower, ratio.upper] == pytest.approx([2, 2], abs=0.02)
 
 
@@ -53,3 +54,15 @@ def test_restriction_that_moves_along_a_curved_ridge_gives_no_estimates():
     assert restricted.test.p_value > 0.05
     with pytest.raises(JobError, match="skewed b_cost"):
         restricted.compute_ratio("asc", "b_time")
+
+
+def test_skew_of_one_parameter_leaves_the_tests_and_ratios_of_the_others():
+    skewed, plain = create_skewed_fit(1000, 0.3), create_skewed_fit(1, 0.3)
+    assert skewed.restrict(drop="b_time").test.statistic == pytest.approx(20**2)
+    assert skewed.compute_ratio("asc", "b_time") == plain.compute_ratio("asc", "b_time")
+
+
+def test_restricted_estimates_do_not_depend_on_the_widening():
+    skewed, plain = (create_skewed_fit(k, 0.9).restrict("b_cost = -1.02") for k in (2, 1))
+    assert skewed.is_accurate
+    assert skewed.estimates == pytest.approx(plain.estimates)

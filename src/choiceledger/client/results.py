@@ -1,5 +1,6 @@
 """The results of finished jobs, and of restricted models derived from a fit."""
 
+import dataclasses
 import math
 import os
 from collections.abc import Iterable
@@ -22,7 +23,6 @@ from choiceledger.client.restrictions import (
     list_skewed_moves,
     restrict_estimate,
 )
-from choiceledger.fit.widening import widen_covariance
 from choiceledger.model.restrictions import RestrictionError
 from choiceledger.model.specification import parse_model
 
@@ -101,7 +101,7 @@ class ModelEstimates:
 
     @property
     def covariance(self) -> "pd.DataFrame":
-        """The covariance matrix by parameter name, widened along the ridges of skewed ones."""
+        """The covariance matrix of the estimates, labelled by parameter name."""
         import pandas as pd
 
         names = list(self.estimates)
@@ -186,15 +186,18 @@ class FitResult(JobResult, ModelEstimates):
         parameters = job.parameters.values()
         is_determined = np.array([item.standard_error is not None for item in parameters])
         values = np.where(is_determined, [item.estimate for item in parameters], np.nan)
-        is_known = np.outer(is_determined, is_determined)
-        covariance = np.where(is_known, np.array(details.covariance or np.nan, np.float64), 0)
+        self._linear_covariance = np.where(
+            np.outer(is_determined, is_determined),
+            np.array(details.covariance or np.nan, np.float64),
+            np.nan,
+        )
         # The job's standard errors allow for skew, and its covariance does not.
         errors = np.array([item.standard_error for item in parameters], np.float64)
-        linear_errors = np.sqrt(np.abs(np.diag(covariance)))
-        self._skew_factors = np.divide(
+        linear_errors = np.sqrt(np.abs(np.diag(self._linear_covariance)))
+        self._skew_factors = factors = np.divide(
             errors, linear_errors, out=np.ones_like(errors), where=linear_errors > 0
         )
-        covariance = np.where(is_known, widen_covariance(covariance, self._skew_factors), np.nan)
+        covariance = np.outer(factors, factors) * self._linear_covariance
         ModelEstimates.__init__(self, job, details.model, values, covariance)
         self.standard_errors = dict(zip(job.parameters, errors.tolist(), strict=True))
 
@@ -227,11 +230,10 @@ class RestrictedResult(ModelEstimates):
 
     def __init__(self, fit: FitResult, restrictions: tuple[str, ...]) -> None:
         model = parse_model(fit.model_text)
-        estimate = restrict_estimate(model, fit._values, fit._covariance, restrictions)
-        super().__init__(
-            fit.job, fit.model_text, estimate.values, estimate.covariance, restrictions
-        )
-        self.test = estimate.test
+        estimate = restrict_estimate(model, fit._values, fit._linear_covariance, restrictions)
+        covariance = np.outer(fit._skew_factors, fit._skew_factors) * estimate.covariance
+        super().__init__(fit.job, fit.model_text, estimate.values, covariance, restrictions)
+        self.test = restrict_estimate(model, fit._values, fit._covariance, restrictions).test
         self.individual_tests = tuple(
             restrict_estimate(model, fit._values, fit._covariance, [equation]).test
             for equation in restrictions
@@ -239,7 +241,9 @@ class RestrictedResult(ModelEstimates):
         statistic, removed_count = self.test.statistic, self.test.degrees_of_freedom
         self.aic_difference = statistic - 2 * removed_count
         self.bic_difference = statistic - math.log(fit.job.cohort_size) * removed_count
-        inaccuracies = list_inaccuracies(model, estimate, self.individual_tests)
+        inaccuracies = list_inaccuracies(
+            model, dataclasses.replace(estimate, test=self.test), self.individual_tests
+        )
         with np.errstate(invalid="ignore", divide="ignore"):
             distances = np.abs(estimate.values - fit._values) / list(fit.standard_errors.values())
         inaccuracies += list_skewed_moves(model, distances, fit._skew_factors)
