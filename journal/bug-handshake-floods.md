@@ -14,7 +14,8 @@ queued connections and unfinished handshakes evict the more active of a few cand
 resident had before, and 2 of 2 revocations failed. Completed handshakes now only break ties.
 
 **Second failed attempt.** Counting a connection as unfinished from its arrival. A hundred residents who connected from one address in the same second then ranked behind
-a thousand flooding addresses, and 24 to 47 succeeded (`combined_loads --shared`). Only started handshakes now count, relative to the completed ones. While only
+a thousand flooding addresses, and 24 to 47 succeeded (`combined_loads --shared`). Only started handshakes now count, and each completed one offsets 16: with a factor of 1,
+a burst took one round trip for each doubling, and 9 of 100 failed in one of two runs. While only
 addresses with mostly unfinished handshakes wait, a busy process also starts 3 in a loop iteration instead of up to 16, since every step of a revocation waits for one iteration.
 
 **Result.** With the three operators and the flood on 4 cores, 0 of 29 revocations failed under 4,000 addresses; the slowest took 3.3 s.

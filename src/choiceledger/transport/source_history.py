@@ -10,6 +10,8 @@ _MAX_KEY_COUNT = 2**18
 _NETWORK_DIVISOR = 256
 # Many people can share an address, so connections that are waiting or completed only break ties.
 _CONNECTION_WEIGHT = 2**-10
+# Each completed handshake offsets this many in progress, so that a burst needs few round trips.
+_COMPLETED_FACTOR = 16
 
 
 class _Event(enum.IntEnum):
@@ -50,7 +52,8 @@ class SourceHistory:
         still in progress are few for each completed one, so the count is relative to these.
         """
         accepted, started, completed = (self._count_events(event, source) for event in _Event)
-        return max(started - completed, 0) / (1 + completed) + _CONNECTION_WEIGHT * accepted
+        unfinished = max(started - completed, 0) / (1 + _COMPLETED_FACTOR * completed)
+        return unfinished + _CONNECTION_WEIGHT * accepted
 
     def _record_event(self, event: _Event, source: str) -> None:
         for key in (source, f"{get_network(source)}/"):
