@@ -1,6 +1,9 @@
 """No diary changes the capacity to which a node pads, with or without --trip-capacity."""
 
 import asyncio
+import dataclasses
+import sys
+import time
 from types import SimpleNamespace
 
 import numpy as np
@@ -21,6 +24,7 @@ from choiceledger.node.importer import erase_diary
 from choiceledger.node.residents import ResidentRow
 from choiceledger.transport.identity import Role
 from tests.node.hosts import MERGE, Host
+from tests.node.test_shards import create_task
 
 
 class NodeStartedError(Exception):
@@ -110,6 +114,29 @@ def test_default_capacity_does_not_depend_on_one_diary(host, monkeypatch):
             monkeypatch.setattr(process, "_derive_capacity_dither", lambda _, value=dither: value)
             start_node(host, None, core_share=0)
     assert capacities == [14_336 + 200 * 302] * 8
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only there can a node fork safely")
+def test_work_on_diaries_never_takes_the_interpreter_lock_of_the_nodes_links(host, monkeypatch):
+    """Otherwise the delays of heartbeats would show a relay when the padding begins."""
+    call_times, sums = [], []
+
+    def create_source(_job, _diaries):
+        call_times.append(time.monotonic())
+        return SimpleNamespace(
+            compute_vectors=lambda plan, rows: np.ones((len(rows), plan.word_count))
+        )
+
+    def answer_query(_credentials, driver):
+        task = dataclasses.replace(create_task([0, 1]), store=driver._store.load_snapshot())
+        sums.extend(driver.worker._scorer._source.sum_slices(task))
+        raise NodeStartedError
+
+    monkeypatch.setattr(process, "_create_source", create_source)
+    monkeypatch.setattr(process, "MirrorClient", answer_query)
+    start_node(host, None)
+    assert sum(sums).all()
+    assert call_times == []
 
 
 def test_diaries_above_the_default_capacity_need_the_hosts_declaration(host):

@@ -236,6 +236,11 @@ class _NodeDriver:
             self._link.send(encode_message(message))
 
     def _start_shards(self, core_share: float) -> ShardPool | None:
+        """Even one shard gets a process, unless the node is simulated or cannot fork safely.
+
+        In a thread, the real work would delay heartbeats and pings more than the padding does, and
+        a trace of its memory would count the other threads' work on the store.
+        """
         diaries = self._store.load_snapshot().diaries
         trip_capacity = self._compute_capacity(diaries)
         shard_count = compute_shard_count(diaries.resident_count, trip_capacity, core_share)
@@ -253,7 +258,7 @@ class _NodeDriver:
             )
             self._fixed_capacity.check_diaries(diaries.offsets)
         del diaries  # A shard would keep its copy even after an erasure.
-        if shard_count == 1:
+        if shard_count == 1 and (not self._fixed_capacity or sys.platform != "linux"):
             return None
         create_summer = functools.partial(self._create_summer, shard_count=shard_count)
         return ShardPool(create_summer, self._load_snapshot, shard_count, warm_up_thread)

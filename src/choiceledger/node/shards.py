@@ -1,4 +1,4 @@
-"""Divides a large node's residents into shards, each scored and padded by its own process.
+"""Divides a node's residents into one or more shards, each scored and padded by its own process.
 
 Row r of the store is row r // shard_count of shard r % shard_count, so no diary decides the
 division, and each shard is padded as a node of its size would be. The shards advance in lockstep:
@@ -209,6 +209,8 @@ class _Shard:
         shard_count: int,
     ) -> None:
         def create_shard_summer(job: JobSubmitted, diaries: Diaries) -> SliceSummer:
+            if shard_count == 1:
+                return create_summer(job, diaries)
             starts, stops = diaries.offsets[index:-1], diaries.offsets[index + 1 :]
             shard = select_trips(diaries, starts[::shard_count], stops[::shard_count])
             return create_summer(job, shard)
