@@ -24,7 +24,9 @@ or for 60 s after the last arrival, and one node that has seen more voids the qu
 the vouch, which used to find no witness, can count the nodes that the first has answered.
 
 **An early node.** Another tester had one node of 50 return 70 s before the rest, and those 60 s voided the query. Too few witnesses now void it
-only once most nodes are back, since no other job could run before then.
+only once half of its cohort is back, since other jobs would wait until then anyway. A first version counted nodes, and the next tester
+blocked every job with four small nodes of eight away. That query now also gives its step: a seal without the other four would have exceeded its outage limit.
+While most residents stay away, `consortium cancel`, or the revocation of their nodes, ends the wait.
 
 **Backups.** A vouch for backups ended the query even if the operators still had their keys, as when only their logs were damaged. It is now
 treated like any vouch. The query is void at once if too many operators publish new keys, so that a restore without keys does not wait for nodes.

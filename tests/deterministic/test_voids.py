@@ -212,6 +212,27 @@ def test_early_node_without_a_checkpoint_does_not_end_the_wait_for_witnesses(sys
     assert_finishes_without_a_void(system, job, query)
 
 
+@pytest.mark.parametrize(("limit_percent", "is_void"), [(10, False), (100, True)])
+def test_absent_small_nodes_do_not_block_a_sealed_query_after_a_vouch(
+    monkeypatch, limit_percent, is_void
+):
+    """The absent nodes could have formed another cohort only under an outage limit of 100%."""
+    monkeypatch.setattr(fixtures, "NODE_SIZES", (300, 300, 300, 9, 9, 9))
+    monkeypatch.setattr(fixtures, "get_residents", fixtures.get_residents.__wrapped__)
+    system = start_system()
+    system.crash(system.nodes[3:])
+    system.run_for(10_000)
+    limits = entries.OutageLimits(limit_percent, limit_percent)
+    system.commit_command(submission := replace(system.create_job(5), outage_limits=limits))
+    job = system.get_job(submission.job_id)
+    query = wait_for_seal_without_shares(system, job)
+    system.crash(system.members)
+    vouch_for_operators(system, system.members[:2])
+    system.run_for(50_000)
+    wait_until_finished(system, job)
+    assert (job.steps[0].opened_index != query.index) == is_void
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup has no key to the masks")
 def test_query_that_is_sealed_in_a_backup_gives_its_step(system):
     job = submit_job(system)

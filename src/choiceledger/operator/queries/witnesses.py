@@ -7,11 +7,14 @@ checkpoint is a *witness* to intact disks, even if an earlier leader has replace
 A query that was sealed before the vouch needs witnesses. An abandoned history may have released it
 for another cohort, and shares for two cohorts would unmask their difference. Only a later leader
 could have sealed that cohort, and each of its nodes would have stored a checkpoint from that leader
-first. So no other seal exists once the query's remaining nodes are too few for one. A node's disk
-can be old too, so the leader waits for a majority of witnesses while more nodes arrive.
+first. So no other seal exists once the query's remaining nodes are too few for one, or hold too few
+residents. A node's disk can be old too, so the leader waits for a majority of witnesses while more
+nodes arrive.
 """
 
 from enum import Enum, auto
+
+import numpy as np
 
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.entries import RollbackDetected
@@ -59,16 +62,35 @@ class SealWitnesses:
     def assess_seal(self, query: Query) -> SealStatus:
         if query.is_rolled_back or self._has_detected_rollback:
             return SealStatus.UNPROVEN
-        witness_count = sum(self._is_witness.get(index, False) for index in query.sessions)
+        witness_indices = [index for index in query.sessions if self._is_witness.get(index)]
         is_complete = all(index in self._is_witness for index in query.sessions)
         is_final = is_complete or self._ledger.now_ms >= self._deadline_ms
-        if len(query.sessions) - witness_count >= query.entry.minimum_node_count:
-            # A void only frees the other jobs, which cannot run while most nodes are away.
-            node_count = min(len(query.sessions), self._ledger.state.registry.counted_node_count)
-            is_void = is_final and 2 * len(self._is_witness) > node_count
+        if self._permits_other_seal(query, witness_indices):
+            # A void only frees the other jobs, which wait anyway while most residents are away.
+            is_void = is_complete or (is_final and self._have_most_residents_returned(query))
             return SealStatus.UNPROVEN if is_void else SealStatus.UNDECIDED
-        has_majority = 2 * witness_count > len(query.sessions)
+        has_majority = 2 * len(witness_indices) > len(query.sessions)
         return SealStatus.UNIQUE if has_majority or is_final else SealStatus.UNDECIDED
+
+    def _permits_other_seal(self, query: Query, witness_indices: list[int]) -> bool:
+        """Return whether the state machine could have accepted a seal without the witnesses."""
+        if len(query.sessions) - len(witness_indices) < query.entry.minimum_node_count:
+            return False
+        consent = self._ledger.state.consent
+        is_absent = np.isin(consent["node_index"][: len(query.eligible)], witness_indices)
+        # A moved resident may have been on another node when the query opened.
+        is_absent[[row for row in consent.moved_rows if row < len(is_absent)]] = False
+        max_late_count = query.entry.compute_max_late_count(query.eligible_count)
+        absent_count = int(np.count_nonzero(is_absent & query.eligible))
+        return absent_count <= query.max_unreachable_count + max_late_count
+
+    def _have_most_residents_returned(self, query: Query) -> bool:
+        """Count against the sealed cohort, which lacks those who were away before the vouch."""
+        assert query.seal is not None
+        state = self._ledger.state
+        indices = [*self._is_witness, *(n.index for n in state.registry.nodes if n.is_revoked)]
+        has_returned = np.isin(state.consent["node_index"][: len(query.eligible)], indices)
+        return 2 * int(np.count_nonzero(has_returned & query.eligible)) >= query.seal.cohort_size
 
     def _needs_rollback_entry(self, lost_checkpoint: Checkpoint) -> bool:
         """Return whether recording lost_checkpoint would hold the jobs or void a query."""
