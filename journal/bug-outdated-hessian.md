@@ -16,6 +16,9 @@ parameter now allows for the shift by each parameter's own fraction.
 That alone let a wrong answer through. After an import of four more weeks at one node, the old Hessian was too small, the first round overshot, and the long last
 step ended 7.2 standard errors off. Half of the last step now counts as an error, which gives 1.9.
 
+A tester then removed 91% of a district, and 10 of 15 fits missed by up to 4.2 errors: the step covered a tenth of the shift. From h = 0.5 to 0.75, the
+departed residents now also come to count as an outage.
+
 **Open.** In 28 fits with a large import at one of the last four steps, the 20 that converged covered. Eight ended `not identified`, all with the import at the second or third last step.
 No budget is left there to measure the new diaries. A node could keep a job's old diaries instead, but [a restart loses them](bug-population-changes.md).
 

@@ -130,7 +130,9 @@ def run_with_departure(task, diaries, departed_count, remaining_step_count, epsi
 
 
 @pytest.mark.parametrize("remaining_step_count", [1, 2, 3, 4])
-@pytest.mark.parametrize(("departed_count", "district_count"), [(600, 1200), (6000, 6600)])
+@pytest.mark.parametrize(
+    ("departed_count", "district_count"), [(600, 1200), (6000, 6600), (2550, 2700)]
+)
 def test_regional_coefficient_describes_those_who_remain(
     departed_count, district_count, remaining_step_count
 ):

@@ -106,6 +106,7 @@ def infer_optimum(
     )
     covariance = allow_for_outdated_hessian(
         covariance,
+        unit_covariance,
         step - basis.axes @ derivatives.offset,
         derivatives.changed_share - derivatives.hessian_measurements[0].hessian_changed_share,
         active_fractions,

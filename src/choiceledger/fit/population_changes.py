@@ -16,8 +16,8 @@ from choiceledger.queries.absence import compute_outage_ratios
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate
 
-# Of a parameter's curvature. Beyond it, the outage's own allowance is far larger than a step.
-_MAX_LOST_FRACTION = 0.75
+# Of a parameter's curvature. From the second to the first, an outage's allowance sets in.
+_MAX_LOST_FRACTION, _LARGE_LOST_FRACTION = 0.75, 0.5
 _NOTABLE_LOST_FRACTION = 0.1
 
 
@@ -43,15 +43,24 @@ def is_hessian_outdated(scales: Scales, share: float) -> bool:
 
 
 def allow_for_outdated_hessian(
-    covariance: FloatArray, step: FloatArray, share: float, active_fractions: FloatArray
+    covariance: FloatArray,
+    resident_covariance: FloatArray,
+    step: FloatArray,
+    share: float,
+    active_fractions: FloatArray,
 ) -> FloatArray:
     """Return covariance for a Hessian that is too large, since share has changed after it.
 
-    Both the standard errors and the Newton step then fall short.
+    Both the standard errors and the Newton step then fall short. If most of a parameter's residents
+    may have changed, step shows too little of the shift, and they count as an outage.
     """
-    factors = 1 / (1 - np.minimum(share / active_fractions, _MAX_LOST_FRACTION))
+    lost_fractions = np.minimum(share / active_fractions, _MAX_LOST_FRACTION)
+    factors = 1 / (1 - lost_fractions)
     errors = (factors - 1) * step
+    ratios = compute_outage_ratios(share, active_fractions)
+    ratios *= np.interp(lost_fractions, [_LARGE_LOST_FRACTION, _MAX_LOST_FRACTION], [0, 1])
     widened: FloatArray = covariance * np.outer(factors, factors) + np.outer(errors, errors)
+    widened += np.outer(ratios, ratios) * resident_covariance
     return widened
 
 
