@@ -12,7 +12,7 @@ The first mean now only sets the units of the search.
 
 **A regression on the way.** A tester found that rho-squared then had the error of all layers and the noise of the first few. It has the precise layers' ratio again.
 Where noise hid 2% of the residents with 20 times the weight, the result was that of the others, 4.5 times its noise off at epsilon 4 (root mean square).
-More layers now count if their weighted trips stand out together, which gives 1.3. At epsilon 1 they do not stand out, and the error is 2.3 times the noise.
+More layers now count if their weighted trips stand out together, which gives 1.3, and 2.4 instead of 5.0 on the tester's cluster. At epsilon 1 they do not stand out, and the error is 2.3 times the noise.
 
 **Cost.** The two sums share that block's budget. With 20,000 residents and lognormal weights at epsilon 1, the noise is a quarter of the log-likelihood.
 
