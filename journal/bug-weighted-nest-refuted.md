@@ -14,5 +14,5 @@ Along a direction that residents of relative weight w inform, their ratio is w.
 ## Without weights
 
 The same tester's nest on the Optima survey was refuted in 15 of 42 fits. A few long trips hold its information, and clipping hid over half of it. The exact ratio was also as low as 0.4.
-A nest or correlation has a short range, so a low ratio now widens its interval, and only a ratio within noise of 0 withholds it. In one process 11 of 16 fits converged, against 4 of 12.
-The rest are marginal at that epsilon, and the intervals of the others are wide: about 0.6 for theta.
+A nest or correlation has a short range, so a low ratio now widens its interval, and only a ratio within noise of 0 withholds it. In one process 17 of 24 fits converged, against 4 of 12.
+Of the other seven, two are partial, and five are still refuted, with theta at 0.25 to 0.62 against 0.69. The intervals of the converged fits are wide.

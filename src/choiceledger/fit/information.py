@@ -207,7 +207,7 @@ def _compute_curved_ratios(
         return np.zeros(size)
     root, directions, transform = _find_ridges(inference, is_tested)
     weights = (directions @ np.linalg.solve(root, transform)[:, :size] @ vectors) ** 2
-    typical = max(np.median(other_values), 1) if len(slopes) else 1
+    typical = max(np.median(other_values), 1) if len(slopes) and not is_bounded else 1
     ratios: FloatArray = 1 / (weights @ (typical / values))
     return ratios
 
