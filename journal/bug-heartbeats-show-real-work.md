@@ -7,12 +7,15 @@ Found by the developers' [timing review](timing-review.md), and by an independen
 - The real work holds the interpreter lock for longer than the padding does, so the delays of heartbeats and pings could tell a relay when the padding began. On a loaded
   machine, a timer's median delay was 0.150 ms during padding, 0.159 during a fit's query and 0.176 during a prediction's build.
 - A trace of the sample's memory counted all threads. The dictionary check reads the real diaries just after an import, so they could decide a decline.
-- Before Python 3.12.9, `tracemalloc.stop` can crash a process in which another thread allocates without the interpreter lock (CPython issue 128679).
+- Before Python 3.12.9, `tracemalloc.stop` can crash a process in which another thread allocates without the interpreter lock (CPython issue 128679). Under 3.11.7, 29,467 traces
+  in 60 s beside a node's link and 660 dictionary checks did not crash it. The nodes of a local cluster still have these threads.
 
 **Fix.** On Linux, `node run` always computes in a child process, as a sharded node did. Its only other thread sleeps and writes one byte of shared memory.
 If that process exits, the node computes in a thread until it restarts, and logs so.
 
 **Rejected.** Sending heartbeats on a time grid: the sending itself needs the lock. Forking for each trace: a fork's duration follows the memory in use.
+
+**Result.** The relay's view was not measured again.
 
 **Cost.** The child has about 19 MiB of its own, and reads the store a second time after each import.
 

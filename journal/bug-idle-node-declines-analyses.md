@@ -21,4 +21,7 @@ similar word counts took 1.6 and 39 MiB. The number of processes allows for that
 
 **Cost.** A node with little memory starts fewer processes, and admits up to 80 MiB less of design arrays. A job that is heavier than that screen can still fit one process and not several.
 
+**Large capacities.** At 2 million trips in one process, a cohort of 20,000 and 40 parameters, the budget of a build is 4 s for a fit, 22 s for a validation and 120 s for an appraisal of
+three scenarios. A node that exceeds the query timeout continues its build: with a timeout of 2 s, a prediction paused at no charge and then finished.
+
 **Tests.** `tests/node/test_memory_needs.py`.

@@ -8,7 +8,14 @@ Found by the developers, with `python -m tests.cluster.combined_loads`.
 
 **Fix.** Virtual time advances in every turn, by the turn's duration over the number of jobs.
 
-**What remains.** A step can still wait for one build of each other job. With the operators, the floods and the niced nodes on 4 cores, one fit afterwards took 22 s, and
-another advanced only one step in about 15 s. The 100 revocations of such runs took up to 6.9 s; 1 failed in one run, and 12 in one that shared its cores with tests.
+**A second cause.** A job kept its turn for only 0.5 s after an answer. When the operators were slower than that, each step waited for one build of the other researcher's:
+a fit advanced one step in 11 s, and took 97 s. It now keeps its turn for as long as the other job's latest step took, up to 10 s, and still pays for the idle time.
+The cost is that a job that pauses can leave a node idle for that long, once.
 
-**Test.** `test_stream_of_new_jobs_does_not_starve_a_running_one`.
+**Result.** In 8 runs with the operators, the floods, the residents and the niced nodes on 4 cores, the fit took 15 to 47 s. In 4 of the runs the residents shared
+[one address](bug-handshake-floods.md). 799 of 800 revocations committed, within 6.9 s.
+
+**What remains.** A step can still wait for one build of each other job. A resident's client gives up after 7 s, to keep the whole command within 10 s, and the run with the failure had reached that.
+About half of a revocation's time there is CPU time of the one process that runs all 100 residents.
+
+**Tests.** `test_stream_of_new_jobs_does_not_starve_a_running_one`, `test_job_with_slow_round_trips_does_not_wait_for_a_long_step_after_each_query`.

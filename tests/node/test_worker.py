@@ -113,6 +113,32 @@ def test_job_keeps_its_turn_between_its_queries(monkeypatch):
     assert len(asyncio.run(count_large_steps())) == 1
 
 
+def test_job_with_slow_round_trips_does_not_wait_for_a_long_step_after_each_query(monkeypatch):
+    clock = SimpleNamespace(time_ms=0, large_step_count=0)
+    monkeypatch.setattr("choiceledger.node.worker.read_monotonic_ms", lambda: clock.time_ms)
+
+    def iterate_large_steps():
+        while True:
+            clock.time_ms += 6000
+            clock.large_step_count += 1
+            yield None
+
+    async def count_large_steps():
+        node, counts = Node(), set()
+        running = asyncio.create_task(node.worker.run())
+        node.add_query("large", iterate_large_steps())
+        for _ in range(4):
+            await asyncio.sleep(0.02)
+            node.add_query("small", [1])
+            await node.results.get()
+            counts.add(clock.large_step_count)
+            clock.time_ms += 700
+        running.cancel()
+        return counts
+
+    assert len(asyncio.run(count_large_steps())) == 1
+
+
 def test_end_of_a_job_interrupts_its_step_and_no_other():
     cancellation, is_running, request_times = Cancellation(), threading.Event(), []
 

@@ -22,8 +22,9 @@ from choiceledger.runtime import read_monotonic_ms
 logger = logging.getLogger(__name__)
 
 # Between two dependent queries, a job would lose the node for another job's whole step.
-# It therefore keeps its turn for this long after an answer, and pays for the idle time.
-_ANTICIPATION_MS = 500
+# After an answer, it therefore keeps its turn for as long as the latest such step took, within
+# these limits, and pays for the idle time.
+_MIN_ANTICIPATION_MS, _MAX_ANTICIPATION_MS = 500, 10_000
 _IDLE_STEP_SECONDS = 0.005
 
 _Result = TypeVar("_Result")
@@ -47,7 +48,9 @@ class ScoringWorker:
         self._executor = ThreadPoolExecutor(1)
         self._queue = FairQueue()
         self._computations: dict[str, _Computation] = {}
-        self._answered_ms: dict[str, float] = {}
+        self._anticipation_ends_ms: dict[str, float] = {}
+        # The job and duration of the latest step, and the duration of the latest of another job.
+        self._step_job_id, self._step_ms, self._other_step_ms = "", 0.0, 0.0
         self._core_changed = asyncio.Event()
 
     def notify_change(self) -> None:
@@ -89,14 +92,17 @@ class ScoringWorker:
 
     async def _run_turn(self) -> None:
         start_ms = read_monotonic_ms()
-        self._answered_ms = {
-            job_id: answered_ms
-            for job_id, answered_ms in self._answered_ms.items()
-            if start_ms < answered_ms + _ANTICIPATION_MS and job_id in self._core.active_job_ids
+        self._anticipation_ends_ms = {
+            job_id: end_ms
+            for job_id, end_ms in self._anticipation_ends_ms.items()
+            if start_ms < end_ms and job_id in self._core.active_job_ids
         }
-        job_id = self._queue.select_job([*self._computations, *self._answered_ms])
+        job_id = self._queue.select_job([*self._computations, *self._anticipation_ends_ms])
         if job_id in self._computations:
+            if job_id != self._step_job_id:
+                self._step_job_id, self._other_step_ms = job_id, self._step_ms
             await self._run_step(self._computations[job_id])
+            self._step_ms = read_monotonic_ms() - start_ms
         else:
             await self._wait_for_change(_IDLE_STEP_SECONDS)
         self._queue.record_duration(job_id, read_monotonic_ms() - start_ms)
@@ -123,4 +129,5 @@ class ScoringWorker:
             self._running_task = None
         if noised_sum is not None:
             self._core.finish_task(task, noised_sum)
-            self._answered_ms[task.entry.job_id] = read_monotonic_ms()
+            wait_ms = min(max(self._other_step_ms, _MIN_ANTICIPATION_MS), _MAX_ANTICIPATION_MS)
+            self._anticipation_ends_ms[task.entry.job_id] = read_monotonic_ms() + wait_ms
