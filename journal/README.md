@@ -181,8 +181,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An erasure on a full disk left the diary's texts](bug-full-disk-erasure-keeps-text.md)
 - [A portable kernel cache gave wrong likelihoods on another processor](bug-generic-cache-lane-mismatch.md)
 - [A generous `max_weight` shrank the log-likelihood](bug-generous-max-weight.md)
+- [A scale for one group spent the budget without an estimate](bug-group-scale-fails.md)
 - [Half of an even number of operators could remove a mask](bug-half-of-the-operators-unmask.md)
 - [Floods of handshakes made revocations fail (partly open)](bug-handshake-floods.md)
+- [A node's work on diaries shared its process with its links](bug-heartbeats-show-real-work.md)
 - [Weekly files with household numbers in their identifiers overwrote each other](bug-household-trip-ids-overwrite.md)
 - [Calibration, screening and comparison ignored a few huge weights](bug-huge-weights-in-model-analyses.md)
 - [Idle nodes declined ordinary analyses for lack of memory](bug-idle-node-declines-analyses.md)
