@@ -172,6 +172,12 @@ def test_constants_are_named_if_nobody_chooses_the_base_alternative(epsilon, see
     assert estimate.standard_errors[2] < 0.05
 
 
+@pytest.mark.parametrize("seed", [1006, 1012])
+def test_diverging_constants_do_not_cost_the_other_estimates(seed):
+    """With these seeds, noise points a step of 11 or of 190 utility units along the constants."""
+    test_constants_are_named_if_nobody_chooses_the_base_alternative(5.0, seed)
+
+
 def test_standard_errors_include_the_variance_of_long_diaries():
     names, ratios = ["time", "rain", "age"], []
     for seed in range(8):

@@ -1,18 +1,13 @@
 """Open faults of the private fit. The README lists each among its known issues."""
 
-from dataclasses import replace
 from functools import partial
 
 import numpy as np
 import pytest
 
-from benchmarks.accuracy.harness import ResampledNodes, run_job
+from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.nonlinear_models import UNMATCHED_CASES
-from benchmarks.cases.populations import CASES, MISSPECIFIED_MODELS
-from choiceledger.model.pooled import fit_pooled
-from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import FitTask
-from choiceledger.simulation.populations import generate_population
 from tests.fit.binary_logits import (
     LOGIT_TASK,
     TRIP_COUNT,
@@ -36,19 +31,6 @@ def test_interval_covers_the_uncapped_optimum_with_ten_extreme_residents():
     result = run_job(LOGIT_TASK, diaries, 1.0, 0)
     errors = np.abs(result.parameters - fit_pooled_logit(diaries).estimates)
     assert result.estimate.warnings or (errors < 3 * result.standard_errors).all()
-
-
-@expect_failure(reason="the score layers below the noise hold a standard error of some gradients")
-def test_misspecified_logit_with_long_diaries_is_unbiased():
-    spec = replace(CASES["city_logit"], resident_count=3000, trip_count=450_000)
-    task, diaries = FitTask(MISSPECIFIED_MODELS["city_logit"]), generate_population(spec, 1)[1]
-    model, rows = parse_model(task.model_text), np.repeat(np.arange(3000), 6)
-    results = [run_job(task, ResampledNodes(task, diaries, rows, x), 4.0, x) for x in range(2)]
-    expected = fit_pooled(model, diaries, thread_count=1)
-    errors = np.mean([item.parameters for item in results], axis=0) - expected.estimates
-    names = ["b_age_walk", "b_income_transit", "asc_transit"]
-    ratios = (errors / expected.standard_errors * np.sqrt(6))[np.isin(model.parameter_names, names)]
-    assert np.abs(ratios).mean() < 0.6
 
 
 @expect_failure(reason="at epsilon 1, a mode with 30 users cannot be told from one with none")

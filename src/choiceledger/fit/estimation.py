@@ -23,7 +23,7 @@ from choiceledger.fit.optimizer import SearchResult
 from choiceledger.fit.pooling import PooledDerivatives, merge_measurements
 from choiceledger.fit.population_changes import is_hessian_outdated
 from choiceledger.fit.ridge_probes import compute_end_ratios
-from choiceledger.fit.scaling import SCALAR_LAYER_COUNT, Scales, create_unusable_block
+from choiceledger.fit.scaling import SCALAR_LAYER_COUNT, Mask, Scales, create_unusable_block
 from choiceledger.fit.schedule import LAST_MOVE_ATTEMPT_COUNT, EstimationSchedule
 from choiceledger.fit.separation import find_separated_parameters
 from choiceledger.fit.session import FitSession, Procedure
@@ -68,8 +68,6 @@ def estimate_optimum(
                 ratios = np.minimum(ratios, compute_end_ratios(search.error_slopes, errors))
             estimate = convert_inference(session.model, scales, inference, is_separated, ratios)
             return inference, estimate
-        point = _choose_next_point(scales, inference, len(measurements) == 1)
-        point = _limit_exponent_step(session, scales, inference.derivatives.centre, point)
         allocation = allocate_round(
             scales, inference, session.precision.hessian_error, schedule.forecast_noise(inference)
         )
@@ -82,6 +80,8 @@ def estimate_optimum(
             is_separated = yield from find_separated_parameters(
                 session, scales, inference, schedule.reserved_step_count
             )
+        point = _choose_next_point(scales, inference, len(measurements) == 1, is_separated)
+        point = _limit_exponent_step(session, scales, inference.derivatives.centre, point)
 
 
 def commit_estimate(
@@ -170,11 +170,13 @@ def _run_round(
     return inference
 
 
-def _choose_next_point(scales: Scales, inference: Inference, is_first_round: bool) -> FloatArray:
+def _choose_next_point(
+    scales: Scales, inference: Inference, is_first_round: bool, is_separated: Mask
+) -> FloatArray:
     """Go only halfway to an estimate that noise has moved.
 
     Measurements that lie close together can be pooled, and a Hessian that clipping has halved would
-    make whole steps oscillate.
+    make whole steps oscillate. Separated parameters have no optimum to approach, so they stay.
     """
     derivatives = inference.derivatives
     basis, centre = derivatives.basis, derivatives.centre
@@ -182,7 +184,8 @@ def _choose_next_point(scales: Scales, inference: Inference, is_first_round: boo
     # If a variance may not fall as far as its estimate, the others must stay on the ridge.
     lowest = scales.compute_lowest_move(centre)
     gradient = matrix @ basis.convert_step(inference.point - centre)
-    step = solve_newton_step(basis, matrix, gradient, lowest - centre, scales.upper - centre)
+    lower, upper = np.where(is_separated, 0, [lowest - centre, scales.upper - centre])
+    step = solve_newton_step(basis, matrix, gradient, lower, upper)
     noise = TUNING.noise_step_ratio * math.sqrt(derivatives.score.variance)
     distance = basis.measure_distance(step)
     noise_fraction = 0.0 if is_first_round else noise**2 / (noise**2 + distance**2)

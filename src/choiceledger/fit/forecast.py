@@ -61,7 +61,9 @@ def forecast_fit(task: FitTask, context: JobContext) -> Forecast:
     variance /= share
     # With a tail index of 2, the last detectable layer has a squared knot near the cohort size
     # over sum_noise, so its variance is sum_noise times the sampling variance at any cohort size.
-    ratios = math.sqrt(1 + variance), math.sqrt(1 + variance + sum_noise)
+    # About half of the coefficients have skewed scores, and so the allowance for a light tail.
+    allowance = min(variance, (TUNING.max_light_tail_factor**2 - 1) * (1 + variance)) / 2
+    ratios = tuple(math.sqrt(1 + variance + x) for x in (allowance, max(allowance, sum_noise)))
 
     round_count = _TYPICAL_SEARCH_ROUND_COUNT + TUNING.estimation_round_count
     step_count = _TYPICAL_OTHER_ITERATION_COUNT + round_count * count_iterations(session, True)
@@ -86,7 +88,7 @@ def forecast_fit(task: FitTask, context: JobContext) -> Forecast:
         iteration_count=task.iteration_count or step_count,
         noise_ratio=math.sqrt(variance),
         standard_error_ratio=ratios[0],
-        effective_resident_count=round(context.resident_count / (1 + variance)),
+        effective_resident_count=round(context.resident_count / ratios[0] ** 2),
         budget_share=share,
         heavy_tail_error_ratio=ratios[1],
         precision_note=note,

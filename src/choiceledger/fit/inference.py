@@ -88,7 +88,10 @@ def infer_optimum(
     precision = hessian.floor_matrix() @ np.linalg.solve(covariance, hessian.floor_matrix())
     losses = resident_count * inverse @ noise_covariance
     score_variance = np.mean(np.diag(derivatives.score_covariance) / basis.score_scales**2)
-    point = centre + step * compute_trusted_fraction(scales, basis, score, score_axes, step)
+    move = _limit_flattening_step(
+        scales, derivatives, damped, step, centre - measurements[0].centre
+    )
+    point = centre + move * compute_trusted_fraction(scales, basis, score, score_axes, move)
     if bounds:
         point = bounds.project_point(scales.coordinates, point, metric)[0]
     covariance = compute_sandwich_covariance(basis.axes @ inverse, covariance)
@@ -131,6 +134,27 @@ def infer_optimum(
         optimality_gap=(float(np.trace(losses)) / 2, math.sqrt(np.trace(losses @ losses) / 2)),
         noise_ratio=math.sqrt(resident_count * score.variance / score_variance),
     )
+
+
+def _limit_flattening_step(
+    scales: Scales,
+    derivatives: PooledDerivatives,
+    negative_hessian: FloatArray,
+    step: FloatArray,
+    drift: FloatArray,
+) -> FloatArray:
+    """Return the best step within a unit, or the part of drift that cut the curvature by e.
+
+    Parameters that diverge together have so little curvature that they pass for collinear. Noise
+    would move them any distance, to where the basis can measure no other parameter either.
+    """
+    basis, centre = derivatives.basis, derivatives.centre
+    if (loss := derivatives.measure_curvature_loss(step)) <= 1:
+        return step
+    limits = scales.units * max(1, np.abs(drift / scales.units).max() / loss)
+    lower, upper = np.clip([scales.lower - centre, scales.upper - centre], -limits, limits)
+    gradient = negative_hessian @ basis.convert_step(step)
+    return solve_newton_step(basis, negative_hessian, gradient, lower, upper)
 
 
 def _reflect_held_curvature(

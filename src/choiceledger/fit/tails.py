@@ -25,10 +25,10 @@ from choiceledger.fit.statistics import NORM_BIN_EDGES
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.queries.blocks import Release
-from choiceledger.queries.radial_code import FloatArray
+from choiceledger.queries.radial_code import FloatArray, create_radial_code
 
 # The layers up to about twice the root mean square norm hold most residents (Chebyshev).
-_BULK_LAYER_COUNT = 2
+BULK_LAYER_COUNT = 2
 # From this layer on, the innovations are concentrated no further.
 _MAX_SHAPE_INDEX = 5
 # Quadrature grids: the decay, and the index and scale of a multivariate t distribution.
@@ -95,7 +95,7 @@ class MeanEstimate:
         The first is of layers far above their noise, and the second of marginal ones. A matrix has
         a fraction of the scores' budget, so it misses the residents of a marginal layer.
         """
-        tail = slice(_BULK_LAYER_COUNT, self.layer_count)
+        tail = slice(BULK_LAYER_COUNT, self.layer_count)
         layers, norms = self.release.layers[tail], self._compute_signal_norms()[tail]
         directions = layers / np.linalg.norm(layers, axis=1, keepdims=True)
         variances = self.release.knots[tail] * norms
@@ -106,11 +106,31 @@ class MeanEstimate:
         ) @ directions, directions.T * marginal @ directions
 
     def compute_outlier_part(self) -> FloatArray:
-        """Return the tail's sum if it peaks far out, as a separate group makes it, or else zero."""
+        """Return the sum of the tail's layers that a separate group of residents makes."""
         norms = self._compute_signal_norms()[1 : self.layer_count]
-        is_separate = 1 + norms.argmax() > _BULK_LAYER_COUNT
-        total: FloatArray = self.release.layers[_BULK_LAYER_COUNT : self.layer_count].sum(axis=0)
-        return total * float(is_separate)
+        is_separate = 1 + norms.argmax() > BULK_LAYER_COUNT
+        total: FloatArray = self.release.layers[BULK_LAYER_COUNT : self.layer_count].sum(axis=0)
+        return total * float(is_separate) + self.find_far_group()
+
+    def find_far_group(self) -> FloatArray:
+        """Return the sum of the undetected layers of a significant group with one norm, or zero.
+
+        A resident's code word spans several layers, and a test along it detects a group that is
+        about 60% as large as each layer's own test needs. The first undetected layer is left out,
+        since it holds the end of an ordinary tail.
+        """
+        release, start = self.release, self.layer_count + 1
+        layer_count, size = release.layers.shape
+        if start >= layer_count:
+            return np.zeros(size)
+        code = create_radial_code(layer_count, release.knots[1] / release.knots[0])
+        words = code.code_words[start:, start:]
+        words = words / np.linalg.norm(words, axis=1, keepdims=True)
+        projections = words @ (release.layers / release.noise[:, None])[start:]
+        p_values = scipy.special.chdtrc(size, np.vecdot(projections, projections))
+        index = np.linalg.norm(projections, axis=1).argmax()
+        total: FloatArray = words[index] @ release.noise[start:] * projections[index]
+        return total * float(p_values[index] < TUNING.significance_level / len(words))
 
     def _compute_signal_norms(self) -> FloatArray:
         excess = self.release.layers**2 - self.release.noise[:, None] ** 2
@@ -148,7 +168,7 @@ def estimate_mean(
     layers, noise_variances = release.layers @ vectors, release.noise**2
     mean_squares = np.mean(layers**2, axis=1)
     p_values = scipy.special.chdtrc(size, size * mean_squares / noise_variances)
-    layer_count = max(count_detected_layers(p_values), _BULK_LAYER_COUNT)
+    layer_count = max(count_detected_layers(p_values), BULK_LAYER_COUNT)
     typical_decays = np.array([[TUNING.heavy_tail_decay], [TUNING.light_tail_decay]])
     deviations = np.log(_DECAYS / typical_decays) / TUNING.decay_log_stddev
     decay_priors = scipy.special.softmax(-(deviations**2) / 2, axis=1)
@@ -164,7 +184,7 @@ def estimate_mean(
     transitions = np.zeros((len(_DECAYS), 1, 2, 2))
     transitions[..., 0], transitions[..., 1, 1] = correlation * _DECAYS[:, None, None], 1
     hidden_tail = np.zeros(size)
-    for index in range(_BULK_LAYER_COUNT, len(layers)):
+    for index in range(BULK_LAYER_COUNT, len(layers)):
         mean_square = np.mean(state[:, 0, 0] ** 2 + covariance[:, 0, 0])
         # The farther a layer, the fewer its directions.
         shares = tail_weights ** ((min(index, _MAX_SHAPE_INDEX) - 1) / 2)

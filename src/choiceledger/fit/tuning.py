@@ -94,8 +94,13 @@ class Tuning:
     max_drift: float = 0.25
     # In standard errors, the most by which a drifting estimate is taken to have stopped short.
     max_remaining_drift: float = 2.0
-    # The further variance of an interval, over the squared shift from the undetected tail.
+    # The further variance of an interval, over the squared shift from the undetected tail,
+    # if that is heavy and if it is light.
     hidden_tail_weight: float = 6.0
+    light_tail_weight: float = 10.0
+    max_light_tail_factor: float = 1.25
+    # A heavy tail's further weight along a parameter whose scores vary far more than its curvature.
+    excess_variance_weight: float = 6.0
 
     # The information test: the noise that it aims for, the most that it costs, and the least ratio
     # of the scores' outer product to the Hessian at which an estimate is usable.

@@ -11,6 +11,7 @@ import scipy
 from choiceledger.fit.convergence import INTERVAL_Z
 from choiceledger.fit.inference import Inference
 from choiceledger.fit.scaling import Scales
+from choiceledger.fit.tails import BULK_LAYER_COUNT, MeanEstimate
 from choiceledger.fit.tuning import TUNING
 from choiceledger.queries.radial_code import FloatArray
 
@@ -28,10 +29,19 @@ def compute_widening_factors(scales: Scales, inference: Inference) -> FloatArray
         [
             _compute_flattening_factors(inference),
             _compute_hidden_choice_factors(scales, inference),
-            _compute_heavy_tail_factors(inference),
+            _compute_tail_factors(scales, inference),
         ]
     )
+    factors = np.hypot(factors, _compute_far_group_shifts(inference))
     return factors * _compute_late_node_factors(inference)
+
+
+def _compute_far_group_shifts(inference: Inference) -> FloatArray:
+    """Return, in standard errors, the step toward a group of outliers that the estimate omits."""
+    derivatives = inference.derivatives
+    gradient = derivatives.score_axes @ derivatives.score.find_far_group()
+    step = np.linalg.solve(derivatives.negative_hessian.floor_matrix(), gradient)
+    return derivatives.basis.axes @ step / inference.standard_errors
 
 
 def _compute_late_node_factors(inference: Inference) -> FloatArray:
@@ -86,21 +96,53 @@ def _compute_hidden_choice_factors(scales: Scales, inference: Inference) -> Floa
     return factors
 
 
-def _compute_heavy_tail_factors(inference: Inference) -> FloatArray:
+def _compute_tail_factors(scales: Scales, inference: Inference) -> FloatArray:
     """Return the factors that allow for a tail that a few parameters hold most of.
 
-    The tail's prior is right on average over the parameters, and too small for those few. The outer
-    products lack that tail too. Both matter only where noise and sampling error are comparable.
+    The tail's prior is right on average over the parameters, and too small for those few:
+
+    - Along some, the undetected layers continue the last visible one. Even a tail that is light on
+      average can, as with misreported values of one attribute. The score of a variance has a long
+      side without such a tail.
+    - Where the model omits differences between residents, scores grow in proportion to a diary's
+      length, and not to its root. So a heavy tail lies where their variance exceeds the curvature.
+
+    The outer products lack a heavy tail too. Its factor matters only where noise and sampling error
+    are comparable.
     """
     derivatives, errors = inference.derivatives, inference.standard_errors
-    gradient = derivatives.score_axes @ derivatives.score.hidden_tail
-    step = np.linalg.solve(derivatives.negative_hessian.floor_matrix(), gradient)
-    shifts = derivatives.basis.axes @ step / errors
+    matrix, axes = derivatives.negative_hessian.floor_matrix(), derivatives.basis.axes
+    traces = np.linalg.solve(matrix, axes.T).T
+    score, loadings = derivatives.score, traces @ derivatives.score_axes / errors[:, None]
+    shifts = loadings @ score.hidden_tail
+    ratios = np.vecdot(traces, axes) / np.vecdot(traces @ derivatives.score_covariance, traces)
+    excess_weights = 1 + TUNING.excess_variance_weight * np.maximum(1 - ratios, 0)
     sampling_fractions = np.minimum(inference.sampling_errors / errors, 1) ** 2
-    variances = 1 - sampling_fractions + TUNING.hidden_tail_weight * shifts**2
-    variances *= derivatives.heavy_tail_probability
-    factors: FloatArray = np.sqrt(1 + sampling_fractions * variances)
+    heavy_variances = sampling_fractions * (
+        (1 - sampling_fractions) * excess_weights + TUNING.hidden_tail_weight * shifts**2
+    )
+    light_variances = _compute_light_tail_variances(score, loadings)
+    light_variances[list(scales.coordinates.indices)] = 0
+    probability = derivatives.heavy_tail_probability
+    factors: FloatArray = np.sqrt(
+        1 + probability * heavy_variances + (1 - probability) * light_variances
+    )
     return factors
+
+
+def _compute_light_tail_variances(score: MeanEstimate, loadings: FloatArray) -> FloatArray:
+    """Return the squared bias from shrinking the first layer beyond the bulk.
+
+    loadings map score to the parameters, in standard errors. The bias either shows in that layer,
+    or is within its noise.
+    """
+    shifts = loadings @ score.hidden_tail
+    noise_variances = np.vecdot(loadings, loadings) * score.release.noise[BULK_LAYER_COUNT] ** 2
+    limits = np.minimum(noise_variances, TUNING.max_light_tail_factor**2 - 1)
+    differences = loadings @ (score.release.sum_layers(BULK_LAYER_COUNT + 1)[0] - score.values)
+    visible = np.maximum(differences**2 - noise_variances, 0) * (differences * shifts > 0)
+    variances: FloatArray = visible + np.minimum(TUNING.light_tail_weight * shifts**2, limits)
+    return variances
 
 
 def compute_skew_factors(
