@@ -133,14 +133,16 @@ def _compute_tail_factors(scales: Scales, inference: Inference) -> FloatArray:
 def _compute_light_tail_variances(score: MeanEstimate, loadings: FloatArray) -> FloatArray:
     """Return the squared bias from shrinking the first layer beyond the bulk.
 
-    loadings map score to the parameters, in standard errors. The bias either shows in that layer,
-    or is within its noise.
+    loadings map score to the parameters, in standard errors. The bias either shows significantly
+    in that layer and its continuation, or is within its noise.
     """
     shifts = loadings @ score.hidden_tail
     noise_variances = np.vecdot(loadings, loadings) * score.release.noise[BULK_LAYER_COUNT] ** 2
     limits = np.minimum(noise_variances, TUNING.max_light_tail_factor**2 - 1)
     differences = loadings @ (score.release.sum_layers(BULK_LAYER_COUNT + 1)[0] - score.values)
-    visible = np.maximum(differences**2 - noise_variances, 0) * (differences * shifts > 0)
+    differences += shifts
+    visible = np.maximum(differences**2 - INTERVAL_Z**2 * noise_variances, 0)
+    visible *= differences * shifts > 0
     variances: FloatArray = visible + np.minimum(TUNING.light_tail_weight * shifts**2, limits)
     return variances
 
