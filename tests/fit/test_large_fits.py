@@ -4,13 +4,15 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import ResampledNodes, run_job
+from benchmarks.cases.populations import CASES
 from choiceledger.analysis.registry import forecast_precision
 from choiceledger.fit import optimizer
 from choiceledger.fit.statistics import decode_statistic
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
-from choiceledger.queries.records import FitTask
+from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
+from choiceledger.queries.records import FitTask, JobContext
 
 DIARY_COUNT, COPY_COUNT, TRIP_COUNT, PARAMETER_COUNT = 2000, 100, 30, 20
 LATE_DIARY_COUNT = DIARY_COUNT // 10
@@ -91,3 +93,12 @@ def test_plan_forecasts_the_iterations_of_a_large_fit():
     forecast = forecast_precision(task, result.context)
     assert len(result.steps) / 2 < forecast.iteration_count < 2 * len(result.steps)
     assert "with under 20 trips a resident" in forecast.precision_note
+
+
+def test_plan_forecasts_the_iterations_of_a_fit_that_cannot_afford_outer_products():
+    """A fit of this case, which is too slow for a test, took 880 steps (docs/estimation.md)."""
+    case = CASES["wide"]
+    rho_units = convert_epsilon_to_rho_units(case.epsilon, DEFAULT_DELTA)
+    context = JobContext(0, rho_units, case.resident_count, 1.3)
+    forecast = forecast_precision(FitTask(case.model.format_model_text()), context)
+    assert forecast.iteration_count == pytest.approx(880, rel=0.25)

@@ -6,7 +6,11 @@ import msgspec
 
 from choiceledger.fit.diagnostics import advise_epsilon
 from choiceledger.fit.measurements import count_iterations
-from choiceledger.fit.optimizer import can_steer_by_products, compute_budget_deficit
+from choiceledger.fit.optimizer import (
+    can_steer_by_products,
+    compute_budget_deficit,
+    is_hessian_slow,
+)
 from choiceledger.fit.session import FitSession
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.specification import parse_model
@@ -78,9 +82,12 @@ def forecast_fit(task: FitTask, context: JobContext) -> Forecast:
     if task.iteration_count is not None and task.iteration_count < step_count:
         warnings.append(f"{task.iteration_count} iterations may be too few; expect {step_count}")
     note = _NOTE.format(*ratios)
-    if not task.iteration_count and variance < 1 / 2 and can_steer_by_products(session, size):
+    has_products = can_steer_by_products(session, size)
+    max_variance = 1 / 2 if has_products else 1 / 8
+    if not task.iteration_count and variance < max_variance and is_hessian_slow(session):
         note += _STEP_NOTE.format(step_count, size)
         hessian_count = 2 if variance < 1 / 8 else 3
+        hessian_count += 0 if has_products else _TYPICAL_SEARCH_ROUND_COUNT
         step_count = _TYPICAL_OTHER_ITERATION_COUNT + hessian_count * count_iterations(
             session, True
         )

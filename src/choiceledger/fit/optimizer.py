@@ -208,8 +208,11 @@ def compute_budget_deficit(session: FitSession, size: int, hessian_norm: float) 
 def can_steer_by_products(session: FitSession, size: int) -> bool:
     """Return whether outer products save time and are affordable, if the diaries are long."""
     share = compute_product_share(session, size, TUNING.max_hessian_error)
-    is_slow = count_iterations(session, True) > _MAX_QUICK_ITERATION_COUNT
-    return is_slow and share <= TUNING.max_round_share
+    return is_hessian_slow(session) and share <= TUNING.max_round_share
+
+
+def is_hessian_slow(session: FitSession) -> bool:
+    return count_iterations(session, True) > _MAX_QUICK_ITERATION_COUNT
 
 
 def compute_product_share(session: FitSession, size: int, error: float) -> float:
