@@ -14,6 +14,9 @@ Independent model testers found this for `(V) / (1 + s * z)`, `(V) * (1 - z + z 
 
 On London at epsilon 2, ten spellings now converged in 6 of 6 fits each, or 8 of 8. On Swissmetro, where the scale is 4.2, the tester's did in 6 of 6.
 
+**Still open.** On 34 copies of Swissmetro at epsilon 2, the car's constant covered the optimum, -0.015, in 38 of 64 fits, and was up to 3.7 standard errors off. Capping the one most extreme respondent moves it to 0.007, the fits' mean.
+That respondent's 34 copies just exceed the 31 capped residents, so this is the [known fault of a few extreme residents](bug-group-of-outliers-undetected.md). At epsilon 4 and 8, all 24 fits covered.
+
 **Cost.** A pole takes two more queries of up to 1%.
 
 **Tests.** `tests/fit/test_group_scales.py`.
