@@ -16,7 +16,8 @@ column of file name hashes, the similarity tests and their five thresholds are d
 
 A stored column may also date a row's export or last edit. So an instant that a diary's trips share dates nothing, and a row is not new
 while another of its dates equals an omitted trip's, unless its time is on that date and named like a departure or an arrival. A margin of two days
-alone let a tester's edits of the next morning through (`test_time_of_an_edit_does_not_hide_a_correction`).
+alone let a tester's edits of the next morning through (`test_time_of_an_edit_does_not_hide_a_correction`). So did the name `Timestamp`, which is no longer
+believed beside a date, while `dep_time` was wrongly doubted (`test_later_time_of_a_trip_continues_the_last_stored_day`).
 
 **Failed attempts.** All earlier ones were guesses: see the entries on equal weeks, corrected rows, new skims, growing exports and
 incremental exports. A second reading of the last showed that it still lost a return trip that equalled its outbound trip. A digest of the

@@ -213,5 +213,12 @@ def test_files_that_reuse_identifiers_are_refused_and_corrections_are_counted(tm
     trips.assign(time_drive=trips.time_drive + 1).to_csv(paths[1], index=False)
     with pytest.raises(ChoiceLedgerError, match="same trip_id but other values"):
         read_pooled_inputs(MODEL_TEXT, paths)
+    # Other values for a diary's first trips may also be a week that restarts its numbering.
+    trips[:2].assign(time_drive=trips.time_drive + 1).to_csv(paths[1], index=False)
+    with pytest.raises(ChoiceLedgerError, match="2 of 2 repeated identifiers"):
+        read_pooled_inputs(MODEL_TEXT, paths)
+    (mapping_path := tmp_path / "mapping.toml").write_text("merge = true")
+    dropped_counts = read_pooled_inputs(MODEL_TEXT, paths, mapping_path).dropped_counts
+    assert dropped_counts == {"corrected by a later file": 2}
     trips.iloc[[1, -1]].assign(time_drive=trips.time_drive + 1).to_csv(paths[1], index=False)
     assert read_pooled_inputs(MODEL_TEXT, paths).dropped_counts == {"corrected by a later file": 2}

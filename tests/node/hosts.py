@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 import pyarrow.parquet
+import pytest
 
 from choiceledger.dictionary.files import create_dictionary
 from choiceledger.dictionary.records import Dictionary
@@ -15,6 +16,7 @@ from choiceledger.model.diaries import Diaries
 from choiceledger.node.exports import ExportedValue, export_diary
 from choiceledger.node.importer import ImportSummary, import_diaries
 from choiceledger.node.inputs.mapping import DiaryMapping
+from choiceledger.node.inputs.overlaps import AmbiguousTripsError
 from choiceledger.node.inputs.settings import create_settings
 from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import DiaryStore
@@ -72,6 +74,14 @@ class Host:
             ),
             **options,
         )
+
+    def merge_ambiguous_file(self, content: str | Path, message: str) -> ImportSummary:
+        """Require that the import fails with message and changes nothing, then merge the file."""
+        path, expected = self.write_file(content), self.store.path.read_bytes()
+        with pytest.raises(AmbiguousTripsError, match=message):
+            self.import_files(path)
+        assert self.store.path.read_bytes() == expected
+        return self.import_files(path, mapping=MERGE)
 
     def read_trips(self) -> Trips:
         """Return every diary, with column names in lower case."""

@@ -10,6 +10,7 @@ import pandas as pd
 import pytest
 
 from choiceledger.node.importer import erase_diary
+from choiceledger.node.inputs import merger
 from choiceledger.node.inputs.errors import InputError
 from tests.cluster.harness import run_command
 from tests.node.hosts import APPEND, EXAMPLES, MERGE, Host
@@ -83,6 +84,19 @@ def test_overwritten_weekly_file_with_one_unchanged_diary_is_refused(host):
     import_rows(host, "week.csv", WEEK)
     with pytest.raises(InputError, match=OTHER_WEEK):
         import_rows(host, "week.csv", [*WEEK[:2], "r002,car,21"])
+
+
+@pytest.mark.parametrize("rows", [WEEK, WEEK[:2]])
+def test_store_of_an_earlier_release_learns_its_files(host, monkeypatch, rows):
+    path = write_rows(host, "week1.csv", rows)
+    with monkeypatch.context() as patch:
+        patch.setattr(merger.TripMerger, "_classify_source", lambda *_: None)
+        host.import_files(path)
+    assert not host.store.load_snapshot().file_fingerprints
+    assert host.merge_ambiguous_file(path, OTHER_WEEK).trip_count == len(rows)
+    assert host.import_files(path).trip_count == len(rows)
+    with pytest.raises(InputError, match=OTHER_WEEK):
+        import_rows(host, "week2.csv", rows)
 
 
 @pytest.mark.parametrize("clock", ["", "T08:15"])
@@ -277,8 +291,9 @@ def test_time_of_an_export_dates_no_trip(host):
 
 
 @pytest.mark.parametrize("day", [1, 2, 9])
-def test_time_of_an_edit_does_not_hide_a_correction(host, day):
-    header = UNDATED + ",date,edited"
+@pytest.mark.parametrize("name", ["edited", "Timestamp"])
+def test_time_of_an_edit_does_not_hide_a_correction(host, name, day):
+    header = f"{UNDATED},date,{name}"
     rows = [
         f"r001,bus,10,2026-03-0{1 + at // 2},2026-03-0{1 + at // 2}T19:0{at}" for at in range(6)
     ]
@@ -296,3 +311,14 @@ def test_one_day_diaries_are_dated_unless_the_date_may_be_of_birth(host, name):
     with pytest.raises(InputError) if name == "birth_date" else contextlib.nullcontext():
         assert import_rows(host, "export.csv", rows[1:2], header) == 2
         assert import_rows(host, "export.csv", rows, header) == 4
+
+
+@pytest.mark.parametrize(
+    ("name", "prefix"),
+    [("dep_time", ""), *((each, "2026-03-02 ") for each in ("dep_time", "ArrTime", "pickup_time"))],
+)
+def test_later_time_of_a_trip_continues_the_last_stored_day(host, name, prefix):
+    header = f"{UNDATED},date,{name}"
+    rows = [f"r001,bus,10,2026-03-02,{prefix}{hour}:10" for hour in (10, 12, 17)]
+    import_rows(host, "first.csv", rows[:2], header)
+    assert import_rows(host, "second.csv", rows[2:], header) == 3

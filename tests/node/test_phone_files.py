@@ -1,4 +1,5 @@
 import csv
+import itertools
 import json
 import lzma
 import shutil
@@ -14,6 +15,7 @@ from click.testing import CliRunner
 from choiceledger.cli.node import node_command
 from choiceledger.dictionary.files import read_dictionary
 from choiceledger.errors import ChoiceLedgerError
+from choiceledger.node.exports import inspect_store
 from choiceledger.node.inputs import merger
 from choiceledger.node.inputs.diary_files import ImportContext
 from choiceledger.node.inputs.errors import InputError
@@ -23,7 +25,7 @@ from choiceledger.node.inputs.skim_codes import create_cost_skim, create_time_sk
 from choiceledger.node.tables import read_table
 from choiceledger.simulation.populations import PRESETS, generate_population, resize_population
 from choiceledger.simulation.synth import write_population
-from tests.node.hosts import EXAMPLES, Host
+from tests.node.hosts import EXAMPLES, MERGE, Host
 
 HEADER = "resident_id,choice,departure_time,x0,y0,x1,y1\n"
 TRIP = "r001,drive,2026-03-02 08:00,-105.05,39.75,-104.95,39.75\n"
@@ -334,7 +336,8 @@ def test_rolling_exports_without_identifiers_are_dated_by_their_departures(host)
         write_days(host, days)
         assert run_import()["trip_count"] == expected
     assert not any("departure" in name for name in host.store.load_snapshot().column_names)
-    assert not any("departure" in name for name in host.read_trips()["r001"][0])
+    assert host.read_column("departure time") == [f"2026-03-0{day}T08:00:00" for day in range(1, 6)]
+    assert inspect_store(host.store.load_snapshot()).columns["departure time"] == "time"
     replace_text(host, "own.csv", "-104.95", "-105.05")
     with pytest.raises(ChoiceLedgerError, match="that trip with other values"):
         run_import()
@@ -354,8 +357,7 @@ def test_store_without_departures_stays_undated_until_it_is_replaced(host, monke
 
 @pytest.mark.parametrize("cell", [None, "08:15", ""])
 def test_departure_without_a_date_dates_no_trip(host, cell):
-    pairs = pd.read_csv("skims.csv")[["origin", "destination"]]
-    pairs.assign(time_drive=9).to_csv("day.csv", index=False)
+    write_daily_skims()
     text = HEADER + TRIP.replace("2026-03-02 08:00", cell or "") * 2
     for index in range(2):
         host.write_file(
@@ -365,3 +367,74 @@ def test_departure_without_a_date_dates_no_trip(host, cell):
     with pytest.raises(ChoiceLedgerError, match="another week"):
         run_import(diary="1.csv", skims="day.csv")
     assert run_import("--append", diary="1.csv", skims="day.csv")["trip_count"] == 4
+
+
+def write_departures(host, departures):
+    rows = (TRIP.replace("2026-03-02 08:00", each) for each in departures)
+    host.write_file(HEADER + "".join(rows), "own.csv")
+
+
+def write_daily_skims():
+    pairs = pd.read_csv("skims.csv")[["origin", "destination"]]
+    pairs.assign(time_drive=9).to_csv("day.csv", index=False)
+
+
+@pytest.mark.parametrize("options", [[], ["--merge"]])
+@pytest.mark.parametrize("time", ["08:01", "15:01Z"])
+def test_departure_without_its_seconds_is_the_same_trip(host, time, options):
+    write_departures(host, [f"2026-03-0{day} 08:01:47.5" for day in (1, 2)])
+    run_import()
+    write_departures(host, [f"2026-03-0{day} {time}" for day in (1, 2, 3)])
+    assert run_import(*options)["trip_count"] == 3
+
+
+@pytest.mark.parametrize(
+    "patterns",
+    list(
+        itertools.permutations(["2026-03-0{} 08:10", "2026-03-0{} 09:10", "03/0{}/2026 08:10"], 2)
+    ),
+)
+def test_merge_adds_no_trip_again_with_another_departure(host, patterns):
+    write_daily_skims()
+    write_departures(host, map(patterns[0].format, (1, 2)))
+    run_import(skims="day.csv")
+    expected = host.store.path.read_bytes()
+    write_departures(host, map(patterns[1].format, (1, 2, 3)))
+    with pytest.raises(InputError, match="except in its departure time"):
+        run_import("--merge", skims="day.csv")
+    assert host.store.path.read_bytes() == expected
+    assert run_import("--replace", skims="day.csv")["trip_count"] == 3
+
+
+def test_merge_adds_the_new_days_of_an_export_that_omits_a_trip(host):
+    write_days(host, [1, 2, 3])
+    run_import()
+    write_days(host, [1, 3, 4])
+    assert run_import("--merge")["trip_count"] == 4
+
+
+@pytest.mark.parametrize(("suffix", "skims"), [("", "day.csv"), (" 00:00:00", "skims.toml")])
+def test_return_trip_without_a_time_is_no_repeat_in_any_time_zone(host, suffix, skims):
+    write_daily_skims()
+    write_departures(host, [f"2026-03-0{day}{suffix}" for day in (1, 1, 2)])
+    run_import(skims=skims)
+    write_departures(host, [f"2026-03-0{day}{suffix}" for day in (2, 3, 3)])
+    with pytest.raises(ChoiceLedgerError, match="whether it is that trip or another"):
+        run_import(skims=skims)
+    assert run_import("--append", skims=skims)["trip_count"] == 6
+
+
+def test_ignored_departure_is_not_stored(host):
+    replace_text(host, "own.toml", "locations", 'ignore = ["Departure_Time"]\nlocations')
+    run_import()
+    assert all(column.kind != "time" for column in host.store.load_snapshot().columns)
+
+
+def test_wide_file_may_follow_a_phone_file(host):
+    write_daily_skims()
+    run_import(skims="day.csv")
+    header = "resident_id,choice,time_drive,available_drive\n"
+    assert host.import_files(header + "r002,drive,5,1\n").trip_count == 2
+    assert host.read_column("departure time") == ["2026-03-02T08:00:00", None]
+    mapping = MERGE + 'unknown_modes = "skip"\nmodes = {drive = []}'
+    assert host.import_files(header + "r002,not_a_trip,5,1\n", mapping=mapping).trip_count == 1

@@ -16,6 +16,7 @@ from choiceledger.node.capacity import FixedCapacity, load_fixed_capacity, save_
 from choiceledger.node.erasure import IncompleteErasureError
 from choiceledger.node.importer import erase_diary
 from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.overlaps import AmbiguousTripsError
 from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import StoreWriter
 from choiceledger.node.store_file import descends_from
@@ -81,15 +82,23 @@ def write_months(tmp_path):
 class ModelledNode:
     """A store, the diaries that it must equal, and the ledger's side of a node's sync."""
 
-    def __init__(self, directory, generator):
+    def __init__(self, directory, generator, trip_id_prefix):
         self.host, self.files = Host(directory / "node"), Host(directory / "files")
         self.backup_directory, self.generator = directory / "backup", generator
         self.residents = [ResidentRow(f"r{index}", (), 1.0) for index in range(12)]
         self.trips, self.erased_ids, self.paths = {}, set(), []
-        self.ledger_counter = 0
+        self.ledger_counter, self.trip_id_prefix = 0, trip_id_prefix
 
     def import_files(self, *paths, **options):
-        self.host.import_files(*paths, mapping=MERGE + MAPPING, residents=self.residents, **options)
+        """Only serial numbers may need merge, since a week may restart them."""
+        options["residents"], path = self.residents, self.host.store.path
+        expected = path.exists() and path.read_bytes()
+        try:
+            self.host.import_files(*paths, mapping=MAPPING, **options)
+        except AmbiguousTripsError as error:
+            assert not self.trip_id_prefix and "repeated identifiers" in error.finding
+            assert (path.exists() and path.read_bytes()) == expected
+            self.host.import_files(*paths, mapping=MERGE + MAPPING, **options)
 
     def write_week(self):
         """Return a file of new, corrected and withdrawn trips, and the trips after its import."""
@@ -98,7 +107,8 @@ class ModelledNode:
             rows[f"r{draw(12)}", draw(6)] = self.generator.choice(["car", "bus", "not_a_trip"])
         rows["r0", 100 + len(self.paths)] = "bus"
         text = "".join(
-            f"{name},{trip},{mode},secret {name}.{trip}\n" for (name, trip), mode in rows.items()
+            f"{name},{self.trip_id_prefix}{trip},{mode},secret {name}.{trip}\n"
+            for (name, trip), mode in rows.items()
         )
         path = self.files.write_file(HEADER + text, f"week{len(self.paths)}.csv")
         os.utime(path, (604_800 * len(self.paths),) * 2)
@@ -178,9 +188,10 @@ class ModelledNode:
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_store_in_queries_always_equals_the_model(tmp_path, monkeypatch, seed):
+@pytest.mark.parametrize("trip_id_prefix", ["", "2026-03-02#"])
+def test_store_in_queries_always_equals_the_model(tmp_path, monkeypatch, trip_id_prefix, seed):
     generator, read_time_ns = random.Random(seed), time.time_ns
-    node = ModelledNode(tmp_path, generator)
+    node = ModelledNode(tmp_path, generator, trip_id_prefix)
     node.add_week()
     node.take_backup()
     assert node.sync_ledger()

@@ -115,12 +115,7 @@ def test_missing_value_code_is_no_identifier(host):
 def test_label_in_another_spelling_is_the_same_trip(host):
     text = "resident_id,date,choice,purpose,start\nr001,2026-03-02,bus,work,08:15\n"
     host.import_files(text)
-    assert (
-        host.import_files(
-            text.replace("work", "Work").replace("08:", "8:"), mapping=MERGE
-        ).trip_count
-        == 1
-    )
+    assert host.import_files(text.replace("work", "Work").replace("08:", "8:")).trip_count == 1
 
 
 @pytest.mark.parametrize("is_one_import", [False, True])
@@ -288,6 +283,13 @@ def test_trips_with_unique_identifiers_may_all_be_corrected(host, pattern):
     assert host.import_files(format_trips(trip_ids, 1)).corrected_trip_count == 30
 
 
+def test_identifiers_with_a_date_or_a_household_number_are_corrected_only_by_merge(host):
+    trip_ids = list(map("20260302_{}".format, range(10)))
+    host.import_files(format_trips(trip_ids))
+    summary = host.merge_ambiguous_file(format_trips(trip_ids, 1), "30 of 30 repeated identifiers")
+    assert (summary.trip_count, summary.corrected_trip_count) == (30, 30)
+
+
 @pytest.mark.parametrize("pattern", ["{}", "T{}"])
 @pytest.mark.parametrize("added_numbers", [[], [11, 12]])
 def test_scattered_corrections_need_no_confirmation(host, pattern, added_numbers):
@@ -379,7 +381,10 @@ def test_two_growing_exports_may_be_imported_one_at_a_time(host):
         for time in (10, 20):
             rows = "".join(f"r001,bus,2026-03-0{day + 1},{time}\n" for day in range(day_count))
             path = host.write_file(f"resident_id,choice,date,time\n{rows}", f"purpose{time}.csv")
-            summary = host.import_files(path, mapping=MERGE)
+            if (day_count, time) == (2, 10):
+                host.import_files(path)
+            else:  # Without times, a row may correct the other export's trip.
+                summary = host.merge_ambiguous_file(path, "that trip with other values")
     assert summary.trip_count == 8
 
 

@@ -85,8 +85,14 @@ def test_repeated_import_into_a_released_store_adds_no_trip(expected):
     directory = Path("cluster/data/node-0")
     before = DiaryStore(directory).load_snapshot()
     Path("diary.csv").write_text(LINKED_DIARY)
-    [summary] = read_json_lines("node", "import", directory, "diary.csv", "--merge")
-    assert (summary["trip_count"], summary["new_trip_count"]) == (before.diaries.trip_count, 0)
+    # The release recorded no files, and undated rows may be another week's.
+    content = DiaryStore(directory).path.read_bytes()
+    result = run_command("node", "import", directory, "diary.csv")
+    assert result.returncode and "the row equals an earlier trip" in result.stderr
+    assert DiaryStore(directory).path.read_bytes() == content
+    for options in (["--merge"], []):
+        [summary] = read_json_lines("node", "import", directory, "diary.csv", *options)
+        assert (summary["trip_count"], summary["new_trip_count"]) == (before.diaries.trip_count, 0)
     erase_in_place(DiaryStore(directory), 2)
     assert descends_from(DiaryStore(directory).load_snapshot().lineage, before.import_counter)
     assert_includes(read_json_lines("node", "export", directory, "r0"), [expected["diary"]])

@@ -8,7 +8,7 @@ import msgspec
 
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.node.residents import MAX_TIME_SECONDS, format_csv
-from choiceledger.node.store import StoredColumn, StoreSnapshot
+from choiceledger.node.store import DEPARTURE_COLUMN, TRIP_ID_COLUMN, StoredColumn, StoreSnapshot
 
 ExportedValue = str | int | float | None
 
@@ -39,20 +39,26 @@ def inspect_store(snapshot: StoreSnapshot) -> StoreStatus:
         resident_count=len(snapshot.residents),
         erased_resident_count=sum(resident.is_erased for resident in snapshot.residents),
         trip_count=sum(len(resident_rows) for resident_rows, _ in snapshot.read_row_groups()),
-        columns={column.name: column.kind or "empty" for column in _list_public_columns(snapshot)},
+        columns={
+            column.name: column.kind or "empty"
+            for column in snapshot.columns
+            if column.name != TRIP_ID_COLUMN
+        },
     )
 
 
 def export_diary(snapshot: StoreSnapshot, resident_id: str) -> list[dict[str, ExportedValue]]:
     """Return the resident's trips, with None for a missing value."""
     row = find_resident_row(snapshot, resident_id)
-    start, stop = snapshot.diaries.offsets[row : row + 2]
-    trips: list[dict[str, ExportedValue]] = [{} for _ in range(start, stop)]
-    for column in _list_public_columns(snapshot):
-        values = snapshot.diaries.columns[column.name][start:stop].tolist()
-        for trip, value in zip(trips, values, strict=True):
-            trip[column.name] = _decode_value(column, value)
-    return trips
+    return [
+        {
+            column.name: _decode_value(column, value)
+            for column, value in zip(snapshot.columns, trip, strict=True)
+            if column.name != TRIP_ID_COLUMN
+        }
+        for resident_rows, arrays in snapshot.read_row_groups()
+        for trip in zip(*(each[resident_rows == row].tolist() for each in arrays), strict=True)
+    ]
 
 
 def export_residents(
@@ -87,15 +93,13 @@ def format_records(records: list[dict[str, ExportedValue]]) -> str:
     return format_csv(list(records[0]), (record.values() for record in records)).rstrip("\n")
 
 
-def _list_public_columns(snapshot: StoreSnapshot) -> list[StoredColumn]:
-    return [column for column in snapshot.columns if column.name in snapshot.column_names]
-
-
 def _decode_value(column: StoredColumn, value: float) -> ExportedValue:
     if math.isnan(value):
         return None
     if column.kind == "text":
         return column.labels[int(value)]
+    if column.name == DEPARTURE_COLUMN:
+        return _format_time(value).removesuffix("+00:00")
     if column.kind == "time":
         return _format_time(value)
     return int(value) if value.is_integer() else value

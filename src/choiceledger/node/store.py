@@ -30,8 +30,8 @@ from choiceledger.transport.files import create_directory, lock_directory, open_
 
 # Holds the trip's identifier or a hash of it. Only imports read it.
 TRIP_ID_COLUMN = "trip_id"
-# Holds the departure of a phone's trip without an identifier. Only imports read it. No column of a
-# file has a name with a space.
+# Holds the local departure time of a phone's trip without an identifier, as if it were in UTC. No
+# query reads it. No column of a file has a name with a space.
 DEPARTURE_COLUMN = "departure time"
 
 _Value = TypeVar("_Value")

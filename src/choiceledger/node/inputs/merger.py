@@ -35,6 +35,7 @@ from choiceledger.node.inputs.overlaps import (
     collect_repeat_evidence,
     compute_file_fingerprint,
     compute_trip_times,
+    find_changed_departures,
     find_contradicted_dates,
     find_possible_corrections,
     find_possible_date_changes,
@@ -60,7 +61,7 @@ from choiceledger.node.inputs.settings import ImportSettings, holds_text
 from choiceledger.node.inputs.sorter import ResidentSorter, TripBlock
 from choiceledger.node.inputs.values import ColumnEncoder
 from choiceledger.node.inputs.wide_format import WideDiaryFile
-from choiceledger.node.store import TRIP_ID_COLUMN, StoredColumn, StoreSnapshot
+from choiceledger.node.store import DEPARTURE_COLUMN, TRIP_ID_COLUMN, StoredColumn, StoreSnapshot
 
 # No column of a file has a key with a space.
 _SOURCE_INDEX = "source index"
@@ -409,10 +410,16 @@ class TripMerger(ResidentSorter):
         return block
 
     def _add_skipped_block(self, block: TripBlock, source_index: int) -> None:
+        self._fill_departures(block)
         unknown = np.full(len(block), np.inf)  # It equals no stored value.
         columns = {key: block.columns.get(key, unknown) for key in self._column_names}
         columns[_SOURCE_INDEX] = np.full(len(block), source_index, np.float64)
         self.add_block(replace(block, columns=columns))
+
+    def _fill_departures(self, block: TripBlock) -> None:
+        """Only a phone file supplies DEPARTURE_COLUMN, so it is missing in other files' trips."""
+        if DEPARTURE_COLUMN in self._column_names:
+            block.columns.setdefault(DEPARTURE_COLUMN, np.full(len(block), np.nan))
 
     def _create_comparable_block(self, group: TripBlock) -> TripBlock:
         """Return group without the differences of spelling, or of a code that is declared later."""
@@ -459,6 +466,7 @@ class TripMerger(ResidentSorter):
             self._column_names, self._column_source = column_names, source
         for block in filter(len, blocks):
             self._check_columns(source, column_names)
+            self._fill_departures(block)
             block.columns[_SOURCE_INDEX] = np.full(len(block), len(self._sources), np.float64)
             self.add_block(block)
             self.input_trip_count += len(block)
@@ -466,7 +474,7 @@ class TripMerger(ResidentSorter):
 
     def _check_columns(self, source: str, column_names: dict[str, str]) -> None:
         """With other columns, a trip could not be recognized and a model would see gaps."""
-        for key in sorted(column_names.keys() ^ self._column_names.keys()):
+        for key in sorted((column_names.keys() ^ self._column_names.keys()) - {DEPARTURE_COLUMN}):
             owner, other = source, self._column_source
             if key not in column_names:
                 owner, other = other, owner
@@ -724,6 +732,8 @@ class TripMerger(ResidentSorter):
                 self._check_known_file(group, times, comparison._replace(added=changed))
             elif source_index not in self._merged_sources:
                 self._check_overlap(group, source_index, times, comparison, value_keys)
+            elif DEPARTURE_COLUMN in self._column_names:
+                self._check_merged_departures(group, times, comparison, value_keys)
             self.removed_trip_count += int((group.row_numbers[removed] == 0).sum())
             earlier_indices = sources[last_rows[removed]]
             self._record_overrides(earlier_indices, np.full_like(earlier_indices, source_index))
@@ -767,6 +777,26 @@ class TripMerger(ResidentSorter):
                 f"{self._locate_row(group, sources, row)}: the file was imported before, but no "
                 "stored trip equals this row, as after a change of the skims or the mapping; to "
                 "change stored trips without a trip_id, import all current files with --replace"
+            )
+
+    def _check_merged_departures(
+        self,
+        group: TripBlock,
+        times: NDArray[np.float64],
+        rows: FileComparison,
+        value_keys: Sequence[str],
+    ) -> None:
+        """Raise InputError if merge may add an earlier trip again, with another departure."""
+        sources = group.columns[_SOURCE_INDEX].astype(np.intp)
+        doubtful = np.union1d(
+            find_possible_corrections(group, times, rows._replace(skipped=rows.skipped[:0])),
+            find_possible_date_changes(group, times, rows, value_keys),
+        )
+        for row in find_changed_departures(group, doubtful, rows.omitted, self._column_names)[:1]:
+            raise InputError(
+                f"{self._locate_row(group, sources, row)}: the row equals an earlier trip except "
+                "in its departure time, so merge may store that trip twice; import all current "
+                "files with --replace or, if every row is a new trip, use --append"
             )
 
     def _check_overlap(

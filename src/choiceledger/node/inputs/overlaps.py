@@ -24,19 +24,23 @@ from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.relabelling import find_dated_rows
 from choiceledger.node.inputs.sorter import TripBlock
 from choiceledger.node.inputs.values import parse_time_of_day
-from choiceledger.node.store import StoredColumn
+from choiceledger.node.store import DEPARTURE_COLUMN, StoredColumn
 
 _DAY_SECONDS = 86_400
 # Every time zone's midnight is a multiple of this.
 _TIME_ZONE_STEP_SECONDS = 900
 # A duration may be spelled like a time of day, so only the name tells them apart.
-_DEPARTURE_NAME = re.compile(r".*(?:start|depart|begin).*|time(?:_of_day)?")
+_DEPARTURE_NAME = re.compile(
+    r".*(?:start|depart|begin).*|time(?:_of_day)?|(?:.*_)?(?:dep|leave|pickup)_?(?:date_?)?time"
+)
 # Any other date that is constant in a diary may be one of birth or of enrolment.
 _TRIP_DATE_NAME = re.compile(
     r"(?:(?:trip|travel|diary|depart(?:ure)?)[_ ]?)?(?:date|day|time|date_?time|timestamp)"
     r"|departure|start(?:_?time)?"
 )
-_ARRIVAL_NAME = re.compile(r"(?:.*_)?(?:end|arriv).*")
+_ARRIVAL_NAME = re.compile(r"(?:.*_)?(?:end|arriv|arr_?(?:date_?)?time).*")
+# A web form gives this name to the time of a submission.
+_SUBMISSION_KEY = "timestamp"
 # No column of a file has a key with a space.
 _TIME_KEY = "trip time"
 
@@ -231,7 +235,7 @@ def find_contradicted_dates(
     patterns = _TRIP_DATE_NAME, _DEPARTURE_NAME, _ARRIVAL_NAME
     is_doubtful, may_be_edit = np.zeros(len(rows.added), np.bool_), np.zeros(len(group), np.bool_)
     for key in date_keys:
-        if not any(pattern.fullmatch(key) for pattern in patterns):
+        if key == _SUBMISSION_KEY or not any(pattern.fullmatch(key) for pattern in patterns):
             may_be_edit |= times == group.columns[key]
     for key in date_keys:
         dates = group.columns[key]
@@ -274,3 +278,19 @@ def find_possible_date_changes(
         is_moved = _match_rows(group, times // _DAY_SECONDS, added, rows.omitted, value_keys)
         is_doubtful |= is_interleaved[added] & is_moved
     return added[is_doubtful]
+
+
+def find_changed_departures(
+    group: TripBlock, added: NDArray[np.intp], omitted: NDArray[np.intp], keys: Iterable[str]
+) -> NDArray[np.intp]:
+    """Return the added rows that equal an omitted trip at keys, except in DEPARTURE_COLUMN.
+
+    The two departures are on one day, or one of them is missing.
+    """
+    value_keys = [key for key in keys if key != DEPARTURE_COLUMN]
+    departures = group.columns[DEPARTURE_COLUMN]
+    is_undated, zeros = np.isnan(departures), np.zeros(len(group))
+    is_changed = _match_rows(group, departures // _DAY_SECONDS, added, omitted, value_keys)
+    is_changed |= _match_rows(group, zeros, added, omitted[is_undated[omitted]], value_keys)
+    is_changed |= _match_rows(group, zeros, added, omitted, value_keys) & is_undated[added]
+    return added[is_changed]

@@ -65,7 +65,8 @@ class PhoneDiaryFile(WideDiaryFile):
         # Earlier releases stored no departures, and their trips must still equal their rows.
         is_compatible = not context.earlier_keys or DEPARTURE_COLUMN in context.earlier_keys
         is_stored = self._departure_key in self.source_keys.values()
-        if is_compatible and not (self.trip_id_keys or is_stored):
+        is_ignored = self._departure_key in map(compute_column_key, self.mapping.ignore)
+        if is_compatible and not (self.trip_id_keys or is_stored or is_ignored):
             self.column_names[DEPARTURE_COLUMN] = DEPARTURE_COLUMN
 
     def read_blocks(self) -> Iterator[TripBlock]:
@@ -143,17 +144,25 @@ class PhoneDiaryFile(WideDiaryFile):
         return columns | {key: np.where(is_known, values, np.inf) for key, values in skims.items()}
 
     def _encode_departures(self, batch: Batch) -> dict[str, NDArray[np.float64]]:
-        """Return DEPARTURE_COLUMN if it is stored: seconds since 1970, or NaN without a date."""
+        """Return DEPARTURE_COLUMN if it is stored, with NaN for a departure without a date.
+
+        In local time, a date without a time is a multiple of a day, as in other files. Seconds are
+        dropped, as a spreadsheet drops them when it saves the file.
+        """
         if DEPARTURE_COLUMN not in self.column_names:
             return {}
 
         def parse_cell(text: str) -> float:
-            parser = self.create_parser()
+            parser, time_zone = self.create_parser(), self._network.time_zone
             if parser.is_missing(text):
                 return math.nan
             if (number := parser.parse_number(text)) is None:
-                return parse_time(text, self._network.time_zone).timestamp()
-            return number if _TIMESTAMP_RANGE[0] <= number <= _TIMESTAMP_RANGE[1] else math.nan
+                time = parse_time(text, time_zone).astimezone(time_zone)
+            elif _TIMESTAMP_RANGE[0] <= number <= _TIMESTAMP_RANGE[1]:
+                time = datetime.datetime.fromtimestamp(number, time_zone)
+            else:
+                return math.nan
+            return time.replace(second=0, microsecond=0, tzinfo=datetime.UTC).timestamp()
 
         seconds = np.full(len(batch.row_numbers), np.nan)
         if self._departure_key in self.table.column_names:
