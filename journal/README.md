@@ -113,6 +113,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One blank departure changed other residents' periods](bug-blank-departure-changes-other-trips.md)
 - [TRUE and 1 did not match the label yes](bug-boolean-spellings-miss-category.md)
 - [Bounds that spoiled a fit](bug-bounds-in-fits.md)
+- [Fits that spend their budget without an estimate](bug-budget-spent-on-marginal-fits.md)
 - [A burst on a busy machine had its connections closed](bug-burst-closes-connections.md)
 - [A weighted `calibrate` accepted a target that a few large weights make unreachable](bug-calibrate-weighted-reachability.md)
 - [A calibrated model was taken for a maximum](bug-calibrated-model-as-maximum.md)
@@ -150,6 +151,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A displaced job that was submitted not to queue failed](bug-displaced-job-fails.md)
 - [A missing region far from everyone else biased a result](bug-distant-region.md)
 - [Operators whose states diverged did not notice](bug-divergence-unnoticed.md)
+- [Constants without an optimum cost the other estimates](bug-diverging-constants-cost-estimates.md)
 - [Beside a rare class, the common class's interval missed](bug-dominant-class-interval.md)
 - [A drafted dictionary missed a file in miles](bug-draft-misses-miles.md)
 - [A local cluster's draft publishes labels and ranges of its diaries (partly open)](bug-draft-publishes-diary-values.md)
@@ -181,10 +183,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An erasure on a full disk left the diary's texts](bug-full-disk-erasure-keeps-text.md)
 - [A portable kernel cache gave wrong likelihoods on another processor](bug-generic-cache-lane-mismatch.md)
 - [A generous `max_weight` shrank the log-likelihood](bug-generous-max-weight.md)
+- [A group of outliers moved the optimum without a warning](bug-group-of-outliers-undetected.md)
 - [A scale for one group spent the budget without an estimate](bug-group-scale-fails.md)
 - [Half of an even number of operators could remove a mask](bug-half-of-the-operators-unmask.md)
 - [Floods of handshakes made revocations fail (partly open)](bug-handshake-floods.md)
 - [A node's work on diaries shared its process with its links](bug-heartbeats-show-real-work.md)
+- [A phone file's stored departures were invisible, and broke other imports](bug-hidden-departure-column.md)
 - [Weekly files with household numbers in their identifiers overwrote each other](bug-household-trip-ids-overwrite.md)
 - [Calibration, screening and comparison ignored a few huge weights](bug-huge-weights-in-model-analyses.md)
 - [Idle nodes declined ordinary analyses for lack of memory](bug-idle-node-declines-analyses.md)
@@ -197,6 +201,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [keep did not apply to the residents' attributes](bug-keep-ignores-resident-attributes.md)
 - [A killed backup or restore left a hidden copy of the ledger](bug-killed-backup-leaves-copy.md)
 - [A killed import left a hidden copy of private links](bug-killed-import-leaves-private-keys.md)
+- [A node that stopped during its start could not be restarted at once](bug-killed-shard-holds-lock.md)
 - [A label in another letter case stored a trip twice](bug-label-case-duplicates-trips.md)
 - [A large cookie blocked the resident's page and was logged](bug-large-cookie-logs-address.md)
 - [A large node never returned after a restart](bug-large-node-cannot-restart.md)
@@ -357,6 +362,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A tiny range looked like an outage, and 150 labels were refused](bug-table-limits.md)
 - [Long table descriptions made revocations fail](bug-table-parsing-blocks-revocations.md)
 - [`job table --output` replaced a researcher's own file](bug-table-replaces-foreign-files.md)
+- [Intervals missed where a few parameters held the scores' tail](bug-tail-in-few-parameters.md)
 - [A takeover put diaries under the consent of other people with the same identifiers](bug-takeover-mixes-namesakes.md)
 - [The limit on texts counted the store](bug-text-limit-counts-store.md)
 - [Texts that spell one number merged two trips](bug-text-zones-merge-trips.md)

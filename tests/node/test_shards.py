@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from types import SimpleNamespace
 
@@ -13,11 +14,13 @@ import pytest
 
 from choiceledger.ledger import entries
 from choiceledger.model.diaries import Diaries
+from choiceledger.node import shards
 from choiceledger.node.scoring import JobSummers, ScoringTask
 from choiceledger.node.shards import ShardExitedError, ShardPool
 from choiceledger.node.store_file import StoreChangedError
 from choiceledger.queries.records import FitTask, QueryPlan
 from choiceledger.simulation.processes import get_state
+from choiceledger.transport.files import lock_directory
 from tests.cluster.harness import wait_until
 
 DIARIES = Diaries(np.arange(11) ** 2, {"x": np.arange(100.0) ** 2})
@@ -143,3 +146,19 @@ def test_superseded_query_is_not_completed():
     next(summers.sum_slices(create_task([5, 6])))
     assert sum(summers.sum_slices(create_task([7]))) == 7
     assert computed_rows == [1, 4, 5, 7]
+
+
+@pytest.mark.skipif(not hasattr(os, "waitid"), reason="the pool cannot wait without reaping")
+def test_directory_is_unlocked_once_shards_that_are_still_starting_have_been_killed(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(shards, "isolate_forked_child", lambda _: time.sleep(60))
+    for _ in range(20):
+        with lock_directory(tmp_path):
+            pool = ShardPool(create_summer, lambda: create_task([]).store, 2)
+            pool.kill_processes()
+        states = [psutil.Process(process_id).status() for process_id in pool.process_ids]
+        lock_directory(tmp_path).release()
+        for process_id in pool.process_ids:
+            os.waitpid(process_id, 0)
+        assert states == [psutil.STATUS_ZOMBIE] * 2

@@ -117,6 +117,10 @@ class ShardPool:
         self._is_killed = True
         for index in range(len(self._shards)):
             self._send_signal(index, signal.SIGKILL)
+        # A shard that is still starting holds the lock of the node's directory until it has exited.
+        for process_id in self.process_ids if hasattr(os, "waitid") else ():
+            with contextlib.suppress(ChildProcessError):
+                os.waitid(os.P_PID, process_id, os.WEXITED | os.WNOWAIT)
 
     def check_heartbeats(self) -> None:
         """Resume a stopped shard, and kill one that stays silent.
