@@ -5,6 +5,6 @@
 **Cause.** A forked shard shares the directory's lock until it closes its inherited files. The node sent it SIGKILL and
 released its own descriptor, without waiting for the shard to exit.
 
-**Fix.** `ShardPool.kill_processes` waits for every exit, where Python has `os.waitid`.
+**Fix.** `ShardPool.kill_processes` waits for every exit.
 
 **Test.** `test_directory_is_unlocked_once_shards_that_are_still_starting_have_been_killed` in `tests/node/test_shards.py`.

@@ -50,6 +50,16 @@ def test_weibull_term_converges():
     check_private_fit(case, FitTask(case.format_model()), diaries, 4.0, max_width=3 * 1.8)
 
 
+@pytest.mark.xfail(
+    reason="the information test widens the intervals 1.8 times",
+    raises=AssertionError,
+    strict=False,
+)
+def test_weibull_term_has_intervals_of_the_usual_width():
+    case = UNMATCHED_CASES["weibull"]
+    check_private_fit(case, FitTask(case.format_model()), case.generate_diaries(8000, 5, 0), 4.0)
+
+
 def test_interval_is_widened_where_the_information_falls_along_the_ridge():
     case = UNMATCHED_CASES["shifted_power"]
     diaries = case.generate_diaries(10_000, 4, 20)

@@ -118,7 +118,7 @@ class ShardPool:
         for index in range(len(self._shards)):
             self._send_signal(index, signal.SIGKILL)
         # A shard that is still starting holds the lock of the node's directory until it has exited.
-        for process_id in self.process_ids if hasattr(os, "waitid") else ():
+        for process_id in self.process_ids:
             with contextlib.suppress(ChildProcessError):
                 os.waitid(os.P_PID, process_id, os.WEXITED | os.WNOWAIT)
 
