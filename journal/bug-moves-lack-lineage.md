@@ -16,7 +16,7 @@ could not see the store, so it guessed from counts whether the node was a succes
 
 - A node looks up its keys at the leader, which appends nothing. It sends no identifier of an erased resident.
 - `ResidentsMoved` names the revoked node and its last import. The node sends it only if the store descends from that import, has replaced all
-  trips since, or first got those residents afterwards. For the last case, the manifest lists the imports that added residents. An import before the
+  trips since, or first got those residents afterwards. For the last case, the manifest has the import that [claimed](bug-split-takes-residents-without-diaries.md) each resident. An import before the
   node's first enrolment does not count, since it may be [one week on an empty disk](bug-weekly-import-readmits-lost-store.md). No node inherits a counter.
 - An erased resident never moves. `CopiesErased` binds the node that erased the copy, and its successors if the resident is on one of its sources.
   While a store has diaries of a node that erased a copy, that resident waits until the store has succeeded that node.

@@ -115,8 +115,13 @@ class Store:
     residents: tuple[StoredResident, ...]
     column_names: tuple[str, ...] = COLUMN_NAMES
     diary_counter: int = 1
-    additions: tuple[tuple[int, int], ...] = ()
-    omitted_rows: frozenset[int] = frozenset()
+
+    @functools.cached_property
+    def claim_counters(self) -> list[int]:
+        return [0] * len(self.residents)
+
+    def has_trips(self, rows: list[int]) -> bool:
+        return True
 
     @property
     def lineage(self) -> tuple[tuple[int, int], ...]:

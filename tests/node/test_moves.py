@@ -27,12 +27,14 @@ class ModelledHosts:
         weeks: by resident, the weeks that an import has confirmed. Each has one trip.
         resident_ids: by node name, the residents of the host, including the erased ones.
         deleted_ids: by node name, other hosts' residents whose copies the host has erased.
+        listed_ids: residents whom another host's residents file has listed, without their diaries.
     """
 
     def __init__(self, directory, consortium, seed=0):
         self.directory, self.consortium, self.generator = directory, consortium, random.Random(seed)
         self.weeks, self.resident_ids, self.deleted_ids, self.backups = {}, {}, {}, {}
         self.erased_ids, self.unenrolled_ids = set(), set()
+        self.listed_ids = set()
         self._numbers = itertools.count(1)
 
     def create_name(self, resident_ids=(), deleted_ids=()):
@@ -57,8 +59,9 @@ class ModelledHosts:
         resident_ids = self.resident_ids[name] if resident_ids is None else resident_ids
         self.import_weeks(name, {each: self.weeks[each] for each in resident_ids}, **options)
 
-    def add_residents(self, name, resident_count):
-        weeks = {f"r{next(self._numbers)}.": [0] for _ in range(resident_count)}
+    def add_residents(self, name, resident_count, empty_diary_count=0):
+        diaries = [[0]] * resident_count + [[]] * empty_diary_count
+        weeks = {f"r{next(self._numbers)}.": diary for diary in diaries}
         self.import_weeks(name, weeks)
         self.weeks |= weeks
         self.resident_ids[name] += weeks
@@ -107,9 +110,14 @@ class ModelledHosts:
         self.backups[name] = shutil.copytree(self.directory / name, path)
 
     def lose_disk(self, name):
+        """Like `node residents`, the saved file also lists residents whom a split has omitted."""
+        stored = Host(self.directory / name).store.load_snapshot().residents
+        saved_ids = [each.resident_id for each in stored if not each.is_erased]
+        weeks = {each: self.weeks[each] for each in self.resident_ids[name]}
+        self.listed_ids.update(saved_ids - weeks.keys())
         self.consortium.stop_node(name)
         shutil.rmtree(self.directory / name)
-        self.import_diaries(name, replace_trips=True)
+        self.import_weeks(name, dict.fromkeys(saved_ids, ()) | weeks, replace_trips=True)
         self.start_node(name)
 
     def rename_node(self, earlier_name):
@@ -142,18 +150,25 @@ class ModelledHosts:
     def split_node(self, earlier_name):
         if len(live_ids := self.list_live_ids(earlier_name)) < 2:
             return
+        east_ids = live_ids[: len(live_ids) // 2]
+        if is_replaced_first := self.generator.random() < 0.25:
+            self.import_diaries(earlier_name, east_ids, replace_trips=True)
+            self.consortium.run_rounds()
         resident_ids = self.close_node(earlier_name)
         self.consortium.revoke_node(earlier_name)
-        east_ids = live_ids[: len(live_ids) // 2]
         parts = [east_ids, [each for each in resident_ids if each not in east_ids]]
         names = [self.create_name(part, self.deleted_ids[earlier_name]) for part in parts]
         for name, other_ids in zip(names, parts[::-1], strict=True):
-            origin = self.generator.choice(["own files", "all files", "directory", "replaced"])
-            if origin in ("directory", "replaced"):
+            origins = ["own files", "all files", "directory", "replaced", "trips only"]
+            origin = self.generator.choice(origins[:2] if is_replaced_first else origins)
+            if is_replaced_first and name == names[0]:
+                origin = "replaced first"
+            if origin not in ("own files", "all files"):
                 shutil.copytree(self.directory / earlier_name, self.directory / name)
-            if origin != "directory":
+            if origin not in ("directory", "replaced first"):
                 imported_ids = resident_ids if origin == "all files" else None
-                self.import_diaries(name, imported_ids, replace_trips=True)
+                options = {"residents": []} if origin == "trips only" else {}
+                self.import_diaries(name, imported_ids, replace_trips=True, **options)
             for each in other_ids if origin in ("all files", "directory") else ():
                 erase_diary(self.directory / name, each)
                 self.deleted_ids[name].add(each)
@@ -169,7 +184,12 @@ class ModelledHosts:
         ]
         if names:
             name, resident_ids = self.generator.choice(names), self.close_node(earlier_name)
-            self.import_diaries(name, resident_ids)
+            if self.listed_ids.intersection(resident_ids):
+                self.import_diaries(
+                    name, [*self.resident_ids[name], *resident_ids], replace_trips=True
+                )
+            else:
+                self.import_diaries(name, resident_ids)
             self.resident_ids[name] += resident_ids
             if self.generator.random() < 0.5:
                 self.check_safety()
@@ -200,11 +220,13 @@ class ModelledHosts:
         def read_diaries(name):
             stored = Host(self.directory / name).read_trips()
             stored_ids = {each for each, trips in stored.items() if trips}
-            return self.consortium.read_used_diaries(name), stored_ids
+            used = self.consortium.read_used_diaries(name)
+            return {each: weeks for each, weeks in used.items() if weeks}, stored_ids
 
         self.check_safety()
         for name in self.resident_ids:
-            weeks = {each: self.weeks[each] for each in self.list_live_ids(name)}
+            live_ids = self.list_live_ids(name)
+            weeks = {each: self.weeks[each] for each in live_ids if self.weeks[each]}
             # A node erases one returned diary at each poll.
             for _ in range(len(self.erased_ids) + 10):
                 if read_diaries(name) != (weeks, weeks.keys()):
@@ -227,6 +249,7 @@ def test_queries_use_exactly_the_current_diaries(tmp_path, monkeypatch, seed):
     operations = {
         hosts.add_week: 4,
         lambda name: hosts.add_residents(name, 2): 1,
+        lambda name: hosts.add_residents(name, 0, 2): 2,
         hosts.erase_resident: 2,
         hosts.erase_unenrolled_resident: 1,
         hosts.take_backup: 4,
@@ -316,15 +339,116 @@ def test_replacement_takes_no_resident_whom_it_omits(hosts, is_in_service, has_r
     hosts.check_completeness()
 
 
-def test_resident_whose_trips_the_earlier_name_discarded_moves_like_any_other(hosts):
+@pytest.mark.parametrize("has_recruits", [False, True])
+def test_resident_whose_trips_the_earlier_name_discarded_moves_like_any_other(hosts, has_recruits):
     earlier_name = hosts.found_node(3)
-    hosts.import_diaries(earlier_name, hosts.resident_ids[earlier_name][1:], replace_trips=True)
+    resident_ids = hosts.resident_ids[earlier_name]
+    recruits = [ResidentRow(resident_ids[2], (), 1.0)] * has_recruits
+    hosts.import_diaries(earlier_name, resident_ids[1:], replace_trips=True, residents=recruits)
     hosts.consortium.run_rounds()
     name = replace_node(hosts, earlier_name)
     shutil.copytree(hosts.directory / earlier_name, hosts.directory / name)
     hosts.consortium.start_node(name, hosts.directory / name)
     hosts.consortium.run_rounds()
     assert list_rosters(hosts)[name] == set(hosts.resident_ids[name])
+
+
+def start_split(hosts, south_has_trips=True, is_replaced_first=False, **options):
+    """Return the names of both halves. North runs in the old directory, and south has none yet."""
+    earlier_name = hosts.create_name()
+    resident_ids = hosts.add_residents(earlier_name, *((4, 0) if south_has_trips else (2, 2)))
+    hosts.start_node(earlier_name)
+    north, south = hosts.create_name(resident_ids[:2]), hosts.create_name(resident_ids[2:])
+    if not is_replaced_first:
+        hosts.consortium.revoke_node(earlier_name)
+    hosts.import_diaries(earlier_name, resident_ids[:2], replace_trips=True, **options)
+    hosts.consortium.run_rounds()
+    hosts.close_node(earlier_name)
+    hosts.consortium.revoke_node(earlier_name)
+    shutil.copytree(hosts.directory / earlier_name, hosts.directory / north)
+    hosts.start_node(north)
+    hosts.weeks |= {each: [0] for each in resident_ids[2:]}
+    return north, south
+
+
+def finish_split(hosts, south):
+    hosts.import_diaries(south, replace_trips=True)
+    hosts.start_node(south)
+    hosts.check_completeness()
+
+
+def test_split_may_replace_the_diaries_before_the_revocation(hosts):
+    finish_split(hosts, start_split(hosts, is_replaced_first=True)[1])
+
+
+def test_split_without_a_residents_file_leaves_residents_who_had_no_trips(hosts):
+    finish_split(hosts, start_split(hosts, south_has_trips=False, residents=[])[1])
+
+
+@pytest.mark.xfail(reason="the other half looks like residents with empty diaries", strict=True)
+def test_split_without_a_residents_file_may_precede_the_revocation(hosts):
+    finish_split(hosts, start_split(hosts, is_replaced_first=True, residents=[])[1])
+
+
+@pytest.mark.parametrize("is_split_finished", [False, True])
+def test_saved_residents_do_not_take_the_other_half_of_a_split(hosts, is_split_finished):
+    north, south = start_split(hosts)
+    if is_split_finished:
+        finish_split(hosts, south)
+    hosts.lose_disk(north)
+    finish_split(hosts, replace_node(hosts, south) if is_split_finished else south)
+
+
+def test_node_takes_back_the_half_that_it_omitted_by_a_plain_import(hosts):
+    _, south = start_split(hosts)
+    finish_split(hosts, south)
+    hosts.merge_node(south)
+    hosts.check_completeness()
+
+
+def test_residents_of_a_node_without_trips_move_with_their_first_import(hosts):
+    earlier_name = hosts.create_name()
+    resident_ids = hosts.add_residents(earlier_name, 0, 3)
+    hosts.start_node(earlier_name)
+    name = replace_node(hosts, earlier_name)
+    hosts.import_diaries(name, replace_trips=True)
+    hosts.start_node(name)
+    assert hosts.consortium.get_readiness(name)
+    hosts.weeks[resident_ids[0]] = [1]
+    hosts.import_diaries(name, resident_ids[:1])
+    hosts.check_safety()
+    assert list_rosters(hosts)[name] == set(resident_ids)
+
+
+@pytest.mark.parametrize(
+    "origin",
+    [
+        "directory",
+        "rebuilt",
+        "merged",
+        pytest.param(
+            "trips only",
+            marks=pytest.mark.xfail(reason="only the trips declare the residents", strict=True),
+        ),
+    ],
+)
+def test_move_does_not_show_whose_diary_is_empty(hosts, origin):
+    earlier_name = hosts.create_name()
+    resident_ids = hosts.add_residents(earlier_name, 2, 2)
+    hosts.start_node(earlier_name)
+    if origin == "merged":
+        name = hosts.found_node(1)
+        hosts.merge_node(earlier_name)
+    else:
+        name = replace_node(hosts, earlier_name)
+        if origin != "rebuilt":
+            shutil.copytree(hosts.directory / earlier_name, hosts.directory / name)
+        if origin != "directory":
+            options = {"residents": []} if origin == "trips only" else {}
+            hosts.import_diaries(name, replace_trips=True, **options)
+        hosts.start_node(name)
+    hosts.check_safety()
+    assert list_rosters(hosts)[name] >= set(resident_ids)
 
 
 def test_backup_takes_no_resident_whom_a_later_week_added(hosts):

@@ -1,7 +1,7 @@
 """Changes a node's store: imports diaries and residents, and erases diaries."""
 
 import errno
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -14,6 +14,7 @@ from choiceledger.node.capacity import (
     check_diary_lengths,
     load_fixed_capacity,
 )
+from choiceledger.node.claims import update_claim_counters
 from choiceledger.node.enrolment import LinkFile, count_changed_rules, merge_residents
 from choiceledger.node.erasure import IncompleteErasureError, erase_in_place, erase_link
 from choiceledger.node.exports import find_resident_row
@@ -25,7 +26,7 @@ from choiceledger.node.inputs.plausibility import check_plausibility
 from choiceledger.node.inputs.settings import create_settings
 from choiceledger.node.recovery import ImportHistoryGuard
 from choiceledger.node.residents import ResidentRow
-from choiceledger.node.store import DiaryStore, StoredResident, StoreSnapshot, StoreWriter
+from choiceledger.node.store import DiaryStore, StoredResident, StoreWriter
 from choiceledger.node.store_file import descends_from
 from choiceledger.node.store_records import StoreRecords
 
@@ -110,7 +111,6 @@ def import_diaries(
             records.read_enrolled_keys(),
         )
         writer.is_enrolled = bool(enrolled_keys)
-        writer.unlisted_rows = _find_unlisted_rows(previous, residents, replace_trips)
         get_seed = derive_seed or links.issue_seed
         merged = merge_residents(
             previous.residents, residents, get_seed, erased_ids, replace_trips, enrolled_keys
@@ -138,7 +138,8 @@ def import_diaries(
         if replace_trips and previous.diaries.trip_count and not merger.input_trip_count:
             raise InputError("the files hold no trips, so --replace would discard every diary")
         trip_capacity = load_fixed_capacity(directory)
-        trip_counts = _write_store(writer, merger, merged, trip_capacity, replace_trips)
+        listed_ids = {each.resident_id for each in residents}
+        trip_counts = _write_store(writer, merger, merged, trip_capacity, replace_trips, listed_ids)
         check_diary_lengths([resident.resident_id for resident in merged], trip_counts)
         trip_count = int(trip_counts.sum())
         # Only the saved output of `node residents` has keys.
@@ -233,20 +234,6 @@ def _rewrite_without_diary(store: DiaryStore, row: int) -> int:
         return writer.previous.diaries.trip_count - int(trip_counts.sum())
 
 
-def _find_unlisted_rows(
-    store: StoreSnapshot, residents: Sequence[ResidentRow], replace_trips: bool
-) -> frozenset[int]:
-    """Without a residents file, a replacement can omit only those whose trips it discards."""
-    rows = set(store.omitted_rows)
-    if replace_trips:
-        has_trips = np.diff(store.diaries.offsets) > 0
-        rows.update(
-            range(len(store.residents)) if residents else np.flatnonzero(has_trips).tolist()
-        )
-    listed_ids = {each.resident_id for each in residents}
-    return frozenset(row for row in rows if store.residents[row].resident_id not in listed_ids)
-
-
 def _list_erased_rows(residents: Sequence[StoredResident]) -> list[int]:
     return [row for row, resident in enumerate(residents) if resident.is_erased]
 
@@ -257,6 +244,7 @@ def _write_store(
     residents: Sequence[StoredResident],
     trip_capacity: FixedCapacity | None = None,
     replace_trips: bool = False,
+    listed_ids: Collection[str] = (),
 ) -> NDArray[np.int64]:
     """Return each resident's number of trips."""
     trip_counts = np.zeros(len(residents), np.int64)
@@ -265,6 +253,13 @@ def _write_store(
         trip_counts += np.bincount(group.resident_rows, minlength=len(residents))
     if trip_capacity:
         trip_capacity.check_diaries(np.cumulative_sum(trip_counts, include_initial=True))
+    claim_counters = update_claim_counters(
+        writer.previous.claim_counters,
+        np.array([each.resident_id in listed_ids for each in residents], np.bool_),
+        trip_counts > 0,
+        writer.import_counter if writer.is_enrolled and writer.previous.residents else 0,
+        replace_trips,
+    )
     writer.write_manifest(
         residents,
         trip_counts.tolist(),
@@ -272,6 +267,7 @@ def _write_store(
         merger.list_ambiguous_id_parts(),
         not replace_trips and _keeps_diaries(writer, merger, residents, trip_counts.tolist()),
         sorted(merger.file_fingerprints),
+        claim_counters,
     )
     return trip_counts
 

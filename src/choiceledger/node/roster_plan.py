@@ -11,8 +11,9 @@ from typing import TypeVar
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.moves import ResidentLocation
+from choiceledger.node.claims import UNDECLARED
 from choiceledger.node.store import StoredResident, StoreSnapshot
-from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from, get_addition_counter
+from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
 from choiceledger.protocol import (
     MAX_STATEMENT_BYTES,
@@ -40,6 +41,10 @@ _IS_NAMESAKE = (
     "own diaries and saved residents with --replace"
 )
 _OMITTED = "the last import with --replace had neither their rows of residents nor their trips"
+_HAS_NO_TRIPS = (
+    "the store has no trip of any resident of their revoked node; they move to the node that "
+    "imports their diaries"
+)
 _OUTDATED = (
     "the diary store is behind the ledger's last import of their revoked node; "
     + OUTDATED_STORE_REMEDY
@@ -129,11 +134,10 @@ class RosterPlanner:
         }
 
     def _is_omitted(self, row: int, location: ResidentLocation) -> bool:
-        """A replacement that the resident's own node has reported omits nobody."""
-        lineage, counter = self._store.lineage, location.import_counter
-        return row in self._store.omitted_rows and not (
-            counter >= lineage[0][0] and descends_from(lineage, counter)
-        )
+        """An undeclared resident counts as claimed if their own node ran with the replacement."""
+        if (claim_counter := self._store.claim_counters[row]) == UNDECLARED:
+            return not _continues_store(self._store, location.import_counter)
+        return claim_counter < 0
 
     def _create_plan(self) -> None:
         plan, overlapping_indices = self.plan, self._find_overlapping_nodes().keys()
@@ -164,8 +168,10 @@ class RosterPlanner:
                 new_residents.append(resident)
         plan.erasures += map(entries.CopiesErased, _split_pages(erased_keys))
         for (index, counter), rows in rows_by_source.items():
-            # One outdated diary shows a backup, whose later additions may be incomplete too.
-            if _has_current_diary(self._store, min(rows), counter):
+            # A residents file alone takes no node's residents. One trip suffices for all of rows.
+            if not (_continues_store(self._store, counter) or self._store.has_trips(rows)):
+                plan.left_out_counts[_HAS_NO_TRIPS] += len(rows)
+            elif _has_current_diaries(self._store, rows, counter):
                 pages = _split_pages([self._residents[row].public_key for row in rows])
                 plan.additions += (entries.ResidentsMoved(index, counter, each) for each in pages)
             else:
@@ -175,14 +181,19 @@ class RosterPlanner:
             plan.additions += _create_enrolments(page, self._delta)
 
 
-def _has_current_diary(store: StoreSnapshot, row: int, import_counter: int) -> bool:
-    """Return whether the diaries from row on are no older than another node's import_counter.
+def _continues_store(store: StoreSnapshot, import_counter: int) -> bool:
+    """Return whether store descends from import_counter without a replacement since."""
+    return import_counter >= store.lineage[0][0] and descends_from(store.lineage, import_counter)
 
-    They are if the store descends from that import, has replaced all trips since, or first got
-    those residents afterwards, while this node was in service.
+
+def _has_current_diaries(store: StoreSnapshot, rows: Sequence[int], import_counter: int) -> bool:
+    """Return whether the diaries at rows are no older than another node's import_counter.
+
+    They are if the store descends from that import, has replaced all trips since, or claimed them
+    all afterwards. One outdated diary shows a backup, whose later claims may be incomplete too.
     """
-    return descends_from(store.lineage, import_counter) or (
-        get_addition_counter(store.additions, row) > import_counter
+    return descends_from(store.lineage, import_counter) or all(
+        store.claim_counters[row] > import_counter for row in rows
     )
 
 

@@ -134,8 +134,7 @@ class StoreSnapshot:
         self.residents = manifest.residents
         self.columns = manifest.columns
         self.resident_id_parts = manifest.resident_id_parts or ()
-        self.omitted_rows = frozenset(manifest.omitted_rows or ())
-        self.additions = manifest.additions or ()
+        self.claim_counters = manifest.claim_counters or [0] * len(manifest.residents)
         self.file_fingerprints = manifest.file_fingerprints or ()
         self.diaries = Diaries(np.zeros(1, np.int64), {})
         self.lineage: Lineage = ()
@@ -144,6 +143,10 @@ class StoreSnapshot:
             self.lineage = (*earlier, (first, self.import_counter))
             self.diaries = _open_diaries(file, manifest, self._is_retained)
         self.column_names = tuple(self.diaries.columns)
+
+    def has_trips(self, rows: Sequence[int]) -> bool:
+        """Return whether any resident at rows has a trip."""
+        return bool(np.diff(self.diaries.offsets)[list(rows)].any())
 
     def verify_checksums(self) -> None:
         """Read every value, and raise StoreError if one is damaged."""
@@ -168,8 +171,6 @@ class StoreWriter:
         self.previous = previous
         # Whether the node has run with residents of its own.
         self.is_enrolled = False
-        # The rows that count as omitted unless they get a trip.
-        self.unlisted_rows = previous.omitted_rows
         self.import_counter = advance_import_counter(previous.import_counter)
         self._earlier_lineage = previous.lineage or ((0, 0),)
         self._file = file
@@ -199,18 +200,15 @@ class StoreWriter:
         resident_id_parts: Sequence[tuple[str, ...]] = (),
         keeps_diaries: bool = False,
         file_fingerprints: Sequence[bytes] = (),
+        claim_counters: Sequence[int] = (),
     ) -> None:
         assert len(residents) == len(trip_counts)
         assert sum(trip_counts) == sum(group.trip_count for group in self._row_groups)
         lineage = (*self._earlier_lineage, (self.import_counter, self.import_counter))
         diary_counter = self.previous.diary_counter if keeps_diaries else self.import_counter
         fields = residents, trip_counts, columns, self._row_groups, lineage, resident_id_parts
-        additions, first_row = self.previous.additions, len(self.previous.residents)
-        if self.is_enrolled and 0 < first_row < len(residents):
-            additions = (*additions, (first_row, self.import_counter))
-        omitted_rows = sorted(row for row in self.unlisted_rows if not trip_counts[row])
         data = msgspec.msgpack.encode(
-            Manifest(*fields, diary_counter, additions, file_fingerprints, omitted_rows)
+            Manifest(*fields, diary_counter, file_fingerprints, claim_counters)
         )
         header = Header(self.import_counter, self._file.tell(), zlib.crc32(data))
         self._file.write(data)

@@ -43,8 +43,6 @@ ColumnKind = Literal["number", "time", "text"]
 # first. Each file has an inclusive range, since an erasure in place adds 1 to its counter.
 # A first import that replaces nothing follows counter 0, that of a node without a store.
 Lineage = tuple[tuple[int, int], ...]
-# The first new row and the counter of each import that added residents to a node in service.
-Additions = tuple[tuple[int, int], ...]
 
 
 class StoreError(ChoiceLedgerError):
@@ -107,8 +105,7 @@ class Manifest(msgspec.Struct, frozen=True):
     lineage is as of the file's creation. resident_id_parts has the composite identifiers that
     other parts could spell too. diary_counter is that of the latest import that changed the diary
     of an earlier resident. file_fingerprints identify the imported files without trip identifiers.
-    omitted_rows are the residents whom no import has listed or given a trip since all trips were
-    replaced. Older files lack these fields and additions, and must keep their layout.
+    claims.py defines claim_counters. Older files lack these fields, and must keep their layout.
     """
 
     residents: Sequence[StoredResident] = ()
@@ -118,9 +115,8 @@ class Manifest(msgspec.Struct, frozen=True):
     lineage: Lineage | msgspec.UnsetType = msgspec.UNSET
     resident_id_parts: Sequence[tuple[str, ...]] | msgspec.UnsetType = msgspec.UNSET
     diary_counter: int | msgspec.UnsetType = msgspec.UNSET
-    additions: Additions | msgspec.UnsetType = msgspec.UNSET
     file_fingerprints: Sequence[bytes] | msgspec.UnsetType = msgspec.UNSET
-    omitted_rows: Sequence[int] | msgspec.UnsetType = msgspec.UNSET
+    claim_counters: Sequence[int] | msgspec.UnsetType = msgspec.UNSET
 
     def locate_row_groups(self) -> Iterator[tuple[RowGroup, NDArray[np.int64]]]:
         """Yield each row group with its resident rows, one per trip."""
@@ -146,14 +142,6 @@ def descends_from(lineage: Lineage, import_counter: int) -> bool:
     return import_counter < lineage[0][0] or any(
         first <= import_counter <= last for first, last in lineage
     )
-
-
-def get_addition_counter(additions: Additions, row: int) -> int:
-    """Return the counter of the import that added row, or a lower one if the node was new then.
-
-    A new node's import may be one week's file on an empty disk, so it claims no complete diaries.
-    """
-    return max((counter for first_row, counter in additions if first_row <= row), default=0)
 
 
 class _RawColumn(msgspec.Struct):
