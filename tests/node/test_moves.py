@@ -140,6 +140,7 @@ class ModelledHosts:
             self.erase_resident(name)
         if is_revoked_first := draw() < 0.5:
             self.consortium.revoke_node(earlier_name)
+            self.check_safety()
         self.start_node(name)
         if not is_revoked_first:
             self.consortium.revoke_node(earlier_name)
@@ -396,7 +397,10 @@ def test_saved_residents_do_not_take_the_other_half_of_a_split(hosts, is_split_f
     if is_split_finished:
         finish_split(hosts, south)
     hosts.lose_disk(north)
-    finish_split(hosts, replace_node(hosts, south) if is_split_finished else south)
+    if is_split_finished:
+        south = replace_node(hosts, south)
+        hosts.check_safety()
+    finish_split(hosts, south)
 
 
 def test_node_takes_back_the_half_that_it_omitted_by_a_plain_import(hosts):
