@@ -24,7 +24,9 @@ diaries. Leaving omitted residents out of `node residents` could lose the only c
 **Limits.** Without a residents file, the other half of a split cannot be told from residents with empty diaries. If the old node ran with that
 replacement they move, and otherwise they stay; the first can be a wrong answer and the second a leak. Each has a test that is expected to fail. A residents file that
 lists both halves takes both while they are on one node. If a move from a rebuilt store is interrupted and no remaining resident has a trip, those wait for one.
-Residents whom a recovery has listed without diaries need `--replace` for a later takeover.
+Residents whom a recovery has listed without diaries need `--replace` for a later takeover. A rebuilt store that erases the only diary with trips before
+the move takes nobody, so it is no successor, and that erasure binds only itself, as for a node of one resident. Seed 13 of the model shows this. Counting
+an erasure as a trip would let one erased copy reopen the first gap. Of seeds 12 to 47, only 25 fails too: it splits off a half without trips, and `--replace` refuses that.
 
 **Cost.** One to nine bytes of the manifest for each resident.
 
