@@ -248,6 +248,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A forecast left out a fifth of the trips with no warning](bug-omitted-trips-without-warning.md)
 - [A longer export of a one-day survey was refused](bug-one-day-diaries-refused.md)
 - [One fast clock set the ledger's time](bug-one-fast-clock.md)
+- [One node with an old disk let a query be released for a second cohort](bug-one-old-node-releases-second-cohort.md)
 - [One cell decided how a column was stored for everyone](bug-one-value-decides-column-kind.md)
 - [A change of operators, or a vouch, discarded a sealed query](bug-operator-change-fails-job.md)
 - [Some ordinary files were refused](bug-ordinary-files-refused.md)

@@ -121,9 +121,9 @@ def test_vouch_for_intact_disks_voids_nothing(system, is_committed):
 
 
 @pytest.mark.parametrize("is_backup", [False, True])
-@pytest.mark.parametrize("restarts_nodes", [False, True])
+@pytest.mark.parametrize("restart_delay_ms", [None, 12_000, 90_000])
 def test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_query(
-    system, restarts_nodes, is_backup
+    system, restart_delay_ms, is_backup
 ):
     job = submit_job(system)
     leader, query = wait_for_uncommitted_seal(system, job), job.query
@@ -137,13 +137,13 @@ def test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_que
     wait_until_finished(system, job)
     assert job.steps[0].opened_index == query.index
 
-    if restarts_nodes:
+    if restart_delay_ms:
         system.run_for(1000)
         system.crash(system.nodes)
         # The first node to return has an old disk too.
         system.nodes[0].checkpoint = old_checkpoint
         system.nodes[0].start()
-        system.scheduler.schedule(12_000, system.start, system.nodes)
+        system.scheduler.schedule(restart_delay_ms, system.start, system.nodes)
     system.crash(system.members)
     system.forget_commits()
     for operator, image in images.items():
@@ -161,6 +161,8 @@ def test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_que
 
     system.send_message = record_shares
     vouch_for_operators(system, list(images))
+    system.run_for(max(0, (restart_delay_ms or 0) - 12_000))
+    assert query.hash not in released
     [void] = system.wait_until(lambda: system.list_entries(entries.QueryVoided), "void")
     assert (void.query_index, void.reason) == (
         query.index,

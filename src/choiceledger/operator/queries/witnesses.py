@@ -8,8 +8,8 @@ A query that was sealed before the vouch needs witnesses. An abandoned history m
 for another cohort, and shares for two cohorts would unmask their difference. Only a later leader
 could have sealed that cohort, and each of its nodes would have stored a checkpoint from that leader
 first. So no other seal exists once the query's remaining nodes are too few for one, or hold too few
-residents. A node's disk can be old too, so the leader waits for a majority of witnesses while more
-nodes arrive.
+residents. A node's disk can be old too, so the leader waits for a majority of witnesses, or until
+most residents' nodes have returned and no more arrive.
 """
 
 from enum import Enum, auto
@@ -64,11 +64,12 @@ class SealWitnesses:
             return SealStatus.UNPROVEN
         witness_indices = [index for index in query.sessions if self._is_witness.get(index)]
         is_complete = all(index in self._is_witness for index in query.sessions)
-        is_final = is_complete or self._ledger.now_ms >= self._deadline_ms
+        # The timeout only frees the other jobs, which wait anyway while most residents are away.
+        is_final = is_complete or (
+            self._ledger.now_ms >= self._deadline_ms and self._have_most_residents_returned(query)
+        )
         if self._permits_other_seal(query, witness_indices):
-            # A void only frees the other jobs, which wait anyway while most residents are away.
-            is_void = is_complete or (is_final and self._have_most_residents_returned(query))
-            return SealStatus.UNPROVEN if is_void else SealStatus.UNDECIDED
+            return SealStatus.UNPROVEN if is_final else SealStatus.UNDECIDED
         has_majority = 2 * len(witness_indices) > len(query.sessions)
         return SealStatus.UNIQUE if has_majority or is_final else SealStatus.UNDECIDED
 
