@@ -9,6 +9,8 @@ about 4 or more, since they do allow for large weights.
 **Fix.** Both have their margins. The first attempt subtracted them, and withheld too many reachable targets. Hidden trips also add to the
 denominator, so an availability A with the margin m is at least A / (1 + m / A). The margins are those of the last measurement, which is the more precise.
 
+That fix withheld ordinary targets, which bug-calibrate-withheld-reachable-target.md reduces. "Now" below is the state before that.
+
 **Cost.** Where the budget cannot exclude such residents, a reachable target is withheld after the charge. No test could do otherwise: ten residents more or
 fewer look nearly the same. The cells are the models in 20 jobs at epsilon 0.5, 1 and 2. The median standard error is that of the old adjustment at epsilon 1.
 

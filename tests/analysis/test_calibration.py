@@ -96,18 +96,41 @@ def test_invalid_calibration_names_its_cause(model_text, targets, message):
         describe_task(CalibrationTask((FittedModel(model_text, tuple(TRUTH)),), targets))
 
 
-def test_target_that_a_few_large_weights_make_unreachable_is_withheld():
-    diaries = support.create_diaries(np.full(10_000, 4))
+def create_weighted_diaries(lengths, count, weight):
+    """The first 2,000 residents have no car, and the first count of them have weight."""
+    diaries = support.create_diaries(lengths)
     columns = diaries.columns
     columns["has_car"] = 1.0 * (columns["row"] >= 2000)
     columns["choice"] = np.maximum(columns["choice"], 1 - columns["has_car"])
-    columns["weight"] = np.where(columns["row"] < 40, 50.0, 1.0)
+    columns["weight"] = np.where(columns["row"] < count, weight, 1.0)
+    return diaries
+
+
+def test_target_that_a_few_large_weights_make_unreachable_is_withheld():
+    diaries = create_weighted_diaries(np.full(10_000, 4), 40, 50)
     # The car is available on 67% of the weighted trips.
     task = CalibrationTask((support.FIT,), {"drive": 0.74, "bus": 0.26}, Weight("weight", 50))
     assert not run_analysis(task, diaries, 1).tables
 
 
-@pytest.mark.parametrize(("max_weight", "target", "epsilon"), [(20, 0.65, 1), (100, 0.5, 2)])
+@pytest.mark.parametrize(("count", "weight", "target"), [(40, 50, 0.74), (10, 100, 0.76)])
+def test_target_that_large_weights_make_unreachable_keeps_part_of_the_budget(count, weight, target):
+    diaries = create_weighted_diaries(np.full(10_000, 4), count, weight)
+    targets = {"drive": target, "bus": 1 - target}
+    task = CalibrationTask((support.FIT,), targets, Weight("weight", weight))
+    for seed in range(10):
+        result = run_job(task, diaries, 1.0, seed)
+        assert not result.estimate.converged
+        assert result.steps[-1].remaining_rho_units > result.steps[0].remaining_rho_units / 10
+
+
+NEAR_LIMIT_BUG = pytest.mark.xfail(strict=True, reason="noise hides 20 residents of weight 50")
+
+
+@pytest.mark.parametrize(
+    ("max_weight", "target", "epsilon"),
+    [(20, 0.65, 1), (100, 0.5, 2), (100, 0.5, 1), pytest.param(50, 0.73, 1, marks=NEAR_LIMIT_BUG)],
+)
 def test_reachable_target_gets_a_model_under_an_unused_weight_cap(max_weight, target, epsilon):
     diaries = support.create_diaries(np.full(10_000, 4))
     columns = diaries.columns
@@ -116,3 +139,13 @@ def test_reachable_target_gets_a_model_under_an_unused_weight_cap(max_weight, ta
     targets = {"drive": target, "bus": 1 - target}
     task = CalibrationTask((support.FIT,), targets, Weight("weight", max_weight))
     assert sum(item.converged for item in support.run_seeds(task, diaries, 10, epsilon)) >= 9
+
+
+@pytest.mark.xfail(strict=True, reason="a diary with a large weight counts with a limited length")
+def test_target_that_a_long_diary_with_a_large_weight_makes_unreachable_is_withheld():
+    lengths = np.ceil(np.random.default_rng(3).lognormal(1.1, 0.8, 10_000)).astype(int)
+    diaries = create_weighted_diaries(lengths, 15, 50)
+    target = np.average(diaries.columns["has_car"], weights=diaries.columns["weight"]) + 0.003
+    targets = {"drive": target, "bus": 1 - target}
+    task = CalibrationTask((support.FIT,), targets, Weight("weight", 50))
+    assert sum(run_job(task, diaries, 4.0, seed).estimate.converged for seed in range(12)) <= 1

@@ -5,7 +5,8 @@ The cheap second query is repeated at new constants while it shows a large gap. 
 gives the last step, and the errors from which the new constants' covariance follows.
 
 If availabilities limit given targets, a long last step may be far off. A part of the main query
-then comes first, and also measures the availabilities.
+then comes first, and also measures the availabilities. If it cannot exclude that a few large
+weights make a target unreachable, the queries of `target_slack` follow it.
 """
 
 import copy
@@ -16,7 +17,7 @@ from collections.abc import Mapping, Sequence
 import msgspec
 import numpy as np
 
-from choiceledger.analysis import bounds, rows
+from choiceledger.analysis import bounds, rows, target_slack
 from choiceledger.analysis.handlers import (
     TOO_NOISY_ESTIMATE,
     BlockSource,
@@ -160,6 +161,9 @@ class Calibration(ModelAnalysis):
         shifted.cohort_size = max(self.cohort_size, diaries.resident_count)
 
         def compute_blocks(query: Query, rows: Rows) -> Mapping[str, FloatArray]:
+            if query.stage == target_slack.SLACK_STAGE:
+                selected = diaries.select_residents(rows)
+                return {query.stage: self._compute_slack_words(query, selected, generator)}
             if "shifts" not in query.arguments:
                 return unshifted_source(query, rows)
             shifted.parameter_values = self._shift_constants(np.array(query.arguments["shifts"]))
@@ -187,11 +191,35 @@ class Calibration(ModelAnalysis):
             return _UNREACHED_ESTIMATE
         if reachability.is_confirmed(survey.estimates, bounds.MIN_SIGNAL_RATIO):
             survey.drop_ratio(_AVAILABILITY_NAME)
+        sets, targets = reachability.find_uncertain_sets(survey.estimates)
+        if 0 < len(sets) <= target_slack.MAX_SET_COUNT:
+            if not (yield from target_slack.confirm_slacks(sets, targets, sizes)):
+                return _UNCONFIRMED_ESTIMATE
+            survey.drop_ratio(_AVAILABILITY_NAME)
         step = self._create_equations(survey.estimates).step
         shifts += step * _MAX_STEP / max(np.ptp(step), _MAX_STEP)
         survey.arguments = {"shifts": shifts.tolist()}
         survey.estimates["share"].values[:] = self._targets
         return None
+
+    def _compute_slack_words(
+        self, query: Query, diaries: Diaries, generator: np.random.Generator
+    ) -> FloatArray:
+        sets = np.reshape(query.arguments["sets"], (-1, len(self.alternative_names)))
+        summer = PredictionSummer(
+            self,
+            ChoicePredictor(self.model, [{}]),
+            lambda predictions: {
+                _AVAILABILITY_NAME: np.sign(np.tensordot(sets, predictions.probabilities[0], 1))
+            },
+            {_AVAILABILITY_NAME: len(sets)},
+            diaries,
+            generator,
+            directions=self._directions[:, :0],
+        )
+        [sums] = summer.compute_sums([Segmentation(())])
+        available = sums.predictions[_AVAILABILITY_NAME][:, 0]
+        return target_slack.compute_slack_words(available, sums.trips[:, 0], query)
 
     def _shift_constants(self, shifts: FloatArray) -> tuple[float, ...]:
         return tuple((self.parameter_values + self._directions @ shifts).tolist())

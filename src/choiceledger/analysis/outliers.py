@@ -32,7 +32,7 @@ _MAX_WEIGHTED_VALUE_RATIO = 4
 _MIN_WEIGHTED_BOUND_FRACTION = 0.25
 # An outlier counts with at most the mean diary's length. This factor restores the trips beyond it,
 # if outliers' lengths are lognormal with a sigma of up to 0.86, and not larger than the others'.
-_MAX_SIZE_RATIO = 1.5
+MAX_SIZE_RATIO = 1.5
 # Relative to the cost of the query's other blocks.
 _COST_FRACTION = 0.25
 # In standard deviations of the word's noise.
@@ -62,7 +62,7 @@ class ResidualRange:
 
     def compute_outage_margins(self, share: float) -> FloatArray:
         """Return how far a missing share, with diaries of mean length, can move mean residuals."""
-        return share * self.extremes / _MAX_SIZE_RATIO
+        return share * self.extremes / MAX_SIZE_RATIO
 
     def correct_means(
         self, means: FloatArray, noise: float, residuals: Release, outliers: Release
@@ -88,9 +88,9 @@ class ResidualRange:
         signed_tails = np.outer(tails, [-1, 1])
         chi_square = np.square(tails / unclipped_noise).sum()
         if scipy.special.chdtrc(len(tails), chi_square) < _TAIL_P_VALUE:
-            return unclipped, unclipped_noise, (_MAX_SIZE_RATIO - 1) * signed_tails.clip(0)
+            return unclipped, unclipped_noise, (MAX_SIZE_RATIO - 1) * signed_tails.clip(0)
         # The outliers may belong to another ratio of the job.
-        unclipped_margins = _MAX_SIZE_RATIO * (signed_tails + quantile * unclipped_noise)
+        unclipped_margins = MAX_SIZE_RATIO * (signed_tails + quantile * unclipped_noise)
         return means, noise, unclipped_margins.clip(0, margins)
 
 
@@ -167,8 +167,8 @@ def create_residual_range(
         offsets = offsets.clip([0, -np.inf], [np.inf, 0])
     distances = np.abs(np.subtract(limits, offsets))
     weighted_distances = distances.clip(max=_MAX_WEIGHTED_VALUE_RATIO * mean_magnitude)
-    weighted_extremes = _MAX_SIZE_RATIO * weighted_size * weighted_distances
-    extremes = np.maximum(_MAX_SIZE_RATIO * mean_size * distances, weighted_extremes)
+    weighted_extremes = MAX_SIZE_RATIO * weighted_size * weighted_distances
+    extremes = np.maximum(MAX_SIZE_RATIO * mean_size * distances, weighted_extremes)
     bound = max(bound, _MIN_WEIGHTED_BOUND_FRACTION * _compute_max_norm(weighted_extremes))
     max_norm, cells = _compute_max_norm(extremes), np.isfinite(centres)
     min_bound = max_norm if 2 * bound >= max_norm else bound
@@ -197,7 +197,7 @@ def compute_outlier_words(
     """
     min_bounds, max_norms = ranges.T
     # A long diary of ordinary values is no outlier: `long_diaries` allows for it.
-    thresholds = np.outer(np.maximum(relative_sizes / _MAX_SIZE_RATIO, 1), min_bounds)
-    fractions = _MAX_SIZE_RATIO * np.minimum(norms, 2 * (norms - thresholds)) / max_norms
+    thresholds = np.outer(np.maximum(relative_sizes / MAX_SIZE_RATIO, 1), min_bounds)
+    fractions = MAX_SIZE_RATIO * np.minimum(norms, 2 * (norms - thresholds)) / max_norms
     words: FloatArray = fractions.max(axis=1).clip(0, 1) - 0.5
     return words

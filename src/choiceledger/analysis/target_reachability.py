@@ -11,6 +11,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from choiceledger.analysis.bounds import MIN_SIGNAL_RATIO, NORMAL_QUANTILE_95
+from choiceledger.analysis.handlers import Flags
 from choiceledger.analysis.ratios import RatioEstimate
 from choiceledger.model.structure import Model
 from choiceledger.queries.radial_code import FloatArray
@@ -47,9 +48,12 @@ class Reachability:
         self._weighted_sums += estimate.values[0] / estimate.noise_variances[0]
         self._margins = estimate.outlier_margins[0].T
 
-    def has_excessive_target(self, threshold: float = NORMAL_QUANTILE_95) -> bool:
+    def has_excessive_target(
+        self, threshold: float = NORMAL_QUANTILE_95, has_margins: bool = True
+    ) -> bool:
         """Return whether a set's target exceeds its groups' availabilities by threshold errors."""
-        limits = self._members @ (self._weighted_sums / self._precisions + self._margins[1])
+        availabilities = self._weighted_sums / self._precisions
+        limits = self._members @ (availabilities + has_margins * self._margins[1])
         deviations = np.sqrt(self._members @ (1 / self._precisions))
         return bool((self._targets > limits + threshold * deviations).any())
 
@@ -57,6 +61,23 @@ class Reachability:
         self, estimates: Mapping[str, RatioEstimate], threshold: float = NORMAL_QUANTILE_95
     ) -> bool:
         """Return whether every set's target is below its availability by threshold errors."""
+        return bool(self._confirm_sets(estimates, threshold).all())
+
+    def find_uncertain_sets(
+        self, estimates: Mapping[str, RatioEstimate]
+    ) -> tuple[Flags, FloatArray]:
+        """Return the modes and the target of each set that is not clearly confirmed.
+
+        Return no set unless margins for large weights, more than noise, prevent a confirmation,
+        and the measured availabilities, which have presence weights, permit every target.
+        """
+        has_wide_margin = self._margins[0] > NORMAL_QUANTILE_95 / np.sqrt(self._precisions)
+        is_uncertain = ~self._confirm_sets(estimates, MIN_SIGNAL_RATIO)
+        is_uncertain &= has_wide_margin.any() and not self.is_confirmed(estimates)
+        is_uncertain &= not self.has_excessive_target(0, has_margins=False)
+        return self._sets[is_uncertain] > 0, self._targets[is_uncertain]
+
+    def _confirm_sets(self, estimates: Mapping[str, RatioEstimate], threshold: float) -> Flags:
         shares, substitutions = estimates["share"], estimates["substitution"]
         limits = (self._weighted_sums - threshold * np.sqrt(self._precisions)) / self._precisions
         # Hidden trips without the mode add to the denominator. A margin is linear in their share.
@@ -75,4 +96,4 @@ class Reachability:
         # The other modes' targets may be within the noise of 0, as their constants' errors show.
         is_rare = 1 - self._targets < MIN_SIGNAL_RATIO * deviations
         is_rare &= (self._targets > 0.5) & (self._members.sum(axis=1) > 1)
-        return bool((is_below | is_rare & (gaps < margins)).all())
+        return np.asarray(is_below | is_rare & (gaps < margins))
