@@ -156,6 +156,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Beside a rare class, the common class's interval missed](bug-dominant-class-interval.md)
 - [A drafted dictionary missed a file in miles](bug-draft-misses-miles.md)
 - [A local cluster's draft publishes labels and ranges of its diaries (partly open)](bug-draft-publishes-diary-values.md)
+- [On Python 3.11.2, a client gave up after a dropped handshake](bug-dropped-handshake-on-early-python.md)
 - [Dates from 1966 to 1973 were refused](bug-early-date-refused.md)
 - [A week that equalled another was taken for a repeat](bug-equal-week-taken-for-repeat.md)
 - [Any rewrite returned an outdated store to queries](bug-erase-readmits-outdated-store.md)

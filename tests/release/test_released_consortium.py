@@ -44,7 +44,9 @@ def release(request):
 def expected(release, tmp_path, monkeypatch):
     """Unpack the consortium into the working directory, and return the release's reports."""
     with tarfile.open(Path(__file__).with_name(f"consortium-{release}.tar.xz")) as archive:
-        archive.extractall(tmp_path, filter="data")
+        # Python has extraction filters only from 3.11.4 on.
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)
+        archive.extractall(tmp_path)
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("CHOICELEDGER_CONFIG", "cluster/client.toml")
     return json.loads(Path("expected.json").read_text())

@@ -335,7 +335,9 @@ def create_anonymous_context(authority_path: Path) -> ssl.SSLContext:
 
 
 def _is_closed_by_peer(error: BaseException | None) -> bool:
-    while error and not isinstance(error, ConnectionResetError | ssl.SSLEOFError):
+    # Some builds of Python 3.11 report an unexpected end of file as SSLZeroReturnError.
+    closed_types = ConnectionResetError, ssl.SSLEOFError, ssl.SSLZeroReturnError
+    while error and not isinstance(error, closed_types):
         error = error.__cause__ or error.__context__
     return error is not None
 
