@@ -285,6 +285,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`consent verify` accepted receipts of expired and revoked operators](bug-receipt-ignores-certificate.md)
 - [`--receipt` and `audit export` replaced any file](bug-receipt-replaces-any-file.md)
 - [The history test timed out on overloaded cores](bug-recorder-backlog.md)
+- [A recovered node takes both parts of a later split](bug-recovered-node-takes-second-split.md)
 - [A recovery undid corrections and removals](bug-recovery-keeps-stale-trips.md)
 - [The saved keys were refused after a weekly import on an empty disk](bug-recovery-refused-after-weekly-import.md)
 - [A recovery in alphabetical order returned removed trips](bug-recovery-returns-removed-trips.md)

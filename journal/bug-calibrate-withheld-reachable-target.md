@@ -30,3 +30,7 @@ with that weight would make it unreachable, and a test that tells the two popula
 Accepting such a target would be worse: the adjustment then has a standard error of 1.7 or more, so the budget buys little, and the model may not exist.
 
 **Tests.** `test_reachable_target_gets_a_model_under_an_unused_weight_cap`, whose last case is expected to fail, and `test_target_that_large_weights_make_unreachable_keeps_part_of_the_budget`.
+
+**A gap.** An independent model tester had 10 of 70 jobs fail on real nodes. A target that the first measurement confirmed at 1.96 standard deviations,
+but not at 4, skipped the direct test and could fail the final check. It now takes that test. Of 60 simulated jobs, 2 fail instead of 5; their cause
+is not traced. `test_target_that_is_barely_confirmed_at_first_is_tested_directly` has the other three.

@@ -149,3 +149,19 @@ def test_target_that_a_long_diary_with_a_large_weight_makes_unreachable_is_withh
     targets = {"drive": target, "bus": 1 - target}
     task = CalibrationTask((support.FIT,), targets, Weight("weight", 50))
     assert sum(run_job(task, diaries, 4.0, seed).estimate.converged for seed in range(12)) <= 1
+
+
+def run_calibration_under_an_unused_cap(seed):
+    diaries = create_weighted_diaries(np.full(10_000, 4), 0, 1)
+    task = CalibrationTask((support.FIT,), {"drive": 0.5, "bus": 0.5}, Weight("weight", 100))
+    return run_job(task, diaries, 1.0, seed).estimate
+
+
+@pytest.mark.parametrize("seed", [107, 127, 134])
+def test_target_that_is_barely_confirmed_at_first_is_tested_directly(seed):
+    assert run_calibration_under_an_unused_cap(seed).converged
+
+
+@pytest.mark.xfail(reason="2 of 60 jobs still give no model", raises=AssertionError, strict=False)
+def test_distant_target_always_gets_a_model_under_an_unused_weight_cap():
+    assert all(run_calibration_under_an_unused_cap(seed).converged for seed in (136, 144))

@@ -403,6 +403,20 @@ def test_saved_residents_do_not_take_the_other_half_of_a_split(hosts, is_split_f
     finish_split(hosts, south)
 
 
+@pytest.mark.xfail(reason="the recovery claims every saved resident", raises=AssertionError)
+def test_recovered_node_takes_only_its_part_of_a_second_split(hosts):
+    north, south = start_split(hosts)
+    finish_split(hosts, south)
+    hosts.lose_disk(north)
+    north_id, west_id = hosts.close_node(south)
+    hosts.consortium.revoke_node(south)
+    hosts.import_diaries(north, [north_id])
+    hosts.resident_ids[north].append(north_id)
+    hosts.consortium.run_rounds()
+    assert north_id in list_rosters(hosts)[north]
+    assert west_id not in list_rosters(hosts)[north]
+
+
 def test_node_takes_back_the_half_that_it_omitted_by_a_plain_import(hosts):
     _, south = start_split(hosts)
     finish_split(hosts, south)

@@ -73,7 +73,7 @@ class Reachability:
         """
         has_wide_margin = self._margins[0] > NORMAL_QUANTILE_95 / np.sqrt(self._precisions)
         is_uncertain = ~self._confirm_sets(estimates, MIN_SIGNAL_RATIO)
-        is_uncertain &= has_wide_margin.any() and not self.is_confirmed(estimates)
+        is_uncertain &= has_wide_margin.any()
         is_uncertain &= not self.has_excessive_target(0, has_margins=False)
         return self._sets[is_uncertain] > 0, self._targets[is_uncertain]
 
