@@ -1,5 +1,6 @@
 """Intervals allow for residents whose scores lie in layers that noise hides."""
 
+import functools
 from dataclasses import replace
 
 import numpy as np
@@ -22,8 +23,10 @@ from tests.fit.binary_logits import (
     generate_binary_diaries,
 )
 from tests.fit.test_hard_models import replace_columns
+from tests.fit.test_known_issues import expect_failure
 
 MIN_COVERAGE = 182 / 200
+CITY_LOGIT_TEXT = MISSPECIFIED_MODELS["city_logit"]
 
 
 def compute_coverages(results, estimates, sampling_errors):
@@ -34,15 +37,36 @@ def compute_coverages(results, estimates, sampling_errors):
     return np.mean(upper - lower, axis=0)
 
 
-def test_misspecified_logit_with_long_diaries_covers_its_optimum():
+@functools.cache
+def fit_long_diaries(proposer, seed):
     """Each extreme diary has six copies, so the tail's direction cannot be predicted."""
+    task, rows = FitTask(CITY_LOGIT_TEXT, proposer=proposer), np.repeat(np.arange(3000), 6)
+    return run_job(task, ResampledNodes(task, generate_long_diaries(), rows, seed), 4.0, seed)
+
+
+@functools.cache
+def generate_long_diaries():
     spec = replace(CASES["city_logit"], resident_count=3000, trip_count=450_000)
-    task = FitTask(MISSPECIFIED_MODELS["city_logit"], proposer="newton")
-    diaries, rows = generate_population(spec, 1)[1], np.repeat(np.arange(3000), 6)
-    results = [run_job(task, ResampledNodes(task, diaries, rows, x), 4.0, x) for x in range(4)]
-    pooled = fit_pooled(parse_model(task.model_text), diaries, thread_count=1)
+    return generate_population(spec, 1)[1]
+
+
+@pytest.mark.parametrize(("proposer", "seed_count"), [("newton", 4), ("surrogate", 2)])
+def test_misspecified_logit_with_long_diaries_covers_its_optimum(proposer, seed_count):
+    results = [fit_long_diaries(proposer, seed) for seed in range(seed_count)]
+    pooled = fit_pooled(parse_model(CITY_LOGIT_TEXT), generate_long_diaries(), thread_count=1)
     coverages = compute_coverages(results, pooled.estimates, pooled.standard_errors / np.sqrt(6))
     assert coverages.min() > MIN_COVERAGE
+
+
+@expect_failure(reason="the score layers below the noise hold a standard error of some gradients")
+def test_misspecified_logit_with_long_diaries_is_unbiased():
+    model = parse_model(CITY_LOGIT_TEXT)
+    results = [fit_long_diaries("surrogate", seed) for seed in range(2)]
+    expected = fit_pooled(model, generate_long_diaries(), thread_count=1)
+    errors = np.mean([item.parameters for item in results], axis=0) - expected.estimates
+    names = ["b_age_walk", "b_income_transit", "asc_transit"]
+    ratios = (errors / expected.standard_errors * np.sqrt(6))[np.isin(model.parameter_names, names)]
+    assert np.abs(ratios).mean() < 0.6
 
 
 def test_coefficient_of_misreported_costs_covers_its_optimum():
