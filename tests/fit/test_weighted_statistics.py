@@ -10,10 +10,8 @@ from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import FitTask
 from tests.fit.test_population_changes import MODEL_TEXT
 
-HIDDEN_WEIGHTS_BUG = pytest.mark.xfail(reason="noise hides the residents with large weights")
 
-
-@pytest.mark.parametrize("epsilon", [4.0, pytest.param(1.0, marks=HIDDEN_WEIGHTS_BUG)])
+@pytest.mark.parametrize("epsilon", [4.0, 1.0])
 def test_weighted_log_likelihood_is_within_its_noise(epsilon):
     generator = np.random.default_rng(3)
     lengths = generator.integers(2, 12, 20_000)

@@ -179,9 +179,12 @@ def report_unusable_trips(estimate: Estimate, unusable: Release) -> Estimate:
 
 
 def compute_fit_statistics(
-    releases: dict[str, Release], cohort_size: int, parameter_count: int
+    releases: dict[str, Release], cohort_size: int, parameter_count: int, max_weight_ratio: float
 ) -> Statistics:
-    """Return name -> (value, noise). The sample size in the BIC is the number of residents."""
+    """Return name -> (value, noise). The sample size in the BIC is the number of residents.
+
+    max_weight_ratio is the model's max_weight over the mean weight.
+    """
     release = releases.get("weighted_log_likelihoods") or releases["log_likelihoods"]
     means = estimate_mean(release)
     mean_noise = math.sqrt(means.variance)
@@ -195,7 +198,7 @@ def compute_fit_statistics(
     if is_weighted:
         values, mean_noise = _include_large_weights(release, values, mean_noise)
     totals = cohort_size * pair * (pair @ values[:2]) / (pair @ pair)
-    noises = np.full(2, cohort_size * mean_noise)
+    noises, hidden_error = np.full(2, cohort_size * mean_noise), 0.0
     if is_weighted:
         # The weights are scaled to a mean of 1 over the trips of this query's cohort.
         trip_counts, size = estimate_mean(releases["trip_count"]), max(values[2], mean_noise)
@@ -205,6 +208,8 @@ def compute_fit_statistics(
             totals * math.sqrt(trip_counts.variance),
         )
         totals, noises = totals * trip_counts.values[0] / size, noises / size
+        hidden_error = _compute_hidden_weight_error(release, size, mean_noise, max_weight_ratio)
+        noises = np.hypot(noises, hidden_error * totals)
     (value, null_value), (noise, null_noise) = totals.tolist(), noises.tolist()
     statistics = {
         "log_likelihood": (value, noise),
@@ -214,7 +219,8 @@ def compute_fit_statistics(
     }
     if pair[1] < -INTERVAL_Z * pair_noise:
         ratio = value / null_value
-        statistics["rho_squared"] = (1 - ratio, math.hypot(1, ratio) * pair_noise / -float(pair[1]))
+        ratio_noise = math.hypot(1, ratio) * pair_noise / -float(pair[1])
+        statistics["rho_squared"] = (1 - ratio, math.hypot(ratio_noise, hidden_error / 2))
     return statistics
 
 
@@ -230,6 +236,20 @@ def _include_large_weights(
     return (
         sums[int(np.argmax(scores))] if max(scores) > _LARGE_WEIGHT_THRESHOLD else (values, noise)
     )
+
+
+def _compute_hidden_weight_error(
+    release: Release, trip_count: float, noise: float, max_weight_ratio: float
+) -> float:
+    """Return the relative error in a log-likelihood from large weights that noise may hide.
+
+    trip_count is the mean of the detected weighted trips, and noise its standard deviation. The
+    layers that reach a diary of the mean length with the maximum weight could hold more. The
+    log-likelihood of those trips may differ from the others' by its whole size.
+    """
+    layer_count = 1 + int(np.searchsorted(release.knots, max_weight_ratio * release.knots[0]))
+    hidden_count = math.sqrt(max(release.sum_layers(layer_count)[1] ** 2 - noise**2, 0))
+    return hidden_count / (trip_count + hidden_count)
 
 
 def _find_transform_parameters(model: Model) -> Mask:

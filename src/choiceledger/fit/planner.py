@@ -73,7 +73,7 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         estimate, late_share, inference.active_fractions, session.context.resident_count
     )
     statistics = diagnostics.compute_fit_statistics(
-        releases, session.cohort_size, len(inference.point)
+        releases, session.cohort_size, len(inference.point), model.max_weight / session.mean_weight
     )
     context = session.context
     capped_count = count_capped_residents(context.rho_units, context.resident_count)
