@@ -230,6 +230,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The dictionary's label n/a was read as missing](bug-missing-text-label-unreachable.md)
 - [Missing-value codes were stored as identifiers](bug-missing-values-skip-identifiers.md)
 - [Linear mixed logits took no information test](bug-mixed-logit-information-test.md)
+- [An interruption or an erasure left residents without trips behind in a move](bug-move-depends-on-remaining-trips.md)
 - [A move hid changed diaries from a paused fit](bug-move-hides-changed-diaries.md)
 - [Moves between nodes lost diaries, used backups, enrolled erased residents and stopped running nodes](bug-moves-lack-lineage.md)
 - [Two spellings of a negative offset stored a trip twice](bug-negative-offset-duplicates-trips.md)
@@ -285,7 +286,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`consent verify` accepted receipts of expired and revoked operators](bug-receipt-ignores-certificate.md)
 - [`--receipt` and `audit export` replaced any file](bug-receipt-replaces-any-file.md)
 - [The history test timed out on overloaded cores](bug-recorder-backlog.md)
-- [A recovered node takes both parts of a later split](bug-recovered-node-takes-second-split.md)
+- [A recovered node took both parts of a later split](bug-recovered-node-takes-second-split.md)
 - [A recovery undid corrections and removals](bug-recovery-keeps-stale-trips.md)
 - [The saved keys were refused after a weekly import on an empty disk](bug-recovery-refused-after-weekly-import.md)
 - [A recovery in alphabetical order returned removed trips](bug-recovery-returns-removed-trips.md)

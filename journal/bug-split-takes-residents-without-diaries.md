@@ -15,19 +15,20 @@ residents, and a mean was 10 for 55.
 4. A plain import of the omitted half counted as outdated, since its rows were old.
 
 **Fix.** Each stored resident has one claim counter (`node/claims.py`), which replaces the lists of omitted rows and of additions. A replacement resets all
-claims, and an import claims whom it lists or gives a trip (3), as of that import (4). If the old node ran with a replacement, that restores claims only if it
-had no residents file for its diaries (2). A store that does not continue the revoked node's takes its residents only if it has a trip of at least one (1).
+claims, and an import claims whom its residents file lists, as of that import (4). Trips claim nobody (2, 3): without a residents file, the other half of a split
+and residents with empty diaries are the same input, so taking them was a wrong answer and leaving them a leak. Now nobody moves until the host lists them.
+A store that does not continue the revoked node's takes its residents only if it got the diary of at least one (1), which may have been erased since.
+A residents file that lists many residents without their diaries stops the import, where only the host sees it.
 
-**Rejected.** Moving each resident only with a trip fixes the first three, but every rename would publish whose diary is empty, and the guarantee covers any two
-diaries. Leaving omitted residents out of `node residents` could lose the only copy of a key, and would not repair files that are already saved.
+**Rejected.** Moving each resident only with a trip would publish whose diary is empty at every rename, and the guarantee covers any two
+diaries. Asking for a list only if some diary is empty would publish that one is. Refusing every `--replace` without a residents file would stop ordinary corrections.
 
-**Limits.** Without a residents file, the other half of a split cannot be told from residents with empty diaries. If the old node ran with that
-replacement they move, and otherwise they stay; the first can be a wrong answer and the second a leak. Each has a test that is expected to fail. A residents file that
-lists both halves takes both while they are on one node. If a move from a rebuilt store is interrupted and no remaining resident has a trip, those wait for one.
-Residents whom a recovery has listed without diaries need `--replace` for a later takeover. A rebuilt store that erases the only diary with trips before
-the move takes nobody, so it is no successor, and that erasure binds only itself, as for a node of one resident. Seed 13 of the model shows this. Counting
-an erasure as a trip would let one erased copy reopen the first gap. Of seeds 12 to 47, only 25 fails too: it splits off a half without trips, and `--replace` refuses that.
+**Limits.** A file that lists both halves takes both while they are on one node, if the half without diaries has at most ten residents or a third of the file.
+That is the same input as a node with so many empty diaries. Up to that limit, or in a plain import, a node that gets no trip at all of a revoked node's residents takes none
+until the host passes `--allow-empty-diaries`, and the ledger shows that delay.
 
-**Cost.** One to nine bytes of the manifest for each resident.
+**Cost.** One to nine bytes of the manifest for each resident. After a `--replace` without a residents file, a rename needs one more command.
+A recovery in which over a third of the diaries are empty needs an option.
 
-**Tests.** In `tests/node/test_moves.py`: `test_replacement_takes_no_resident_whom_it_omits`, those that call `start_split`, and the splits of `test_queries_use_exactly_the_current_diaries`.
+**Tests.** In `tests/node/test_moves.py`: `test_replacement_takes_no_resident_whom_it_omits`, those that call `start_split`, `test_move_does_not_show_whose_diary_is_empty`,
+`test_residents_file_of_both_halves_is_refused_with_the_diaries_of_one`, and the splits of `test_queries_use_exactly_the_current_diaries`.

@@ -120,8 +120,9 @@ class Store:
     def claim_counters(self) -> list[int]:
         return [0] * len(self.residents)
 
-    def has_trips(self, rows: list[int]) -> bool:
-        return True
+    @functools.cached_property
+    def has_diary(self) -> list[bool]:
+        return [True] * len(self.residents)
 
     @property
     def lineage(self) -> tuple[tuple[int, int], ...]:

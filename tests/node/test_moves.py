@@ -5,11 +5,16 @@ import itertools
 import random
 import shutil
 
+import msgspec
 import pytest
 
 from choiceledger.ledger import entries
+from choiceledger.node import roster_plan
+from choiceledger.node.claims import UNDECLARED
+from choiceledger.node.exports import export_residents, format_records
 from choiceledger.node.importer import erase_diary
 from choiceledger.node.inputs.errors import InputError
+from choiceledger.node.inputs.resident_files import read_residents
 from choiceledger.node.recovery import ImportHistoryGuard
 from choiceledger.node.residents import ResidentRow
 from tests.node.consortium import Consortium
@@ -27,14 +32,14 @@ class ModelledHosts:
         weeks: by resident, the weeks that an import has confirmed. Each has one trip.
         resident_ids: by node name, the residents of the host, including the erased ones.
         deleted_ids: by node name, other hosts' residents whose copies the host has erased.
-        listed_ids: residents whom another host's residents file has listed, without their diaries.
+        unlisted_names: the nodes that have had a replacement without a residents file.
     """
 
     def __init__(self, directory, consortium, seed=0):
         self.directory, self.consortium, self.generator = directory, consortium, random.Random(seed)
         self.weeks, self.resident_ids, self.deleted_ids, self.backups = {}, {}, {}, {}
         self.erased_ids, self.unenrolled_ids = set(), set()
-        self.listed_ids = set()
+        self.unlisted_names = set()
         self._numbers = itertools.count(1)
 
     def create_name(self, resident_ids=(), deleted_ids=()):
@@ -58,6 +63,26 @@ class ModelledHosts:
     def import_diaries(self, name, resident_ids=None, **options):
         resident_ids = self.resident_ids[name] if resident_ids is None else resident_ids
         self.import_weeks(name, {each: self.weeks[each] for each in resident_ids}, **options)
+
+    def import_own_diaries(self, name, resident_ids=None, **options):
+        """The host confirms empty diaries if the import asks, or if all of them are empty."""
+        resident_ids = self.resident_ids[name] if resident_ids is None else resident_ids
+        is_empty = not any(self.weeks[each] for each in set(resident_ids) - self.erased_ids)
+        try:
+            self.import_diaries(name, resident_ids, allow_empty_diaries=is_empty, **options)
+        except InputError as error:
+            if "--allow-empty-diaries" not in str(error):
+                raise
+            self.import_diaries(name, resident_ids, allow_empty_diaries=True, **options)
+
+    def list_residents(self, name):
+        """Import a residents file with exactly the host's residents, and no diaries."""
+        self.import_weeks(name, dict.fromkeys(self.resident_ids[name], ()))
+
+    def save_residents(self, name):
+        host = Host(self.directory / name)
+        text = format_records(export_residents(host.store.load_snapshot()))
+        return read_residents(Host(self.directory / "files").write_file(text, "saved.csv"))
 
     def add_residents(self, name, resident_count, empty_diary_count=0):
         diaries = [[0]] * resident_count + [[]] * empty_diary_count
@@ -109,16 +134,30 @@ class ModelledHosts:
         path = self.directory / f"backup{next(self._numbers)}"
         self.backups[name] = shutil.copytree(self.directory / name, path)
 
-    def lose_disk(self, name):
-        """Like `node residents`, the saved file also lists residents whom a split has omitted."""
-        stored = Host(self.directory / name).store.load_snapshot().residents
-        saved_ids = [each.resident_id for each in stored if not each.is_erased]
-        weeks = {each: self.weeks[each] for each in self.resident_ids[name]}
-        self.listed_ids.update(saved_ids - weeks.keys())
+    def lose_disk(self, name, origin=None):
+        """The saved residents may include those whom a split has omitted, with or without marks."""
+        origin = origin or self.generator.choice(["own", "after split", "before split"])
+        rows = [each for each in self.save_residents(name) if not each.is_erased]
         self.consortium.stop_node(name)
         shutil.rmtree(self.directory / name)
-        self.import_weeks(name, dict.fromkeys(saved_ids, ()) | weeks, replace_trips=True)
+        if origin == "before split":
+            rows = [msgspec.structs.replace(each, is_omitted=False) for each in rows]
+        own_ids = self.resident_ids[name]
+        rows = [each for each in rows if origin != "own" and each.resident_id not in own_ids]
+        rows += [ResidentRow(each, (), 1.0, public_key=get_key(each)) for each in own_ids]
+        try:
+            self.import_diaries(name, replace_trips=True, residents=rows)
+        except InputError as error:
+            if "remove other nodes' residents" not in str(error):
+                raise
+            self.import_own_diaries(name, replace_trips=True)
         self.start_node(name)
+
+    def replace_diaries(self, name):
+        """Without a residents file, the host must list the residents before they can move."""
+        if any(self.weeks[each] for each in self.list_live_ids(name)):
+            self.import_diaries(name, replace_trips=True, residents=[])
+            self.unlisted_names.add(name)
 
     def rename_node(self, earlier_name):
         draw = self.generator.random
@@ -131,7 +170,7 @@ class ModelledHosts:
                 name, {each: self.weeks[each][-1:] for each in self.resident_ids[name]}
             )
         elif origin == "rebuilt":
-            self.import_diaries(name, replace_trips=True)
+            self.import_own_diaries(name, replace_trips=True)
         else:
             shutil.copytree(self.directory / earlier_name, self.directory / name)
         if draw() < 0.4:
@@ -146,37 +185,50 @@ class ModelledHosts:
             self.consortium.revoke_node(earlier_name)
             self.check_safety()
         if origin in ("backup", "weekly"):
-            self.import_diaries(name, replace_trips=True)
+            self.import_own_diaries(name, replace_trips=True)
+        elif origin == "directory" and earlier_name in self.unlisted_names:
+            self.list_residents(name)
 
     def split_node(self, earlier_name):
         if len(live_ids := self.list_live_ids(earlier_name)) < 2:
             return
         east_ids = live_ids[: len(live_ids) // 2]
         if is_replaced_first := self.generator.random() < 0.25:
-            self.import_diaries(earlier_name, east_ids, replace_trips=True)
+            options = self.draw_listing(east_ids)
+            self.import_own_diaries(earlier_name, east_ids, replace_trips=True, **options)
             self.consortium.run_rounds()
         resident_ids = self.close_node(earlier_name)
         self.consortium.revoke_node(earlier_name)
         parts = [east_ids, [each for each in resident_ids if each not in east_ids]]
         names = [self.create_name(part, self.deleted_ids[earlier_name]) for part in parts]
         for name, other_ids in zip(names, parts[::-1], strict=True):
-            origins = ["own files", "all files", "directory", "replaced", "trips only"]
+            origins = ["own files", "all files", "directory", "replaced", "replaced"]
             origin = self.generator.choice(origins[:2] if is_replaced_first else origins)
             if is_replaced_first and name == names[0]:
                 origin = "replaced first"
             if origin not in ("own files", "all files"):
                 shutil.copytree(self.directory / earlier_name, self.directory / name)
             if origin not in ("directory", "replaced first"):
-                imported_ids = resident_ids if origin == "all files" else None
-                options = {"residents": []} if origin == "trips only" else {}
-                self.import_diaries(name, imported_ids, replace_trips=True, **options)
+                imported_ids = resident_ids if origin == "all files" else self.resident_ids[name]
+                options = self.draw_listing(imported_ids) if origin == "replaced" else {}
+                self.import_own_diaries(name, imported_ids, replace_trips=True, **options)
             for each in other_ids if origin in ("all files", "directory") else ():
                 erase_diary(self.directory / name, each)
                 self.deleted_ids[name].add(each)
         for name in self.generator.sample(names, 2):
             self.start_node(name)
+        for name in names:
+            claim_counters = Host(self.directory / name).store.load_snapshot().claim_counters
+            if UNDECLARED in claim_counters:
+                self.list_residents(name)
 
-    def merge_node(self, earlier_name):
+    def draw_listing(self, resident_ids):
+        """Return the options of a replacement that may have no residents file."""
+        has_trips = any(self.weeks[each] for each in set(resident_ids) - self.erased_ids)
+        return {"residents": []} if has_trips and self.generator.random() < 0.5 else {}
+
+    def merge_node(self, earlier_name, is_partial=False):
+        """If is_partial, a new node takes half of the residents."""
         names = [
             name
             for name in self.resident_ids
@@ -184,17 +236,20 @@ class ModelledHosts:
             and self.deleted_ids[name].isdisjoint(self.resident_ids[earlier_name])
         ]
         if names:
+            live_ids = self.list_live_ids(earlier_name)
+            other_ids = live_ids[: len(live_ids) // 2] if is_partial else []
             name, resident_ids = self.generator.choice(names), self.close_node(earlier_name)
-            if self.listed_ids.intersection(resident_ids):
-                self.import_diaries(
-                    name, [*self.resident_ids[name], *resident_ids], replace_trips=True
-                )
-            else:
-                self.import_diaries(name, resident_ids)
+            resident_ids = [each for each in resident_ids if each not in other_ids]
+            self.import_own_diaries(name, resident_ids)
             self.resident_ids[name] += resident_ids
             if self.generator.random() < 0.5:
                 self.check_safety()
             self.consortium.revoke_node(earlier_name)
+            if other_ids:
+                self.check_safety()
+                other_name = self.create_name(other_ids, self.deleted_ids[earlier_name])
+                self.import_own_diaries(other_name, replace_trips=True)
+                self.start_node(other_name)
 
     def list_live_ids(self, name):
         return [each for each in self.resident_ids[name] if each not in self.erased_ids]
@@ -221,18 +276,17 @@ class ModelledHosts:
         def read_diaries(name):
             stored = Host(self.directory / name).read_trips()
             stored_ids = {each for each, trips in stored.items() if trips}
-            used = self.consortium.read_used_diaries(name)
-            return {each: weeks for each, weeks in used.items() if weeks}, stored_ids
+            return self.consortium.read_used_diaries(name), stored_ids
 
         self.check_safety()
         for name in self.resident_ids:
-            live_ids = self.list_live_ids(name)
-            weeks = {each: self.weeks[each] for each in live_ids if self.weeks[each]}
+            weeks = {each: self.weeks[each] for each in self.list_live_ids(name)}
+            expected = weeks, {each for each in weeks if weeks[each]}
             # A node erases one returned diary at each poll.
             for _ in range(len(self.erased_ids) + 10):
-                if read_diaries(name) != (weeks, weeks.keys()):
+                if read_diaries(name) != expected:
                     self.check_safety()
-            assert read_diaries(name) == (weeks, weeks.keys())
+            assert read_diaries(name) == expected
 
 
 @pytest.fixture
@@ -258,6 +312,8 @@ def test_queries_use_exactly_the_current_diaries(tmp_path, monkeypatch, seed):
         hosts.rename_node: 5,
         hosts.split_node: 2,
         hosts.merge_node: 2,
+        lambda name: hosts.merge_node(name, is_partial=True): 2,
+        hosts.replace_diaries: 1,
         lambda _: hosts.consortium.restore_from_snapshot(): 1,
     }
     for operation in hosts.generator.choices(list(operations), list(operations.values()), k=30):
@@ -341,7 +397,9 @@ def test_replacement_takes_no_resident_whom_it_omits(hosts, is_in_service, has_r
 
 
 @pytest.mark.parametrize("has_recruits", [False, True])
-def test_resident_whose_trips_the_earlier_name_discarded_moves_like_any_other(hosts, has_recruits):
+def test_resident_whose_trips_the_earlier_name_discarded_moves_like_any_other(
+    hosts, has_recruits, caplog
+):
     earlier_name = hosts.found_node(3)
     resident_ids = hosts.resident_ids[earlier_name]
     recruits = [ResidentRow(resident_ids[2], (), 1.0)] * has_recruits
@@ -350,6 +408,10 @@ def test_resident_whose_trips_the_earlier_name_discarded_moves_like_any_other(ho
     name = replace_node(hosts, earlier_name)
     shutil.copytree(hosts.directory / earlier_name, hosts.directory / name)
     hosts.consortium.start_node(name, hosts.directory / name)
+    hosts.consortium.run_rounds()
+    assert list_rosters(hosts)[name] == {each.resident_id for each in recruits}
+    assert "a file of exactly this node's residents" in caplog.messages[-1]
+    hosts.list_residents(name)
     hosts.consortium.run_rounds()
     assert list_rosters(hosts)[name] == set(hosts.resident_ids[name])
 
@@ -368,6 +430,8 @@ def start_split(hosts, south_has_trips=True, is_replaced_first=False, **options)
     hosts.consortium.revoke_node(earlier_name)
     shutil.copytree(hosts.directory / earlier_name, hosts.directory / north)
     hosts.start_node(north)
+    if options.get("residents") == []:
+        hosts.list_residents(north)
     hosts.weeks |= {each: [0] for each in resident_ids[2:]}
     return north, south
 
@@ -386,28 +450,28 @@ def test_split_without_a_residents_file_leaves_residents_who_had_no_trips(hosts)
     finish_split(hosts, start_split(hosts, south_has_trips=False, residents=[])[1])
 
 
-@pytest.mark.xfail(reason="the other half looks like residents with empty diaries", strict=True)
 def test_split_without_a_residents_file_may_precede_the_revocation(hosts):
     finish_split(hosts, start_split(hosts, is_replaced_first=True, residents=[])[1])
 
 
+@pytest.mark.parametrize("origin", ["after split", "before split"])
 @pytest.mark.parametrize("is_split_finished", [False, True])
-def test_saved_residents_do_not_take_the_other_half_of_a_split(hosts, is_split_finished):
+def test_saved_residents_do_not_take_the_other_half_of_a_split(hosts, is_split_finished, origin):
     north, south = start_split(hosts)
     if is_split_finished:
         finish_split(hosts, south)
-    hosts.lose_disk(north)
+    hosts.lose_disk(north, origin)
     if is_split_finished:
         south = replace_node(hosts, south)
         hosts.check_safety()
     finish_split(hosts, south)
 
 
-@pytest.mark.xfail(reason="the recovery claims every saved resident", raises=AssertionError)
-def test_recovered_node_takes_only_its_part_of_a_second_split(hosts):
+@pytest.mark.parametrize("origin", ["after split", "before split"])
+def test_recovered_node_takes_only_its_part_of_a_second_split(hosts, origin):
     north, south = start_split(hosts)
     finish_split(hosts, south)
-    hosts.lose_disk(north)
+    hosts.lose_disk(north, origin)
     north_id, west_id = hosts.close_node(south)
     hosts.consortium.revoke_node(south)
     hosts.import_diaries(north, [north_id])
@@ -415,6 +479,96 @@ def test_recovered_node_takes_only_its_part_of_a_second_split(hosts):
     hosts.consortium.run_rounds()
     assert north_id in list_rosters(hosts)[north]
     assert west_id not in list_rosters(hosts)[north]
+
+
+def test_rows_that_are_marked_as_omitted_take_no_trips(hosts):
+    north, south = start_split(hosts)
+    rows = hosts.save_residents(north)
+    assert [each.resident_id for each in rows if each.is_omitted] == hosts.resident_ids[south]
+    with pytest.raises(InputError, match="marks 2 residents who have trips as omitted"):
+        hosts.import_diaries(south, replace_trips=True, residents=rows)
+
+
+@pytest.mark.parametrize("origin", ["rebuilt", "directory", "in service", "trips only"])
+def test_residents_file_of_both_halves_is_refused_with_the_diaries_of_one(hosts, origin):
+    earlier_name = hosts.found_node(24)
+    rows, resident_ids = hosts.save_residents(earlier_name), hosts.resident_ids[earlier_name]
+    name = {"rebuilt": hosts.create_name(), "in service": hosts.found_node(1)}.get(
+        origin, earlier_name
+    )
+    if origin == "trips only":
+        hosts.import_diaries(name, resident_ids[:12], replace_trips=True, residents=[])
+    store = Host(hosts.directory / name).store
+    expected_counter = store.read_import_counter()
+    options = {"residents": rows, "replace_trips": origin in ("rebuilt", "directory")}
+    with pytest.raises(InputError, match="no trips of 12 of the 24 listed"):
+        hosts.import_diaries(name, resident_ids[:12], **options)
+    assert store.read_import_counter() == expected_counter
+    hosts.import_diaries(name, resident_ids[:12], allow_empty_diaries=True, **options)
+
+
+def test_new_residents_and_known_empty_diaries_need_no_confirmation(hosts):
+    name, weeks = hosts.create_name(), {f"r{index}": [0] * (index < 2) for index in range(30)}
+    for replace_trips in (False, False, True):
+        hosts.import_weeks(name, weeks, new_key_ids=weeks, replace_trips=replace_trips)
+    assert len(Host(hosts.directory / name).read_column("week")) == 2
+
+
+def test_interrupted_move_continues_with_the_residents_without_trips(hosts, monkeypatch):
+    monkeypatch.setattr(roster_plan, "ROSTER_PAGE_SIZE", 2)
+    earlier_name, consortium = hosts.create_name(), hosts.consortium
+    resident_ids = hosts.add_residents(earlier_name, 2, 3)
+    hosts.start_node(earlier_name)
+    name = replace_node(hosts, earlier_name)
+    hosts.import_diaries(name, replace_trips=True)
+
+    def propose_and_kill(entry, callback):
+        index = Consortium.propose(consortium, entry, callback)
+        if list_rosters(hosts)[name]:
+            consortium.drivers.pop(name, None)
+        return index
+
+    with monkeypatch.context() as patch:
+        patch.setattr(consortium, "propose", propose_and_kill)
+        consortium.start_node(name, hosts.directory / name)
+        consortium.run_rounds()
+    assert 2 <= len(list_rosters(hosts)[name]) < len(resident_ids)
+    hosts.start_node(name)
+    hosts.check_completeness()
+
+
+@pytest.mark.parametrize("is_revoked_first", [False, True])
+def test_erasure_of_the_only_diary_with_trips_does_not_stop_a_move(hosts, is_revoked_first):
+    earlier_name = hosts.create_name()
+    erased_id, _ = hosts.add_residents(earlier_name, 1, 1)
+    hosts.start_node(earlier_name)
+    name = hosts.create_name(hosts.close_node(earlier_name))
+    hosts.import_diaries(name, replace_trips=True)
+    hosts.erase_resident(name, erased_id)
+    if not is_revoked_first:
+        hosts.start_node(name)
+        hosts.consortium.stop_node(name)
+    hosts.consortium.revoke_node(earlier_name)
+    hosts.start_node(name)
+    hosts.check_completeness()
+    name = replace_node(hosts, name)
+    hosts.import_own_diaries(name, replace_trips=True)
+    hosts.start_node(name)
+    hosts.check_completeness()
+
+
+def test_backup_from_before_the_first_trips_takes_nobody_by_a_weekly_import(hosts):
+    earlier_name = hosts.create_name()
+    hosts.add_residents(earlier_name, 0, 2)
+    hosts.start_node(earlier_name)
+    hosts.take_backup(earlier_name)
+    hosts.add_week(earlier_name)
+    hosts.consortium.run_rounds()
+    name = replace_node(hosts, earlier_name)
+    shutil.copytree(hosts.backups[earlier_name], hosts.directory / name)
+    hosts.add_week(name)
+    hosts.start_node(name)
+    assert not list_rosters(hosts)[name]
 
 
 def test_node_takes_back_the_half_that_it_omitted_by_a_plain_import(hosts):
@@ -429,30 +583,22 @@ def test_residents_of_a_node_without_trips_move_with_their_first_import(hosts):
     resident_ids = hosts.add_residents(earlier_name, 0, 3)
     hosts.start_node(earlier_name)
     name = replace_node(hosts, earlier_name)
-    hosts.import_diaries(name, replace_trips=True)
+    with pytest.raises(InputError, match="no trips of 3 of the 3 listed"):
+        hosts.import_diaries(name, replace_trips=True)
+    hosts.import_diaries(name)
     hosts.start_node(name)
     assert hosts.consortium.get_readiness(name)
     hosts.weeks[resident_ids[0]] = [1]
-    hosts.import_diaries(name, resident_ids[:1])
+    hosts.import_diaries(name, replace_trips=True)
     hosts.check_safety()
     assert list_rosters(hosts)[name] == set(resident_ids)
 
 
-@pytest.mark.parametrize(
-    "origin",
-    [
-        "directory",
-        "rebuilt",
-        "merged",
-        pytest.param(
-            "trips only",
-            marks=pytest.mark.xfail(reason="only the trips declare the residents", strict=True),
-        ),
-    ],
-)
-def test_move_does_not_show_whose_diary_is_empty(hosts, origin):
+@pytest.mark.parametrize("trip_count", [0, 2])
+@pytest.mark.parametrize("origin", ["directory", "rebuilt", "merged", "trips only"])
+def test_move_does_not_show_whose_diary_is_empty(hosts, origin, trip_count):
     earlier_name = hosts.create_name()
-    resident_ids = hosts.add_residents(earlier_name, 2, 2)
+    resident_ids = hosts.add_residents(earlier_name, trip_count, 4 - trip_count)
     hosts.start_node(earlier_name)
     if origin == "merged":
         name = hosts.found_node(1)
@@ -463,8 +609,11 @@ def test_move_does_not_show_whose_diary_is_empty(hosts, origin):
             shutil.copytree(hosts.directory / earlier_name, hosts.directory / name)
         if origin != "directory":
             options = {"residents": []} if origin == "trips only" else {}
-            hosts.import_diaries(name, replace_trips=True, **options)
+            hosts.import_own_diaries(name, replace_trips=True, **options)
         hosts.start_node(name)
+        if origin == "trips only":
+            assert not list_rosters(hosts)[name]
+            hosts.import_own_diaries(name)
     hosts.check_safety()
     assert list_rosters(hosts)[name] >= set(resident_ids)
 

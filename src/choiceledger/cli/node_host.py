@@ -62,6 +62,11 @@ if TYPE_CHECKING:
 )
 @click.option("--replace", "replace_trips", is_flag=True, help="Discard the stored trips first.")
 @click.option(
+    "--allow-empty-diaries",
+    is_flag=True,
+    help="The listed residents who get no trips belong to this node, and have none.",
+)
+@click.option(
     "--link-address",
     "operator_address",
     metavar="HOST:PORT",
@@ -78,6 +83,7 @@ def import_command(
     append: bool,
     merge: bool,
     replace_trips: bool,
+    allow_empty_diaries: bool,
     operator_address: str | None,
     as_json: bool,
     **mapping_paths: Path | None,
@@ -120,6 +126,7 @@ def import_command(
             else None,
             operator_address=operator_address,
             replace_trips=replace_trips,
+            allow_empty_diaries=allow_empty_diaries,
         )
     except AmbiguousTripsError as error:
         raise ChoiceLedgerError(_format_ambiguity(error, len(diary_paths))) from None

@@ -7,6 +7,7 @@ from collections.abc import Collection, Mapping
 import msgspec
 
 from choiceledger.errors import ChoiceLedgerError
+from choiceledger.node.claims import OMITTED
 from choiceledger.node.residents import MAX_TIME_SECONDS, format_csv
 from choiceledger.node.store import DEPARTURE_COLUMN, TRIP_ID_COLUMN, StoredColumn, StoreSnapshot
 
@@ -81,8 +82,9 @@ def export_residents(
             .get(resident.resident_id, resident.public_key)
             .hex(),
             "erased": int(resident.is_erased or resident.resident_id in erased_ids),
+            "omitted": int(claim_counter == OMITTED),
         }
-        for resident in snapshot.residents
+        for resident, claim_counter in zip(snapshot.residents, snapshot.claim_counters, strict=True)
     ]
 
 

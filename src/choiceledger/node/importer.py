@@ -1,7 +1,7 @@
 """Changes a node's store: imports diaries and residents, and erases diaries."""
 
 import errno
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -14,7 +14,7 @@ from choiceledger.node.capacity import (
     check_diary_lengths,
     load_fixed_capacity,
 )
-from choiceledger.node.claims import update_claim_counters
+from choiceledger.node.claims import Declaration
 from choiceledger.node.enrolment import LinkFile, count_changed_rules, merge_residents
 from choiceledger.node.erasure import IncompleteErasureError, erase_in_place, erase_link
 from choiceledger.node.exports import find_resident_row
@@ -82,6 +82,7 @@ def import_diaries(
     derive_seed: Callable[[str], bytes] | None = None,
     operator_address: str | None = None,
     replace_trips: bool = False,
+    allow_empty_diaries: bool = False,
 ) -> ImportSummary:
     """Add residents and trips to the node's store. On any failure the store is unchanged.
 
@@ -93,6 +94,7 @@ def import_diaries(
             go to the links file.
         operator_address: the host and port in new links; by default, from the node's credentials.
         replace_trips: whether to discard the stored trips, and the keys that residents replaces.
+        allow_empty_diaries: whether the host confirms that the residents without trips have none.
     """
     store, settings = DiaryStore(directory), create_settings(mapping, dictionary)
     with store.open_writer() as writer, TripMerger(store.path.parent) as merger:
@@ -110,7 +112,6 @@ def import_diaries(
             records.select_erased(resident_ids),
             records.read_enrolled_keys(),
         )
-        writer.is_enrolled = bool(enrolled_keys)
         get_seed = derive_seed or links.issue_seed
         merged = merge_residents(
             previous.residents, residents, get_seed, erased_ids, replace_trips, enrolled_keys
@@ -135,11 +136,12 @@ def import_diaries(
             with problems.collect_error(str(path)):
                 merger.add_file(path, settings, find_row, check_plausibility)
         problems.raise_errors()
-        if replace_trips and previous.diaries.trip_count and not merger.input_trip_count:
+        is_emptied = replace_trips and previous.diaries.trip_count and not merger.input_trip_count
+        if is_emptied and not (allow_empty_diaries and residents):
             raise InputError("the files hold no trips, so --replace would discard every diary")
         trip_capacity = load_fixed_capacity(directory)
-        listed_ids = {each.resident_id for each in residents}
-        trip_counts = _write_store(writer, merger, merged, trip_capacity, replace_trips, listed_ids)
+        declaration = Declaration(residents, enrolled_keys, replace_trips, allow_empty_diaries)
+        trip_counts = _write_store(writer, merger, merged, declaration, trip_capacity)
         check_diary_lengths([resident.resident_id for resident in merged], trip_counts)
         trip_count = int(trip_counts.sum())
         # Only the saved output of `node residents` has keys.
@@ -230,7 +232,7 @@ def _rewrite_without_diary(store: DiaryStore, row: int) -> int:
         residents[row] = msgspec.structs.replace(residents[row], is_erased=True)
         merger.add_snapshot(writer.previous, [row])
         erase_link(store, residents[row].resident_id)
-        trip_counts = _write_store(writer, merger, residents)
+        trip_counts = _write_store(writer, merger, residents, Declaration())
         return writer.previous.diaries.trip_count - int(trip_counts.sum())
 
 
@@ -242,9 +244,8 @@ def _write_store(
     writer: StoreWriter,
     merger: TripMerger,
     residents: Sequence[StoredResident],
+    declaration: Declaration,
     trip_capacity: FixedCapacity | None = None,
-    replace_trips: bool = False,
-    listed_ids: Collection[str] = (),
 ) -> NDArray[np.int64]:
     """Return each resident's number of trips."""
     trip_counts = np.zeros(len(residents), np.int64)
@@ -253,21 +254,18 @@ def _write_store(
         trip_counts += np.bincount(group.resident_rows, minlength=len(residents))
     if trip_capacity:
         trip_capacity.check_diaries(np.cumulative_sum(trip_counts, include_initial=True))
-    claim_counters = update_claim_counters(
-        writer.previous.claim_counters,
-        np.array([each.resident_id in listed_ids for each in residents], np.bool_),
-        trip_counts > 0,
-        writer.import_counter if writer.is_enrolled and writer.previous.residents else 0,
-        replace_trips,
+    claims = declaration.update_claims(
+        writer.previous, residents, trip_counts > 0, writer.import_counter
     )
     writer.write_manifest(
         residents,
         trip_counts.tolist(),
         merger.describe_columns(),
         merger.list_ambiguous_id_parts(),
-        not replace_trips and _keeps_diaries(writer, merger, residents, trip_counts.tolist()),
+        not declaration.replace_trips
+        and _keeps_diaries(writer, merger, residents, trip_counts.tolist()),
         sorted(merger.file_fingerprints),
-        claim_counters,
+        *claims,
     )
     return trip_counts
 

@@ -113,6 +113,7 @@ class _NodeDriver:
         )
         self._saved_keys = self._records.read_enrolled_keys()
         self._core.sync.enrolled_keys = dict(self._saved_keys)
+        self._core.sync.started_move = self._saved_move = self._records.read_started_move()
         try:
             save_fixed_capacity(directory, self._fixed_capacity)
         except OSError as error:
@@ -233,6 +234,9 @@ class _NodeDriver:
 
     def _send_message(self, message: NodeToRelay) -> None:
         if self._link:
+            if (move := self._core.sync.started_move) is not self._saved_move:
+                self._records.save_started_move(move)
+                self._saved_move = move
             self._link.send(encode_message(message))
 
     def _start_shards(self, core_share: float) -> ShardPool | None:

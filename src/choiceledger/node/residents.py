@@ -19,6 +19,7 @@ class ResidentRow(msgspec.Struct, frozen=True):
         node: the data node that holds the diary, in a file that covers several nodes.
         public_key: the Ed25519 key of an earlier enrolment.
         is_erased: whether the resident's diary must not be stored.
+        is_omitted: whether the row only preserves the key of another node's resident.
     """
 
     resident_id: str
@@ -30,6 +31,7 @@ class ResidentRow(msgspec.Struct, frozen=True):
     expires_at_ms: int | None = None
     public_key: bytes | None = None
     is_erased: bool = False
+    is_omitted: bool = False
 
 
 def format_csv(header: Sequence[str], rows: Iterable[Iterable[object]]) -> str:

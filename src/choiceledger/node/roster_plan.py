@@ -4,16 +4,17 @@ The node first asks the leader where their keys are enrolled, which appends noth
 answers decide whether each resident is new, moves here, is erased or is left out.
 """
 
+import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.moves import ResidentLocation
-from choiceledger.node.claims import UNDECLARED
 from choiceledger.node.store import StoredResident, StoreSnapshot
 from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from
+from choiceledger.node.store_records import StartedMove
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
 from choiceledger.protocol import (
     MAX_STATEMENT_BYTES,
@@ -40,10 +41,13 @@ _IS_NAMESAKE = (
     "the store has the keys of other enrolled people under their identifiers; import this node's "
     "own diaries and saved residents with --replace"
 )
-_OMITTED = "the last import with --replace had neither their rows of residents nor their trips"
+_UNLISTED = (
+    "no residents file has listed them since the last --replace; to take them over, run "
+    "`choiceledger node import` with --residents and a file of exactly this node's residents"
+)
 _HAS_NO_TRIPS = (
-    "the store has no trip of any resident of their revoked node; they move to the node that "
-    "imports their diaries"
+    "the store has no trip of any of them; they move to the node that imports their diaries, or "
+    "their rows of residents with --allow-empty-diaries"
 )
 _OUTDATED = (
     "the diary store is behind the ledger's last import of their revoked node; "
@@ -63,6 +67,7 @@ class RosterPlan:
         left_out_counts: by reason, the stored residents whose diaries no query can use.
         namesake_ids: identifiers on the roster whose stored keys are other enrolled people's.
         missing_import_counter: that of a revoked node whose residents' diaries are outdated, or 0.
+        move: the residents whom additions take over, if any.
     """
 
     erasures: list[entries.NodeStatement] = field(default_factory=list)
@@ -70,12 +75,14 @@ class RosterPlan:
     left_out_counts: Counter[str] = field(default_factory=Counter)
     namesake_ids: set[str] = field(default_factory=set)
     missing_import_counter: int = 0
+    move: StartedMove | None = None
 
 
 class RosterPlanner:
     """Looks up residents, by their rows in store, as of one location_revision of the ledger.
 
-    changed_keys are the stored keys, by identifier, that differ from the roster's.
+    changed_keys are the stored keys, by identifier, that differ from the roster's. The ledger
+    already has the node's erasures of reported_ids. started_move may be unfinished.
 
     Attributes:
         lookup: what to ask next, or None once plan is complete.
@@ -87,12 +94,16 @@ class RosterPlanner:
         residents: dict[int, StoredResident],
         changed_keys: dict[str, bytes],
         record: NodeRecord,
+        reported_ids: Collection[str],
+        started_move: StartedMove,
     ) -> None:
         self.location_revision = record.location_revision
         self.plan = RosterPlan()
         self._store = store
         self._residents = residents
         self._changed_keys = changed_keys
+        self._reported_ids = reported_ids
+        self._started_move = started_move
         self._delta = record.delta
         self._has_roster = record.roster_size > 0
         self._locations: dict[bytes, ResidentLocation] = {}
@@ -130,14 +141,9 @@ class RosterPlanner:
             for row, each in self._residents.items()
             if (location := self._locations.get(each.public_key))
             and location.resident_id == each.resident_id
-            and not (each.is_erased or location.is_erased or self._is_omitted(row, location))
+            and not (each.is_erased or location.is_erased)
+            and (self._store.claim_counters[row] >= 0 or self._store.has_diary[row])
         }
-
-    def _is_omitted(self, row: int, location: ResidentLocation) -> bool:
-        """An undeclared resident counts as claimed if their own node ran with the replacement."""
-        if (claim_counter := self._store.claim_counters[row]) == UNDECLARED:
-            return not _continues_store(self._store, location.import_counter)
-        return claim_counter < 0
 
     def _create_plan(self) -> None:
         plan, overlapping_indices = self.plan, self._find_overlapping_nodes().keys()
@@ -147,13 +153,20 @@ class RosterPlanner:
                 plan.left_out_counts[_IS_NAMESAKE] += 1
         new_residents, erased_keys = [], []
         rows_by_source = defaultdict[tuple[int, int], list[int]](list)
+        diary_claims_by_node = defaultdict[int, list[int]](list)
         for row, resident in self._residents.items():
             location = self._locations.get(resident.public_key)
             if location and location.resident_id == resident.resident_id:
+                claim_counter = self._store.claim_counters[row]
+                if claim_counter >= 0 and self._store.has_diary[row]:
+                    diary_claims_by_node[location.node_index].append(claim_counter)
+                if resident.resident_id in self._reported_ids:
+                    continue
                 if resident.is_erased or location.is_erased:
                     erased_keys.append(resident.public_key)
-                elif self._is_omitted(row, location):
-                    plan.left_out_counts.update([_OMITTED] if location.is_revoked else [])
+                elif claim_counter < 0:
+                    is_relevant = location.is_revoked or self._store.has_diary[row]
+                    plan.left_out_counts.update([_UNLISTED] if is_relevant else [])
                 elif not location.is_revoked:
                     plan.left_out_counts[ON_OTHER_NODE] += 1
                 elif not overlapping_indices.isdisjoint(location.erasing_node_indices):
@@ -167,18 +180,41 @@ class RosterPlanner:
             else:
                 new_residents.append(resident)
         plan.erasures += map(entries.CopiesErased, _split_pages(erased_keys))
-        for (index, counter), rows in rows_by_source.items():
-            # A residents file alone takes no node's residents. One trip suffices for all of rows.
-            if not (_continues_store(self._store, counter) or self._store.has_trips(rows)):
-                plan.left_out_counts[_HAS_NO_TRIPS] += len(rows)
-            elif _has_current_diaries(self._store, rows, counter):
+        moved_ids = set[str]()
+        for (index, counter), claimed_rows in rows_by_source.items():
+            rows = self._select_supplied_rows(claimed_rows, counter, diary_claims_by_node[index])
+            plan.left_out_counts.update([_HAS_NO_TRIPS] * (len(claimed_rows) - len(rows)))
+            if _has_current_diaries(self._store, rows, counter):
+                moved_ids.update(self._residents[row].resident_id for row in rows)
                 pages = _split_pages([self._residents[row].public_key for row in rows])
                 plan.additions += (entries.ResidentsMoved(index, counter, each) for each in pages)
             else:
                 plan.left_out_counts[_OUTDATED] += len(rows)
                 plan.missing_import_counter = max(plan.missing_import_counter, counter)
+        if moved_ids:
+            plan.move = StartedMove(self._store.import_counter, frozenset(moved_ids))
         for page in _split_pages(new_residents):
             plan.additions += _create_enrolments(page, self._delta)
+
+    def _select_supplied_rows(
+        self, rows: list[int], import_counter: int, diary_claims: Sequence[int]
+    ) -> list[int]:
+        """Return those of a revoked node's rows whose claims came with or after a diary of it.
+
+        A residents file alone takes nobody, but one diary suffices for all of the file's residents.
+        diary_claims are the claim counters of that node's residents whose diaries the store got.
+        """
+        store, move = self._store, self._started_move
+        if _continues_store(store, import_counter):
+            return rows
+        started_ids = move.resident_ids if _continues_store(store, move.import_counter) else ()
+        first_counter = min(diary_claims, default=math.inf)
+        return [
+            row
+            for row in rows
+            if store.claim_counters[row] >= first_counter
+            or self._residents[row].resident_id in started_ids
+        ]
 
 
 def _continues_store(store: StoreSnapshot, import_counter: int) -> bool:

@@ -135,6 +135,9 @@ class StoreSnapshot:
         self.columns = manifest.columns
         self.resident_id_parts = manifest.resident_id_parts or ()
         self.claim_counters = manifest.claim_counters or [0] * len(manifest.residents)
+        # Whether the store was given each row's diary, even if that is empty or erased by now.
+        self.has_diary = np.array(manifest.trip_counts, np.int64) > 0
+        self.has_diary[list(manifest.empty_diary_rows or ())] = True
         self.file_fingerprints = manifest.file_fingerprints or ()
         self.diaries = Diaries(np.zeros(1, np.int64), {})
         self.lineage: Lineage = ()
@@ -143,10 +146,6 @@ class StoreSnapshot:
             self.lineage = (*earlier, (first, self.import_counter))
             self.diaries = _open_diaries(file, manifest, self._is_retained)
         self.column_names = tuple(self.diaries.columns)
-
-    def has_trips(self, rows: Sequence[int]) -> bool:
-        """Return whether any resident at rows has a trip."""
-        return bool(np.diff(self.diaries.offsets)[list(rows)].any())
 
     def verify_checksums(self) -> None:
         """Read every value, and raise StoreError if one is damaged."""
@@ -169,8 +168,6 @@ class StoreWriter:
 
     def __init__(self, file: BinaryIO, previous: StoreSnapshot) -> None:
         self.previous = previous
-        # Whether the node has run with residents of its own.
-        self.is_enrolled = False
         self.import_counter = advance_import_counter(previous.import_counter)
         self._earlier_lineage = previous.lineage or ((0, 0),)
         self._file = file
@@ -201,6 +198,7 @@ class StoreWriter:
         keeps_diaries: bool = False,
         file_fingerprints: Sequence[bytes] = (),
         claim_counters: Sequence[int] = (),
+        empty_diary_rows: Sequence[int] = (),
     ) -> None:
         assert len(residents) == len(trip_counts)
         assert sum(trip_counts) == sum(group.trip_count for group in self._row_groups)
@@ -208,7 +206,7 @@ class StoreWriter:
         diary_counter = self.previous.diary_counter if keeps_diaries else self.import_counter
         fields = residents, trip_counts, columns, self._row_groups, lineage, resident_id_parts
         data = msgspec.msgpack.encode(
-            Manifest(*fields, diary_counter, file_fingerprints, claim_counters)
+            Manifest(*fields, diary_counter, file_fingerprints, claim_counters, empty_diary_rows)
         )
         header = Header(self.import_counter, self._file.tell(), zlib.crc32(data))
         self._file.write(data)

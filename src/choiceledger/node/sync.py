@@ -22,6 +22,7 @@ from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.node.roster_plan import ON_OTHER_NODE, RosterPlan, RosterPlanner
 from choiceledger.node.store import StoreSnapshot
 from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from
+from choiceledger.node.store_records import StartedMove
 from choiceledger.privacy.masks import Keystream, create_session_keys
 from choiceledger.protocol import (
     ROSTER_PAGE_SIZE,
@@ -106,6 +107,7 @@ class LedgerSync:
         missing_import_counter: the ledger's counter if store does not descend from that import,
             and otherwise 0; None before the first reply. It may be that of a revoked node.
         has_current_diaries: whether the node has residents to answer for despite that counter.
+        started_move: the latest takeover. The caller saves it before it sends a request.
     """
 
     def __init__(
@@ -124,6 +126,7 @@ class LedgerSync:
         self.enrolled_keys: dict[str, bytes] = {}
         self.missing_import_counter: int | None = None
         self.has_current_diaries = False
+        self.started_move = StartedMove()
         self._dictionary_version = 0
         self._name = name
         self._signer = signer
@@ -278,7 +281,6 @@ class LedgerSync:
 
     def _create_planner(self, record: NodeRecord) -> RosterPlanner:
         roster_keys = {name: key for name, _, key in self._roster}
-        known_ids = {*self._erased_copies, *roster_keys}
         changed_keys = {
             each.resident_id: each.public_key
             for each in self.store.residents
@@ -291,9 +293,11 @@ class LedgerSync:
                 is_erased=each.is_erased or each.resident_id in self.erased_ids,
             )
             for row, each in enumerate(self.store.residents)
-            if each.resident_id not in known_ids
+            if each.resident_id not in roster_keys
         }
-        return RosterPlanner(self.store, residents, changed_keys, record)
+        return RosterPlanner(
+            self.store, residents, changed_keys, record, set(self._erased_copies), self.started_move
+        )
 
     def _create_statement(
         self, record: NodeRecord, plan: RosterPlan
@@ -310,6 +314,7 @@ class LedgerSync:
                 return entries.DiariesImported(
                     store.import_counter, tuple(store.column_names), keeps_diaries
                 )
+        self.started_move = plan.move or self.started_move
         if statements := plan.erasures or plan.additions:
             self._sent_statements = statements
             return statements[0]

@@ -51,6 +51,7 @@ def read_residents(path: Path, ignored_names: Iterable[str] = ()) -> list[Reside
         "expires_at": ("expires_at_ms", _parse_expiry),
         "public_key": ("public_key", _parse_public_key),
         "erased": ("is_erased", lambda text: bool(text) and parser.parse_flag(text)),
+        "omitted": ("is_omitted", lambda text: bool(text) and parser.parse_flag(text)),
     }
     problems = InputProblems()
     known_keys = {*fields, *map(compute_column_key, ignored_names)}
