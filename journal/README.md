@@ -211,6 +211,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A step's late count shows which nodes were slow](bug-late-count-shows-slow-nodes.md)
 - [A late departure missed a regional coefficient](bug-late-departure-regional-coefficient.md)
 - [A late import hid that a third of the residents were left out](bug-late-import-hides-omitted-residents.md)
+- [A late node held jobs again, and voided a query that it could not have seen](bug-late-node-repeats-hold.md)
 - [Stopping or removing the leader was allowed while its followers were disconnected](bug-leader-removal-stops-ledger.md)
 - [A revocation by link gave up after one dropped handshake](bug-link-client-does-not-reconnect.md)
 - [A bound against the true sign gave a local maximum](bug-local-maximum-at-bound.md)
@@ -328,6 +329,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A return trip by another mode replaced the outbound trip](bug-return-trip-replaces-outbound.md)
 - [A returning operator put the vouched survivors back into recovery](bug-returning-operator-undoes-vouch.md)
 - [Files that numbered their trips anew overwrote each other](bug-reused-trip-ids-overwrite.md)
+- [Revoking a researcher started queued jobs at an earlier time](bug-revocation-uses-stale-time.md)
 - [A revocation got a receipt from a ledger that was rolled back](bug-revoke-accepts-rolled-back-ledger.md)
 - [One caller used up the rate limits of the others](bug-revoked-credential-blocks-others.md)
 - [A write could be reported as forbidden although it had taken effect](bug-revoked-credential-hides-write.md)

@@ -12,6 +12,9 @@ Found by the developers, with `python -m tests.cluster.combined_loads`.
 a fit advanced one step in 11 s, and took 97 s. It now keeps its turn for as long as the other job's latest step took, up to 10 s, and still pays for the idle time.
 The cost is that a job that pauses can leave a node idle for that long, once.
 
+That duration does not expire when the other job ends, which a tester suspected of delaying later jobs. It does not: the fair queue charges the idle
+time, so a new job waits only for what the first has left of its share. That was at most 10 ms after a step of 6 s (`test_long_step_of_an_ended_job_does_not_delay_a_later_job`).
+
 **Result.** In 8 runs with the operators, the floods, the residents and the niced nodes on 4 cores, the fit took 15 to 47 s. In 4 of the runs the residents shared
 [one address](bug-handshake-floods.md). 799 of 800 revocations committed, within 6.9 s.
 

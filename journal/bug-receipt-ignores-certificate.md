@@ -11,6 +11,9 @@ compares the statement with the ledger at its index, and rejects a signer that w
 It at first compared only the key, request and rule. An independent model tester changed the resident's identifier and the spending
 in a forged receipt, so those, the node, and each listed study and change are now compared too.
 
+A third version was needed, because a forged receipt still passed with any reserved share, and with any shares, needed epsilon or absence
+counts in a study. The audit now builds each study with the operator's own function, and compares every field that the receipt sets.
+
 **Rejected.** Rejecting every receipt of a revoked operator: each removal revokes one, and residents would lose their proof.
 
 **The other limits.** The brief's faults are crashes, partitions and dropouts, and its privacy promise is against what
@@ -27,7 +30,8 @@ researchers see. These limits each need a party that lies, or a key or a directo
 | The audit takes the unmasking as given | Checking it would need the erased keys. Each step's check words must match its cohort |
 
 One is no matter of trust: a lost or leaked link cannot be replaced. That needs an entry that changes a resident's key, and
-a rule for who may sign it, which is a new feature. It stays a known issue.
+a rule for who may sign it, which is a new feature. No promise says otherwise, and the host can erase the diary without a link, so the
+[residents' guide](../docs/residents.md#a-lost-or-leaked-link) states it as a limit.
 
 **Tests.** `test_statement_from_outside_the_certificates_lifetime_is_rejected`,
 `test_receipt_of_a_revoked_operator_must_agree_with_the_export`, `test_receipts_agree_with_an_export`.

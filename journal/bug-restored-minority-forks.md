@@ -56,6 +56,10 @@ same bytes, clock and messages as old images of the founders, so no rule can spa
 an idle consortium that is stopped for its upgrade. Counting every missing lease as expired was rejected: it would also stop a prompt
 first start and the upgrade of an active consortium (`tests/operator/test_initial_lease.py`).
 
+Most real consortia take over a day to start, so the guides were followed with a consortium that was three days old. It needed only that vouch, but the README issued
+no administrator's credentials, `status` said to wait, and the command's prompt said that revocations would be lost. `consortium create`, `status`, the operators' logs and both
+guides now give the whole command.
+
 **Still open.** Images that are started with an earlier release run none of this release's code, and exchange no message with anything that
 does, so no fix is possible. An earlier release also did not wait before a change, so images from the day before such a change still hold a lease.
 Refusing those needs a vouch for every stopped upgrade, and protects nobody who starts the images as they are. A membership that was appended but never committed is not

@@ -9,7 +9,12 @@ from click.testing import CliRunner
 from choiceledger.cli.consortium import consortium_command
 from choiceledger.consensus.entries import Member
 from choiceledger.consensus.sqlite_storage import SqliteLogStorage
-from choiceledger.consortium import Consortium, create_consortium
+from choiceledger.consortium import (
+    Consortium,
+    ConsortiumError,
+    create_consortium,
+    validate_added_operators,
+)
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger.entries import decode_entry
 from choiceledger.transport.credentials import Credentials
@@ -118,3 +123,17 @@ def test_name_is_issued_again_only_as_a_renewal_in_the_same_role(consortium, tmp
         consortium.issue_credentials(Role.NODE, "north", tmp_path / "second", is_renewal=True)
     assert not (tmp_path / "second").exists()
     assert run_command(*arguments, tmp_path / "second", "--renew")["name"] == "lab"
+
+
+def test_only_operators_of_the_credentials_may_exchange_addresses():
+    first, second = Member("a", "a:1", "a:2"), Member("b", "b:1", "b:2")
+    issued = Member("a", "b:1", "b:2"), Member("b", "a:1", "a:2")
+    validate_added_operators([second], [second, issued[0]], issued)
+    validate_added_operators([second, issued[0], NORTH], [second, issued[0]], ())
+    for current, added, members in [
+        (second, issued[0], (first, second)),
+        (second, issued[0], issued[:1]),
+        (first, issued[0], issued),
+    ]:
+        with pytest.raises(ConsortiumError, match="given 2 times"):
+            validate_added_operators([current], [current, added], members)

@@ -213,6 +213,25 @@ def validate_addresses(operators: Sequence[Member], other_addresses: Sequence[st
             raise ConsortiumError(f"{kind} {value!r} is given {count} times")
 
 
+def validate_added_operators(
+    current: Sequence[Member], operators: Sequence[Member], issued: Sequence[Member]
+) -> None:
+    """Raise unless those of operators that are not current have their own names and addresses.
+
+    issued holds the operators of the caller's credentials. Two of those may exchange addresses,
+    one at a time, so the ledger lists one address for both in between.
+    """
+    issued_names = {member.name for member in issued}
+    validate_addresses(operators[:1], ())
+    for index, member in enumerate(operators):
+        if member not in current:
+            validate_addresses([member], ())
+            moved_names = issued_names - {member.name} if member in issued else set()
+            for other in (*operators[:index], *operators[index + 1 :]):
+                if other.name not in moved_names:
+                    validate_addresses([other, member], ())
+
+
 def _validate_profile_addresses(
     operators: Sequence[Member], other_addresses: Sequence[str], link_address: str | None
 ) -> None:

@@ -7,6 +7,7 @@ import shutil
 import subprocess
 
 import pytest
+from msgspec.structs import replace
 
 from choiceledger.consensus.entries import Member
 from choiceledger.consortium import create_consortium
@@ -107,13 +108,18 @@ def test_no_file_is_replaced_and_no_other_consortium_is_restored(tmp_path):
         restore_ledger(other_directory, backup_path)
 
 
-def test_backup_restores_operators_at_other_addresses(tmp_path):
+@pytest.mark.parametrize("is_rotation", [False, True])
+def test_backup_restores_operators_at_other_addresses(tmp_path, is_rotation):
     def create_members():
         return [Member(name, *reserve_addresses(2)) for name in OPERATOR_NAMES]
 
     consortium, backup_path = create_consortium(tmp_path, create_members(), []), tmp_path / "backup"
     back_up_ledger(consortium.get_operator_directory(OPERATOR_NAMES[0]), backup_path)
-    consortium.set_addresses(members := create_members(), [], [])
+    members = create_members()
+    if is_rotation:  # Each operator takes the addresses that the backup lists for another.
+        earlier = consortium.profile.operators
+        members = [replace(earlier[i - 1], name=each.name) for i, each in enumerate(earlier)]
+    consortium.set_addresses(members, [], [])
     consortium.issue_credentials(Role.ADMINISTRATOR, "admin", tmp_path / "admin")
 
     def run_administrator(*arguments):

@@ -85,6 +85,24 @@ def test_outage_limits_of_an_earlier_releases_job_can_change_during_the_upgrade(
     assert forwarded == [payload] and len(msgspec.msgpack.decode(payload)) == 6
 
 
+@pytest.mark.parametrize("earlier_version", [1, 2, 3])
+def test_revocation_of_a_credential_stays_decodable_by_the_earlier_release(system):
+    encodings = []
+
+    def record_command(_sender_name, _recipient_name, message):
+        if isinstance(message, ForwardedCommand):
+            encodings.append(msgspec.msgpack.encode(message.command))
+        return True
+
+    system.filter_message = record_command
+    leader = system.find_leader()
+    for operator in (system.get_followers(leader)[0], leader):
+        outcomes = system.submit_command(operator, entries.CredentialRevoked("lab", "admin", 5))
+        [outcome] = system.wait_until(outcomes.copy, "outcome")
+        encodings.append(system.log.entries[outcome.index - 1].payload)
+    assert encodings == [msgspec.msgpack.encode(["CredentialRevoked", "lab", "admin"])] * 3
+
+
 def test_upgraded_leader_hands_over_to_the_operator_of_the_jobs_release(system):
     old_operator, send_message = system.get_followers(system.find_leader())[-1], system.send_message
 
@@ -98,8 +116,7 @@ def test_upgraded_leader_hands_over_to_the_operator_of_the_jobs_release(system):
     assert system.job.job_id in system.promises.reference.jobs.active
 
 
-def test_earlier_release_gets_no_node_session_while_its_restored_job_is_held(system):
-    job, registry = system.job, system.promises.reference.registry
+def restore_operators(system):
     system.run_for(1000)
     backup = create_backup(system.find_leader())
     system.crash(system.members)
@@ -108,6 +125,19 @@ def test_earlier_release_gets_no_node_session_while_its_restored_job_is_held(sys
         operator.start()
         operator.vouch([each.name for each in system.members])
     system.run_for(20_000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing could end the hold")
+@pytest.mark.parametrize("earlier_version", [1, 2])
+def test_release_without_job_continue_cannot_resume_its_restored_job(system):
+    """An earlier release ignores the hold, and queries any node that has a session."""
+    restore_operators(system)
+    assert not system.promises.reference.registry.accepts_sessions
+
+
+def test_earlier_release_gets_no_node_session_while_its_restored_job_is_held(system):
+    job, registry = system.job, system.promises.reference.registry
+    restore_operators(system)
     assert job.is_held and not registry.accepts_sessions
     assert "restored from a backup" in job.reason
 
@@ -136,7 +166,6 @@ def test_leader_whose_package_was_replaced_hands_over():
         (entries.ResidentSigned, 4),
         (entries.JobCancelled, 3),
         (entries.JobCancelledByAdministrator, 4),
-        (entries.CredentialRevoked, 2),
         (entries.OperatorKeyPublished, 3),
         (entries.NodeRegistered, 1),
         (entries.NodeSigned, 3),

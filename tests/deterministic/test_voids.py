@@ -293,6 +293,30 @@ def test_second_vouch_does_not_forget_that_a_seal_may_not_be_unique(system):
     assert void.reason == "the vouched disks may lack another seal"
 
 
+def test_checkpoint_that_an_earlier_vouch_lost_neither_voids_a_query_nor_holds_its_job(system):
+    late_node, survivors = system.nodes[4], system.members[:2]
+    backup = create_backup(system.find_leader())
+    wait_until_finished(system, submit_job(system, step_count=20))
+    system.run_for(130_000)
+    system.crash([*system.members, late_node])
+    system.forget_commits()
+    for operator in system.members:
+        operator.restore_disk(backup)
+    vouch_for_operators(system, system.members)
+    system.wait_for_nodes(len(system.nodes) - 1)
+    job = submit_job(system)
+    query = wait_for_seal_without_shares(system, job)
+    assert late_node.checkpoint.index > query.index and not late_node.checkpoint.vouch_count
+
+    system.crash([*system.members, *system.nodes])
+    late_node.start()
+    vouch_for_operators(system, survivors)
+    system.run_for(10_000)
+    assert not query.is_rolled_back and not job.is_held
+    system.start(system.nodes)
+    assert_finishes_without_a_void(system, job, query)
+
+
 def test_invalid_later_plan_fails_the_job_only_after_its_paid_step(system, monkeypatch):
     submission = system.create_job(20, 3000)
     task = replace(submission.task, model_text=fixtures.PIPELINED_MODEL)

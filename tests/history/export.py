@@ -15,7 +15,7 @@ _LENGTH = struct.Struct("!I")
 _FIELD_NAMES = {
     "Genesis": "format_version authority_certificate delta nonce",
     "OperatorKeyPublished": "operator_name epoch public_key",
-    "CredentialRevoked": "name administrator",
+    "CredentialRevoked": "name administrator time_ms",
     "RequestWithdrawn": "caller request_id",
     "ResidentSigned": "public_key message signature allowance",
     "NodeRegistered": "certificate",
@@ -69,6 +69,8 @@ def decode_payload(encoded: bytes) -> SimpleNamespace:
     kind, *values = msgpack.decode(encoded)
     if kind == "DiariesImported" and len(values) == 2:
         values.append(False)
+    if kind == "CredentialRevoked" and len(values) == 2:
+        values.append(0)
     return SimpleNamespace(kind=kind, **dict(zip(_FIELD_NAMES[kind].split(), values, strict=True)))
 
 

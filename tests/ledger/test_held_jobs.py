@@ -1,5 +1,7 @@
 """Once a node has shown that a vouch lost entries, a job is charged for nothing more."""
 
+from msgspec.structs import replace
+
 from choiceledger.ledger import entries
 from choiceledger.ledger.outcomes import ErrorCode
 from tests.ledger.harness import Ledger
@@ -40,3 +42,17 @@ def test_hold_does_not_count_toward_the_expiry_of_a_continued_job():
     ledger.commit_entry(entries.OutageLimitsSet("job", "lab", limits, limits, b""))
     ledger.commit_entry(entries.JobPaused("job", "outage", 10**9))
     assert job.paused_at_ms == 10**9
+
+
+def test_later_proof_of_the_same_rollback_does_not_hold_a_continued_job():
+    ledger = Ledger()
+    ledger.submit_job("job")
+    job, membership = ledger.get_job(), ledger.state.membership
+    limits = job.outage_limits
+    for vouch_number in (1, 2):
+        ledger.apply_entry(None, replace(membership, vouch_count=vouch_number))
+        ledger.commit_entry(entries.RollbackDetected("node-0", 99))
+        assert job.is_held
+        ledger.commit_entry(entries.OutageLimitsSet("job", "lab", limits, limits, b""))
+        ledger.commit_entry(entries.RollbackDetected("node-1", 99))
+        assert not job.is_held

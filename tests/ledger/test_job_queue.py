@@ -236,3 +236,15 @@ def test_displaced_job_waits_although_it_was_submitted_not_to_queue():
     assert ledger.get_job("first").is_queued
     ledger.commit_entry(entries.JobCancelled("second", "lab", 0))
     ledger.run_step("first", progress=1.0)
+
+
+def test_revocation_of_a_researcher_starts_queued_jobs_at_its_own_time(ledger):
+    for resident_index in range(50):
+        ledger.grant_consent(resident_index, expires_at_ms=2000)
+    ledger.submit_job()
+    ledger.run_step()
+    ledger.submit_job("second", researcher="other", time_ms=1000)
+    ledger.commit_entry(entries.CredentialRevoked("lab", "administrator", 3000))
+    assert list_started(ledger) == ["second"]
+    assert ledger.get_job("second").context.resident_count == 550
+    assert ledger.get_job().updated_at_ms == 3000

@@ -139,6 +139,37 @@ def test_job_with_slow_round_trips_does_not_wait_for_a_long_step_after_each_quer
     assert len(asyncio.run(count_large_steps())) == 1
 
 
+def test_long_step_of_an_ended_job_does_not_delay_a_later_job(monkeypatch):
+    """The small job may keep its turn for 6 s after its answer, but gets only its fair share."""
+    clock = SimpleNamespace(time_ms=0)
+    monkeypatch.setattr("choiceledger.node.worker.read_monotonic_ms", lambda: clock.time_ms)
+
+    def iterate_steps(duration_ms):
+        clock.time_ms += duration_ms
+        yield 1
+
+    async def wait_for_change(timeout_seconds):
+        clock.time_ms += 1000 * timeout_seconds
+        await asyncio.sleep(0)
+
+    async def measure_delay_ms():
+        node = Node()
+        monkeypatch.setattr(node.worker, "_wait_for_change", wait_for_change)
+        running = asyncio.create_task(node.worker.run())
+        node.add_query("large", iterate_steps(6000))
+        await node.results.get()
+        node.active_job_ids = "small", "later"
+        node.add_query("small", iterate_steps(10))
+        await node.results.get()
+        start_ms = clock.time_ms
+        node.add_query("later", iterate_steps(0))
+        await node.results.get()
+        running.cancel()
+        return clock.time_ms - start_ms
+
+    assert asyncio.run(measure_delay_ms()) <= 10
+
+
 def test_end_of_a_job_interrupts_its_step_and_no_other():
     cancellation, is_running, request_times = Cancellation(), threading.Event(), []
 

@@ -62,7 +62,8 @@ def test_old_disk_from_before_the_first_start_needs_a_vouch(tmp_path):
     command = "choiceledger", "operator", "run", consortium.get_operator_directory("north")
     with subprocess.Popen(format_command(*command)) as process:
         try:
-            assert "no leader for over 24 h" in wait_until(read_settled_report)["recovery_detail"]
+            detail = wait_until(read_settled_report)["recovery_detail"]
+            assert "no leader for over 24 h" in detail and "operator vouch north`" in detail
             assert run_command("operator", "vouch", "north", "--yes", *options).returncode == 0
             assert run_command("status", "--wait", "--timeout", 120, *options).returncode == 0
         finally:

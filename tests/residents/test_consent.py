@@ -143,9 +143,19 @@ def test_receipts_agree_with_an_export(shared_cluster, tmp_path):
         replace(record, changes=(replace(record.changes[0], action="grant"),)),
         replace(record, studies=(replace(study, epsilon_charged=0.0),)),
         replace(record, studies=(replace(study, job_id="unknown"),)),
+        replace(record, reserved_fraction=0.5),
+        *(
+            replace(record, studies=(replace(study, **{name: 7}),))
+            for name in study.__struct_fields__
+        ),
     ):
         with export_path.open("rb") as export, pytest.raises(ReceiptError):
             audit_receipt("operator-0", forgery, export, authority_der)
+
+    first_release_study = type(study)(*msgspec.structs.astuple(study)[:9])
+    first_release_record = replace(record, studies=(first_release_study,), reserved_fraction=None)
+    with export_path.open("rb") as export:
+        audit_receipt("operator-0", first_release_record, export, authority_der)
 
 
 def test_past_expiry_is_not_granted(shared_cluster):

@@ -76,13 +76,20 @@ def create_command(
 ) -> None:
     """Create a certificate authority, a ledger, and DIRECTORY/operators/NAME for each operator."""
     from choiceledger.consensus.entries import Member
+    from choiceledger.consensus.leases import LEASE_DURATION_HOURS
     from choiceledger.consortium import create_consortium
 
+    names = [name for name, _, _ in operators]
     members = [Member(*operator) for operator in operators]
     consortium = create_consortium(
         directory, members, relay_addresses, delta, public_addresses, link_address
     )
     _print_consortium(consortium, as_json)
+    if not as_json:
+        print_progress(
+            f"If the operators first start over {LEASE_DURATION_HOURS} h from now, they wait until "
+            f"an administrator runs `choiceledger operator vouch {' '.join(names)}`."
+        )
 
 
 @consortium_command.command("addresses")

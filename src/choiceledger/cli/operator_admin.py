@@ -101,7 +101,8 @@ def replace_command(
 @click.argument("names", nargs=-1, required=True)
 @config_option
 @click.confirmation_option(
-    prompt="Entries that these disks lack, revocations included, will be lost. Continue?"
+    prompt="If these disks are old copies, later entries will be lost, revocations included. "
+    "Continue?"
 )
 @json_option
 def vouch_command(names: tuple[str, ...], config_path: Path | None, as_json: bool) -> None:

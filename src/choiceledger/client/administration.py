@@ -15,8 +15,9 @@ from choiceledger.client.connection import Connection
 from choiceledger.client.errors import ApiError, UnavailableError
 from choiceledger.consensus.entries import Member
 from choiceledger.consensus.vouching import compute_vouch_number
-from choiceledger.consortium import ConsortiumError, validate_addresses
+from choiceledger.consortium import ConsortiumError, validate_added_operators
 from choiceledger.ledger.outcomes import ErrorCode
+from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 
 # A membership change waits for queries in flight, and may be followed by an election.
@@ -69,7 +70,7 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         membership = self.get_membership()
         if member in membership.operators:
             return membership
-        _validate_addition(membership, membership.operators, member)
+        self._validate_addition(membership, membership.operators, member)
         return self._change_membership(membership, [*membership.operators, member], is_vouched)
 
     def remove_operator(self, name: str, is_vouched: bool = False) -> api.MembershipDocument:
@@ -89,7 +90,7 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         """
         membership = self.get_membership()
         remaining = _exclude_operator(membership, name)
-        _validate_addition(membership, remaining, member)
+        self._validate_addition(membership, remaining, member)
         if member in membership.operators:
             return membership
         membership = self._change_membership(membership, remaining, is_vouched, member.name)
@@ -127,6 +128,16 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
                 f"{', '.join(accepted_names)} accepted the vouch, so it may have taken effect, but "
                 f"a later request failed ({error.code}); see `choiceledger status`",
             ) from error
+
+    def _validate_addition(
+        self, membership: api.MembershipDocument, operators: Sequence[Member], member: Member
+    ) -> None:
+        if member.name in membership.revoked_names:
+            raise ConsortiumError(
+                f"the credential of {member.name!r} is revoked; choose a new name"
+            )
+        credentials = Credentials.load(self._config.get_directory(Role.ADMINISTRATOR))
+        validate_added_operators(operators, [*operators, member], credentials.operators)
 
     def _connect_operator(self, name: str) -> Connection:
         return Connection.from_config(self._config, Role.ADMINISTRATOR, name)
@@ -208,11 +219,3 @@ def _exclude_operator(membership: api.MembershipDocument, name: str) -> list[Mem
     if len(names) == 1:
         raise ConsortiumError(f"{name!r} is the only operator; add another one first")
     return [member for member in membership.operators if member.name != name]
-
-
-def _validate_addition(
-    membership: api.MembershipDocument, operators: Sequence[Member], member: Member
-) -> None:
-    if member.name in membership.revoked_names:
-        raise ConsortiumError(f"the credential of {member.name!r} is revoked; choose a new name")
-    validate_addresses([*operators, member], ())

@@ -7,6 +7,8 @@ tells that operator's earlier receipts from forgeries.
 import math
 from typing import BinaryIO, SupportsInt
 
+import msgspec
+
 from choiceledger.api.receipts import ReceiptError
 from choiceledger.api.request_ids import read_request_time_ms
 from choiceledger.api.residents import (
@@ -15,6 +17,7 @@ from choiceledger.api.residents import (
     ResidentRecord,
     Study,
 )
+from choiceledger.api.studies import create_study
 from choiceledger.ledger import entries
 from choiceledger.ledger.audit import Replay
 from choiceledger.ledger.jobs import Participation
@@ -70,6 +73,7 @@ def _is_recorded(record: ResidentRecord, state: LedgerState) -> bool:
     if (row := consent.find_resident(record.public_key)) is None:
         return False
     rule, spent, allowance = consent.get_rule(row), consent["spent"][row], consent["allowance"][row]
+    reserved = min(max(0, allowance - spent), state.jobs.get_reserved_rho_units(row))
     participations = {each.job.job_id: each for each in state.jobs.list_participations(row) if each}
     changes = {
         Change(
@@ -88,24 +92,34 @@ def _is_recorded(record: ResidentRecord, state: LedgerState) -> bool:
         and _is_epsilon_of(record.epsilon_spent, spent, delta)
         and _is_epsilon_of(record.epsilon_left, max(0, allowance - spent), delta)
         and math.isclose(record.spent_fraction, spent / allowance if spent < allowance else 1)
+        and (
+            record.reserved_fraction is None
+            or math.isclose(record.reserved_fraction, reserved / max(1, allowance))
+        )
         and changes.issuperset(record.changes)
         and record.revoked_at_ms in (None, *(change.time_ms for change in record.changes))
         and all(
-            _is_study_of(each, participations.get(each.job_id), delta) for each in record.studies
+            _is_study_of(each, participations.get(each.job_id), int(allowance), delta)
+            for each in record.studies
         )
     )
 
 
-def _is_study_of(study: Study, participation: Participation | None, delta: float) -> bool:
+def _is_study_of(
+    study: Study, participation: Participation | None, allowance: int, delta: float
+) -> bool:
+    """A field at its default makes no claim, since the receipts of earlier releases lack it."""
     if participation is None:
         return False
-    job, refusal = participation.job, participation.refusal
-    names = "name", "purpose", "researcher", "institution", "state", "submitted_at_ms"
-    return (
-        all(getattr(study, name) == getattr(job, name) for name in names)
-        and study.refused_index == (refusal.index if refusal else None)
-        and _is_epsilon_of(study.epsilon_charged, participation.charged_rho_units, delta)
-    )
+    expected_study = create_study(participation, allowance, delta)
+    for field in msgspec.structs.fields(Study):
+        value, expected = getattr(study, field.name), getattr(expected_study, field.name)
+        are_floats = isinstance(value, float) and isinstance(expected, float)
+        if value not in (expected, field.default) and not (
+            are_floats and math.isclose(value, expected)
+        ):
+            return False
+    return True
 
 
 def _is_epsilon_of(epsilon: float, rho_units: SupportsInt, delta: float) -> bool:

@@ -190,6 +190,12 @@ class Recovery:
             )
         if _have_most_leases_expired(reports, membership):
             expired_names = tuple(n for n in membership.names if reports[n].has_lease_expired)
+            if all(report.position.last_index <= GENESIS_INDEX for report in reports.values()):
+                return expired_names, (
+                    f"no leader for over {LEASE_DURATION_HOURS} h since `consortium create`, so "
+                    "these directories may be old copies: if the consortium has never run, a vouch "
+                    f"loses nothing; run `choiceledger operator vouch {' '.join(membership.names)}`"
+                )
             return expired_names, (
                 f"{', '.join(expired_names)} had no leader for over {LEASE_DURATION_HOURS} h by "
                 "their clocks, so their disks may be old images: recovery needs an administrator "

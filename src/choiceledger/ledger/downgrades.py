@@ -6,6 +6,9 @@ from choiceledger.ledger import entries
 
 # By entry type and format version, where the type has gained fields since.
 _FIELD_COUNTS: dict[tuple[type, int], int] = {
+    (entries.CredentialRevoked, 1): 2,
+    (entries.CredentialRevoked, 2): 2,
+    (entries.CredentialRevoked, 3): 2,
     (entries.JobPaused, 1): 2,
     (entries.JobPaused, 2): 3,
     (entries.OutageLimitsSet, 3): 5,

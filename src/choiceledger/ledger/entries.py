@@ -75,10 +75,11 @@ class OperatorKeyPublished(_Record, frozen=True):
 
 
 class CredentialRevoked(_Record, frozen=True):
-    """Bars every certificate issued to name, including later ones."""
+    """Bars every certificate issued to name, including later ones. time_ms is from format 4."""
 
     name: str
     administrator: str
+    time_ms: int = 0
 
 
 class RequestWithdrawn(_Record, frozen=True):

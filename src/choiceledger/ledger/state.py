@@ -236,9 +236,7 @@ class LedgerState:
             case entries.AbsentNodesListed():
                 self.registry.record_absences(entry)
             case entries.RollbackDetected():
-                self._hold_jobs(self.membership.vouch_count)
-                for query in self.jobs.list_vouched_queries():
-                    query.is_rolled_back = True
+                self._record_rollback()
             case entries.JobPaused():
                 self.jobs.pause_job(entry, change_index)
             case entries.JobFailed():
@@ -324,6 +322,13 @@ class LedgerState:
         if is_restored_term(term):
             self._hold_jobs(number)
 
+    def _record_rollback(self) -> None:
+        """One vouch holds the jobs once, so that a late node cannot undo `job continue`."""
+        if not 0 < self.rollback_vouch_number == self.membership.vouch_count:
+            self._hold_jobs(self.membership.vouch_count)
+        for query in self.jobs.list_vouched_queries():
+            query.is_rolled_back = True
+
     def _hold_jobs(self, vouch_number: int) -> None:
         self.rollback_vouch_number = vouch_number
         for job in self.jobs.active.values():
@@ -362,7 +367,9 @@ class LedgerState:
         for job in list(self.jobs.active.values()):
             if job.submission.researcher == entry.name:
                 reason = "the researcher's credential was revoked"
-                self.jobs.end_job(job, JobState.CANCELLED, reason, job.updated_at_ms)
+                self.jobs.end_job(
+                    job, JobState.CANCELLED, reason, entry.time_ms or job.updated_at_ms
+                )
 
     def _apply_resident_request(self, entry: entries.ResidentSigned) -> int:
         request = entries.decode_resident_request(entry.message)

@@ -13,6 +13,7 @@ from choiceledger.consensus.membership import MembershipError, require_connected
 from choiceledger.ledger.downgrades import downgrade_entry
 from choiceledger.ledger.entries import (
     FORMAT_VERSION,
+    CredentialRevoked,
     JobCancelledByAdministrator,
     JobSubmitted,
     OutageLimitsSet,
@@ -171,10 +172,8 @@ class CommandRouter:
             self._append_command(request.command, callback)
         else:
             command = request.command
-            if isinstance(command, OutageLimitsSet):
-                command = cast(
-                    OutageLimitsSet, downgrade_entry(command, ledger.state.format_version)
-                )
+            if isinstance(command, OutageLimitsSet | CredentialRevoked):
+                command = cast(Command, downgrade_entry(command, ledger.state.format_version))
             self._send(ledger.replica.leader_name, ForwardedCommand(request_id, command))
 
     def _needs_upgrade(self, command: Command) -> bool:

@@ -8,7 +8,7 @@ from choiceledger.api import administration as api
 from choiceledger.api.protocol import ReadPosition
 from choiceledger.api.times import read_wall_clock_ms
 from choiceledger.consensus.vouching import compute_vouch_number
-from choiceledger.consortium import validate_addresses
+from choiceledger.consortium import validate_added_operators
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger.entries import CredentialRevoked, JobCancelledByAdministrator, JobLimitsSet
 from choiceledger.ledger.outcomes import ErrorCode, require
@@ -32,7 +32,9 @@ async def change_membership(call: Call) -> api.MembershipDocument:
     service = call.service
     change = call.decode_body(api.MembershipChange)
     options = call.decode_query(api.MembershipQuery)
-    validate_addresses(change.operators, ())
+    validate_added_operators(
+        service.state.membership.members, change.operators, service.credentials.operators
+    )
 
     def is_applied() -> bool:
         return set(service.state.membership.members) == set(change.operators)
@@ -64,7 +66,8 @@ async def revoke_credential(call: Call) -> api.RevocationResult:
         ErrorCode.FORBIDDEN,
         f"{name!r} cannot revoke its own credential; use another administrator's",
     )
-    commit_index = await call.service.submit(CredentialRevoked(name, call.caller.name))
+    entry = CredentialRevoked(name, call.caller.name, call.service.get_time_ms())
+    commit_index = await call.service.submit(entry)
     state = call.service.state
     known_names = {*state.registry.nodes_by_name}
     known_names.update(job.researcher for job in state.jobs.list_summaries())

@@ -9,6 +9,7 @@ import msgspec
 
 from choiceledger.api.request_ids import read_request_time_ms
 from choiceledger.api.residents import Change, Confirmation, JobRange, ResidentRecord, Study
+from choiceledger.api.studies import create_study
 from choiceledger.ledger.entries import (
     Grant,
     ResidentSigned,
@@ -16,7 +17,6 @@ from choiceledger.ledger.entries import (
     decode_entry,
     decode_resident_request,
 )
-from choiceledger.ledger.jobs import Participation
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.http.service import HttpService
@@ -123,29 +123,7 @@ async def _list_studies(
     async with _archive_lock if len(job_indices) > JOB_BATCH_SIZE else contextlib.nullcontext():
         for job_count, participation in enumerate(participations, 1):
             if participation:
-                studies.append(_create_study(participation, allowance, state.genesis.delta))
+                studies.append(create_study(participation, allowance, state.genesis.delta))
             if job_count % JOB_BATCH_SIZE == 0:
                 await asyncio.sleep(0)
     return tuple(studies)
-
-
-def _create_study(participation: Participation, allowance: int, delta: float) -> Study:
-    job, refusal, charge = participation.job, participation.refusal, participation.charged_rho_units
-    needed = refusal.needed_rho_units if refusal else job.rho_units
-    return Study(
-        job_id=job.job_id,
-        name=job.name,
-        purpose=job.purpose,
-        researcher=job.researcher,
-        institution=job.institution,
-        state=job.state,
-        submitted_at_ms=job.submitted_at_ms,
-        epsilon_charged=convert_rho_units_to_epsilon(charge, delta),
-        refused_index=refusal.index if refusal else None,
-        epsilon_needed=convert_rho_units_to_epsilon(needed, delta),
-        charged_fraction=charge / allowance if allowance else None,
-        needed_fraction=needed / allowance if allowance else None,
-        late_query_count=participation.late_query_count,
-        offline_query_count=participation.offline_query_count,
-        unreachable_query_count=participation.unreachable_query_count,
-    )

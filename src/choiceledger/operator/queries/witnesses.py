@@ -16,6 +16,7 @@ from enum import Enum, auto
 
 import numpy as np
 
+from choiceledger.consensus.vouching import get_vouch_number
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.entries import RollbackDetected
 from choiceledger.ledger.formats import get_format_rules
@@ -97,6 +98,10 @@ class SealWitnesses:
         """Return whether recording lost_checkpoint would hold the jobs or void a query."""
         state = self._ledger.state
         return lost_checkpoint.vouch_count >= state.rollback_vouch_number or any(
-            query.index < lost_checkpoint.index and not query.is_rolled_back
+            query.index < lost_checkpoint.index
+            and not query.is_rolled_back
+            # A history that ended before the query's own vouch cannot contain the query.
+            and lost_checkpoint.vouch_count
+            >= get_vouch_number(self._ledger.read_entry(query.index).term)
             for query in state.jobs.list_vouched_queries()
         )
