@@ -325,6 +325,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`theta = 1` became 1.0000000000000002](bug-restrict-rounds-past-bound.md)
 - [`sd = 0.001` had four times the statistic of `sd = 0`](bug-restrict-sd-near-zero.md)
 - [An accurate restricted model could lie over a standard error from a refit](bug-restricted-model-accuracy.md)
+- [A restricted nonlinear model was marked accurate far from a refit](bug-restriction-leaves-curved-ridge.md)
 - [A cancelled dial ended a starting operator](bug-retired-address-crashes-operator.md)
 - [A return trip by another mode replaced the outbound trip](bug-return-trip-replaces-outbound.md)
 - [A returning operator put the vouched survivors back into recovery](bug-returning-operator-undoes-vouch.md)

@@ -3,13 +3,19 @@
 import dataclasses
 import math
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
 from choiceledger.model.columns import evaluate_constant
 from choiceledger.model.errors import ModelError
-from choiceledger.model.expressions import Expression, iterate_column_names, parse_utility
+from choiceledger.model.expressions import (
+    Expression,
+    Operation,
+    iterate_column_names,
+    iterate_references,
+    parse_utility,
+)
 from choiceledger.model.restrictions import (
     FloatArray,
     RestrictedEstimate,
@@ -23,6 +29,8 @@ from choiceledger.model.structure import Model
 # differ by a multiple of the square root of the Wald statistic (journal/restricted-models.md).
 MIN_ACCURATE_P_VALUE = 0.05
 _MIN_SKEW_FACTOR = 1.1
+# In standard errors of the restricted model (journal/bug-restriction-leaves-curved-ridge.md).
+_MAX_CURVATURE_ERROR = 0.5
 
 _PARAMETER_NAME = re.compile(r"[A-Za-z_]\w*(?:\.[A-Za-z_]\w*)+")
 
@@ -99,6 +107,44 @@ def list_skewed_moves(model: Model, distances: FloatArray, skew_factors: FloatAr
     names = ", ".join(model.parameter_names[index] for index in np.flatnonzero(is_far))
     reason = f"the restrictions move the skewed {names} too far for accurate estimates"
     return [reason] if names else []
+
+
+def list_curved_moves(model: Model, values: FloatArray, estimate: RestrictedEstimate) -> list[str]:
+    """Return a reason if the tangent from values to estimate can leave a ridge by too much.
+
+    A ridge's slope changes by about the relative change of the parameters that bend it. A
+    restriction can shrink a standard error far more than it shortens the move.
+    """
+    moves = np.abs(estimate.values - values)
+    terms = [alternative.nonlinear_term for alternative in model.alternatives]
+    exponent_names = {name for term in terms for name in _iterate_exponent_names(term)}
+    nest_names = {nest.parameter for root in model.nests for nest in root.subtree}
+    relative_changes = []
+    for index, parameter in enumerate(model.parameters):
+        name = parameter.name.partition(".")[0]
+        is_location = not (parameter.is_standard_deviation or parameter.kind == "correlation")
+        # A move to 0 has no relative size. It shows in the moves of its term's other parameters.
+        if name in model.nonlinear_names | nest_names and is_location and estimate.values[index]:
+            length = min(abs(values[index]), abs(estimate.values[index]))
+            if name in exponent_names or parameter.kind == "mu":
+                length = min(length, 1.0)
+            move = moves[index]
+            relative_changes.append(move / max(length, move) if move > 0 else 0.0)
+    slope_change = max(relative_changes, default=1.0 if model.nonlinear_names else 0.0)
+    errors = np.sqrt(np.abs(np.diag(estimate.covariance)))
+    is_far = (errors > 0) & (moves * slope_change > _MAX_CURVATURE_ERROR * errors)
+    names = ", ".join(model.parameter_names[index] for index in np.flatnonzero(is_far))
+    reason = f"the restrictions move {names} too far along a curved ridge for accurate estimates"
+    return [reason] if names else []
+
+
+def _iterate_exponent_names(expression: Expression | None) -> Iterator[str]:
+    match expression:
+        case Operation("exp" | "boxcox"):
+            yield from iterate_references(expression)
+        case Operation(_, operands):
+            for operand in operands:
+                yield from _iterate_exponent_names(operand)
 
 
 def parse_equation(model: Model, equation: str) -> tuple[list[dict[str, float]], float]:

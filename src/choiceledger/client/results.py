@@ -19,6 +19,7 @@ from choiceledger.client.reporting import activitysim, tables
 from choiceledger.client.reporting.formatting import format_p_value, format_table
 from choiceledger.client.reporting.output_files import write_output_file, write_output_files
 from choiceledger.client.restrictions import (
+    list_curved_moves,
     list_inaccuracies,
     list_skewed_moves,
     restrict_estimate,
@@ -247,6 +248,7 @@ class RestrictedResult(ModelEstimates):
         with np.errstate(invalid="ignore", divide="ignore"):
             distances = np.abs(estimate.values - fit._values) / list(fit.standard_errors.values())
         inaccuracies += list_skewed_moves(model, distances, fit._skew_factors)
+        inaccuracies += list_curved_moves(model, fit._values, estimate)
         self.is_accurate = not inaccuracies
         self.warnings = (*inaccuracies, *fit.warnings)
 
