@@ -14,10 +14,12 @@ The first mean now only sets the units of the search.
 Where noise hid 2% of the residents with 20 times the weight, the result was that of the others, 4.5 times its noise off at epsilon 4 (root mean square).
 More layers now count if their weighted trips stand out together, which gives 1.3, and 2.4 instead of 5.0 on the tester's cluster. At epsilon 1 they do not stand out, and the error was 2.3 times the noise.
 
-So the noise now includes the weighted trips that the layers up to `max_weight` could hide, whose log-likelihood may differ from the others' by its whole size.
-In five cases of 0.5% to 4% of the residents with 8 to 50 times the weight, with 12 new seeds each, the error fell from 1.8 to 2.1 times the noise to 0.7 to 1.4, and the largest from 4.9 to 2.4.
+So a weighted fit now spends 4% of its budget on that query, instead of 1%. The noise also includes the weighted trips that the layers could hide, up to `max_weight` or 16 times the mean weight.
+In five cases of 0.5% to 4% of the residents with 8 to 50 times the weight, with 12 seeds each, the error is 0.7 to 1.9 times the noise, and the largest fell from 4.9 to 2.6.
 
-**Cost.** The two sums share that block's budget. With 20,000 residents and lognormal weights at epsilon 1, the noise is a quarter of the log-likelihood.
-The allowance depends on `max_weight`, whether or not anyone has it. At that size and epsilon, the noise of rho-squared is 0.06 with a maximum of twice the mean weight, 0.15 with 15 times and 0.47 with 750 times, against about 0.05 before.
+**Still open.** With 0.25% or 0.5% of the residents at 300 times the weight, it is 12 or 7 times the noise (`test_log_likelihood_allows_for_a_hidden_group_with_huge_weights`).
+An allowance up to `max_weight` alone made the noise of rho-squared 0.47 on ordinary weights under a generous maximum, against 0.04. The scores and the Hessian did not show these groups either.
+
+**Cost.** The estimation of a weighted fit has 3% less of the budget.
 
 **Tests.** `test_weighted_log_likelihood_has_a_mean_weight_of_1_per_trip` and `test_weighted_log_likelihood_is_within_its_noise`.

@@ -27,6 +27,8 @@ Statistics = dict[str, tuple[float, float]]
 _MAX_UNUSABLE_SHARE = 0.01
 # In standard deviations of the noise.
 _LARGE_WEIGHT_THRESHOLD = 2.5
+# Over the mean weight. A larger max_weight says little about the weights that residents have.
+_MAX_HIDDEN_WEIGHT_RATIO = 16
 
 UNCONVERGED = "not converged: {} (allow more iterations or raise epsilon)"
 _UNIDENTIFIED = (
@@ -247,7 +249,8 @@ def _compute_hidden_weight_error(
     layers that reach a diary of the mean length with the maximum weight could hold more. The
     log-likelihood of those trips may differ from the others' by its whole size.
     """
-    layer_count = 1 + int(np.searchsorted(release.knots, max_weight_ratio * release.knots[0]))
+    max_norm = min(max_weight_ratio, _MAX_HIDDEN_WEIGHT_RATIO) * release.knots[0]
+    layer_count = 1 + int(np.searchsorted(release.knots, max_norm))
     hidden_count = math.sqrt(max(release.sum_layers(layer_count)[1] ** 2 - noise**2, 0))
     return hidden_count / (trip_count + hidden_count)
 

@@ -95,7 +95,7 @@ def commit_estimate(
     parameters = session.round_parameters(scales.coordinates.convert_to_parameters(inference.point))
     basis, size = inference.derivatives.basis, len(parameters)
     # A little is kept for further attempts, and to repeat a query that is voided.
-    share = min(2 * session.precision.final_share, session.remaining_share) * 7 / 8
+    share = min(2 * session.final_share, session.remaining_share) * 7 / 8
     unusable_share = min(TUNING.min_round_share, share / 3)
     score_share = min(TUNING.move_test_share, share / 16)
     blocks = [

@@ -64,7 +64,7 @@ class EstimationSchedule:
 
     def compute_round_share(self) -> float:
         session = self._session
-        reserved_share = session.precision.final_share + compute_test_share(session)
+        reserved_share = session.final_share + compute_test_share(session)
         budget = session.remaining_share - min(reserved_share, session.remaining_share / 2)
         share = min(budget, self._useful_share) * self._weights[0] / sum(self._weights)
         return max(share, 1 / session.context.rho_units)

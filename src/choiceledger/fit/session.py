@@ -17,6 +17,7 @@ from choiceledger.fit.reported_bounds import ReportedBounds
 from choiceledger.fit.ridges import RidgeMap
 from choiceledger.fit.statistics import FitStatistic, decode_statistic
 from choiceledger.fit.stencils import StencilKind
+from choiceledger.fit.tuning import TUNING
 from choiceledger.model.structure import Model
 from choiceledger.queries.blocks import Release, compute_sum_noise, count_words, decode_blocks
 from choiceledger.queries.radial_code import FloatArray
@@ -76,6 +77,12 @@ class FitSession:
     @property
     def precision(self) -> Precision:
         return choose_precision(self.context.rho_units)
+
+    @property
+    def final_share(self) -> float:
+        """The cost of the log-likelihood, which must also detect residents with large weights."""
+        weighted_share = TUNING.weighted_final_share if self.model.weight_column else 0.0
+        return max(self.precision.final_share, weighted_share)
 
     @property
     def spent_share(self) -> float:

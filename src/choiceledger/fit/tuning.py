@@ -64,6 +64,8 @@ class Tuning:
     fixed_basis_round_count: int = 3
     # A round's step is shortened by a quarter if it is this many times its noise.
     noise_step_ratio: float = 4.0
+    # The least cost of a weighted fit's log-likelihood.
+    weighted_final_share: float = 0.04
     # A typical third derivative of the whitened log-likelihood.
     third_derivative: float = 0.5
     # The change in the logarithm of the Hessian along a parameter, per unit that it moves.
