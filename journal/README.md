@@ -215,6 +215,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Stopping or removing the leader was allowed while its followers were disconnected](bug-leader-removal-stops-ledger.md)
 - [A revocation by link gave up after one dropped handshake](bug-link-client-does-not-reconnect.md)
 - [A bound against the true sign gave a local maximum](bug-local-maximum-at-bound.md)
+- [A date that was written as midnight with an offset passed for a departure time](bug-local-midnight-taken-for-departure.md)
 - [A surplus over a wide lognormal cost coefficient was half its value, with too narrow an interval](bug-lognormal-surplus.md)
 - [Queries dropped the trips before a diary's last 8,192](bug-long-diaries-truncated.md)
 - [A long file's trip column was lost unless the chosen row held it](bug-long-trip-column-lost.md)
@@ -300,6 +301,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A later not_a_trip row had no effect within one file](bug-relabelling-in-one-file-ignored.md)
 - [A relay that was cut off with a minority paused jobs](bug-relay-with-minority.md)
 - [An operator that was down at its removal kept its epoch key](bug-removed-operator-keeps-epoch-key.md)
+- [A renumbered week of mostly equal trips was taken for a longer export](bug-renumbered-week-taken-for-export.md)
 - [A repeated submission was refused after the dictionary changed](bug-repeated-submission-refused.md)
 - [Replay had not been compared across processor architectures](bug-replay-across-architectures.md)
 - [A replayed request blocked its signer's revocation](bug-replay-blocks-revocation.md)

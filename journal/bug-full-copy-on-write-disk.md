@@ -20,6 +20,7 @@ finishes such an erasure too, and the link is blanked before the header is clear
 |---|---|
 | Mark the files as not copy-on-write (`chattr +C`) | The store was overwritten on the full disk, but the small links file was not. Reflink copies of the directory failed, and Btrfs keeps no checksums for such files. It does nothing for existing stores or other file systems |
 | Free a reserve file first | Not built. It frees nothing under a snapshot, any other writer can take the space, and it cannot be refilled for a second erasure |
+| Punch a hole, or unlink the store and write it again | Not built. Diaries share blocks, and a hole in part of a block is an overwrite. A crash after the unlink, or another writer that takes the space, would lose all other diaries |
 
 **Cost.** One directory listing for each query.
 

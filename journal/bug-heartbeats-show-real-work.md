@@ -19,7 +19,14 @@ If that process exits, the node computes in a thread until it restarts, and logs
 
 **Cost.** The child has about 19 MiB of its own, and reads the store a second time after each import.
 
-**Test.** `test_work_on_diaries_never_takes_the_interpreter_lock_of_the_nodes_links`.
+**Still open.** A node that has threads and mask keys cannot fork a new child. Exiting instead would let one killed child take the node out of all jobs.
+
+Reading the store is not padded either. With 20 columns, one more diary of the maximum length took 0.3 to 0.4 ms longer to read, and about 50 ms longer to import
+(nine reads and one import on shared cores). The import counter is the time of the import's start, so the ledger shows that duration, to within a poll of 1.5 s.
+Padding the read would therefore hide only the smaller part, and would block the node's links for as long as a full store does.
+
+**Tests.** `test_work_on_diaries_never_takes_the_interpreter_lock_of_the_nodes_links`. `test_work_on_diaries_stays_apart_from_the_links_after_a_child_has_exited`
+and `test_node_reads_as_much_at_its_start_for_any_diaries` are expected to fail.
 
 ## The related channels
 

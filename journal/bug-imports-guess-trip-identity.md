@@ -27,8 +27,8 @@ content is no proof, since an equal week has the same, and it would let an erase
 export; and, without times, a file that continues the last stored day or has other trips of the same days. With identifiers but no dates, so
 does a file that mostly corrects residents' first trips. A store without identifiers is 8 bytes a trip smaller.
 
-**What remains.** Identifiers and dates are believed. An undated week that restarts its numbering, and of which half equals the
-earlier week, is the same input as a longer export with corrections, which must import. Likewise a row that differs from every stored trip in its
+**What remains.** Identifiers and dates are believed. An undated week that restarts its numbering [can be the same input](bug-renumbered-week-taken-for-export.md)
+as a longer export with corrections, which must import. Likewise a row that differs from every stored trip in its
 date, in a file that repeats nothing, is new.
 
 **Tests.** `tests/node/test_export_sequences.py` compares random sequences of exports with the true trips in seven layouts, and requires that

@@ -10,5 +10,5 @@
 | One blank identifier in a long file | Only the trips that may own the row are skipped | `test_long_row_without_its_trip_id_skips_only_the_trips_that_it_may_belong_to` |
 | A node whose covariate has another median | It imports | `test_draft_accepts_a_covariate_that_differs_by_node` |
 | The limit of 10% | [Fixed](bug-skipped-trips-of-one-mode.md) | |
-| Real outliers | Open. MTC's two densities are the same input as two typing errors, so only the host can confirm them, with the line that the error prints | |
+| Real outliers | By design: the import stops before any change. MTC's two densities are the same input as two typing errors, so only the host can confirm them, with the line that the error prints | |
 | OpenPATH | No deployment's export was available. The mapping agrees with the dashboard's `pages/data.py` (headers, `N/A`, pairs of coordinates), with the server's sample of confirmed trips (times with microseconds and offsets), and with the example study's mode labels. No change was needed | `test_openpath_download_may_overlap_and_relabel_the_last` |

@@ -2,6 +2,8 @@
 
 import asyncio
 import dataclasses
+import os
+import signal
 import sys
 import time
 from types import SimpleNamespace
@@ -119,6 +121,15 @@ def test_default_capacity_does_not_depend_on_one_diary(host, monkeypatch):
 @pytest.mark.skipif(sys.platform != "linux", reason="only there can a node fork safely")
 def test_work_on_diaries_never_takes_the_interpreter_lock_of_the_nodes_links(host, monkeypatch):
     """Otherwise the delays of heartbeats would show a relay when the padding begins."""
+    check_work_in_child_process(host, monkeypatch, is_child_killed=False)
+
+
+@pytest.mark.xfail(strict=True, reason="a node that has threads and mask keys cannot fork again")
+def test_work_on_diaries_stays_apart_from_the_links_after_a_child_has_exited(host, monkeypatch):
+    check_work_in_child_process(host, monkeypatch, is_child_killed=True)
+
+
+def check_work_in_child_process(host, monkeypatch, is_child_killed):
     call_times, sums = [], []
 
     def create_source(_job, _diaries):
@@ -128,6 +139,8 @@ def test_work_on_diaries_never_takes_the_interpreter_lock_of_the_nodes_links(hos
         )
 
     def answer_query(_credentials, driver):
+        for process_id in driver.shards.process_ids if is_child_killed else ():
+            os.kill(process_id, signal.SIGKILL)
         task = dataclasses.replace(create_task([0, 1]), store=driver._store.load_snapshot())
         sums.extend(driver.worker._scorer._source.sum_slices(task))
         raise NodeStartedError
@@ -137,6 +150,23 @@ def test_work_on_diaries_never_takes_the_interpreter_lock_of_the_nodes_links(hos
     start_node(host, None)
     assert sum(sums).all()
     assert call_times == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only queries are padded")
+def test_node_reads_as_much_at_its_start_for_any_diaries(host, monkeypatch):
+    byte_counts, read_buffers = [], os.preadv
+
+    def count_bytes(*arguments):
+        byte_counts[-1] += (byte_count := read_buffers(*arguments))
+        return byte_count
+
+    for trip_count in (10, 2000):
+        import_diaries(host, [10, 10, trip_count])
+        byte_counts.append(0)
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "preadv", count_bytes)
+            start_node(host, None)
+    assert byte_counts[0] == byte_counts[1]
 
 
 def test_diaries_above_the_default_capacity_need_the_hosts_declaration(host):

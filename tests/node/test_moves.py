@@ -507,6 +507,12 @@ def test_residents_file_of_both_halves_is_refused_with_the_diaries_of_one(hosts,
     hosts.import_diaries(name, resident_ids[:12], allow_empty_diaries=True, **options)
 
 
+def test_replacement_without_a_residents_file_counts_the_unlisted_residents(tmp_path):
+    host, diary = Host(tmp_path), "resident_id,choice\nr001,bus\n"
+    assert host.import_files(diary, replace_trips=True).unlisted_resident_count == 0
+    assert host.import_files(diary, replace_trips=True, residents=[]).unlisted_resident_count == 3
+
+
 def test_new_residents_and_known_empty_diaries_need_no_confirmation(hosts):
     name, weeks = hosts.create_name(), {f"r{index}": [0] * (index < 2) for index in range(30)}
     for replace_trips in (False, False, True):

@@ -52,6 +52,41 @@ def test_week_that_may_equal_another_is_refused(host, is_one_import, rows):
     assert host.read_column("time")[:3] == [10, 10, 20]
 
 
+@pytest.mark.parametrize("offsets", [("+01:00",) * 2, ("-05:00", "-04:00"), ("+05:45",) * 2])
+def test_midnight_with_an_offset_does_not_prove_a_repeat(host, offsets):
+    days = [f"r001,bus,2026-03-{day:02}T00:00{offsets[day > 7]},10,2,3" for day in (7, 8, 9)]
+    import_rows(host, "first.csv", days[:2], DATED)
+    with pytest.raises(InputError, match=OTHER_WEEK):
+        import_rows(host, "second.csv", days[1:], DATED)
+    assert import_rows(host, "export.csv", days, DATED) == 3
+
+
+def test_departure_tells_trips_apart_beside_midnight_with_an_offset(host):
+    header, clocks = "resident_id,choice,date,dep_time", ("08:10", "17:10")
+    rows = [f"r001,bus,2026-03-0{day}T00:00+01:00,{each}" for day in (1, 2) for each in clocks]
+    import_rows(host, "first.csv", rows[:3], header)
+    assert import_rows(host, "second.csv", rows[3:], header) == 4
+
+
+@pytest.mark.parametrize("day_count", [1, 3])
+@pytest.mark.parametrize("offset", ["+01:00", "-08:00", "+13:00"])
+@pytest.mark.parametrize("step", [1, -1])
+def test_dates_that_return_as_local_midnights_are_not_doubled(host, day_count, offset, step):
+    def list_rows(clock):
+        return [f"r001,bus,2026-03-0{day + 1}{clock},1{day},2,3" for day in range(day_count)]
+
+    first, second = ["", f"T00:00{offset}"][::step]
+    import_rows(host, "first.csv", list_rows(first), DATED)
+    with pytest.raises(InputError, match=OTHER_VALUES):
+        import_rows(host, "second.csv", list_rows(second), DATED)
+
+
+@pytest.mark.parametrize("clocks", [("", "T00:00+01:00"), ("T00:00-08:00", ""), ("T00:00Z", "")])
+def test_equal_trip_of_the_next_day_may_have_another_offset(host, clocks):
+    import_rows(host, "first.csv", list_days(2, clock=clocks[0]), DATED)
+    assert import_rows(host, "second.csv", list_days(4, clock=clocks[1])[2:], DATED) == 4
+
+
 def test_equal_weeks_of_one_name_in_two_directories_are_refused(host, tmp_path):
     paths = [write_rows(Host(tmp_path / week), "diary.csv", WEEK) for week in "12"]
     with pytest.raises(InputError, match=OTHER_WEEK):

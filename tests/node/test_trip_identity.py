@@ -325,6 +325,40 @@ def test_renumbered_trip_that_differs_in_one_cell_is_not_overwritten(host):
     assert "bus" in host.read_column("choice")
 
 
+def import_diaries(host, diaries, pattern="{}", mapping=""):
+    """Each diary is a list of values, whose trips are numbered from 1."""
+    rows = [
+        f"r{index},{pattern.format(number)},bus,{value}\n"
+        for index, values in enumerate(diaries)
+        for number, value in enumerate(values, 1)
+    ]
+    residents = [ResidentRow(f"r{index}", (), 1.0) for index in range(len(diaries))]
+    text = "resident_id,trip_id,choice,time\n" + "".join(rows)
+    return host.import_files(text, residents=residents, mapping=mapping).trip_count
+
+
+@pytest.mark.parametrize("pattern", ["{}", "T{}"])
+def test_renumbered_week_of_equal_trips_with_shorter_and_longer_diaries_is_refused(host, pattern):
+    import_diaries(host, [[10] * 4] * 30, pattern)
+    diaries = [[10] * trip_count for trip_count in (3, 4, 4, 4, 5)] * 6
+    with pytest.raises(InputError, match="6 residents' diaries are shorter and 6 longer"):
+        import_diaries(host, diaries, pattern)
+    assert import_diaries(host, diaries, pattern, MERGE) == 126
+
+
+def test_renumbered_week_with_a_quarter_of_other_trips_is_refused(host):
+    import_diaries(host, [[10] * 4] * 30)
+    with pytest.raises(InputError, match="30 of 120 repeated identifiers"):
+        import_diaries(host, [[10, 10, 12, 10]] * 30)
+
+
+def test_older_and_longer_exports_with_a_few_edits_need_no_confirmation(host):
+    import_diaries(host, [[10] * 4] * 100)
+    assert import_diaries(host, [[10] * 3] * 100) == 400
+    diaries = [[10] * 3] * 4 + [[10, 10, 12, 10, 10]] * 30 + [[10] * 5] * 66
+    assert import_diaries(host, diaries) == 496
+
+
 @pytest.mark.xfail(strict=True, reason="it is the same input as a longer export")
 def test_renumbered_week_of_mostly_equal_trips_is_not_taken_for_a_repeat(host):
     host.import_files(format_trips([1, 2]))

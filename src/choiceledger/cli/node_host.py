@@ -209,6 +209,8 @@ def _format_summary(summary: "ImportSummary") -> str:
         "Trips of erased diaries left out": summary.erased_trip_count,
         "Changed rules (the ledger keeps the rule of anyone enrolled)": summary.changed_rule_count,
         "Stored keys replaced (only a resident's first link works)": summary.changed_key_count,
+        "Residents not listed (this matters only before a new name or a takeover: then import "
+        "--residents with exactly this node's residents)": summary.unlisted_resident_count,
         "Text columns": ", ".join(summary.text_columns),
         "Columns absent (the node stays out of jobs that read them)": ", ".join(
             summary.absent_columns

@@ -14,7 +14,7 @@ from choiceledger.node.capacity import (
     check_diary_lengths,
     load_fixed_capacity,
 )
-from choiceledger.node.claims import Declaration
+from choiceledger.node.claims import UNDECLARED, Claims, Declaration
 from choiceledger.node.enrolment import LinkFile, count_changed_rules, merge_residents
 from choiceledger.node.erasure import IncompleteErasureError, erase_in_place, erase_link
 from choiceledger.node.exports import find_resident_row
@@ -40,6 +40,7 @@ class ImportSummary(msgspec.Struct, frozen=True):
         changed_rule_count: stored residents whose rule differs in the residents file. The ledger
             keeps the rule of a resident who is enrolled already.
         changed_key_count: stored residents who got a saved key, or the one on the ledger.
+        unlisted_resident_count: residents whom a replacement has left without a residents file.
         duplicate_trip_count: trips that the store or an earlier file already held.
         corrected_trip_count: rows that replaced other values of such a trip.
         updated_trip_count: stored trips that got new values from the residents' attributes.
@@ -57,6 +58,7 @@ class ImportSummary(msgspec.Struct, frozen=True):
     new_resident_count: int
     changed_rule_count: int
     changed_key_count: int
+    unlisted_resident_count: int
     trip_count: int
     new_trip_count: int
     duplicate_trip_count: int
@@ -141,7 +143,7 @@ def import_diaries(
             raise InputError("the files hold no trips, so --replace would discard every diary")
         trip_capacity = load_fixed_capacity(directory)
         declaration = Declaration(residents, enrolled_keys, replace_trips, allow_empty_diaries)
-        trip_counts = _write_store(writer, merger, merged, declaration, trip_capacity)
+        trip_counts, claims = _write_store(writer, merger, merged, declaration, trip_capacity)
         check_diary_lengths([resident.resident_id for resident in merged], trip_counts)
         trip_count = int(trip_counts.sum())
         # Only the saved output of `node residents` has keys.
@@ -161,6 +163,7 @@ def import_diaries(
         new_resident_count=len(merged) - len(previous.residents),
         changed_rule_count=count_changed_rules(previous.residents, merged),
         changed_key_count=len(rekeyed_ids),
+        unlisted_resident_count=claims.counters.count(UNDECLARED) if replace_trips else 0,
         trip_count=trip_count,
         new_trip_count=trip_count - retained_trip_count + merger.removed_trip_count,
         duplicate_trip_count=merger.input_trip_count
@@ -232,7 +235,7 @@ def _rewrite_without_diary(store: DiaryStore, row: int) -> int:
         residents[row] = msgspec.structs.replace(residents[row], is_erased=True)
         merger.add_snapshot(writer.previous, [row])
         erase_link(store, residents[row].resident_id)
-        trip_counts = _write_store(writer, merger, residents, Declaration())
+        trip_counts, _ = _write_store(writer, merger, residents, Declaration())
         return writer.previous.diaries.trip_count - int(trip_counts.sum())
 
 
@@ -246,8 +249,8 @@ def _write_store(
     residents: Sequence[StoredResident],
     declaration: Declaration,
     trip_capacity: FixedCapacity | None = None,
-) -> NDArray[np.int64]:
-    """Return each resident's number of trips."""
+) -> tuple[NDArray[np.int64], Claims]:
+    """Return each resident's number of trips, and the store's claims."""
     trip_counts = np.zeros(len(residents), np.int64)
     for group in merger.read_groups():
         writer.write_row_group(len(group), group.columns.values())
@@ -267,7 +270,7 @@ def _write_store(
         sorted(merger.file_fingerprints),
         *claims,
     )
-    return trip_counts
+    return trip_counts, claims
 
 
 def _keeps_diaries(

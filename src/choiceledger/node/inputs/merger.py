@@ -49,6 +49,7 @@ from choiceledger.node.inputs.relabelling import (
 )
 from choiceledger.node.inputs.resident_attributes import AttributeTable
 from choiceledger.node.inputs.reused_ids import (
+    DiaryLengths,
     TripChange,
     compare_dates,
     count_changed_columns,
@@ -142,6 +143,7 @@ class TripMerger(ResidentSorter):
         self._repeated_counts = collections.Counter[int]()
         self._changes = collections.defaultdict[int, dict[int, TripChange]](dict)
         self._repeats = collections.defaultdict[int, RepeatEvidence](RepeatEvidence)
+        self._diary_lengths = collections.defaultdict[int, DiaryLengths](DiaryLengths)
 
     def add_snapshot(
         self,
@@ -307,6 +309,15 @@ class TripMerger(ResidentSorter):
                     f"an earlier trip has the same trip_id but other values, as in "
                     f"{len(changes):,} of {self._repeated_counts[index]:,} repeated identifiers; "
                     + _REUSE_REMEDY,
+                )
+        for index, lengths in self._diary_lengths.items():
+            if lengths.is_other_period:
+                self._refuse_ambiguity(
+                    index,
+                    lengths.first_row_number,
+                    f"from their first trip_id, {lengths.shorter_count:,} residents' diaries are "
+                    f"shorter and {lengths.longer_count:,} longer than before, so the file is "
+                    f"neither an older nor a later export; {_REUSE_REMEDY}",
                 )
 
     def _classify_source(self, source_index: int, file: DiaryFile, fingerprint: bytes) -> None:
@@ -532,6 +543,7 @@ class TripMerger(ResidentSorter):
         is_usable = ~is_skipped[earlier] & ~is_skipped[later]
         oldest, latest = order[np.append(True, ~is_same)], order[np.append(~is_same, True)]
         self._check_versions(group, sources, earlier[is_usable], later[is_usable], oldest)
+        self._compare_diary_lengths(group, sources, oldest, np.unique(sources[later]))
         self._record_recoding(original, earlier[is_usable], later[is_usable])
         for row in find_case_conflicts(group, sources, self._case_variant_ids[0])[:1]:
             raise InputError(
@@ -562,6 +574,22 @@ class TripMerger(ResidentSorter):
         is_superseded: NDArray[np.bool_] = is_skipped.copy()
         is_superseded[earlier] = True
         return is_superseded
+
+    def _compare_diary_lengths(
+        self,
+        group: TripBlock,
+        sources: NDArray[np.intp],
+        first_rows: NDArray[np.intp],
+        repeating_sources: NDArray[np.intp],
+    ) -> None:
+        """Count the undated diaries whose identifiers a file may have reused."""
+        for index in np.setdiff1d(repeating_sources, [0, *self._merged_sources]).tolist():
+            is_reusable = group.columns[TRIP_ID_COLUMN] >= 0
+            is_reusable |= index in self._reusable_id_sources
+            is_reusable &= ~find_dated_rows(group, self._list_date_keys())
+            if len(rows := np.flatnonzero(is_reusable & (sources == index))):
+                earlier = first_rows[sources[first_rows] < index]
+                self._diary_lengths[index].add_group(group, earlier, rows)
 
     def _unify_respelled_ids(
         self, group: TripBlock, sources: NDArray[np.intp]
@@ -681,7 +709,9 @@ class TripMerger(ResidentSorter):
         )
         sources, residents = group.columns[_SOURCE_INDEX].astype(np.intp), group.resident_rows
         is_dated = find_dated_rows(group, date_keys)
-        times, time_keys = compute_trip_times(group, sources, date_keys, self.describe_columns())
+        times, is_date, time_keys = compute_trip_times(
+            group, sources, date_keys, self.describe_columns()
+        )
         value_keys = [key for key in self._column_names if key not in time_keys]
         is_skipped = (np.array(self._sources) == _SKIPPED_SOURCE)[sources]
         last_rows = np.arange(len(group))
@@ -724,6 +754,7 @@ class TripMerger(ResidentSorter):
                 added,
                 all_skipped[is_removing],
                 all_skipped[~is_removing],
+                is_date,
             )
             if is_known:
                 # A later file of this import may remove such a row again.

@@ -29,6 +29,9 @@ from choiceledger.node.store import DEPARTURE_COLUMN, StoredColumn
 _DAY_SECONDS = 86_400
 # Every time zone's midnight is a multiple of this.
 _TIME_ZONE_STEP_SECONDS = 900
+_CLOCK_CHANGE_SECONDS = 3600
+# Midnight in UTC+13 is 11:00 in UTC, and is taken for the start of the next date.
+_MAX_WESTERN_OFFSET_SECONDS = 37_800
 # A duration may be spelled like a time of day, so only the name tells them apart.
 _DEPARTURE_NAME = re.compile(
     r".*(?:start|depart|begin).*|time(?:_of_day)?|(?:.*_)?(?:dep|leave|pickup)_?(?:date_?)?time"
@@ -75,6 +78,7 @@ class FileComparison(NamedTuple):
         added: its other usable rows.
         removing: its skipped rows that remove an earlier trip.
         skipped: its other skipped rows.
+        is_date: for every row, whether its time may be only a date.
     """
 
     earlier: NDArray[np.intp]
@@ -83,6 +87,7 @@ class FileComparison(NamedTuple):
     added: NDArray[np.intp]
     removing: NDArray[np.intp]
     skipped: NDArray[np.intp]
+    is_date: NDArray[np.bool_]
 
 
 @dataclass
@@ -114,8 +119,8 @@ def compute_trip_times(
     sources: NDArray[np.intp],
     date_keys: Iterable[str],
     columns: Iterable[StoredColumn],
-) -> tuple[NDArray[np.float64], list[str]]:
-    """Return each row's seconds since 1970 or NaN, and the keys of all columns of dates and times.
+) -> tuple[NDArray[np.float64], NDArray[np.bool_], list[str]]:
+    """Return each row's seconds since 1970 or NaN, which may be only dates, and the time keys.
 
     A resident's trips are dated by the column with the most distinct dates. A date that is constant
     in a diary dates nothing, unless it is named like a trip's. Nor does an instant that most trips
@@ -123,6 +128,7 @@ def compute_trip_times(
     """
     residents, time_keys = group.resident_rows, list(date_keys)
     times, best_counts = np.full(len(group), np.nan), np.zeros(len(group), np.int64)
+    is_date = np.zeros(len(group), np.bool_)
     for key in time_keys:
         values = group.columns[key]
         rows = np.flatnonzero(np.isfinite(values))
@@ -133,17 +139,33 @@ def compute_trip_times(
         counts[(2 * instant_counts <= row_counts) & (row_counts > 0)] = 0
         if not _TRIP_DATE_NAME.fullmatch(key):
             counts[counts == 1] = 0
-        times = np.where(counts[residents] > best_counts, values, times)
+        is_best = counts[residents] > best_counts
+        times[is_best] = values[is_best]
+        is_date[is_best] = "date" in key or not _DEPARTURE_NAME.fullmatch(key)
         best_counts = np.maximum(best_counts, counts[residents])
     times[np.isinf(times)] = np.nan
+    is_date = (times % _DAY_SECONDS == 0) | (is_date & _find_local_midnights(group, times))
     for column in columns if time_keys else ():
         key = column.name.casefold()
         if _DEPARTURE_NAME.fullmatch(key) and (seconds := _parse_departures(column.labels)):
             values = group.columns[key]
-            has_departure = np.isfinite(values) & (times % _DAY_SECONDS == 0)
+            has_departure = np.isfinite(values) & is_date
             times[has_departure] += np.take(seconds, values[has_departure].astype(np.intp))
+            is_date &= ~has_departure
             time_keys.append(key)
-    return times, time_keys
+    return times, is_date, time_keys
+
+
+def _find_local_midnights(group: TripBlock, times: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Return which times may be midnight in a time zone that fits all of their diary."""
+    rows = np.flatnonzero(times % _DAY_SECONDS > 0)
+    elapsed = (times - _compute_spans(group, times, rows)[0])[rows]
+    shifts = np.abs(elapsed - _DAY_SECONDS * np.round(elapsed / _DAY_SECONDS))
+    is_timed = times[rows] % _TIME_ZONE_STEP_SECONDS > 0
+    is_timed |= (shifts != 0) & ((shifts != _CLOCK_CHANGE_SECONDS) | (shifts == elapsed))
+    is_midnight = np.zeros(len(group), np.bool_)
+    is_midnight[rows] = ~np.isin(group.resident_rows[rows], group.resident_rows[rows[is_timed]])
+    return is_midnight
 
 
 def _count_distinct_values(
@@ -200,7 +222,7 @@ def collect_repeat_evidence(
     earlier_last = _compute_spans(group, times, rows.earlier)[1]
     first, last = _compute_spans(group, times, matched, rows.added, rows.skipped)
     # Without a time of day, the return trip may equal the last export's outbound trip.
-    is_continued = (times == earlier_last) & (times == first) & (times % _DAY_SECONDS == 0)
+    is_continued = (times == earlier_last) & (times == first) & rows.is_date
     is_unproven = np.isnan(times) | (is_continued & (last > times))
     evidence.is_proven |= bool((~np.isnan(times) & ~is_continued)[matched].any())
     for row in matched[is_unproven[matched]][:1]:
@@ -277,6 +299,12 @@ def find_possible_date_changes(
     if is_interleaved[added].any():
         is_moved = _match_rows(group, times // _DAY_SECONDS, added, rows.omitted, value_keys)
         is_doubtful |= is_interleaved[added] & is_moved
+    # A date may return as its local midnight, or the reverse.
+    is_midnight = times % _DAY_SECONDS == 0
+    is_respelled = is_midnight[added].all() != is_midnight[rows.omitted].all()
+    if is_respelled and rows.is_date[np.append(added, rows.omitted)].all():
+        days = np.ceil((times - _MAX_WESTERN_OFFSET_SECONDS) / _DAY_SECONDS)
+        is_doubtful |= _match_rows(group, days, added, rows.omitted, value_keys)
     return added[is_doubtful]
 
 

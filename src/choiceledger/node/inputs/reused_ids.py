@@ -4,6 +4,7 @@ A finding only ever stops an import, so it may depend on all residents of a file
 """
 
 from collections.abc import Collection, Iterable
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +19,11 @@ from choiceledger.node.store import TRIP_ID_COLUMN
 _MIN_OTHER_DAY_SECONDS = 15 * 3600
 # A file may correct this many trips in any way, in diaries whose numbering does not restart.
 _MAX_SCATTERED_CORRECTION_COUNT = 20
+# It may also correct this share of the trips that it repeats.
+_MAX_CORRECTION_FRACTION = 0.1
+# A longer export may have lost the last trips of this many diaries, or of this share.
+_MAX_SHORTENED_DIARY_COUNT = 2
+_MAX_SHORTENED_DIARY_FRACTION = 0.05
 
 
 class TripChange(NamedTuple):
@@ -74,9 +80,7 @@ def find_restarted_diaries(
         rows: the rows that change an earlier trip.
     """
     trip_ids, residents = group.columns[TRIP_ID_COLUMN], group.resident_rows
-    # Hashes have no order, so they keep that of their rows.
-    order = np.lexsort((first_rows, np.maximum(trip_ids[first_rows], -1), residents[first_rows]))
-    first_rows, resident_count = first_rows[order], residents.max(initial=0) + 1
+    first_rows, resident_count = _sort_trips(group, first_rows), residents.max(initial=0) + 1
     keys, is_restarted = residents + 1j * trip_ids, np.zeros(len(rows), np.bool_)
     for source in np.unique(sources[rows]):
         is_selected = sources[rows] == source
@@ -103,6 +107,48 @@ def find_restarted_diaries(
             | (inserted_counts > 0)
         )
     return is_restarted
+
+
+def _sort_trips(group: TripBlock, rows: NDArray[np.intp]) -> NDArray[np.intp]:
+    """Sort rows by resident and number. Hashes have no order, so they keep that of their rows."""
+    numbers = np.maximum(group.columns[TRIP_ID_COLUMN][rows], -1)
+    return rows[np.lexsort((rows, numbers, group.resident_rows[rows]))]
+
+
+@dataclass
+class DiaryLengths:
+    """Counts the diaries that one file repeats from their first trip.
+
+    An older export has none that is longer, and a later export none that is shorter. A file with
+    both may be another period, even if all of its trips equal their namesakes.
+    """
+
+    repeated_count: int = 0
+    shorter_count: int = 0
+    longer_count: int = 0
+    first_row_number: int = 0
+
+    def add_group(
+        self, group: TripBlock, earlier: NDArray[np.intp], rows: NDArray[np.intp]
+    ) -> None:
+        """earlier has one row for each trip of earlier sources, and rows are the file's."""
+        residents = group.resident_rows
+        keys, earlier = residents + 1j * group.columns[TRIP_ID_COLUMN], _sort_trips(group, earlier)
+        first = earlier[np.diff(residents[earlier], prepend=-1) != 0]
+        repeated = residents[first[np.isin(keys[first], keys[rows])]]
+        has_omitted = np.isin(repeated, residents[earlier[~np.isin(keys[earlier], keys[rows])]])
+        has_added = np.isin(repeated, residents[rows[~np.isin(keys[rows], keys[earlier])]])
+        shorter = repeated[has_omitted & ~has_added]
+        self.repeated_count += len(repeated)
+        self.shorter_count += len(shorter)
+        self.longer_count += int((has_added & ~has_omitted).sum())
+        for row in rows[np.isin(residents[rows], shorter)][:1]:
+            self.first_row_number = self.first_row_number or abs(group.row_numbers[row])
+
+    @property
+    def is_other_period(self) -> bool:
+        limit = max(_MAX_SHORTENED_DIARY_COUNT, _MAX_SHORTENED_DIARY_FRACTION * self.repeated_count)
+        return min(self.shorter_count, self.longer_count) > limit
 
 
 def find_case_conflicts(
@@ -161,4 +207,4 @@ def is_renumbered(changes: Collection[TripChange], repeated_count: int) -> bool:
     suspects = [
         each for each in changes if each.is_restarted or (each.column_count and not is_small)
     ]
-    return 2 * len(suspects) > repeated_count
+    return len(suspects) > (0.5 if is_small else _MAX_CORRECTION_FRACTION) * repeated_count
