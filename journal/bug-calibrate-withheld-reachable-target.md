@@ -24,6 +24,8 @@ The cells are the models in 20 jobs of 10,000 residents at epsilon 0.5, 1 and 2.
 Like the margins, the test assumes that diaries with large weights are not much longer than the others. With 15 weights of 50, one of them
 on a diary of nine times the mean length, a target 0.3 points above the availability got a model in 3 of 40 jobs at epsilon 1, and 12 of 40 at epsilon 4.
 The margins alone gave 0 and 4. `test_target_that_a_long_diary_with_a_large_weight_makes_unreachable_is_withheld` is expected to fail.
+No test can exclude such a resident. One diary of 8,192 trips with a weight of 50 and no car makes any target above 9% unreachable in that cohort, and the whole budget at epsilon 4
+separates cohorts that differ in one resident by 0.73 standard deviations. A test that accepts 5% of the jobs with that resident accepts at most 18% without.
 
 **Still open.** A target 7 points below the availability, under a maximum of 50, gets a model in 5 of 20 jobs at epsilon 1. Twenty more residents
 with that weight would make it unreachable, and a test that tells the two populations apart takes about the whole budget.

@@ -23,8 +23,8 @@ The availabilities of both parts are pooled, or dropped from the second if they 
 **Not built.** Measuring each set's availability takes 2^n values, whose noise would hide ordinary targets.
 
 **Cost and limits.** One more query. Standard errors are 1.06 to 1.14 times as large on three real surveys, and up to 1.4 times
-in the table's cases. A target within the noise of its limit still gets no model. Several modes together may still leave the
-others less than their captive trips, if those others' targets are within four standard deviations of the noise of 0.
+in the table's cases. A target within the noise of its limit still gets no model. An exemption for rare modes
+was [narrowed later](bug-noise-exempts-joint-target.md).
 
 **Tests.** `test_modes_with_overlapping_availabilities_must_reach_their_targets_together`,
 `test_reachable_joint_targets_get_a_model_at_epsilon_1` and `test_modes_with_disjoint_availabilities_reach_more_than_either_has`.

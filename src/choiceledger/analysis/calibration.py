@@ -6,7 +6,8 @@ gives the last step, and the errors from which the new constants' covariance fol
 
 If availabilities limit given targets, a long last step may be far off. A part of the main query
 then comes first, and also measures the availabilities. If it cannot exclude that a few large
-weights make a target unreachable, the queries of `target_slack` follow it.
+weights or overlapping availabilities make a target unreachable, the queries of `target_slack`
+follow it.
 """
 
 import copy
@@ -191,6 +192,11 @@ class Calibration(ModelAnalysis):
             return _UNREACHED_ESTIMATE
         if reachability.is_confirmed(survey.estimates, bounds.MIN_SIGNAL_RATIO):
             survey.drop_ratio(_AVAILABILITY_NAME)
+        sets, targets = reachability.find_presumed_sets(survey.estimates)
+        if 0 < len(sets) <= target_slack.MAX_SET_COUNT and (
+            yield from target_slack.detect_negative_slack(sets, targets, sizes)
+        ):
+            return _UNREACHED_ESTIMATE
         sets, targets = reachability.find_uncertain_sets(survey.estimates)
         if 0 < len(sets) <= target_slack.MAX_SET_COUNT:
             if not (yield from target_slack.confirm_slacks(sets, targets, sizes)):

@@ -18,6 +18,8 @@ from choiceledger.queries.radial_code import FloatArray
 
 # In standard deviations of the noise. This bound is a second chance, so it takes more evidence.
 _SUBSTITUTION_THRESHOLD = 2.5
+# Modes with a larger joint target are not rare, however large the noise is.
+_MAX_RARE_TARGET = 0.05
 
 
 class Reachability:
@@ -68,16 +70,32 @@ class Reachability:
     ) -> tuple[Flags, FloatArray]:
         """Return the modes and the target of each set that is not clearly confirmed.
 
-        Return no set unless margins for large weights, more than noise, prevent a confirmation,
-        and the measured availabilities, which have presence weights, permit every target.
+        Return no set unless the last measurement is unlikely to confirm them: margins for large
+        weights exceed the noise, or a set has several groups, whose union it does not measure.
+        The measured availabilities, which have presence weights, must permit every target too.
         """
         has_wide_margin = self._margins[0] > NORMAL_QUANTILE_95 / np.sqrt(self._precisions)
         is_uncertain = ~self._confirm_sets(estimates, MIN_SIGNAL_RATIO)
-        is_uncertain &= has_wide_margin.any()
+        is_union = (self._members.sum(axis=1) > 1) & (self._targets > 0.5)
+        is_uncertain &= has_wide_margin.any() or (is_uncertain & is_union).any()
         is_uncertain &= not self.has_excessive_target(0, has_margins=False)
         return self._sets[is_uncertain] > 0, self._targets[is_uncertain]
 
+    def find_presumed_sets(
+        self, estimates: Mapping[str, RatioEstimate]
+    ) -> tuple[Flags, FloatArray]:
+        """Return the modes and the target of each set that passes only as the others are rare."""
+        is_below, is_rare = self._test_sets(estimates, MIN_SIGNAL_RATIO)
+        return self._sets[is_rare & ~is_below] > 0, self._targets[is_rare & ~is_below]
+
     def _confirm_sets(self, estimates: Mapping[str, RatioEstimate], threshold: float) -> Flags:
+        is_below, is_rare = self._test_sets(estimates, threshold)
+        return is_below | is_rare
+
+    def _test_sets(
+        self, estimates: Mapping[str, RatioEstimate], threshold: float
+    ) -> tuple[Flags, Flags]:
+        """Flag the sets whose targets are below a bound, and those that omit only rare modes."""
         shares, substitutions = estimates["share"], estimates["substitution"]
         limits = (self._weighted_sums - threshold * np.sqrt(self._precisions)) / self._precisions
         # Hidden trips without the mode add to the denominator. A margin is linear in their share.
@@ -94,6 +112,6 @@ class Reachability:
         outlier_margins = np.minimum(self._sets @ below, (1 - self._sets) @ above)
         is_below |= is_cut @ substitutions.values[0] - gaps > margins + outlier_margins
         # The other modes' targets may be within the noise of 0, as their constants' errors show.
-        is_rare = 1 - self._targets < MIN_SIGNAL_RATIO * deviations
-        is_rare &= (self._targets > 0.5) & (self._members.sum(axis=1) > 1)
-        return np.asarray(is_below | is_rare & (gaps < margins))
+        is_rare = 1 - self._targets < np.minimum(MIN_SIGNAL_RATIO * deviations, _MAX_RARE_TARGET)
+        is_rare &= self._members.sum(axis=1) > 1
+        return is_below, is_rare & (gaps < margins)

@@ -1,4 +1,4 @@
-"""Tests directly whether a weighted calibration's targets are below their availabilities.
+"""Tests directly whether a calibration's targets are below their availabilities.
 
 The *slack* of a set of modes is the weight of the trips on which one of them is available, minus
 the set's target times the weight of all trips. Reachable targets have only positive slacks.
@@ -10,6 +10,7 @@ weight. Positive slacks are clipped at an ordinary size. That can only lower the
 import math
 
 import numpy as np
+import scipy
 
 from choiceledger.analysis.bounds import NORMAL_QUANTILE_95, QUANTIZATION_ERROR
 from choiceledger.analysis.handlers import Flags, Query, QuerySequence
@@ -20,38 +21,62 @@ from choiceledger.queries.radial_code import FloatArray
 
 SLACK_STAGE = "slack"
 # The noise grows with the square root of the number of sets.
-MAX_SET_COUNT = 32
-# Each query's share of the remaining budget, and its threshold in standard deviations of the noise.
-_QUERY_SETTINGS = (0.2, 2.5), (0.65, NORMAL_QUANTILE_95)
+MAX_SET_COUNT = 256
+# Each query's share of the remaining budget. Then, in standard deviations of the noise, the slack
+# that confirms a set, and the slack below which a single set is not worth another query.
+# The third query pays only if the second has confirmed some of several sets.
+_QUERY_SETTINGS = (
+    (0.2, 2.5, 0),
+    (0.65, NORMAL_QUANTILE_95, NORMAL_QUANTILE_95),
+    (0.6, NORMAL_QUANTILE_95, 0),
+)
+_DETECTION_SHARE, _DETECTION_P_VALUE = 0.1, 0.005
 
 
 def confirm_slacks(sets: Flags, targets: FloatArray, sizes: SizeMeasurement) -> QuerySequence[bool]:
     """Return whether all slacks are significantly positive. sets has shape (set_count, mode_count).
 
-    A negative estimate ends the test early, which keeps the budget of the later queries.
+    A low estimate ends the test early, which keeps the budget of the later queries.
     """
-    size_bound = sizes.arguments[SIZE_BLOCK_NAME][0]
-    size_bounds = [size_bound, max(size_bound, MAX_SIZE_RATIO * sizes.weighted_size)]
     precisions, weighted_sums = np.zeros((2, len(sets)))
     is_open = np.ones(len(sets), np.bool)
-    for share, threshold in _QUERY_SETTINGS:
-        count = int(is_open.sum())
-        arguments = {
-            "sets": (1.0 * sets[is_open]).ravel().tolist(),
-            "targets": targets[is_open].tolist(),
-            "size_bounds": size_bounds,
-        }
-        block = Block(SLACK_STAGE, count, math.sqrt(count) / 2)
-        answer = yield Query(SLACK_STAGE, share, (block,), arguments)
-        words, noise = answer.releases[SLACK_STAGE].sum_layers()
-        precision = 1 / math.hypot(noise, block.first_knot * QUANTIZATION_ERROR) ** 2
-        lower, upper = _compute_slack_limits(targets[is_open], *size_bounds)
-        precisions[is_open] += precision
-        weighted_sums[is_open] += precision * (words + 0.5 + lower / (upper - lower))
+    for share, threshold, min_score in _QUERY_SETTINGS:
+        slacks, noise = yield from _measure_slacks(sets[is_open], targets[is_open], sizes, share)
+        precisions[is_open] += noise**-2
+        weighted_sums[is_open] += slacks * noise**-2
         is_open &= weighted_sums < threshold * np.sqrt(precisions)
-        if not is_open.any() or (weighted_sums < 0).any():
+        # The lowest of several noisy estimates is usually this far below its slack.
+        floor = min_score + scipy.special.ndtri(0.5 / len(slacks))
+        if not is_open.any() or (weighted_sums < floor * np.sqrt(precisions))[is_open].any():
             break
     return not is_open.any()
+
+
+def detect_negative_slack(
+    sets: Flags, targets: FloatArray, sizes: SizeMeasurement
+) -> QuerySequence[bool]:
+    """Return whether a slack is significantly negative."""
+    slacks, noise = yield from _measure_slacks(sets, targets, sizes, _DETECTION_SHARE)
+    return bool(slacks.min() < noise * scipy.special.ndtri(_DETECTION_P_VALUE / len(sets)))
+
+
+def _measure_slacks(
+    sets: Flags, targets: FloatArray, sizes: SizeMeasurement, budget_share: float
+) -> QuerySequence[tuple[FloatArray, float]]:
+    """Return the mean slacks and their noise, relative to the ranges of their words."""
+    size_bound = sizes.arguments[SIZE_BLOCK_NAME][0]
+    size_bounds = [size_bound, max(size_bound, MAX_SIZE_RATIO * sizes.weighted_size)]
+    arguments = {
+        "sets": (1.0 * sets).ravel().tolist(),
+        "targets": targets.tolist(),
+        "size_bounds": size_bounds,
+    }
+    block = Block(SLACK_STAGE, len(sets), math.sqrt(len(sets)) / 2)
+    answer = yield Query(SLACK_STAGE, budget_share, (block,), arguments)
+    words, noise = answer.releases[SLACK_STAGE].sum_layers()
+    lower, upper = _compute_slack_limits(targets, *size_bounds)
+    noise = math.hypot(noise, block.first_knot * QUANTIZATION_ERROR)
+    return words + 0.5 + lower / (upper - lower), noise
 
 
 def compute_slack_words(available: FloatArray, sizes: FloatArray, query: Query) -> FloatArray:
