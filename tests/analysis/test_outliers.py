@@ -167,6 +167,17 @@ def test_result_without_a_limit_is_refused_before_any_charge(task):
         submit_with_open_ranges(task)
 
 
+def test_consortium_without_a_dictionary_runs_only_results_that_have_a_limit():
+    call = Mock()
+    call.service.state.dictionary, call.service.state.narrowed_columns = None, set()
+    for task in PredictionTask((FIT,), {}, distance="km"), ElasticityTask((FUEL_FIT,), ("fare",)):
+        with pytest.raises(ModelError, match="lacks a minimum or a maximum"):
+            asyncio.run(check_task(call, task))
+    for distance in {}, "min(max(km, 0), 100)":
+        task = PredictionTask((FIT,), {"fare": "0.9 * fare"}, distance=distance)
+        assert asyncio.run(check_task(call, task))[0].distance == distance
+
+
 @pytest.mark.parametrize(
     "task",
     [

@@ -32,7 +32,7 @@ from choiceledger.queries.records import ElasticityTask, Estimate, JobContext
 _RELATIVE_STEP = 0.005
 _MAX_EXPECTED_ELASTICITY = 16.0
 # Of a probability, per unit of a column's logarithm: p (1 - p) times a term of the utility. It
-# takes a term of 2 at even odds to reach this. It is assumed only without a data dictionary.
+# takes a term of 2 at even odds to reach this. It applies if `ranges` finds no limit.
 _MAX_TRIP_RESPONSE = 0.5
 
 

@@ -87,7 +87,7 @@ class RangeSearch:
         return results
 
     def list_warnings(self) -> list[str]:
-        """Only a consortium without a data dictionary runs a job with unlimited values."""
+        """Only a job that an earlier release accepted can have unlimited values."""
         return bool(self.unlimited_names) * [
             f"the data dictionary gives no range for {', '.join(self.open_names)}, so "
             "intervals other than those of shares may miss a few residents with extreme values"
@@ -99,7 +99,7 @@ class RangeSearch:
             raise ModelError(
                 f"no interval holds for {', '.join(sorted(self.unlimited_names))}, because the "
                 f"data dictionary lacks a minimum or a maximum of {', '.join(self.open_names)}; "
-                f"ask the administrator to add it{remedy}"
+                f"ask the administrator to publish it{remedy}"
             )
 
     def _get_range(self, name: str) -> Limits:

@@ -38,8 +38,7 @@ async def check_task(call: Call, task: Task) -> CheckedTask:
         check_task_size(task)
         resolved = resolve_task(task, dictionary, narrowed_columns)
         description = describe_task(resolved)
-        if dictionary:
-            description.check_ranges()
+        description.check_ranges()
         return resolved, description, select_constraints(description.column_names, dictionary)
 
     return await run_in_background(run_checks, call.caller.name)
