@@ -148,6 +148,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A damaged store did not stop its node](bug-damaged-store-keeps-running.md)
 - [A date in a filter silently matched no trip](bug-date-literal-matches-nothing.md)
 - [Whether a node declines a job depended on one diary](bug-decline-reveals-diary-length.md)
+- [A large `tabulate` job missed after a departure](bug-departure-between-table-groups.md)
 - [One diary could change a node's capacity](bug-diary-changes-capacity.md)
 - [A displaced job that was submitted not to queue failed](bug-displaced-job-fails.md)
 - [A missing region far from everyone else biased a result](bug-distant-region.md)
@@ -243,6 +244,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Analyses of an earlier fit dropped the trips with a newly declared code](bug-new-unavailable-code-drops-trips.md)
 - [A no-service code made a small cohort's fit take the count of 500](bug-no-service-code-fails-small-cohort.md)
 - [Nodes' memory grew over back-to-back fits (bounded)](bug-node-memory-grows.md)
+- [Noise exempted an unreachable joint target from the test](bug-noise-exempts-joint-target.md)
 - [Noise let wrong fits pass the information test](bug-noise-passes-information-test.md)
 - [A note with line breaks and commas was refused](bug-note-with-commas-refused.md)
 - [`cars != 0` dropped every trip whose label was `3+`](bug-numeric-label-drops-trips.md)

@@ -467,3 +467,7 @@ At epsilon 1 with 20,000 residents, on 40 new seeds of each of four surveys (fro
 - `screen`'s median interval is 2.3 to 2.4 times as wide as the release's. For the other kinds the factor is 0.94 to 1.15.
 - In 2,000 tables on 1,500 to 3,000 residents (seeds from 93000), each statistic covered at least 97.2%, and the largest error was 3.7 standard errors.
 - `compare` rejected a true restriction in 0.7% of 150 seeds at the 5% level, and `screen` in 4.0%.
+
+At 91ed3a8, the tables were repeated on 1,000 new seeds of each survey (from 500000). Counts of residents covered 95.0% of 8,000, with 94.1% for the worst of the eight, and their
+errors had standard deviations of 0.97 to 1.01 standard errors. So the 90.0% was chance: a job's two counts have nearly opposite errors, which left about 160 independent trials.
+Shares covered 95.3%, means 97.5% and trips 95.5%. The worst cell covered 93.9%, and the largest error was 3.8 standard errors.

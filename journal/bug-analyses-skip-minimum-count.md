@@ -14,8 +14,11 @@ codes, which drop a trip if another mode's utility reads the column, and leave n
 version added or narrowed, and a model that reads one is marked too.
 
 **Open.** The ledger does not show an import that ignored the dictionary, or preceded the first one. Nor does it show how many residents have a choice
-if each mode's availability has its own column, as in every preset. Only a count in nearly every job would catch those, and its margin would fail ordinary
-jobs on 500 to 700 residents, after a charge.
+if each mode's availability has its own column, as in every preset. A tester also showed a fit to 100 diaries among 3,000 enrolled residents, and the ledger must not show who has no trips.
+Only a count in every job would catch those three.
+
+**Failed attempt.** With that count, ordinary fits failed after a charge. At epsilon 1, those that converged fell from 9 of 10 to 0 on 520 residents, from 7 to 0 on 560, from 10 to 5 on 600,
+and from 10 to 9 on 700. At epsilon 4 they fell from 10 to 2 on 520. No private count can tell 499 from 520 at such budgets, so this trades lost budget for a leak that the noise already limits.
 
 **Tests.** `test_analyses_of_a_fit_that_omits_trips_need_the_minimum_count` and `test_narrowed_range_that_selects_residents_needs_the_minimum_count`.
-The latter's last case, and `test_availabilities_in_separate_columns_need_the_minimum_count`, show what remains.
+The latter's last case, `test_availabilities_in_separate_columns_need_the_minimum_count` and `test_empty_diaries_need_the_minimum_count` show what remains.

@@ -13,7 +13,7 @@ whether they lose trips, and then count the residents who keep one.
 
 **Cost and limits.** One query and 0.5% of the budget, or 10% more if the count is near 500. A term such as `b * (zone == 3)` still
 concerns few residents. Counting its nonzero values would not help: `b * ((zone == 3) + 1e-6 * x)` has them everywhere and gives
-the same estimate.
+the same estimate. Nor would any test of a single term: the scores of `x` and of `x + (zone == 3)` both concern everyone, and their difference is the score of `zone == 3`.
 
 **Tests.** `test_invalid_values_that_select_residents_need_the_minimum_count` and
 `test_scenario_or_term_with_values_for_few_residents_is_withheld`. `test_term_that_concerns_few_residents_is_withheld` shows what remains.

@@ -38,6 +38,9 @@ and the largest error in standard errors.
 The seeds start at the percentage times a million, plus 200,000 for fits and 300,000 for shares. Those regions had been away for two minutes
 when the job began. With one of 2% that was 3 s old, 45 fits had 96% and 2.6, and took 127 s.
 
+At 91ed3a8 all 800 jobs were repeated, on seeds from plus 700,000 and 800,000, and all converged. At 2%, fits had 99% and 2.0, and shares 99% and 2.2.
+At the other sizes every interval covered, and the largest error was 1.2.
+
 **Cost.** With 3% of residents offline and 3% of 200 nodes frozen, and no outage (21 seeds), fits took 10.6 simulated seconds against 8.4 without any
 correction or wait for groups, and intervals were 1% to 3% wider. All converged unaided. An outage of 7% makes the constant's interval 36 times wider.
 On a running cluster with live churn (`python -m benchmarks.cluster.absence churn --fits 10 --nodes 100 --residents 50000 --seed 71000`, three cores,

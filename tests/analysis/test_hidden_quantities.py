@@ -349,3 +349,11 @@ def test_one_of_many_means_allows_for_extreme_values_in_detected_long_diaries():
     warned = [item for item in estimates if "very long" in " ".join(item.warnings)]
     assert len(warned) >= 5 and compute_coverage(warned, "mean.distance", expected) == 1
     assert compute_coverage(estimates, "mean.distance", expected) >= 0.6
+
+
+@pytest.mark.xfail(strict=True, reason="residents without trips count toward the cohort's minimum")
+def test_empty_diaries_need_the_minimum_count():
+    travel = Travel(3000, np.where(np.arange(3000) < 100, 30, 0))
+    travel.draw_choices()
+    with pytest.raises(JobStoppedError, match="too few residents"):
+        run_analysis(resolve_task(FitTask(format_model()), None), travel.diaries, 100)

@@ -76,13 +76,14 @@ class OutageNodes(InProcessNodes):
 
 
 class OrdinaryAbsenceNodes(OutageNodes):
-    """One node is absent, of a fleet in which each is absent 3% of the time."""
+    """absent_node_count nodes are absent, of a fleet in which each is absent 3% of the time."""
 
-    def __init__(self, task, diaries, missing_count):
+    def __init__(self, task, diaries, missing_count, absent_node_count=1):
         super().__init__(task, diaries, missing_count)
-        node_count = RESIDENT_COUNT // missing_count
-        counts, percents = np.full(node_count, missing_count), np.full(node_count, 3.0)
-        has_answered = np.arange(node_count) > 0
+        node_size = missing_count // absent_node_count
+        node_count = RESIDENT_COUNT // node_size
+        counts, percents = np.full(node_count, node_size), np.full(node_count, 3.0)
+        has_answered = np.arange(node_count) >= absent_node_count
         calibration = calibrate_weights(counts, percents, has_answered)
         self.imbalance = measure_imbalance(counts, percents, has_answered, calibration, 5)
         assert not self.imbalance.outage_share

@@ -6,6 +6,7 @@ import pytest
 from benchmarks.accuracy.harness import run_job
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.dictionary.tasks import resolve_task
+from choiceledger.model.diaries import Diaries
 from choiceledger.queries.records import (
     Classification,
     FitTask,
@@ -17,6 +18,7 @@ from choiceledger.queries.records import (
 from tests.analysis.support import compute_rows, create_fit
 from tests.fit.test_population_changes import (
     MODEL_TEXT,
+    RESIDENT_COUNT,
     TRIP_COUNT,
     OrdinaryAbsenceNodes,
     OutageNodes,
@@ -84,12 +86,7 @@ def test_screened_term_covers_a_district_with_a_tenth_of_the_residents(term, cre
     assert row.lower < expected.value < row.upper
 
 
-ORDINARY_ABSENCE_BUG = pytest.mark.xfail(strict=True, reason="only an outage has large weights")
-
-
-@pytest.mark.parametrize(
-    "create_nodes", [OutageNodes, pytest.param(OrdinaryAbsenceNodes, marks=ORDINARY_ABSENCE_BUG)]
-)
+@with_either_absence
 def test_weighted_share_covers_a_region_that_holds_all_of_the_large_weights(create_nodes):
     diaries = create_diaries(600, district_count=600)
     table = TableDefinition("share", Classification("choice", ("drive", "transit")))
@@ -101,12 +98,15 @@ def test_weighted_share_covers_a_region_that_holds_all_of_the_large_weights(crea
 
 
 @pytest.mark.parametrize("segmentation", [(), (Classification("time", edges=(0,)),)])
-def test_weighted_count_covers_a_region_that_holds_all_of_the_large_weights(segmentation):
+@with_either_absence
+def test_weighted_count_covers_a_region_that_holds_all_of_the_large_weights(
+    segmentation, create_nodes
+):
     diaries = create_diaries(0, district_count=600)
     task = TabulationTask(
         (TableDefinition("count", None, segmentation),), None, Weight("weight", 50)
     )
-    result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
+    result = run_job(task, create_nodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
     residents, trips = result.estimate.tables[0].rows[:2]
     weights = diaries.columns["weight"]
     assert residents.lower < weights.sum() / TRIP_COUNT < residents.upper
@@ -137,3 +137,25 @@ def test_mean_covers_a_distant_node_whose_trips_all_pass_the_filter(text, create
     result = run_job(task, create_nodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
     [row] = result.estimate.tables[0].rows
     assert row.lower < columns["time"][columns["ferry"] >= bool(text)].mean() < row.upper
+
+
+@pytest.mark.xfail(strict=True, reason="only one node in ordinary absence may have any values")
+def test_mean_covers_several_distant_nodes_in_ordinary_absence():
+    diaries = create_diaries(0, district_count=600)
+    diaries.columns["time"] += 8 * diaries.columns["district"]
+    task = TabulationTask((TableDefinition("mean", Classification("time", edges=(-12, 12))),))
+    result = run_job(task, OrdinaryAbsenceNodes(task, diaries, 600, 3), 10.0, 0, offline_fraction=0)
+    [row] = result.estimate.tables[0].rows
+    assert row.lower < diaries.columns["time"].mean() < row.upper
+
+
+@pytest.mark.xfail(strict=True, reason="missing diaries are assumed to have the mean length")
+def test_share_covers_a_missing_region_with_longer_diaries():
+    lengths = np.where(np.arange(RESIDENT_COUNT) < 900, 21, 3)
+    probabilities = np.where(lengths > 3, 0.55, 0.2).repeat(lengths)
+    choices = 1.0 * (np.random.default_rng(0).random(lengths.sum()) < probabilities)
+    diaries = Diaries(np.cumulative_sum(lengths, include_initial=True), {"choice": choices})
+    task = TabulationTask((TableDefinition("share", Classification("choice", edges=(0.5,))),))
+    result = run_job(task, OutageNodes(task, diaries, 900), 2.0, 0, offline_fraction=0)
+    row = result.estimate.tables[0].rows[1]
+    assert row.lower < choices.mean() < row.upper

@@ -37,8 +37,9 @@ class SizeEstimate:
     """The means of the sizes up to the bound and of the excess, with their noise.
 
     absence_error is the standard deviation that absent residents add to clipped. nonempty_share
-    is the share of the residents with a positive size. outage_excess is what an outage's region
-    adds to the mean size if it has the maximum weight and passes the filter.
+    is the share of the residents with a positive size. max_region_size is the mean size in a
+    region that has the maximum weight and passes the filter. outage_excess is what such a region
+    on the absent nodes adds to the mean size.
     """
 
     clipped: float
@@ -48,6 +49,7 @@ class SizeEstimate:
     absence_error: float = 0.0
     nonempty_share: float = 1.0
     outage_excess: float = 0.0
+    max_region_size: float = 0.0
 
     @property
     def detected_excess(self) -> float:
@@ -127,6 +129,7 @@ class SizeMeasurement:
 
     def read_answer(self, answer: Answer) -> SizeEstimate:
         clipped, clipped_noise, variance, outage_excess = self._rough_mean, 0.0, 0.0, 0.0
+        region_size = self.filter_factor * max(self.weighted_size, self.unclipped_mean_size)
         if release := answer.releases.get(_CLIPPED_BLOCK_NAME):
             [offset], clipped_noise = release.sum_layers()
             clipped = max(float(offset) + self._centre, clipped_noise)
@@ -137,8 +140,7 @@ class SizeMeasurement:
             )
             variance += answer.absence_variance * max_variance
             if self.weighted_size or self.filter_factor > 1:
-                size = self.filter_factor * max(self.weighted_size, self.unclipped_mean_size)
-                outage_excess = release.absence.region_share * max(size - clipped, 0)
+                outage_excess = release.absence.region_share * max(region_size - clipped, 0)
         [word], noise = answer.releases[PRIORITY_BLOCK_NAME].sum_layers()
         unit = self._max_excess / _EXCESS_RANGE
         noise = math.hypot(noise, bounds.QUANTIZATION_ERROR / _EXCESS_AMPLITUDE)
@@ -151,6 +153,7 @@ class SizeMeasurement:
             math.sqrt(variance),
             self._nonempty_share,
             outage_excess,
+            region_size,
         )
 
 

@@ -60,9 +60,9 @@ class ResidualRange:
     def permits_outliers(self) -> bool:
         return self.min_bound < self.max_norm
 
-    def compute_outage_margins(self, share: float) -> FloatArray:
-        """Return how far a missing share, with diaries of mean length, can move mean residuals."""
-        return share * self.extremes / MAX_SIZE_RATIO
+    def compute_outage_margins(self) -> FloatArray:
+        """Return how far diaries of mean length can move mean residuals, per missing share."""
+        return self.extremes / MAX_SIZE_RATIO
 
     def correct_means(
         self, means: FloatArray, noise: float, residuals: Release, outliers: Release

@@ -89,6 +89,8 @@ class RatioSurvey:
         self._ratios, self._max_weight = list(ratios), max_weight
         self._planner = BlockPlanner(ratios, max_weight is not None, is_filtered)
         self._ranges: dict[Ratio, outliers.ResidualRange] = {}
+        # How far a change of all residents could move each value, and the cells of those values.
+        self._value_spans: dict[Ratio, tuple[FloatArray, Flags]] = {}
         self.arguments: dict[str, list[float]] = {}
         self.cohort_size = self.eligible_count = 0
         self.sizes = SizeEstimate(1.0, 0.0, 0.0, 0.0)
@@ -135,6 +137,17 @@ class RatioSurvey:
             self._record_variances(
                 ratio, answer, cells, self._record_sums(ratio, answer)[cells], measurement
             )
+
+    def update_population(self, changed_count: int, eligible_count: int) -> None:
+        """Describe eligible_count residents, after changed_count have left or changed since.
+
+        As in an outage, those may have had any values within the limits, and the maximum weight.
+        """
+        share, self.eligible_count = changed_count / eligible_count, eligible_count
+        for ratio, (spans, cells) in self._value_spans.items():
+            self.estimates[ratio.name].outlier_margins[cells] += share * spans[:, np.newaxis]
+        error = share * self.sizes.max_region_size / bounds.NORMAL_QUANTILE_95
+        self.sizes = replace(self.sizes, absence_error=self.sizes.absence_error + error)
 
     def drop_ratio(self, name: str) -> None:
         """Leave the named ratio out of the later queries."""
@@ -299,12 +312,10 @@ class RatioSurvey:
         active_fractions = self._estimate_active_fractions(ratio, cells, denominators)
         variances = absence.compute_variances(squares.clip(square_noise), active_fractions)
         if ratio.allows_any_values and (residual_range := self._ranges.get(ratio)):
-            margins = residual_range.compute_outage_margins(absence.region_share)
-            if ratio.grows_with_size:
-                # One node in ordinary absence may have any values too, with ordinary weights.
-                size = absence.node_share * measurement.unclipped_mean_size
-                margins = np.maximum(margins, size * residual_range.distances)
-                margins *= measurement.filter_factor
+            filter_factor = measurement.filter_factor if ratio.grows_with_size else 1
+            unit_margins = filter_factor * residual_range.compute_outage_margins()
+            self._value_spans[ratio] = unit_margins.sum(axis=1) / denominators, cells
+            margins = absence.region_share * unit_margins
             margins -= bounds.NORMAL_QUANTILE_95 * np.sqrt(variances)[:, np.newaxis]
             estimate.outlier_margins[cells] += margins.clip(0) / denominators[:, np.newaxis]
         variances += factor * squares.clip(0)

@@ -4,7 +4,6 @@ import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
-import msgspec
 import numpy as np
 
 from choiceledger.analysis import rows
@@ -18,10 +17,8 @@ from choiceledger.analysis.handlers import (
     run_group,
 )
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
-from choiceledger.analysis.minimum_count import MINIMUM_RESIDENT_COUNT
 from choiceledger.analysis.models import merge_column_names, parse_expression, select_columns
 from choiceledger.analysis.outliers import FULL_LENGTH_BLOCK_NAME, LENGTH_BLOCK_NAME
-from choiceledger.analysis.population_changes import widen_row
 from choiceledger.analysis.ratio_blocks import count_max_words, validate_size
 from choiceledger.analysis.ratio_sums import (
     SHARE_LIMITS,
@@ -98,24 +95,20 @@ class Tabulation(Analysis):
         return self._compute_weights(diaries) > 0
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
-        results, warnings, remaining_count = [], list[str](), len(self._tables)
+        surveys, warnings, remaining_count = [], list[str](), len(self._tables)
         for index, group in enumerate(self._groups):
             survey = RatioSurvey(_list_ratios(group), self._max_weight, self._is_filtered)
             arguments, share = {_GROUP_NAME: [float(index)]}, len(group) / remaining_count
             _, answer = yield from run_group(survey.run_queries(), arguments, share)
-            results += [(table.create_result(survey), answer) for table in group]
+            surveys.append((survey, answer.changed_count))
             warnings, remaining_count = (
                 warnings or survey.sizes.list_warnings(),
                 remaining_count - len(group),
             )
-        # No released cell has fewer residents.
-        fraction = MINIMUM_RESIDENT_COUNT / answer.cohort_size
-        tables = [
-            msgspec.structs.replace(
-                table, rows=tuple(widen_row(x, fraction, own, answer) for x in table.rows)
-            )
-            for table, own in results
-        ]
+        tables = []
+        for group, (survey, changed_count) in zip(self._groups, surveys, strict=True):
+            survey.update_population(answer.changed_count - changed_count, answer.eligible_count)
+            tables += [table.create_result(survey) for table in group]
         return rows.create_estimate(tables, warnings)
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:

@@ -100,8 +100,11 @@ class NodeAbsence:
 
     @property
     def region_share(self) -> float:
-        """At least the part of outage_share that is on absent nodes, which node_scale includes."""
-        return min(self.outage_share, self.node_scale)
+        """The share that may be unlike all present residents: an outage's nodes, or one node.
+
+        node_scale includes the part of outage_share that is on absent nodes.
+        """
+        return max(min(self.outage_share, self.node_scale), self.node_share)
 
     def compute_variances(
         self, resident_variances: FloatArray, active_fractions: FloatArray | float = 1.0

@@ -1,0 +1,60 @@
+"""Jobs of several groups of tables, whose residents leave after the first group is measured."""
+
+import functools
+
+import numpy as np
+import pytest
+
+from benchmarks.accuracy.harness import run_job
+from choiceledger.analysis.table_syntax import parse_table
+from choiceledger.queries.records import TabulationTask
+from tests.analysis.support import create_diaries, index_rows
+from tests.fit.test_population_changes import DepartingNodes
+
+RESIDENT_COUNT, TRIP_COUNT = 6000, 4
+EDGES = ", ".join(map(str, range(1, 32)))
+# The last of these tables does not fit into the queries of the first group.
+TABLE_TEXTS = (
+    "count",
+    "count by choice(0.5)",
+    "share choice(0.5)",
+    "mean distance(0, 200)",
+    *(f"share x{index}({EDGES}) by row({EDGES[:-4]})" for index in range(3)),
+)
+
+
+@functools.cache
+def run_tabulation(departed_count):
+    """The residents who leave before the last query take the bus, and travel 200 km."""
+    diaries = create_diaries(np.full(RESIDENT_COUNT, TRIP_COUNT))
+    columns, is_departed = diaries.columns, diaries.columns["row"] < departed_count
+    columns["choice"][is_departed] = 1
+    columns["distance"] = np.where(is_departed, 200, columns["fare"])
+    columns.update({f"x{index}": columns["fare"] for index in range(3)})
+    task = TabulationTask(tuple(map(parse_table, TABLE_TEXTS)))
+    nodes = DepartingNodes(task, diaries, departed_count, 5)
+    result = run_job(task, nodes, 50.0, 0, offline_fraction=0)
+    assert len(result.steps) == 6
+    choices = columns["choice"][~is_departed]
+    return index_rows(result.estimate), {
+        "residents": RESIDENT_COUNT - departed_count,
+        "trips": len(choices),
+        "trips[choice=0.5 or more]": choices.sum(),
+        "share.choice.0.5 or more": choices.mean(),
+        "mean.distance": columns["distance"][~is_departed].mean(),
+    }
+
+
+@pytest.mark.parametrize("departed_count", [6, 60, 600, 3000])
+def test_earlier_group_of_tables_describes_those_who_remain(departed_count):
+    rows, expected = run_tabulation(departed_count)
+    assert [x for x, value in expected.items() if not rows[x].lower <= value <= rows[x].upper] == []
+
+
+def test_departure_widens_an_overall_share_by_the_departed_fraction_alone():
+    before, after = (run_tabulation(count)[0]["share.choice.0.5 or more"] for count in (0, 60))
+    assert after.upper - after.lower < before.upper - before.lower + 2 * 0.011
+
+
+def test_count_of_an_earlier_group_is_that_of_the_last_population():
+    assert run_tabulation(600)[0]["residents"].value == pytest.approx(5400, rel=0.01)
