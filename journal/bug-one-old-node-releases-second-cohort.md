@@ -7,8 +7,19 @@ released for 770 residents was released for 750.
 **Cause.** [An earlier fix](bug-operator-change-fails-job.md) let any witness with more residents than the outage limit
 prove that no other seal exists. The timeout then waived the majority of witnesses, so one old checkpoint decided.
 
-**Fix.** The timeout ends the wait only once the nodes of half of the sealed cohort have returned.
+**Failed attempt.** The timeout ended the wait only once the nodes of half of the sealed cohort had returned. Another independent model tester got
+the second cohort again, with one node of over half of the residents, and by revoking an absent node, which counted as returned. The same tester blocked a job
+whose own nodes all ran, because the sealed query's residents were in another region.
 
-**Cost.** The query's step waits while most residents are away, as every other job does.
+**Fix.** Without a majority of witnesses, they must exclude another seal even without the largest of them, unless they are all of the sealed nodes. Otherwise the query
+waits, and is void once every other sealed node is revoked or has returned without a checkpoint. Two old node disks can still decide, as a majority of them always could.
 
-**Test.** `test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_query`, with a delay of 90 s.
+That tester also had a query voided because its large nodes had been renamed long before: every resident who had ever moved was disregarded. Now only moves after the opening count.
+
+**What remains.** All jobs wait for an undecided query, as when a single node has returned, because an operator holds one epoch key. Its job now says so. Publishing a new key
+beside the old one would end that, but changes the key file, the mask worker and the rule by which keys are erased, and there was no time to test that. Voiding the query
+after a timeout was tried before, and [lost paid steps](bug-operator-change-fails-job.md) on intact disks.
+
+**Test.** `test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_query`, with a delay of 90 s,
+`test_vouch_voids_nothing_if_only_nodes_without_the_jobs_residents_return` and `tests/operator/test_witnesses.py`.
+`test_query_that_waits_for_nodes_after_a_vouch_blocks_no_other_job` is expected to fail.

@@ -26,7 +26,7 @@ the vouch, which used to find no witness, can count the nodes that the first has
 **An early node.** Another tester had one node of 50 return 70 s before the rest, and those 60 s voided the query. Too few witnesses now void it
 only once half of its cohort is back, since other jobs would wait until then anyway. A first version counted nodes, and the next tester
 blocked every job with four small nodes of eight away. That query now also gives its step: a seal without the other four would have exceeded its outage limit.
-While most residents stay away, `consortium cancel`, or the revocation of their nodes, ends the wait.
+While most residents stay away, `consortium cancel`, or the revocation of their nodes, ends the wait without the step.
 
 **Backups.** A vouch for backups ended the query even if the operators still had their keys, as when only their logs were damaged. It is now
 treated like any vouch. The query is void at once if too many operators publish new keys, so that a restore without keys does not wait for nodes.

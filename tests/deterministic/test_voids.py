@@ -121,9 +121,11 @@ def test_vouch_for_intact_disks_voids_nothing(system, is_committed):
 
 
 @pytest.mark.parametrize("is_backup", [False, True])
-@pytest.mark.parametrize("restart_delay_ms", [None, 12_000, 90_000])
+@pytest.mark.parametrize(
+    ("restart_delay_ms", "revoked_count"), [(None, 0), (12_000, 0), (90_000, 0), (90_000, 2)]
+)
 def test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_query(
-    system, restart_delay_ms, is_backup
+    system, restart_delay_ms, revoked_count, is_backup
 ):
     job = submit_job(system)
     leader, query = wait_for_uncommitted_seal(system, job), job.query
@@ -161,7 +163,9 @@ def test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_que
 
     system.send_message = record_shares
     vouch_for_operators(system, list(images))
-    system.run_for(max(0, (restart_delay_ms or 0) - 12_000))
+    for node in system.nodes[1 : 1 + revoked_count]:
+        system.commit_command(entries.CredentialRevoked(node.name, "administrator"))
+    system.run_for(max(0, (restart_delay_ms or 0) - 12_000 - 4000 * revoked_count))
     assert query.hash not in released
     [void] = system.wait_until(lambda: system.list_entries(entries.QueryVoided), "void")
     assert (void.query_index, void.reason) == (
@@ -200,6 +204,51 @@ def test_vouch_voids_nothing_if_most_nodes_stay_away(system):
     vouch_for_operators(system, system.members[:2])
     system.run_for(80_000)
     assert [step.opened_index for step in job.steps] == [query.index]
+
+
+def test_vouch_voids_nothing_if_only_nodes_without_the_jobs_residents_return(system):
+    job = submit_job(system)
+    query = wait_for_seal_without_shares(system, job)
+    system.crash([*system.members, *system.nodes[:4]])
+    vouch_for_operators(system, system.members[:2])
+    system.run_for(80_000)
+    assert [step.opened_index for step in job.steps] == [query.index]
+    assert system.promises.reference.registry.accepts_sessions
+
+
+def wait_for_second_witness(system):
+    """Return a job and its sealed query, which one node alone cannot release after a vouch."""
+    job = submit_job(system)
+    query = wait_for_seal_without_shares(system, job)
+    system.crash([*system.members, *system.nodes[1:]])
+    vouch_for_operators(system, system.members[:2])
+    system.run_for(80_000)
+    return job, query
+
+
+def test_job_says_that_its_sealed_query_waits_for_nodes(system):
+    job, query = wait_for_second_witness(system)
+    assert (job.state, job.reason[:6], job.steps) == (JobState.PAUSED, "vouch:", [])
+    system.start(system.nodes)
+    assert_finishes_without_a_void(system, job, query)
+
+
+def test_wait_for_nodes_after_a_vouch_does_not_expire_the_job_at_its_void(system):
+    limits = entries.JobLimits(), entries.JobLimits(pause_timeout_ms=30_000)
+    system.commit_command(entries.JobLimitsSet(*limits, "administrator", 0))
+    job, _ = wait_for_second_witness(system)
+    system.run_for(60_000)
+    for node in system.nodes[1:]:
+        node.checkpoint = None
+    system.start(system.nodes)
+    wait_until_finished(system, job)
+    assert len(system.list_entries(entries.QueryVoided)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an operator holds only one key")
+def test_query_that_waits_for_nodes_after_a_vouch_blocks_no_other_job(system):
+    wait_for_second_witness(system)
+    assert system.promises.reference.registry.sessions
 
 
 def test_early_node_without_a_checkpoint_does_not_end_the_wait_for_witnesses(system):

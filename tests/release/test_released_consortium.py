@@ -124,6 +124,29 @@ def test_jobs_and_residents_read_as_in_the_release(cluster, expected):
         assert_includes(cluster.get_consent(resident_id), record)
 
 
+def test_repeated_submission_returns_the_job_of_the_release(cluster, expected):
+    def submit_job(job_id, *arguments):
+        budget = "--purpose", PURPOSE, "--epsilon", 20
+        return cluster.run_command(*arguments, *budget, "--job-id", job_id, "--json")
+
+    commands = {
+        "fit": ("fit", "population/model.toml"),
+        "mixed": ("fit", "population/mixed.toml", "--start-from", "fit"),
+        "predict": ("predict", "fit", "--set", "cost_transit = 0.8 * cost_transit"),
+        "elasticities": ("elasticities", "fit", "cost_transit"),
+        "compare": ("compare", "fit", "mixed"),
+        "tabulate": ("tabulate", "count", "share choice", "mean time_drive(0, 2)"),
+        "screen": ("screen", "fit", "--term", "b_far = transit: time_drive > 2"),
+        "validate": ("validate", "fit"),
+    }
+    for job_id in commands.keys() & expected["jobs"].keys():
+        result = submit_job(job_id, *commands[job_id])
+        assert result.stdout, (job_id, result.stderr)
+        assert_includes(json.loads(result.stdout), expected["jobs"][job_id])
+    for job_id, *arguments in [("fit", *commands["mixed"]), ("compare", "compare", "mixed", "fit")]:
+        assert "belongs to a different job" in submit_job(job_id, *arguments).stderr
+
+
 def test_links_and_finished_fits_stay_usable(cluster, expected, release):
     cluster.run_json("consent", "revoke", "--link", expected["link"])
     budget = ("--purpose", PURPOSE, "--epsilon", 20)

@@ -12,6 +12,7 @@ import msgspec
 
 from choiceledger.api import jobs as api
 from choiceledger.api.protocol import ReadPosition
+from choiceledger.dictionary.errors import DictionaryError
 from choiceledger.ledger.consent import DataUse
 from choiceledger.ledger.entries import (
     DEFAULT_OUTAGE_LIMIT_PERCENT,
@@ -24,6 +25,7 @@ from choiceledger.ledger.entries import (
 from choiceledger.ledger.job_table import was_read
 from choiceledger.ledger.jobs import Job, get_chosen_id
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
+from choiceledger.model.errors import ModelError
 from choiceledger.operator.http import job_documents
 from choiceledger.operator.http.admission import RequestClass
 from choiceledger.operator.http.background import run_in_background
@@ -40,7 +42,7 @@ from choiceledger.operator.http.job_requests import (
 from choiceledger.operator.http.request_routes import find_effect_index, submit_request
 from choiceledger.operator.http.routing import Call, Route
 from choiceledger.operator.http.submission_budgets import charge_entry
-from choiceledger.queries.records import FitTask, JobContext
+from choiceledger.queries.records import FitTask, JobContext, PredictionTask, TabulationTask, Task
 from choiceledger.transport.identity import Role
 
 _STEP_PAGE_SIZE = 50
@@ -120,6 +122,25 @@ def _is_repetition(call: Call, request: api.JobRequest) -> bool:
     return job is not None and job.submission.request_hash == _hash_request(request)
 
 
+async def _is_same_task(call: Call, job: Job, task: Task) -> bool:
+    """Complete the task of an earlier release's job as task was, since that now adds more."""
+    earlier = job.submission.task
+    if type(earlier) is not type(task):
+        return False
+    if not isinstance(task, FitTask | TabulationTask):
+        assert not isinstance(earlier, FitTask | TabulationTask)
+        for old, new in zip(earlier.fits, task.fits, strict=True):
+            if old.job_id not in ("", new.job_id) or old.values != new.values:
+                return False
+        earlier = msgspec.structs.replace(earlier, fits=task.fits)
+    if isinstance(earlier, PredictionTask):  # The first release's command line kept the spaces.
+        changes = {name: text.strip() for name, text in earlier.changes.items()}
+        earlier = msgspec.structs.replace(earlier, changes=changes)
+    with contextlib.suppress(ModelError, DictionaryError):
+        earlier, _, _ = await check_task(call, earlier)
+    return earlier == task
+
+
 async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitted:
     rho_units = compute_budget(request)
     task = create_task(call, request.task, await parse_texts(call, request.task))
@@ -129,6 +150,9 @@ async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitte
     earlier = jobs.summaries.get(job_id)
     if earlier and (earlier.epsilon, earlier.delta) == (request.epsilon, request.delta):
         rho_units = earlier.rho_units  # The conversion may differ between machines.
+    job = jobs.find_job(job_id)
+    if job and not job.submission.request_hash and await _is_same_task(call, job, task):
+        task = job.submission.task
     limit_percent = min(DEFAULT_OUTAGE_LIMIT_PERCENT, 100 - request.participation_percent)
     return JobSubmitted(
         job_id=job_id,

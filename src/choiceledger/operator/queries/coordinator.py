@@ -150,7 +150,7 @@ class Coordinator:
     def _has_pause_expired(self, job: Job, run: _JobRun, timeout_ms: int) -> bool:
         """Expiry loses what a job has spent, so neither one clock nor an outage may cause it."""
         now_ms = self._ledger.now_ms
-        if job.paused_at_ms is None:
+        if job.paused_at_ms is None or (job.query and job.query.vouch_index):
             run.unpaused_ms = now_ms
             return False
         is_in_flight = job.query and job.format_version == entries.FORMAT_VERSION

@@ -41,6 +41,10 @@ _MAX_RESUMED_QUERY_AGE_MS = 15_000
 _TARGET_LATENCY_MS = 4000
 _TARGET_LATENCY_TIMEOUT_FRACTION = 0.25
 _MAX_DEPTH_GROWTH_FACTOR = 4
+_WITNESS_REASON = (
+    "vouch: a paid query needs more of its data nodes to return, and all other jobs wait for it. "
+    "Start those nodes, or cancel this job"
+)
 
 
 @dataclass(frozen=True)
@@ -126,6 +130,8 @@ class QueryPipeline:
             status = self._context.witnesses.assess_seal(job.query)
             if status is SealStatus.UNPROVEN:
                 self._void_query(job, job.query, "the vouched disks may lack another seal")
+            elif status is SealStatus.UNDECIDED and self._context.witnesses.has_timed_out:
+                self._pause_job(job, _WITNESS_REASON, time_ms)
             if status is not SealStatus.UNIQUE:
                 return
         self._collect_sums(job, time_ms)

@@ -8,13 +8,14 @@ A query that was sealed before the vouch needs witnesses. An abandoned history m
 for another cohort, and shares for two cohorts would unmask their difference. Only a later leader
 could have sealed that cohort, and each of its nodes would have stored a checkpoint from that leader
 first. So no other seal exists once the query's remaining nodes are too few for one, or hold too few
-residents. A node's disk can be old too, so the leader waits for a majority of witnesses, or until
-most residents' nodes have returned and no more arrive.
+residents. A node's disk can be old too, so the leader waits for a majority of witnesses. Once no
+more arrive, fewer suffice if no single one decides.
 """
 
 from enum import Enum, auto
 
 import numpy as np
+from numpy.typing import NDArray
 
 from choiceledger.consensus.vouching import get_vouch_number
 from choiceledger.ledger.checkpoints import Checkpoint
@@ -43,6 +44,10 @@ class SealWitnesses:
         # By node index, as of its first request in this term.
         self._is_witness: dict[int, bool] = {}
 
+    @property
+    def has_timed_out(self) -> bool:
+        return self._ledger.now_ms >= self._deadline_ms
+
     def admit_node(self, node_name: str, checkpoint: Checkpoint | None) -> bool:
         """Return whether the node may be answered. Confirm a read and require checkpoint first."""
         ledger, state = self._ledger, self._ledger.state
@@ -61,36 +66,46 @@ class SealWitnesses:
         return True
 
     def assess_seal(self, query: Query) -> SealStatus:
+        assert query.seal is not None
         if query.is_rolled_back or self._has_detected_rollback:
             return SealStatus.UNPROVEN
         witness_indices = [index for index in query.sessions if self._is_witness.get(index)]
         is_complete = all(index in self._is_witness for index in query.sessions)
-        # The timeout only frees the other jobs, which wait anyway while most residents are away.
-        is_final = is_complete or (
-            self._ledger.now_ms >= self._deadline_ms and self._have_most_residents_returned(query)
-        )
-        if self._permits_other_seal(query, witness_indices):
-            return SealStatus.UNPROVEN if is_final else SealStatus.UNDECIDED
-        has_majority = 2 * len(witness_indices) > len(query.sessions)
-        return SealStatus.UNIQUE if has_majority or is_final else SealStatus.UNDECIDED
+        is_final = is_complete or self.has_timed_out
+        counts = self._count_eligible_by_node(query)
+        if _permits_other_seal(query, counts[witness_indices]):
+            # A void only frees the other jobs, and most would wait while most residents are away.
+            is_void = is_complete or (is_final and self._have_most_residents_returned(query))
+            return SealStatus.UNPROVEN if is_void else SealStatus.UNDECIDED
+        if 2 * len(witness_indices) > len(query.sessions):
+            return SealStatus.UNIQUE
+        if not is_final:
+            return SealStatus.UNDECIDED
+        other_indices = set(query.seal.node_indices).difference(witness_indices)
+        if not (
+            other_indices and _permits_other_seal(query, np.sort(counts[witness_indices])[:-1])
+        ):
+            return SealStatus.UNIQUE
+        awaited_indices = other_indices.difference(self._list_unawaited_nodes())
+        return SealStatus.UNDECIDED if awaited_indices else SealStatus.UNPROVEN
 
-    def _permits_other_seal(self, query: Query, witness_indices: list[int]) -> bool:
-        """Return whether the state machine could have accepted a seal without the witnesses."""
-        if len(query.sessions) - len(witness_indices) < query.entry.minimum_node_count:
-            return False
-        consent = self._ledger.state.consent
-        is_absent = np.isin(consent["node_index"][: len(query.eligible)], witness_indices)
-        # A moved resident may have been on another node when the query opened.
-        is_absent[[row for row in consent.moved_rows if row < len(is_absent)]] = False
-        max_late_count = query.entry.compute_max_late_count(query.eligible_count)
-        absent_count = int(np.count_nonzero(is_absent & query.eligible))
-        return absent_count <= query.max_unreachable_count + max_late_count
+    def _count_eligible_by_node(self, query: Query) -> NDArray[np.intp]:
+        """Omit the residents who have moved since query opened, because they had another node."""
+        state, eligible = self._ledger.state, query.eligible.copy()
+        moved_rows = state.registry.list_moved_rows(query.index)
+        eligible[[row for row in moved_rows if row < len(eligible)]] = False
+        node_indices = state.consent["node_index"][: len(eligible)]
+        return np.bincount(node_indices[eligible], minlength=len(state.registry.nodes))
+
+    def _list_unawaited_nodes(self) -> list[int]:
+        """Return the indexes of the nodes that have returned or are revoked."""
+        nodes = self._ledger.state.registry.nodes
+        return [*self._is_witness, *(node.index for node in nodes if node.is_revoked)]
 
     def _have_most_residents_returned(self, query: Query) -> bool:
         """Count against the sealed cohort, which lacks those who were away before the vouch."""
         assert query.seal is not None
-        state = self._ledger.state
-        indices = [*self._is_witness, *(n.index for n in state.registry.nodes if n.is_revoked)]
+        state, indices = self._ledger.state, self._list_unawaited_nodes()
         has_returned = np.isin(state.consent["node_index"][: len(query.eligible)], indices)
         return 2 * int(np.count_nonzero(has_returned & query.eligible)) >= query.seal.cohort_size
 
@@ -105,3 +120,15 @@ class SealWitnesses:
             >= get_vouch_number(self._ledger.read_entry(query.index).term)
             for query in state.jobs.list_vouched_queries()
         )
+
+
+def _permits_other_seal(query: Query, witness_counts: NDArray[np.intp]) -> bool:
+    """Return whether the state machine could have accepted a seal without the witnesses.
+
+    witness_counts has the number of eligible residents on each.
+    """
+    max_late_count = query.entry.compute_max_late_count(query.eligible_count)
+    return (
+        len(query.sessions) - len(witness_counts) >= query.entry.minimum_node_count
+        and int(witness_counts.sum()) <= query.max_unreachable_count + max_late_count
+    )
