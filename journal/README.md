@@ -118,6 +118,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A weighted `calibrate` accepted a target that a few large weights make unreachable](bug-calibrate-weighted-reachability.md)
 - [A weighted `calibrate` withheld reachable targets after the charge](bug-calibrate-withheld-reachable-target.md)
 - [A calibrated model was taken for a maximum](bug-calibrated-model-as-maximum.md)
+- [A calibration missed its targets after a late departure](bug-calibration-after-departure.md)
 - [A calibration returned a model for targets that two modes could not reach together](bug-calibration-joint-targets.md)
 - [A calibration passed unreachable joint targets, and withheld reachable ones](bug-calibration-overlapping-availabilities.md)
 - [Cancellations still used residents' limit on grants](bug-cancellations-share-grant-limit.md)

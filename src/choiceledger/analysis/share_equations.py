@@ -56,6 +56,7 @@ class ShareEquations:
         self.has_probable_gap = bool(((np.abs(gaps) > noise) & (np.abs(gaps) > ranges / 2)).any())
         log_ratios = np.log(targets / self._values)
         self.step = self._inverse @ (self._values * (log_ratios - self._values @ log_ratios))
+        self._curvature_errors = _compute_curvature_errors(self._values, laplacian, self.step)
 
     def compute_parameter_responses(self) -> FloatArray:
         """Return the derivatives of step along the directions of the shares' gradients."""
@@ -63,7 +64,7 @@ class ShareEquations:
         return responses
 
     def compute_covariances(self) -> tuple[FloatArray, FloatArray]:
-        """Return the covariance of step from privacy noise, and that with sampling error too."""
+        """Return the covariance of step from privacy noise, and that with all other errors too."""
         values, gaps, inverse = self._values, self._gaps, self._inverse
         first, second = np.triu_indices(len(values), 1)
         variances = self._substitution_variances * np.square(self.step[first] - self.step[second])
@@ -72,6 +73,7 @@ class ShareEquations:
         # Only variances are released, so sampling errors get the multinomial's correlations.
         multinomial = np.diag(values) - np.outer(values, values)
         sampling = _rescale_covariance(multinomial, gaps.sampling_variances[0])
+        sampling += _rescale_covariance(multinomial, np.square(self._curvature_errors))
         return inverse @ noise @ inverse, inverse @ (noise + sampling) @ inverse
 
 
@@ -83,6 +85,22 @@ def _compute_ranges(shares: FloatArray, derivatives: FloatArray, is_rising: Flag
     """
     bases = np.where(is_rising, shares, 1 - shares)
     return np.asarray(bases * derivatives / np.maximum(bases - derivatives, _MIN_VALUE))
+
+
+def _compute_curvature_errors(
+    shares: FloatArray, laplacian: FloatArray, step: FloatArray
+) -> FloatArray:
+    """Return the standard deviation by which a long step may miss each target share.
+
+    Weight the trips by one mode's probability, and draw a mode on each. The second derivative of
+    that share's logarithm is the step's variance between the trips minus that within them, so their
+    sum bounds it. Two shares may err in opposite directions, so the whole bound is one deviation.
+    """
+    weights = (np.diag(shares) - laplacian).clip(0)
+    weights /= weights.sum(axis=1, keepdims=True)
+    variances = weights @ np.square(step) - np.square(weights @ step)
+    errors: FloatArray = shares * variances / 2
+    return errors
 
 
 def _normalize_shares(values: FloatArray, noise: FloatArray) -> FloatArray:

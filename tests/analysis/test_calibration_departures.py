@@ -1,0 +1,40 @@
+"""Calibrations whose residents leave just before the last query."""
+
+import numpy as np
+import pytest
+from scipy import special
+
+from choiceledger.queries.records import CalibrationTask, FittedModel
+from tests.analysis.travel import MODES, TRUE_VALUES, Travel, format_model
+from tests.fit.test_population_changes import run_with_departure
+
+TARGETS = np.array([0.5, 0.25, 0.15, 0.1])
+
+
+def compute_z_scores(departed_count, has_availability, epsilon):
+    """The residents who leave have trips that are eight times as long, and all have a car."""
+    travel, text = Travel(30_000, 3), format_model()
+    is_remaining = travel.owners >= departed_count
+    travel.times[~is_remaining] *= 8
+    travel.columns.update({f"time_{x}": travel.times[:, j].copy() for j, x in enumerate(MODES)})
+    travel.columns["choice"] = np.ones(travel.size)
+    utilities = travel.compute_utilities()
+    if has_availability:
+        travel.columns["has_car"] = 1.0 * (~is_remaining | (travel.owners % 10 < 7))
+        utilities[travel.columns["has_car"] == 0, 0] = -np.inf
+        text = text.replace("drive = { code", 'drive = { available = "has_car", code')
+    shifts = np.zeros(len(MODES))
+    for _ in range(50):
+        shifts += np.log(TARGETS / special.softmax(utilities[is_remaining] + shifts, 1).mean(0))
+    expected = TRUE_VALUES[:3] + shifts[1:] - shifts[0]
+    targets = dict(zip(MODES, TARGETS.tolist(), strict=True))
+    task = CalibrationTask((FittedModel(text, TRUE_VALUES),), targets)
+    estimate = run_with_departure(task, travel.diaries, departed_count, 1, epsilon).estimate
+    assert estimate.converged
+    return (estimate.parameters[:3] - expected) / estimate.standard_errors[:3]
+
+
+@pytest.mark.parametrize("has_availability", [False, True])
+@pytest.mark.parametrize("departed_count", [1500, 7500])
+def test_calibrated_constants_describe_those_who_remain(departed_count, has_availability):
+    assert np.abs(compute_z_scores(departed_count, has_availability, 20.0)).max() < 3
