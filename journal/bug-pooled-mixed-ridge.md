@@ -23,3 +23,13 @@ profile, a search that began far from the ridge did not return to it, and passed
 
 **Still open.** Five or more wide coefficients on diaries of 2 or 3 trips take a minute or more, since their profiles need 4,096 draws
 (`tests/model/test_pooled_known_issues.py`).
+
+That test allows 40 passes for five coefficients on 300 diaries of 2 trips. The fit takes 66, and 30 s of one core: 26 passes until the estimate is stable,
+one for the profiles' centre, and 39 for the two sides of seven profiles. Even one pass a side would make 41, and all seven errors do need widening, so no profile can be dropped.
+Two attempts at 91ed3a8 tried to shorten the wait without changing the check. Neither was kept.
+
+| Attempt | Five coefficients, 2 trips | Eight coefficients, 3 trips |
+|---|---|---|
+| None | 44 passes of 4,096 draws, 30 s | 27 such passes, 58 s of CPU time |
+| Start each point of a profile at its maximum with 256 draws | 31 passes, 24 s; errors up to 4% smaller | 109 passes, 138 s, and one more parameter unidentified |
+| Split the 600 trips among 4 threads; a batch now has at least 2,000 | No gain was measurable on a loaded machine. Rounding changed the stage that ended the fit, and one error from 0.45 to 0.68, so the result depended on `--threads` | Not run |
