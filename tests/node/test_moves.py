@@ -17,6 +17,7 @@ from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.resident_files import read_residents
 from choiceledger.node.recovery import ImportHistoryGuard
 from choiceledger.node.residents import ResidentRow
+from tests.cluster.harness import run_command
 from tests.node.consortium import Consortium
 from tests.node.hosts import Host
 
@@ -511,6 +512,7 @@ def test_replacement_without_a_residents_file_counts_the_unlisted_residents(tmp_
     host, diary = Host(tmp_path), "resident_id,choice\nr001,bus\n"
     assert host.import_files(diary, replace_trips=True).unlisted_resident_count == 0
     assert host.import_files(diary, replace_trips=True, residents=[]).unlisted_resident_count == 3
+    assert "this node's residents): 3" in run_command("node", "status", tmp_path).stdout
 
 
 def test_new_residents_and_known_empty_diaries_need_no_confirmation(hosts):
@@ -619,6 +621,7 @@ def test_move_does_not_show_whose_diary_is_empty(hosts, origin, trip_count):
         hosts.start_node(name)
         if origin == "trips only":
             assert not list_rosters(hosts)[name]
+            assert hosts.consortium.get_readiness(name) is None
             hosts.import_own_diaries(name)
     hosts.check_safety()
     assert list_rosters(hosts)[name] >= set(resident_ids)

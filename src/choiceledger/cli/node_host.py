@@ -23,6 +23,11 @@ if TYPE_CHECKING:
     from choiceledger.node.residents import ResidentRow
     from choiceledger.node.store import StoreSnapshot
 
+_UNLISTED_LABEL = (
+    "Residents not listed (this matters only before a new name or a takeover: then import "
+    "--residents with exactly this node's residents)"
+)
+
 
 @click.command("import")
 @directory_argument
@@ -209,8 +214,7 @@ def _format_summary(summary: "ImportSummary") -> str:
         "Trips of erased diaries left out": summary.erased_trip_count,
         "Changed rules (the ledger keeps the rule of anyone enrolled)": summary.changed_rule_count,
         "Stored keys replaced (only a resident's first link works)": summary.changed_key_count,
-        "Residents not listed (this matters only before a new name or a takeover: then import "
-        "--residents with exactly this node's residents)": summary.unlisted_resident_count,
+        _UNLISTED_LABEL: summary.unlisted_resident_count,
         "Text columns": ", ".join(summary.text_columns),
         "Columns absent (the node stays out of jobs that read them)": ", ".join(
             summary.absent_columns
@@ -234,6 +238,7 @@ def status_command(directory: Path, as_json: bool) -> None:
     import msgspec
 
     from choiceledger.dictionary.violations import describe_violations
+    from choiceledger.node.claims import UNDECLARED
     from choiceledger.node.dictionary_monitor import read_dictionary_copy
     from choiceledger.node.exports import inspect_store
     from choiceledger.node.recovery import ImportHistoryGuard
@@ -251,6 +256,8 @@ def status_command(directory: Path, as_json: bool) -> None:
         f"Columns: {', '.join(columns)}\n"
         f"Import counter: {status.import_counter}"
     ) + "".join(f"\nData dictionary: {violation}" for violation in violations)
+    if unlisted_count := snapshot.claim_counters.count(UNDECLARED):
+        text += f"\n{_UNLISTED_LABEL}: {unlisted_count}"
     guard = ImportHistoryGuard(directory, snapshot)
     if is_outdated := guard.is_outdated or guard.has_outdated_diaries:
         extent = "" if guard.is_outdated else " for the residents of a revoked node"

@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.moves import ResidentLocation
+from choiceledger.node.claims import UNDECLARED
 from choiceledger.node.store import StoredResident, StoreSnapshot
 from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from
 from choiceledger.node.store_records import StartedMove
@@ -41,10 +42,11 @@ _IS_NAMESAKE = (
     "the store has the keys of other enrolled people under their identifiers; import this node's "
     "own diaries and saved residents with --replace"
 )
-_UNLISTED = (
+UNLISTED = (
     "no residents file has listed them since the last --replace; to take them over, run "
     "`choiceledger node import` with --residents and a file of exactly this node's residents"
 )
+_OMITTED = "the last --replace, or the list of residents that followed it, omitted them"
 _HAS_NO_TRIPS = (
     "the store has no trip of any of them; they move to the node that imports their diaries, or "
     "their rows of residents with --allow-empty-diaries"
@@ -166,7 +168,8 @@ class RosterPlanner:
                     erased_keys.append(resident.public_key)
                 elif claim_counter < 0:
                     is_relevant = location.is_revoked or self._store.has_diary[row]
-                    plan.left_out_counts.update([_UNLISTED] if is_relevant else [])
+                    reason = UNLISTED if claim_counter == UNDECLARED else _OMITTED
+                    plan.left_out_counts.update([reason] if is_relevant else [])
                 elif not location.is_revoked:
                     plan.left_out_counts[ON_OTHER_NODE] += 1
                 elif not overlapping_indices.isdisjoint(location.erasing_node_indices):

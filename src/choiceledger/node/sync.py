@@ -19,7 +19,7 @@ from choiceledger.dictionary.records import Dictionary
 from choiceledger.ledger import entries
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.outcomes import ErrorCode
-from choiceledger.node.roster_plan import ON_OTHER_NODE, RosterPlan, RosterPlanner
+from choiceledger.node.roster_plan import ON_OTHER_NODE, UNLISTED, RosterPlan, RosterPlanner
 from choiceledger.node.store import StoreSnapshot
 from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from
 from choiceledger.node.store_records import StartedMove
@@ -305,6 +305,9 @@ class LedgerSync:
         store = self.store
         if not plan.erasures:
             self._require_current_store(record, plan)
+            # As a node that is not ready, it shows in the consortium's status.
+            if plan.left_out_counts[UNLISTED] and not (self._roster or plan.additions):
+                raise _BlockedError(f"it has no residents, because {UNLISTED}")
             if store.import_counter > record.import_counter:
                 # A ledger that records no erasures predates keeps_diaries too.
                 keeps_diaries = (
