@@ -16,8 +16,8 @@ waits, and is void once every other sealed node is revoked or has returned witho
 
 That tester also had a query voided because its large nodes had been renamed long before: every resident who had ever moved was disregarded. Now only moves after the opening count.
 
-**What remains.** All jobs wait for an undecided query, as when a single node has returned, because an operator holds one epoch key. Its job now says so. Publishing a new key
-beside the old one would end that, but changes the key file, the mask worker and the rule by which keys are erased, and there was no time to test that. Voiding the query
+**What remains.** All jobs wait for an undecided query, as when a single node has returned, because an operator holds one epoch key. Its job now says so, and no job expires meanwhile. Publishing a new key
+beside the old one would end that, but changes the key file, the mask worker and the rule by which keys are erased, so it was not built for a wait that loses nothing. Voiding the query
 after a timeout was tried before, and [lost paid steps](bug-operator-change-fails-job.md) on intact disks.
 
 **Test.** `test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_query`, with a delay of 90 s,

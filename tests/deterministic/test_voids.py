@@ -233,15 +233,17 @@ def test_job_says_that_its_sealed_query_waits_for_nodes(system):
     assert_finishes_without_a_void(system, job, query)
 
 
-def test_wait_for_nodes_after_a_vouch_does_not_expire_the_job_at_its_void(system):
+def test_wait_for_nodes_after_a_vouch_expires_no_job(system):
     limits = entries.JobLimits(), entries.JobLimits(pause_timeout_ms=30_000)
     system.commit_command(entries.JobLimitsSet(*limits, "administrator", 0))
     job, _ = wait_for_second_witness(system)
+    other_job = submit_job(system)
     system.run_for(60_000)
     for node in system.nodes[1:]:
         node.checkpoint = None
     system.start(system.nodes)
     wait_until_finished(system, job)
+    wait_until_finished(system, other_job)
     assert len(system.list_entries(entries.QueryVoided)) == 1
 
 

@@ -150,7 +150,8 @@ class Coordinator:
     def _has_pause_expired(self, job: Job, run: _JobRun, timeout_ms: int) -> bool:
         """Expiry loses what a job has spent, so neither one clock nor an outage may cause it."""
         now_ms = self._ledger.now_ms
-        if job.paused_at_ms is None or (job.query and job.query.vouch_index):
+        # No job can run while a query waits for its nodes after a vouch.
+        if job.paused_at_ms is None or self._ledger.state.jobs.list_vouched_queries():
             run.unpaused_ms = now_ms
             return False
         is_in_flight = job.query and job.format_version == entries.FORMAT_VERSION
