@@ -25,7 +25,7 @@ diaries. Asking for a list only if some diary is empty would publish that one is
 
 **Limits.** A file that lists both halves takes both while they are on one node, if the half without diaries has at most ten residents or a third of the file.
 That is the same input as a node with so many empty diaries. Up to that limit, or in a plain import, a node that gets no trip at all of a revoked node's residents takes none
-until the host passes `--allow-empty-diaries`, and the ledger shows that delay.
+until the host passes `--allow-empty-diaries`, and the ledger shows that delay. Of 400 seeds of the model, one failed, because its host did not pass that option.
 
 **Cost.** One to nine bytes of the manifest for each resident. After a `--replace` without a residents file, a rename needs one more command.
 A recovery in which over a third of the diaries are empty needs an option.

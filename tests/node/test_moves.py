@@ -213,6 +213,8 @@ class ModelledHosts:
                 imported_ids = resident_ids if origin == "all files" else self.resident_ids[name]
                 options = self.draw_listing(imported_ids) if origin == "replaced" else {}
                 self.import_own_diaries(name, imported_ids, replace_trips=True, **options)
+            if origin == "all files" and not any(map(self.weeks.get, self.list_live_ids(name))):
+                self.import_own_diaries(name)
             for each in other_ids if origin in ("all files", "directory") else ():
                 erase_diary(self.directory / name, each)
                 self.deleted_ids[name].add(each)
@@ -295,7 +297,7 @@ def hosts(tmp_path, monkeypatch):
     return ModelledHosts(tmp_path, Consortium(monkeypatch))
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 199])
 def test_queries_use_exactly_the_current_diaries(tmp_path, monkeypatch, seed):
     hosts = ModelledHosts(tmp_path, Consortium(monkeypatch, seed=seed), seed)
     hosts.consortium.loss_probability = 0.1 * (seed % 2)

@@ -187,5 +187,6 @@ def _import_node(
         dictionary=dictionary,
         derive_seed=seeds,
         replace_trips=True,
+        allow_empty_diaries=True,
     )
     write_file_atomically(counter_path, str(summary.import_counter).encode())
