@@ -351,7 +351,7 @@ def test_one_of_many_means_allows_for_extreme_values_in_detected_long_diaries():
     assert compute_coverage(estimates, "mean.distance", expected) >= 0.6
 
 
-@pytest.mark.xfail(strict=True, reason="residents without trips count toward the cohort's minimum")
+@pytest.mark.xfail(strict=True, reason="a fit without a selection takes no count")
 def test_empty_diaries_need_the_minimum_count():
     travel = Travel(3000, np.where(np.arange(3000) < 100, 30, 0))
     travel.draw_choices()

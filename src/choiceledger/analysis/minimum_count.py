@@ -24,7 +24,7 @@ from choiceledger.analysis.handlers import (
 from choiceledger.model.diaries import Diaries
 from choiceledger.privacy.clipping import ResidentVectors
 from choiceledger.privacy.units import RHO_UNIT
-from choiceledger.queries.blocks import Block
+from choiceledger.queries.blocks import Block, compute_sum_noise
 from choiceledger.queries.records import (
     Estimate,
     JobContext,
@@ -39,6 +39,7 @@ COUNT_STAGE = "count"
 
 # Of the remaining budget. Most filters keep far more than the minimum and pass the first count.
 _ATTEMPT_BUDGET_SHARES = (0.005, 0.1)
+_MIN_PRESENT_SHARE = 0.9
 _COUNT_STATISTIC = msgspec.msgpack.encode({"type": "usable_resident_count/1"})
 
 
@@ -47,6 +48,14 @@ def compute_count_threshold(noise: float, rho_units: float, test_count: int = 1)
     probability = FALSE_PASS_RATE * min(rho_units * RHO_UNIT, 1) / test_count
     # Counts are integers, so without noise the threshold lies between 499 and 500.
     return MINIMUM_RESIDENT_COUNT - 0.5 + noise * math.sqrt(-2 * math.log(probability))
+
+
+def can_confirm_cohort(context: JobContext) -> bool:
+    """Return whether the first count all but surely passes if every diary has a usable trip."""
+    rho_units = max(_ATTEMPT_BUDGET_SHARES[0] * context.rho_units, 1)
+    noise = compute_sum_noise(context, rho_units) / 2
+    present_count = _MIN_PRESENT_SHARE * context.resident_count
+    return present_count - 3 * noise >= compute_count_threshold(noise, rho_units)
 
 
 def confirm_count(name: str, budget_share: float) -> QuerySequence[bool]:

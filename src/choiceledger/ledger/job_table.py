@@ -211,7 +211,7 @@ class JobTable:
         """Return the job that entry repeats, or else the forecast of its cohort."""
         if existing := self.find_job(entry.job_id):
             require(
-                _identify_request(existing.submission) == _identify_request(entry),
+                _is_same_request(existing.submission, entry),
                 ErrorCode.FORBIDDEN,
                 f"job_id {entry.job_id!r} belongs to a different job",
             )
@@ -503,6 +503,13 @@ def _require_owner(job: Job, researcher: str) -> None:
         ErrorCode.FORBIDDEN,
         f"job {job.job_id!r} belongs to another researcher",
     )
+
+
+def _is_same_request(first: entries.JobSubmitted, second: entries.JobSubmitted) -> bool:
+    """The tasks of one request can differ, as the dictionary and the cohort complete them."""
+    if first.request_hash and first.request_hash == second.request_hash:
+        return first.researcher == second.researcher
+    return _identify_request(first) == _identify_request(second)
 
 
 def _identify_request(entry: entries.JobSubmitted) -> tuple[object, ...]:

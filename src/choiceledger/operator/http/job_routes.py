@@ -10,6 +10,7 @@ from typing import Annotated
 
 import msgspec
 
+from choiceledger.analysis.minimum_count import can_confirm_cohort
 from choiceledger.api import jobs as api
 from choiceledger.api.protocol import ReadPosition
 from choiceledger.dictionary.errors import DictionaryError
@@ -150,16 +151,24 @@ async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitte
     earlier = jobs.summaries.get(job_id)
     if earlier and (earlier.epsilon, earlier.delta) == (request.epsilon, request.delta):
         rho_units = earlier.rho_units  # The conversion may differ between machines.
-    job = jobs.find_job(job_id)
+    job, purpose = jobs.find_job(job_id), validate_label("purpose", request.purpose)
     if job and not job.submission.request_hash and await _is_same_task(call, job, task):
         task = job.submission.task
+    elif not isinstance(task, FitTask | TabulationTask):
+        # Any fitted model may lack usable trips, since the ledger does not show empty diaries.
+        use = DataUse(purpose, call.caller.institution, description.column_names, request.sample)
+        cohort = call.service.forecast_cohort(use, rho_units)
+        size = cohort.funded_count if request.queue else cohort.available_count
+        if can_confirm_cohort(JobContext(0, rho_units, size, cohort.noise_inflation)):
+            fits = (msgspec.structs.replace(fit, can_omit_trips=True) for fit in task.fits)
+            task = msgspec.structs.replace(task, fits=tuple(fits))
     limit_percent = min(DEFAULT_OUTAGE_LIMIT_PERCENT, 100 - request.participation_percent)
     return JobSubmitted(
         job_id=job_id,
         researcher=call.caller.name,
         institution=call.caller.institution,
         name=validate_label("name", request.name),
-        purpose=validate_label("purpose", request.purpose),
+        purpose=purpose,
         task=task,
         parameter_names=description.parameter_names,
         column_names=description.column_names,
