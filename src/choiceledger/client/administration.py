@@ -17,7 +17,6 @@ from choiceledger.consensus.entries import Member
 from choiceledger.consensus.vouching import compute_vouch_number
 from choiceledger.consortium import ConsortiumError, validate_added_operators
 from choiceledger.ledger.outcomes import ErrorCode
-from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 
 # A membership change waits for queries in flight, and may be followed by an election.
@@ -136,8 +135,7 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
             raise ConsortiumError(
                 f"the credential of {member.name!r} is revoked; choose a new name"
             )
-        credentials = Credentials.load(self._config.get_directory(Role.ADMINISTRATOR))
-        validate_added_operators(operators, [*operators, member], credentials.operators)
+        validate_added_operators(operators, [*operators, member], self._connection.issued_operators)
 
     def _connect_operator(self, name: str) -> Connection:
         return Connection.from_config(self._config, Role.ADMINISTRATOR, name)

@@ -108,6 +108,7 @@ class Connection(contextlib.AbstractContextManager["Connection"]):
         view_path: Path | None = None,
     ) -> None:
         self.genesis_hash = bytes.fromhex(profile.genesis_hash)
+        self.issued_operators = profile.operators
         self.view = LedgerView(profile, view_path)
         self._pinned_name = operator_name
         self._preferred_name: str | None = None
