@@ -388,6 +388,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Two growing exports without identifiers were refused one at a time](bug-two-growing-exports-refused.md)
 - [A no-service code passed `time_transit > 60`](bug-unavailable-code-compares-as-infinity.md)
 - [An unconfirmed fit was said to be safe to repeat](bug-unconfirmed-fit-unsafe-to-repeat.md)
+- [An unconfirmed removal left the operator's credential valid](bug-unconfirmed-removal-keeps-credential.md)
 - [A revocation can be unconfirmed](bug-unconfirmed-revocations.md)
 - [A fit converged where most residents' utilities were undefined](bug-undefined-utility-drops-residents.md)
 - [Five stalls without a known cause](bug-undiagnosed-stalls.md)

@@ -75,7 +75,8 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
     def remove_operator(self, name: str, is_vouched: bool = False) -> api.MembershipDocument:
         """Remove an operator and revoke its credential, which could otherwise copy the log."""
         membership = self.get_membership()
-        self._change_membership(membership, _exclude_operator(membership, name), is_vouched)
+        with _report_unconfirmed_removal(name, f"`consortium revoke {name}`"):
+            self._change_membership(membership, _exclude_operator(membership, name), is_vouched)
         with _report_partial_removal(name, f"`consortium revoke {name}`"):
             self.revoke_credential(name)
             return self.get_membership()
@@ -92,11 +93,12 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         self._validate_addition(membership, remaining, member)
         if member in membership.operators:
             return membership
-        membership = self._change_membership(membership, remaining, is_vouched, member.name)
         commands = f"`operator add {member.name} {member.peer_address} {member.http_address}"
         commands += " --vouch`" if is_vouched else "`"
         if member.name != name:
             commands += f" and `consortium revoke {name}`"
+        with _report_unconfirmed_removal(name, commands):
+            membership = self._change_membership(membership, remaining, is_vouched, member.name)
         with _report_partial_removal(name, commands):
             # The removal was checked for both steps, so no other leader may refuse the second.
             self._change_membership(membership, [*remaining, member], is_vouched=True)
@@ -198,6 +200,21 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
 
 
 @contextlib.contextmanager
+def _report_unconfirmed_removal(name: str, commands: str) -> Iterator[None]:
+    """Once the removal has taken effect, a repetition cannot tell name from a misspelling."""
+    try:
+        yield
+    except ApiError as error:
+        if error.code != ErrorCode.UNCONFIRMED:
+            raise
+        raise UnavailableError(
+            ErrorCode.UNCONFIRMED,
+            f"unconfirmed: operator {name!r} may have been removed; repeat this command, and if "
+            f"that no longer knows the operator, finish with {commands}",
+        ) from error
+
+
+@contextlib.contextmanager
 def _report_partial_removal(name: str, commands: str) -> Iterator[None]:
     """The error of a later request must not say that the whole command had no effect."""
     try:
@@ -213,7 +230,10 @@ def _report_partial_removal(name: str, commands: str) -> Iterator[None]:
 def _exclude_operator(membership: api.MembershipDocument, name: str) -> list[Member]:
     names = [member.name for member in membership.operators]
     if name not in names:
-        raise ConsortiumError(f"unknown operator {name!r}; the operators are {', '.join(names)}")
+        message = f"unknown operator {name!r}; the operators are {', '.join(names)}"
+        if name not in membership.revoked_names:
+            message += f"; if it was one, its credential still needs `consortium revoke {name}`"
+        raise ConsortiumError(message)
     if len(names) == 1:
         raise ConsortiumError(f"{name!r} is the only operator; add another one first")
     return [member for member in membership.operators if member.name != name]

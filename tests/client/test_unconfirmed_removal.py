@@ -1,0 +1,33 @@
+"""A removal that takes effect unconfirmed leaves a credential that can still copy the log."""
+
+from unittest import mock
+
+import pytest
+
+from choiceledger.api.administration import MembershipDocument
+from choiceledger.client.administration import Administrator
+from choiceledger.client.connection import Connection
+from choiceledger.client.errors import UnavailableError
+from choiceledger.consortium import ConsortiumError
+from choiceledger.ledger.outcomes import ErrorCode
+from tests.client.test_replacement import FIRST, SECOND, THIRD
+
+
+@pytest.mark.parametrize("is_replacement", [False, True])
+def test_unconfirmed_removal_and_its_repetition_name_the_remaining_step(is_replacement):
+    with (
+        mock.patch.object(Connection, "from_config") as create_connection,
+        mock.patch.object(Administrator, "_validate_addition"),
+    ):
+        create_connection.return_value.request_document.side_effect = [
+            MembershipDocument(1, 0, (FIRST, SECOND), ()),
+            UnavailableError(ErrorCode.UNCONFIRMED, "unconfirmed"),
+            MembershipDocument(2, 0, (SECOND,), ()),
+        ]
+        administrator = Administrator(mock.Mock())
+        for error_type in (UnavailableError, ConsortiumError):
+            with pytest.raises(error_type, match=f"`consortium revoke {FIRST.name}`"):
+                if is_replacement:
+                    administrator.replace_operator(FIRST.name, THIRD)
+                else:
+                    administrator.remove_operator(FIRST.name)
