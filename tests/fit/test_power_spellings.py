@@ -54,3 +54,15 @@ def test_fit_finds_the_independent_maximum_from_default_starts(name):
 @pytest.mark.parametrize("name", ["shared_exponent", "box_cox"])
 def test_fit_finds_the_independent_maximum_from_a_linear_start(name):
     check_private_fit(CASES[name], power="{ start = 1 }")
+
+
+def test_power_converges_with_an_interaction_that_is_near_zero():
+    truth = {"b_cost": -0.3, "b_time": -0.05, "b_old": 1e-4, "power": 1.0}
+    term = "b_cost * cost_{0} + (b_time + b_old * (age > 55)) * boxcox(time_{0}, power)"
+    case = NonlinearCase(truth, term)
+    task, diaries = FitTask(case.format_model()), case.generate_diaries(10_000, 4, 0)
+    expected = case.maximize_likelihood(diaries)[0]
+    for seed in range(8):
+        result = run_job(task, diaries, 1.0, seed)
+        assert result.estimate.converged, result.estimate.warnings
+        assert np.abs((result.parameters - expected) / result.standard_errors).max() < 3

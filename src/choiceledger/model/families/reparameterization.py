@@ -46,6 +46,8 @@ _ROUNDING = 1e-9
 # Of the logarithm of a typical x. It limits the noise of a coefficient near zero.
 _MAX_CORRECTION = 3.0
 _CORRECTION_STEP_COUNT = 4
+# A coefficient's z-score over the largest among those that share its inner parameter.
+_MIN_SCORE_RATIO = 0.2
 # In whitened units.
 _DIFFERENCE_STEP = 1e-5
 
@@ -232,7 +234,8 @@ class Reparameterization:
                 # Constants take up a part of this level, which slants the ridge at any reference.
                 continue
             for argument in product.transform.primary_arguments:
-                if (name := self._coefficients[argument.name].location.name) in names:
+                name = self._coefficients[argument.name].location.name
+                if name in names and not self._is_negligible(product, argument.name, point, axes):
                     ridge = axes @ axes[names.index(name)]
                     ridge *= _DIFFERENCE_STEP / ridge[names.index(name)]
                     ends = self.convert_to_reported(point + np.array([ridge, -ridge]))
@@ -241,6 +244,30 @@ class Reparameterization:
         other._slopes = np.subtract(*np.split(changes[:-1], 2)) / (2 * steps[:, np.newaxis])
         other._offsets = changes[-1] - point @ other._slopes
         return other
+
+    def _is_negligible(self, product: Product, inner_name: str, point: Array, axes: Array) -> bool:
+        """Return whether another coefficient of inner_name's transforms is far more significant.
+
+        The ridge then shows only noise in the relative change of product, as of an interaction that
+        is near 0, and corrections would take its reference any distance.
+        """
+        names = self.model.parameter_names
+        values = point + self._offsets + point @ self._slopes
+        axes = axes + self._slopes.T @ axes
+        inner = axes[names.index(self._coefficients[inner_name].location.name)]
+        # The rows' norms are standard errors for a known inner parameter.
+        errors = np.linalg.norm(axes - np.outer(axes @ inner, inner) / (inner @ inner), axis=1)
+        scores = {}
+        for item in self._products:
+            location = self._coefficients[item.name].location
+            arguments = item.transform.arguments if item.transform else ()
+            if location.name in names and any(x.name == inner_name for x in arguments):
+                index = names.index(location.name)
+                size = 1 if location.kind == "mu" else abs(values[index])
+                scores[item.name] = size / max(errors[index], _MIN_RATIO**2)
+        return scores.get(product.name, math.inf) < _MIN_SCORE_RATIO * max(
+            scores.values(), default=0
+        )
 
     @np.errstate(all="ignore")
     def _fit_reference(self, product: Product, index: int, ends: Array) -> None:
