@@ -10,7 +10,7 @@ node had left, another was 23% too small. AIC and BIC followed. The estimates we
 **Fix.** The query that measures the log-likelihood also sums the weighted and the plain numbers of trips, and scales the result by their ratio.
 The first mean now only sets the units of the search.
 
-**A regression on the way.** A tester found that rho-squared then had the error of all layers and the noise of the first few. It has the precise layers' ratio again.
+**A regression on the way.** A tester found that rho-squared then had the error of all layers and the noise of the first few. Both now come from [all layers](bug-rho-squared-biased.md).
 Where noise hid 2% of the residents with 20 times the weight, the result was that of the others, 4.5 times its noise off at epsilon 4 (root mean square).
 More layers now count if their weighted trips stand out together, which gives 1.3, and 2.4 instead of 5.0 on the tester's cluster. At epsilon 1 they do not stand out, and the error was 2.3 times the noise.
 

@@ -11,8 +11,15 @@ from choiceledger.fit.measurements import measure_move
 from choiceledger.fit.resident_statistics import FitVectorSource, ResidentStatistics
 from choiceledger.fit.stencils import create_stencils
 from choiceledger.model.boundary import LogLikelihoods
+from choiceledger.model.diaries import Diaries
 from choiceledger.queries.records import CANDIDATE_COUNT, FitTask
-from tests.fit.binary_logits import LOGIT_TASK, LOGIT_TRUTH, TRIP_COUNT, generate_binary_diaries
+from tests.fit.binary_logits import (
+    LOGIT_TASK,
+    LOGIT_TRUTH,
+    TRIP_COUNT,
+    fit_pooled_logit,
+    generate_binary_diaries,
+)
 
 
 class Probit:
@@ -113,6 +120,19 @@ def test_rho_squared_agrees_with_the_reported_log_likelihoods():
     statistics = run_job(LOGIT_TASK, generate_binary_diaries(), 1.0, 0).estimate.statistics
     ratio = statistics["log_likelihood"][0] / statistics["null_log_likelihood"][0]
     assert statistics["rho_squared"][0] == pytest.approx(1 - ratio)
+
+
+def test_rho_squared_includes_residents_whose_only_trip_is_badly_predicted():
+    generator = np.random.default_rng(0)
+    times, costs = generator.normal(size=(2, 25_000))
+    choices = 1.0 * (0.3 - 3 * times - costs + generator.logistic(size=len(times)) > 0)
+    diaries = Diaries(np.arange(len(times) + 1), {"choice": choices, "time": times, "cost": costs})
+    pooled = fit_pooled_logit(diaries)
+    results = [run_job(LOGIT_TASK, diaries, 1.0, seed) for seed in range(10)]
+    values, noises = np.transpose([item.estimate.statistics["rho_squared"] for item in results])
+    errors = values - (1 - pooled.log_likelihood / pooled.null_log_likelihood)
+    assert np.sqrt(np.mean(np.square(errors / noises))) < 2
+    assert noises.max() < 0.1
 
 
 @pytest.mark.parametrize("probe_count", [62, 63])

@@ -52,11 +52,6 @@ def test_term_that_is_collinear_with_a_linear_one_has_no_wrong_parameter(name, s
     assert not (np.abs(result.parameters - expected) > 4 * result.standard_errors).any()
 
 
-@pytest.mark.xfail(
-    reason="only the last query shows that the ridge is too flat",
-    raises=AssertionError,
-    strict=False,
-)
 def test_weakly_determined_term_gives_an_estimate_or_keeps_a_third_of_the_budget():
     result, _ = run_fit_on_repeated_trips(create_collinear_case("decay"), 1.0, 11)
     assert np.isfinite(result.standard_errors).any() or result.spent_share < 2 / 3

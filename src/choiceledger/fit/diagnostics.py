@@ -9,7 +9,9 @@ import scipy
 
 from choiceledger.fit.convergence import INTERVAL_Z, check_convergence
 from choiceledger.fit.inference import Inference
+from choiceledger.fit.partial_results import compute_partial_factors
 from choiceledger.fit.scaling import LOGNORMAL_UTILITY_RANGE, Mask, Scales
+from choiceledger.fit.session import FitSession
 from choiceledger.fit.tails import estimate_mean
 from choiceledger.fit.tuning import TUNING
 from choiceledger.fit.widening import compute_widening_factors, widen_covariance
@@ -52,6 +54,11 @@ LOCAL_MAXIMUM = (
     "not converged: {} (a bound contradicts the data, and the values are a local maximum at it; "
     "the likelihood is higher with the other sign of {}, so remove the bound or bound that too)"
 )
+EXTREME_EXPONENT = (
+    "not converged: {} (the given start led {} to the default bound of an exponent, which may be "
+    "a local maximum; remove that start)"
+)
+_WITHHELD = "not separable from a failed nest or nonlinear term: {} (the others are usable)"
 _WRONG_SIGN = "{} tends to zero, so its sign is probably wrong: it should be {}"
 _UNSCALED = (
     "too few residents have the attribute to find its unit: {} (check that it is not always zero, "
@@ -70,7 +77,7 @@ _UNUSABLE = (
 
 
 def convert_inference(
-    model: Model,
+    session: FitSession,
     scales: Scales,
     inference: Inference,
     is_separated: Mask,
@@ -80,14 +87,13 @@ def convert_inference(
 
     information_ratios is the result of `measure_information_ratios`.
     """
-    point, errors = inference.point, inference.standard_errors
+    model, point, errors = session.model, inference.point, inference.standard_errors
     status = check_convergence(scales, inference, is_separated)
     is_undetermined, is_unconverged = status.is_undetermined, status.is_moving
     is_on_ridge = np.broadcast_to(information_ratios, len(point)) == 0
-    # A transform that is not determined may be on a plateau, far from the maximum.
-    is_unusable = bool(
-        is_on_ridge.any() or (is_undetermined & _find_transform_parameters(model)).any()
-    )
+    partial_factors = np.ones(len(point))
+    if is_on_ridge.any() or (is_undetermined & _find_transform_parameters(model)).any():
+        partial_factors = compute_partial_factors(session, scales, inference, is_on_ridge)
     # Without a variance, a coefficient of the wrong sign falls until it fails the test itself.
     is_falling = (inference.drift < -1 / 2) & _find_varying_mus(model)
     is_wrong_sign, warnings = _diagnose_signs(
@@ -111,7 +117,10 @@ def convert_inference(
             )
 
     # A parameter that is still moving would take the others with it.
-    is_unknown = is_failed | (is_unconverged & ~is_wrong_sign).any() | is_unusable
+    is_unknown = is_failed | (is_unconverged & ~is_wrong_sign).any() | np.isinf(partial_factors)
+    if (is_withheld := is_unknown & ~is_failed).any() and not is_unknown.all():
+        warnings.append(_WITHHELD.format(", ".join(compress(model.parameter_names, is_withheld))))
+    factors *= partial_factors
     factors /= np.where(is_on_ridge, 1, np.minimum(information_ratios, 1))
     factors[is_unknown] = 1
     covariance = widen_covariance(inference.covariance, factors)
@@ -188,18 +197,12 @@ def compute_fit_statistics(
     max_weight_ratio is the model's max_weight over the mean weight.
     """
     release = releases.get("weighted_log_likelihoods") or releases["log_likelihoods"]
-    means = estimate_mean(release)
-    mean_noise = math.sqrt(means.variance)
-    # Clipping scales a diary's two values alike, so their ratio needs only the layers that hold
-    # most of them, and any others that are precise. The noisier layers only add to their size.
-    fractions = np.cumsum(release.layers[:, 1]) / means.values[1]
-    precise_count = int(np.sum(release.noise < abs(means.values[1]) / 100))
-    layer_count = min(max(precise_count, 1 + int(np.argmax(fractions > 3 / 4))), means.layer_count)
-    pair, pair_noise = release.sum_layers(layer_count)
-    pair, values, is_weighted = pair[:2], means.values, "trip_count" in releases
-    if is_weighted:
-        values, mean_noise = _include_large_weights(release, values, mean_noise)
-    totals = cohort_size * pair * (pair @ values[:2]) / (pair @ pair)
+    # Those whom a model predicts worst are in the outer layers, so the ratio needs these too.
+    means = estimate_mean(release, heavy_tail_probability=1 / 2)
+    values, mean_noise = means.values, math.sqrt(means.variance)
+    if is_weighted := "trip_count" in releases:
+        values, mean_noise = _include_large_weights(release, values, mean_noise, max_weight_ratio)
+    totals = cohort_size * values[:2]
     noises, hidden_error = np.full(2, cohort_size * mean_noise), 0.0
     if is_weighted:
         # The weights are scaled to a mean of 1 over the trips of this query's cohort.
@@ -219,21 +222,23 @@ def compute_fit_statistics(
         "aic": (2 * parameter_count - 2 * value, 2 * noise),
         "bic": (parameter_count * math.log(cohort_size) - 2 * value, 2 * noise),
     }
-    if pair[1] < -INTERVAL_Z * pair_noise:
+    if means.values[1] < -INTERVAL_Z * math.sqrt(means.variance):
         ratio = value / null_value
-        ratio_noise = math.hypot(1, ratio) * pair_noise / -float(pair[1])
+        ratio_noise = math.hypot(1, ratio) * mean_noise / abs(float(values[1]))
         statistics["rho_squared"] = (1 - ratio, math.hypot(ratio_noise, hidden_error / 2))
     return statistics
 
 
 def _include_large_weights(
-    release: Release, values: FloatArray, noise: float
+    release: Release, values: FloatArray, noise: float, max_weight_ratio: float
 ) -> tuple[FloatArray, float]:
     """Return a sum of more layers, and its noise, if its weighted trips exceed those of values.
 
-    A small group with large weights is spread over several layers, none of which stands out.
+    A small group with large weights is spread over several layers, none of which stands out. Its
+    diaries may be a few times longer than the mean. Farther layers hold only noise.
     """
-    sums = [release.sum_layers(count + 1) for count in range(len(release.knots))]
+    layer_count = int(np.sum(release.knots <= 8 * max(max_weight_ratio, 1) * release.knots[0]))
+    sums = [release.sum_layers(count + 1) for count in range(layer_count)]
     scores = [(means[2] - values[2]) / error * (error > noise) for means, error in sums]
     return (
         sums[int(np.argmax(scores))] if max(scores) > _LARGE_WEIGHT_THRESHOLD else (values, noise)

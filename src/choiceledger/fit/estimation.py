@@ -56,7 +56,7 @@ def estimate_optimum(
         inference = yield from _run_round(
             session, scales, point, basis, schedule, allocation, measurements, search_hessian
         )
-        estimate = convert_inference(session.model, scales, inference, is_separated)
+        estimate = convert_inference(session, scales, inference, is_separated)
         session.standard_errors = estimate.standard_errors
         if schedule.is_last_round:
             if len(measurements) == 1:
@@ -66,7 +66,7 @@ def estimate_optimum(
             if search.error_slopes is not None:
                 errors = np.nan_to_num(np.array(estimate.standard_errors, float)) * is_free
                 ratios = np.minimum(ratios, compute_end_ratios(search.error_slopes, errors))
-            estimate = convert_inference(session.model, scales, inference, is_separated, ratios)
+            estimate = convert_inference(session, scales, inference, is_separated, ratios)
             return inference, estimate
         allocation = allocate_round(
             scales, inference, session.precision.hessian_error, schedule.forecast_noise(inference)

@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 from choiceledger.fit.diagnostics import (
+    EXTREME_EXPONENT,
     SKEWED,
     UNMEASURED_RIDGE,
     advise_epsilon,
@@ -26,6 +27,7 @@ from choiceledger.fit.ridges import create_ridge_map
 from choiceledger.fit.scale_factors import ScaleFactors, find_scale_factors
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.widening import compute_skew_factors
+from choiceledger.model.defaults import EXPONENT_LIMIT
 from choiceledger.model.families.reparameterization import Product, Reparameterization
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.model.structure import Model
@@ -73,8 +75,29 @@ def run_reparameterized_fit(
     mapping = Reparameterization(starts.model, products, starts.references, starts.argument_scales)
     inner = _create_inner_session(mapping, session)
     inner.ridge_map = ridge_map
+    given_names = {*task.start_values}
+    given_names |= {x.name for x in model.parameters if x.has_start and not x.is_default_start}
+    inner.has_nonlinear_starts = any(
+        item.name in model.nonlinear_names and item.location.name in given_names
+        for item in model.coefficients
+    )
     procedure = run_fit(inner, _convert_task(mapping, starts, task))
-    return (yield from _run_procedure(mapping, procedure, inner, session))
+    estimate = yield from _run_procedure(mapping, procedure, inner, session)
+    if extreme_names := ", ".join(_find_extreme_exponents(session, given_names)):
+        return create_failed_estimate(model, EXTREME_EXPONENT.format("{}", extreme_names))
+    return estimate
+
+
+def _find_extreme_exponents(session: FitSession, given_names: set[str]) -> list[str]:
+    """Return those of given_names that are exponents at their default bound.
+
+    There a few trips make up the term, which can be a local maximum on the wrong side of 0.
+    """
+    return [
+        item.name
+        for item, value in zip(session.model.parameters, session.incumbent, strict=True)
+        if item.kind == "exponent" and item.name in given_names and abs(value) == EXPONENT_LIMIT
+    ]
 
 
 def _create_inner_session(

@@ -38,6 +38,7 @@ class FitSession:
         has_derivatives: whether nodes differentiate, instead of evaluating the probes.
         is_first_start: whether the job had no steps yet, so that it began at the null model.
         is_resumed: whether the starts are the job's own earlier incumbent.
+        has_nonlinear_starts: whether a nonlinear term's starts were given, and not measured.
         is_searching: whether queries only steer, and so need not wait for slow nodes.
         search_axes: whitening axes from the end of the search, or of the latest round.
         reported_bounds: those that model lacks, if it has search parameters.
@@ -54,6 +55,7 @@ class FitSession:
     has_derivatives: bool = False
     is_first_start: bool = True
     is_resumed: bool = False
+    has_nonlinear_starts: bool = False
     remaining_share: float = 1.0
     mean_weight: float = 1.0
     is_searching: bool = True

@@ -25,7 +25,8 @@ class Defaults(NamedTuple):
 
 CORRELATION_DEFAULTS = Defaults("correlation", 0.0, -0.99, 0.99, 0.5, has_strict_bounds=True)
 _NEST_DEFAULTS = Defaults("nest", 0.8, MIN_NEST_PARAMETER, 1.0, 0.25, has_strict_bounds=True)
-_BOX_COX_DEFAULTS = Defaults("exponent", 1.0, -4.0, 4.0, 0.25)
+EXPONENT_LIMIT = 4.0
+_BOX_COX_DEFAULTS = Defaults("exponent", 1.0, -EXPONENT_LIMIT, EXPONENT_LIMIT, 0.25)
 # An exponent of 0 removes the factor, whatever the unit of its base.
 _POWER_DEFAULTS = _BOX_COX_DEFAULTS._replace(start=0.0)
 _POSITIVE_DEFAULTS = Defaults("coefficient", 1.0)

@@ -1,0 +1,82 @@
+"""Finds the parameters that remain usable beside a nest or a nonlinear term that has failed.
+
+Such a term's ridge is much longer than the Hessian claims, and it bends. A parameter is usable if
+it can take no part in that ridge, and is nearly uncorrelated with all the parameters that can.
+"""
+
+import numpy as np
+
+from choiceledger.fit.inference import Inference
+from choiceledger.fit.information import find_curved_parameters
+from choiceledger.fit.ridges import create_ridge_map
+from choiceledger.fit.scaling import Mask, Scales
+from choiceledger.fit.session import FitSession
+from choiceledger.fit.tuning import TUNING
+from choiceledger.model.expressions import iterate_column_names
+from choiceledger.model.families.reparameterization import find_products
+from choiceledger.model.structure import Model
+from choiceledger.queries.radial_code import FloatArray
+
+# The failed parameters may be off by this many times their standard errors.
+_RIDGE_ERROR_FACTOR = 4.0
+
+
+def compute_partial_factors(
+    session: FitSession, scales: Scales, inference: Inference, is_refuted: Mask
+) -> FloatArray:
+    """Return the factor that widens each usable parameter's standard error, or infinity.
+
+    is_refuted marks the parameters that failed the information test.
+    """
+    model = session.model
+    is_on_ridge, is_level = _find_ridge_parameters(model)
+    is_distribution_refuted = (is_refuted & ~find_curved_parameters(model)).any()
+    if is_distribution_refuted or _may_be_far_from_maximum(session, scales, inference):
+        return np.full(len(is_on_ridge), np.inf)
+    axes, hessian = inference.derivatives.basis.axes, inference.derivatives.negative_hessian
+    roots = axes @ hessian.vectors / np.sqrt(hessian.floor_values())
+    roots /= np.linalg.norm(roots, axis=1, keepdims=True)
+    # Each parameter's multiple correlation with those on the ridge.
+    correlations = np.linalg.norm(roots @ np.linalg.qr(roots[is_on_ridge].T)[0], axis=1)
+    is_usable = (correlations < TUNING.max_undetermined_correlation) & ~is_level
+    return np.where(is_usable, np.hypot(1, _RIDGE_ERROR_FACTOR * correlations), np.inf)
+
+
+def _may_be_far_from_maximum(session: FitSession, scales: Scales, inference: Inference) -> bool:
+    """Return whether a nonlinear term may have a shape far from its best one.
+
+    That biases every other coefficient. It can happen on a plateau, after a given start on another
+    branch, and along a ridge that must be measured.
+    """
+    model = session.model
+    if not model.nonlinear_names:
+        return False
+    if session.has_nonlinear_starts or create_ridge_map(model, find_products(model)):
+        return True
+    is_nonlinear = _find_coefficient_parameters(model, set(model.nonlinear_names))
+    is_flat = inference.conditional_errors > TUNING.max_conditional_error * scales.units
+    return bool((is_flat & is_nonlinear).any())
+
+
+def _find_ridge_parameters(model: Model) -> tuple[Mask, Mask]:
+    """Return the parameters that can make up a ridge, and the constants that can follow it.
+
+    A linear term can replace part of a nonlinear one if the two have a column in common.
+    """
+    names, constant_names = set(model.nonlinear_names), set()
+    terms = [item.nonlinear_term for item in model.alternatives]
+    column_names = {name for term in terms if term for name in iterate_column_names(term)}
+    for alternative in model.alternatives:
+        for name, expression in alternative.utility.items():
+            own_names = set(iterate_column_names(expression))
+            if name and own_names & column_names:
+                names.add(name)
+            elif name and not own_names and model.nonlinear_names:
+                constant_names.add(name)
+    is_on_ridge = _find_coefficient_parameters(model, names) | find_curved_parameters(model)
+    return is_on_ridge, _find_coefficient_parameters(model, constant_names)
+
+
+def _find_coefficient_parameters(model: Model, names: set[str]) -> Mask:
+    parameters = (x for item in model.coefficients if item.name in names for x in item.parameters)
+    return np.isin(model.parameter_names, [item.name for item in parameters])

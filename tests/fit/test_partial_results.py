@@ -1,0 +1,78 @@
+"""A nest or nonlinear term that fails costs only the parameters that depend on it."""
+
+import numpy as np
+import pytest
+
+from benchmarks.accuracy.harness import ResampledNodes, run_job
+from benchmarks.cases.nonlinear_models import NonlinearCase, create_case, draw_settings
+from choiceledger.queries.records import FitTask
+from tests.fit.test_information import (
+    LINEAR_TERMS,
+    LINEAR_TRUTH,
+    create_collinear_case,
+    run_fit_on_repeated_trips,
+)
+from tests.fit.test_known_issues import expect_failure
+
+WEAK_NEST_CASE = NonlinearCase(
+    LINEAR_TRUTH | {"b_age": -0.01, "theta": 0.7}, LINEAR_TERMS, "b_age * (age - 49)"
+)
+
+
+def run_fit_on_copies(case, seed, diary_length, copy_count, epsilon=1.0, **tables):
+    diaries, task = (
+        case.generate_diaries(3000, diary_length, seed),
+        FitTask(case.format_model(**tables)),
+    )
+    nodes = ResampledNodes(task, diaries, np.tile(np.arange(3000), copy_count), seed)
+    return run_job(task, nodes, epsilon, seed), case.maximize_likelihood(diaries)[0]
+
+
+def assert_no_wrong_parameter(result, expected):
+    assert not (np.abs(result.parameters - expected) > 3 * result.standard_errors).any()
+
+
+@pytest.mark.parametrize("name", ["power", "decay"])
+def test_other_coefficients_are_usable_beside_a_curve_that_is_collinear_with_a_line(name):
+    usable_count = 0
+    for seed in range(100, 108):
+        result, expected = run_fit_on_repeated_trips(create_collinear_case(name), 1.0, seed)
+        errors = dict(zip(result.parameter_names, result.standard_errors, strict=True))
+        if not result.estimate.converged and errors["b_cost"] < 0.1:
+            assert_no_wrong_parameter(result, expected)
+            usable_count += np.isnan(errors["b_distance"])
+    assert usable_count >= 4
+
+
+@pytest.mark.parametrize(
+    ("seed", "copy_count", "starts"),
+    [
+        (200_122, 100, {"k": -2.105, "distance_power": 3.9}),
+        (200_017, 6, {"b_time": -0.3914, "power": -3.75, "peak": 140.3}),
+    ],
+)
+def test_start_on_another_branch_gives_no_wrong_parameter(seed, copy_count, starts):
+    forms, units, diary_length, _ = draw_settings(seed)
+    tables = {name: f"{{ start = {value} }}" for name, value in starts.items()}
+    case = create_case(forms, units, seed)
+    assert_no_wrong_parameter(*run_fit_on_copies(case, seed, diary_length, copy_count, **tables))
+
+
+@expect_failure(reason="the search finds a local maximum between the poles of two trips")
+def test_start_with_a_pole_among_the_diaries_gives_no_wrong_parameter():
+    test_start_on_another_branch_gives_no_wrong_parameter(200_092, 100, {"half_time": -19.83})
+
+
+def test_coefficient_is_usable_beside_a_refuted_nest(monkeypatch):
+    monkeypatch.setattr("choiceledger.fit.information._MIN_BOUNDED_RATIO", 100)
+    result, expected = run_fit_on_copies(WEAK_NEST_CASE, 0, 4, 6)
+    assert "theta (the search stopped on a curved ridge" in result.estimate.warnings[0]
+    assert result.standard_errors[-2] < 0.003
+    assert np.isnan(result.standard_errors[-1])
+    assert_no_wrong_parameter(result, expected)
+
+
+@expect_failure(reason="noise hides the nest's information")
+def test_weak_nest_gets_an_estimate():
+    results = [run_fit_on_copies(WEAK_NEST_CASE, seed, 2, 2)[0] for seed in range(6)]
+    assert all(np.isfinite(x.standard_errors[-1]) or x.spent_share < 2 / 3 for x in results)
