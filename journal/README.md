@@ -163,6 +163,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A week that equalled another was taken for a repeat](bug-equal-week-taken-for-repeat.md)
 - [Any rewrite returned an outdated store to queries](bug-erase-readmits-outdated-store.md)
 - [Erased diaries returned after a lost disk](bug-erased-diary-returns.md)
+- [An erased resident's page said that studies may count them](bug-erased-resident-shown-as-active.md)
 - [An expiry under another name was ignored](bug-expiry-column-ignored.md)
 - [Files were applied in another order than the given one](bug-explicit-file-order-reversed.md)
 - [`b * p * cost ** p` did not converge](bug-exponent-as-factor-never-converges.md)

@@ -137,6 +137,7 @@ def test_receipts_agree_with_an_export(shared_cluster, tmp_path):
         replace(record, resident_id="r3"),
         replace(record, node="node-9"),
         replace(record, is_expired=True),
+        replace(record, is_erased=True),
         replace(record, epsilon_spent=80.0),
         replace(record, spent_fraction=1.0),
         replace(record, revoked_at_ms=1),

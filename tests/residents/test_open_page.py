@@ -162,3 +162,12 @@ def test_certificate_downloads_while_the_operator_of_the_link_is_down(site, page
         page.get_by_text("How to check a receipt").click()
         page.get_by_role("link", name="certificate").click()
         wait_until(is_downloaded)
+
+
+def test_record_says_that_the_diary_is_erased(page, site, resident):
+    record = resident.get_record()
+    assert not record.is_erased
+    directory = site.cluster.layout.get_data_directory(record.node)
+    site.cluster.run_json("node", "erase", directory, record.resident_id)
+    assert wait_until(lambda: resident.get_record().is_erased)
+    open_page(page, resident.link, "Your diary is deleted")

@@ -143,6 +143,7 @@ class ResidentRecord(Statement, frozen=True, tag="record"):
         revoked_at_ms: when the resident withdrew, if is_revoked and the time is recorded.
         changes: the most recent ones, latest first.
         earlier_job_count: the consortium's jobs before those that studies covers.
+        is_erased: whether the node has erased the diary, so that no job includes the resident.
     """
 
     resident_id: str
@@ -160,6 +161,7 @@ class ResidentRecord(Statement, frozen=True, tag="record"):
     revoked_at_ms: int | None = None
     changes: tuple[Change, ...] = ()
     earlier_job_count: int = 0
+    is_erased: bool = False
 
     @property
     def refusals(self) -> list[Study]:

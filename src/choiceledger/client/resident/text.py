@@ -32,6 +32,8 @@ def _format_record(record: ResidentRecord) -> list[str]:
     state = "revoked" if record.is_revoked else "expired" if record.is_expired else "in force"
     if record.revoked_at_ms is not None:
         state += f" on {format_time(record.revoked_at_ms)}"
+    if record.is_erased:
+        state += ", but the diary is erased, so no study includes it"
     omission = (
         f" (earlier jobs not covered: {count})" if (count := record.earlier_job_count) else ""
     )

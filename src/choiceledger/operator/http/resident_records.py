@@ -75,6 +75,7 @@ async def create_resident_record(
         revoked_at_ms=revocations[-1].time_ms if revocations else None,
         changes=changes,
         earlier_job_count=job_indices.start,
+        is_erased=resident_index in state.registry.get_erased_rows(),
     )
     studies = await _list_studies(state, resident_index, job_indices, allowance)
     return msgspec.structs.replace(record, studies=studies)

@@ -52,6 +52,9 @@ function describeConsent(record) {
     const date = timeMs === null ? "" : `You withdrew it on ${formatDate(timeMs, "short")}. `;
     return { heading: "Your consent is withdrawn", text: `${date}No study may use your diary.` };
   }
+  if (record.is_erased) {
+    return { heading: "Your diary is deleted", text: "No study can use it, whatever you choose." };
+  }
   if (record.is_expired) {
     const text = `It lasted until ${formatExpiry(record.rule.expires_at_ms)}.`;
     return { heading: "Your consent has ended", text: `${text} No study may use your diary.` };
