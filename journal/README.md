@@ -119,6 +119,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A weighted `calibrate` withheld reachable targets after the charge](bug-calibrate-withheld-reachable-target.md)
 - [A calibrated model was taken for a maximum](bug-calibrated-model-as-maximum.md)
 - [A calibration missed its targets after a late departure](bug-calibration-after-departure.md)
+- [A calibration dropped the widening of skewed parameters](bug-calibration-drops-skew.md)
 - [A calibration returned a model for targets that two modes could not reach together](bug-calibration-joint-targets.md)
 - [A calibration passed unreachable joint targets, and withheld reachable ones](bug-calibration-overlapping-availabilities.md)
 - [Cancellations still used residents' limit on grants](bug-cancellations-share-grant-limit.md)
@@ -131,6 +132,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Clients and `status` each ignored one source of addresses](bug-client-addresses.md)
 - [The Python client's standard errors omitted the widening for skew](bug-client-errors-omit-skew.md)
 - [A comparison with another mode's no-service code dropped the trip](bug-code-comparison-drops-trips.md)
+- [`compare` counted long diaries twice](bug-compare-counts-long-diaries-twice.md)
 - [`compare` tested the wrong restriction for a dummy of a no-service code](bug-compare-ignores-service-code.md)
 - [`compare` missed a restriction on a multiplier, and trusted a Wald test at a bound](bug-compare-multipliers-and-bounds.md)
 - [`compare` gave no Wald test for a second multiplier](bug-compare-second-multiplier.md)
@@ -201,6 +203,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Imports guessed whether a row without an identifier was a stored trip](bug-imports-guess-trip-identity.md)
 - [A return trip on the day of the last export stopped an import](bug-incremental-export-refused.md)
 - [Skims, outliers and OpenPATH: what remained of the reported limits](bug-input-limits-reviewed.md)
+- [An interaction near zero made a power fail](bug-interaction-of-a-power-fails.md)
 - [Missing or undefined values selected a few residents without the count of 500](bug-invalid-values-select-residents.md)
 - [Job identifiers revealed other researchers' jobs, and could not start with an underscore](bug-job-identifiers.md)
 - [keep did not apply to the residents' attributes](bug-keep-ignores-resident-attributes.md)
@@ -341,6 +344,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One caller used up the rate limits of the others](bug-revoked-credential-blocks-others.md)
 - [A write could be reported as forbidden although it had taken effect](bug-revoked-credential-hides-write.md)
 - [A revoked name was served until its revocation was applied again](bug-revoked-name-served-before-replay.md)
+- [Rho-squared was many times its noise too high](bug-rho-squared-biased.md)
 - [A command run as root locked the service out](bug-root-command-locks-out-service.md)
 - [Forecasts omitted the error of sampling long diaries](bug-sampled-long-diaries.md)
 - [`exp(mu) * (V)` and `(V) / scale` spent their budget](bug-scale-factor-never-converges.md)
@@ -405,9 +409,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A cell that was read differently stored its trip twice](bug-upgrade-duplicates-recoded-trips.md)
 - [An upgrade wasted jobs](bug-upgrade-wastes-jobs.md)
 - [A valid note of two lines stopped an import](bug-valid-multiline-note-refused.md)
+- [A validation's p-value contradicted its interval](bug-validation-p-value-contradicts-interval.md)
 - [Vuong's test preferred the worse model](bug-vuong-sign-reversed.md)
 - [`job wait` never ended on a stopped cluster](bug-wait-never-ends.md)
 - [A start that was ten times too large gave a wrong, converged logit](bug-warm-start-saturates.md)
+- [A weak nest or nonlinear term cost every other estimate](bug-weak-term-costs-other-estimates.md)
 - [A weekly import returned a node with a lost disk to queries](bug-weekly-import-readmits-lost-store.md)
 - [A column that was also the weight lost its maximum](bug-weight-column-loses-maximum.md)
 - [A weighted fit's log-likelihood had the wrong scale](bug-weighted-likelihood-scale.md)

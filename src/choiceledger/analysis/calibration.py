@@ -83,6 +83,7 @@ class Calibration(ModelAnalysis):
         modes = self.alternative_names
         self._targets = _normalize_targets(self.model, task.targets) if task.targets else None
         self._directions = find_constants(self.model)
+        self._skew_factors = task.fits[0].skew_factors or 1.0
         self._has_constant = np.asarray(self._directions.any(axis=0))
         if len(missing_modes := np.compress(~self._has_constant, modes)) > 1:
             raise ModelError(
@@ -257,10 +258,11 @@ class Calibration(ModelAnalysis):
             if self._has_constant[index]
         )
         table = ResultTable("Adjustments of the utilities", ("mode",), table_rows)
+        skew_factors = np.where(directions.any(axis=1), 1, self._skew_factors)
         return msgspec.structs.replace(
             rows.create_estimate([table], warnings),
             parameters=self._shift_constants(shifts),
-            standard_errors=tuple(np.sqrt(np.diag(covariance)).tolist()),
+            standard_errors=tuple((skew_factors * np.sqrt(np.diag(covariance))).tolist()),
             covariance=covariance[np.tril_indices(len(root))].astype("<f8").tobytes(),
         )
 

@@ -151,7 +151,8 @@ class Comparison(Analysis):
         gap, gap_noise = sums["gap"]
         standard_error = math.hypot(standard_error, gap_noise)
         z_score = (gain + gap) / standard_error
-        excess = sizes.detected_excess / sizes.clipped
+        # The difference has its own bound, which may clip all of the excess or none of it.
+        excess = sizes.detected_excess / sizes.clipped / 2
         max_error = sizes.compute_excess_interval()[1] - excess
         clipping_error = difference * max_error / bounds.NORMAL_QUANTILE_95
         clipping_error = math.hypot(clipping_error, gap, gap_noise)

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from choiceledger.analysis import rows
+from choiceledger.analysis.bounds import NORMAL_QUANTILE_95
 from choiceledger.analysis.handlers import BlockSource, QuerySequence
 from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
 from choiceledger.analysis.models import PREDICTED_SHARE_COST, ModelAnalysis, merge_column_names
@@ -112,7 +113,11 @@ class Validation(ModelAnalysis):
                 keys = (*segmentation.keys[segment], mode, statistic)
                 row = rows.create_cell_row(name, keys, estimate, (segment, index), limits)
                 if estimate is difference and row.value is not None and row.standard_error:
-                    p_value = rows.compute_p_value(row.value / row.standard_error)
+                    # The test inverts the interval, so only the margin toward 0 counts.
+                    margin = estimate.outlier_margins[segment, index, int(row.value < 0)]
+                    error = estimate.compute_standard_error((segment, index))
+                    error += margin / NORMAL_QUANTILE_95
+                    p_value = rows.compute_p_value(row.value / error if error else 0.0)
                     row = msgspec.structs.replace(row, p_value=p_value)
                 table_rows.append(row)
         key_names = (*segmentation.column_names, "mode", "share")

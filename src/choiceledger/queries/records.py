@@ -46,6 +46,7 @@ class FittedModel(msgspec.Struct, frozen=True):
         covariance: the fit's `Estimate.covariance`. If it is empty, values count as exact.
         cohort_size: that of the fit's last step, or 0. Nodes choose their draw counts from it.
         can_omit_trips: as in `FitTask`. It is unset if false, so older jobs keep their encoding.
+        skew_factors: the fit's standard errors over those of covariance. Unset if all are 1.
     """
 
     model_text: str
@@ -55,6 +56,7 @@ class FittedModel(msgspec.Struct, frozen=True):
     job_id: str = ""
     cohort_size: int = 0
     can_omit_trips: bool | msgspec.UnsetType = msgspec.UNSET
+    skew_factors: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 class Weight(msgspec.Struct, frozen=True):

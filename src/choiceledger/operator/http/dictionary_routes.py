@@ -23,7 +23,7 @@ from choiceledger.transport.identity import Role
 CheckedTask = tuple[Task, TaskDescription, tuple[ColumnDefinition, ...]]
 
 
-async def check_task(call: Call, task: Task) -> CheckedTask:
+async def check_task(call: Call, task: Task, checks_ranges: bool = True) -> CheckedTask:
     """Return the task as a job records it, its description, and its columns' constraints."""
     state = call.service.state
     dictionary, narrowed_columns = state.dictionary, frozenset(state.narrowed_columns)
@@ -38,7 +38,8 @@ async def check_task(call: Call, task: Task) -> CheckedTask:
         check_task_size(task)
         resolved = resolve_task(task, dictionary, narrowed_columns)
         description = describe_task(resolved)
-        description.check_ranges()
+        if checks_ranges:
+            description.check_ranges()
         return resolved, description, select_constraints(description.column_names, dictionary)
 
     return await run_in_background(run_checks, call.caller.name)

@@ -3,8 +3,10 @@
 import math
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
+from choiceledger.analysis.models import unpack_covariance
 from choiceledger.analysis.table_syntax import parse_segmentation, parse_table
 from choiceledger.api import jobs as api
 from choiceledger.api import tasks
@@ -158,9 +160,16 @@ def _get_fitted_model(call: Call, job_id: str) -> records.FittedModel:
     check_units(job_id, columns, state.dictionary)
     shortfall = estimate.statistics.get("log_likelihood_shortfall", (0.0, 0.0))
     values = tuple(get_parameters(job))
-    return records.FittedModel(
+    fit = records.FittedModel(
         model_text, values, shortfall, estimate.covariance, job_id, job.steps[-1].cohort_size
     )
+    if fit.covariance and estimate.standard_errors:
+        errors = np.sqrt(np.diag(unpack_covariance(fit)).clip(0))
+        widened = np.array(estimate.standard_errors, np.float64)
+        factors = np.divide(widened, errors, out=np.ones_like(errors), where=errors > 0).round(3)
+        if (factors > 1).any():
+            return replace(fit, skew_factors=tuple(factors.clip(1).tolist()))
+    return fit
 
 
 def _find_calibration(call: Call, fit: records.FittedModel) -> records.CalibrationTask | None:

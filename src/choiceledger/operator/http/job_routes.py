@@ -138,14 +138,17 @@ async def _is_same_task(call: Call, job: Job, task: Task) -> bool:
         changes = {name: text.strip() for name, text in earlier.changes.items()}
         earlier = msgspec.structs.replace(earlier, changes=changes)
     with contextlib.suppress(ModelError, DictionaryError):
-        earlier, _, _ = await check_task(call, earlier)
+        earlier, _, _ = await check_task(call, earlier, checks_ranges=False)
     return earlier == task
 
 
 async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitted:
     rho_units = compute_budget(request)
     task = create_task(call, request.task, await parse_texts(call, request.task))
-    task, description, constraints = await check_task(call, task)
+    jobs = call.service.state.jobs
+    # A used identifier starts no job, and an earlier release's job may have needed no ranges.
+    is_new = jobs.qualify_job_id(request.job_id, call.caller.name) not in jobs.summaries
+    task, description, constraints = await check_task(call, task, checks_ranges=is_new)
     jobs = call.service.state.jobs
     job_id = jobs.qualify_job_id(request.job_id, call.caller.name)
     earlier = jobs.summaries.get(job_id)
