@@ -34,5 +34,11 @@ Accepting such a target would be worse: the adjustment then has a standard error
 **Tests.** `test_reachable_target_gets_a_model_under_an_unused_weight_cap`, whose last case is expected to fail, and `test_target_that_large_weights_make_unreachable_keeps_part_of_the_budget`.
 
 **A gap.** An independent model tester had 10 of 70 jobs fail on real nodes. A target that the first measurement confirmed at 1.96 standard deviations,
-but not at 4, skipped the direct test and could fail the final check. It now takes that test. Of 60 simulated jobs, 2 fail instead of 5; their cause
-is not traced. `test_target_that_is_barely_confirmed_at_first_is_tested_directly` has the other three.
+but not at 4, skipped the direct test and could fail the final check. It now takes that test. Of 60 simulated jobs, 2 fail instead of 5.
+`test_target_that_is_barely_confirmed_at_first_is_tested_directly` has the other three.
+
+Those two are the direct test's ordinary misses: that slack is four standard deviations of its noise, and 14 of 700 jobs fail. Two attempts left
+`test_distant_target_always_gets_a_model_under_an_unused_weight_cap` open:
+
+- A third query saved 5 of 9 failures, with standard errors of 2.7 to 4.7, and spent the budget that an unreachable target should keep.
+- With 15% of the main query in its first part instead of 35%, 10 of 900 jobs still failed, including 10 of the 600 on new seeds. The target near its limit got 25 models of 100 instead of 18.
