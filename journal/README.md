@@ -365,6 +365,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A column read as 0 where an unrelated alternative was unavailable](bug-shared-feature-zeroed.md)
 - [Two stored columns with one source kept only the last](bug-shared-source-column-dropped.md)
 - [Offline residents without a history biased a result](bug-short-presence-history.md)
+- [The simulation vouched for any expired lease](bug-simulation-vouched-without-cause.md)
 - [One cell of a skipped row kept other residents' removed trips](bug-skipped-row-keeps-other-trips.md)
 - [A skipped row removed the trip of another day that had its number](bug-skipped-row-removes-other-days-trip.md)
 - [A skipped row was stored if its resident had no other trip](bug-skipped-row-stored.md)

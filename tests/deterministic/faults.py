@@ -34,6 +34,7 @@ class FaultInjector:
         self._founder_count = len(cluster.operators)
         self._smallest_sizes_by_epoch: dict[int, int] = {}
         self._has_vouched = False
+        self._can_leases_expire = False
         self._crashing_operator: ReplicaProcess | None = None
         self._mean_interval_ms = random.choice(self.mean_intervals_ms)
         self._mean_duration_ms = random.choice([50, 400, 1500])
@@ -91,7 +92,7 @@ class FaultInjector:
         waiting = [
             o for o in operators if "had no leader" in o.replica.get_status().recovery_detail
         ]
-        if waiting:
+        if waiting and self._can_leases_expire:
             latest_log = max((o.disk.image.entries for o in operators), key=_get_log_position)
             names = [entry.membership.names for entry in latest_log if entry.membership][-1]
             for operator in waiting:
@@ -137,6 +138,8 @@ class FaultInjector:
     def jump_clock(self) -> None:
         magnitude_ms = self._random.choice([500, 60_000, 10**9])
         self._choose_process().clock_offset_ms = self._random.uniform(-1, 1) * magnitude_ms
+        # Only the largest jumps exceed a lease. After the others, recovery must need no vouch.
+        self._can_leases_expire |= magnitude_ms == 10**9
 
     def partition_network(self) -> None:
         sides: list[list[Process]] = [[] for _ in range(self._random.choice([2, 2, 3]))]
