@@ -25,7 +25,17 @@ alpha k² rho (Bun and Steinke 2016). If E has the probability 0.95 with the out
 without them: 87% for one resident, 65% for three and 7% for ten. So any method that is right with one extreme resident warns, or has a useless interval, in 87% of fits of clean data.
 With Gaussian noise the figure for ten is 36%, even if the whole budget only counts them.
 
-Between about 25 and 80 residents, a count with a large part of the budget could notice them. That was not built: it takes 15% of every fit's budget to reach 60.
+Between about 25 and 80 residents, a count with a large part of the budget could notice them. It takes 15% of every fit's budget to reach 60.
+
+**Tried: a count only on suspicion.** Before the last rounds, the test of a code word at a level of 10% would trigger a count with 19% of the budget. The trigger was run in 40 fits each, and the count's noise was simulated:
+
+| Outliers | 0 | 25 | 40 | 60 | 80 |
+|---|---|---|---|---|---|
+| Warned now | 0 | 0 | 4 | 14 | 36 |
+| Triggered | 5 | 6 | 16 | 37 | 39 |
+| Warned with the count | 0 | 1 | 7 | 37 | 40 |
+
+It would move the limit from 80 to about 60, and do little below. It takes three quarters of the last rounds' budget from an eighth of clean fits, with unmeasured effects on their convergence, so it was not adopted.
 
 **Failed attempt.** On Swissmetro, where a few respondents are copied 27 times each, a larger allowance along the undetected tail lengthened the median interval by 22% to 49%.
 The worst coefficient then covered the uncapped optimum in 5 of 6 and 3 of 5 fits, against 2 and 3.

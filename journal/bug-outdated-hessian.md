@@ -20,6 +20,7 @@ A tester then removed 91% of a district, and 10 of 15 fits missed by up to 4.2 e
 departed residents now also come to count as an outage.
 
 **Open.** In 28 fits with a large import at one of the last four steps, the 20 that converged covered. Eight ended `not identified`, all with the import at the second or third last step.
+In five more such fits, the convergence test failed only on the allowance: a standard error of 5 to 8 for the district's coefficient, so passing them would give nothing usable. The slope kept an interval in all five.
 No budget is left there to measure the new diaries. A node could keep a job's old diaries instead, but [a restart loses them](bug-population-changes.md).
 
 **Cost.** In one process, departures at the first nine steps of a fit of 13 or 14 gave standard errors 1.1 to 1.6 times the non-private ones. Later ones gave up to 48 times.

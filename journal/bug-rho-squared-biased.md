@@ -10,4 +10,13 @@ The rule was chosen among four on these fits. Summing only the detected layers l
 
 **Cost.** The noise of rho-squared is two to three times larger.
 
-**Test.** `test_rho_squared_includes_residents_whose_only_trip_is_badly_predicted`.
+## Totals that omitted a minority
+
+Testers also found a log-likelihood near 0 where 1,100 of 6,000 residents had trips, and one a third too small where 150 of 30,000 had 400 trips instead of 4. No single layer showed them.
+
+The first knot now comes from the Hessian's curvature if that implies longer diaries, and is per resident with trips. In 49 converged fits of four such minorities, the largest error was 1.8 times the noise.
+
+**Still open** for the long diaries, by 7 to 30 times the noise. An allowance from the Hessian's far layers changed nothing in these fits.
+Testing the cumulative sums of the layers, as weighted fits do, found them in 10 of 12 fits at epsilon 4 but 1 of 12 at epsilon 1 or 2. A false detection put another fit 3.7 times its noise off, so it was undone.
+
+**Tests.** `test_rho_squared_includes_residents_whose_only_trip_is_badly_predicted` and `tests/fit/test_log_likelihood_totals.py`.

@@ -13,12 +13,15 @@ Earlier accuracy runs had recorded it. If such a term failed, the fit had spent 
 | Measured ridges | 24 | 0 | | |
 | Random nonlinear models of 3,000 residents, at epsilon 0.5 to 1 | 134 | 39 | 45 | 2.3 |
 
-The rule was chosen on the first five rows.
+The rule was chosen on the first five rows. With new seeds, 172 of 194 failed fits of the first four kinds had usable parameters, against 15. Of their 693 intervals 4 missed, by at most 3.5 standard errors.
 
 **Failed attempts.** Correlation with the inner parameter alone kept a linear term of the same attribute, 5.7 standard errors off at a correlation of 0.07.
 With starts on the wrong branch and 300,000 residents, 3 of 10 partial fits were 3.8 to 6.6 off, so a given start of a nonlinear term rules out a partial result.
 
 **Still open.** The weak parameter itself has no estimate (`test_weak_nest_gets_an_estimate`). Along a measured ridge every coefficient follows the inner parameters, so none is kept.
+
+**Converged fits of weak terms can be wrong too**, as before. In those runs, 3 of the 6 converged fits of the decay with 48,000 residents were 3.1 to 4.3 standard errors off, and 1 of 3 on MTC had a constant 6.5 off.
+There the test widened the nests' errors two- and threefold, but only along the Hessian's ridges, and the constant's interval stayed too short. No fix was tried (`test_weak_term_that_converges_has_no_wrong_parameter`).
 
 ## Starts on another branch
 

@@ -178,6 +178,10 @@ def test_diverging_constants_do_not_cost_the_other_estimates(seed):
     test_constants_are_named_if_nobody_chooses_the_base_alternative(5.0, seed)
 
 
+def test_slope_is_estimated_beside_constants_that_have_diverged_far():
+    test_constants_are_named_if_nobody_chooses_the_base_alternative(5.0, 2026)
+
+
 def test_standard_errors_include_the_variance_of_long_diaries():
     names, ratios = ["time", "rain", "age"], []
     for seed in range(8):

@@ -69,7 +69,9 @@ def test_misspecified_logit_with_long_diaries_is_unbiased():
     assert np.abs(ratios).mean() < 0.6
 
 
-def test_coefficient_of_misreported_costs_covers_its_optimum():
+@functools.cache
+def fit_misreported_costs():
+    """Return eight private fits and the pooled one."""
     generator, resident_count, trip_count = np.random.default_rng(0), 15_000, 10
     names = ["time", "cost", *(f"x{index}" for index in range(7))]
     columns = dict(zip(names, generator.normal(size=(9, resident_count * trip_count)), strict=True))
@@ -82,8 +84,20 @@ def test_coefficient_of_misreported_costs_covers_its_optimum():
     )
     diaries = Diaries(trip_count * np.arange(resident_count + 1), columns)
     results = [run_job(FitTask(text), diaries, 1.0, seed) for seed in range(8)]
-    pooled = fit_pooled(parse_model(text), diaries, thread_count=1)
+    return results, fit_pooled(parse_model(text), diaries, thread_count=1)
+
+
+def test_coefficient_of_misreported_costs_covers_its_optimum():
+    results, pooled = fit_misreported_costs()
     assert compute_coverages(results, pooled.estimates, pooled.standard_errors).min() > MIN_COVERAGE
+
+
+@expect_failure(reason="the estimate shrinks the layers that hold the misreported costs")
+def test_coefficient_of_misreported_costs_is_unbiased():
+    results, pooled = fit_misreported_costs()
+    errors = np.mean([item.parameters for item in results], axis=0) - pooled.estimates
+    index = results[0].parameter_names.index("b_cost")
+    assert abs(errors[index]) < 0.6 * pooled.standard_errors[index]
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -25,12 +25,12 @@ def create_collinear_case(name):
     return NonlinearCase(truth, LINEAR_TERMS, f"b_distance * distance + {term}")
 
 
-def run_fit_on_repeated_trips(case, epsilon, seed):
-    """Each of 3,000 diaries has its trips three times, and belongs to four residents."""
+def run_fit_on_repeated_trips(case, epsilon, seed, copy_count=4):
+    """Each of 3,000 diaries has its trips three times, and belongs to copy_count residents."""
     diaries = case.generate_diaries(3000, 3, 0)
     expected = case.maximize_likelihood(diaries)[0]
     columns = {name: np.repeat(item, 3) for name, item in diaries.columns.items()}
-    task, rows = FitTask(case.format_model()), np.tile(np.arange(3000), 4)
+    task, rows = FitTask(case.format_model()), np.tile(np.arange(3000), copy_count)
     nodes = ResampledNodes(task, Diaries(3 * diaries.offsets, columns), rows, seed)
     return run_job(task, nodes, epsilon, seed), expected
 
@@ -55,6 +55,13 @@ def test_term_that_is_collinear_with_a_linear_one_has_no_wrong_parameter(name, s
 def test_weakly_determined_term_gives_an_estimate_or_keeps_a_third_of_the_budget():
     result, _ = run_fit_on_repeated_trips(create_collinear_case("decay"), 1.0, 11)
     assert np.isfinite(result.standard_errors).any() or result.spent_share < 2 / 3
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the ridge bends within the widened interval")
+def test_weak_term_that_converges_has_no_wrong_parameter():
+    for seed in 1004, 1007, 1017:
+        result, expected = run_fit_on_repeated_trips(create_collinear_case("decay"), 1.0, seed, 16)
+        assert not (np.abs(result.parameters - expected) > 3 * result.standard_errors).any()
 
 
 def test_nest_converges_on_repeated_trips():

@@ -8,7 +8,6 @@ import pytest
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.nonlinear_models import UNMATCHED_CASES
 from choiceledger.queries.records import FitTask
-from tests.fit import test_hard_models
 from tests.fit.binary_logits import (
     LOGIT_TASK,
     TRIP_COUNT,
@@ -46,8 +45,3 @@ def test_shifted_power_converges_at_epsilon_1():
     case = UNMATCHED_CASES["shifted_power"]
     task, diaries = FitTask(case.format_model()), case.generate_diaries(20_000, 5, 0)
     assert all(run_job(task, diaries, 1.0, seed).estimate.converged for seed in range(3))
-
-
-@expect_failure(reason="the basis grows along the constants until its probes leave their plateau")
-def test_slope_is_estimated_beside_constants_that_have_diverged_far():
-    test_hard_models.test_constants_are_named_if_nobody_chooses_the_base_alternative(5.0, 2026)

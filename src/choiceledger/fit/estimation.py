@@ -34,6 +34,9 @@ from choiceledger.queries.blocks import Block, Release, add_replicates, split_re
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate
 
+# In units. The probes of a longer axis move a parameter by about half a unit or more.
+_MAX_PLATEAU_AXIS_LENGTH = 100
+
 
 def estimate_optimum(
     session: FitSession, scales: Scales, search: SearchResult
@@ -72,7 +75,8 @@ def estimate_optimum(
             scales, inference, session.precision.hessian_error, schedule.forecast_noise(inference)
         )
         schedule.finish_round(inference, allocation)
-        basis = _whiten_scores(scales, inference.derivatives, schedule.whitening_power)
+        power = 0.0 if _has_diverged(scales, inference) else schedule.whitening_power
+        basis = _whiten_scores(scales, inference.derivatives, power)
         # Unlike the Hessian, the scores' covariance does not depend on a ridge's curvature.
         session.search_axes = basis.axes / basis.score_scales
         if schedule.is_separation_test_due and not is_tested:
@@ -98,13 +102,14 @@ def commit_estimate(
     share = min(2 * session.final_share, session.remaining_share) * 7 / 8
     unusable_share = min(TUNING.min_round_share, share / 3)
     score_share = min(TUNING.move_test_share, share / 16)
+    diary_length = _estimate_diary_length(scales, inference.derivatives)
     blocks = [
         create_score_block(size, score_share),
         create_unusable_block(unusable_share),
         Block(
             "log_likelihoods",
             2,
-            scales.trip_count,
+            diary_length,
             share - unusable_share - 2 * score_share,
             SCALAR_LAYER_COUNT,
         ),
@@ -117,7 +122,7 @@ def commit_estimate(
         cost = blocks[2].cost / 2
         name = "weighted_log_likelihoods"
         blocks[2] = msgspec.structs.replace(blocks[2], name=name, size=3, cost=cost)
-        blocks.append(Block("trip_count", 1, scales.trip_count, cost, SCALAR_LAYER_COUNT))
+        blocks.append(Block("trip_count", 1, diary_length, cost, SCALAR_LAYER_COUNT))
     releases = yield from propose_last_move(session, scales, parameters, basis, blocks)
     is_count_fixed = session.remaining_step_count < math.inf
     count = int(session.remaining_step_count) if is_count_fixed else LAST_MOVE_ATTEMPT_COUNT - 1
@@ -126,6 +131,17 @@ def commit_estimate(
         if is_count_fixed or any(session.incumbent != parameters):
             yield from propose_last_move(session, scales, parameters, basis, blocks)
     return releases if all(session.incumbent == parameters) else None
+
+
+def _estimate_diary_length(scales: Scales, derivatives: PooledDerivatives) -> float:
+    """Return a low estimate of the usable trips of a resident who has any.
+
+    The scaling's count is too low if few residents have trips. One trip adds at most about a half
+    to the curvature per squared unit.
+    """
+    curvatures = derivatives.basis.compute_diagonal(derivatives.negative_hessian.floor_matrix())
+    trip_count = max(scales.trip_count, 2 * float(np.median(curvatures * scales.units**2)))
+    return trip_count / scales.active_fraction
 
 
 def _run_round(
@@ -201,6 +217,17 @@ def _limit_exponent_step(
     if unit_count <= TUNING.max_conditional_error:
         return point
     return centre + (point - centre) * float(TUNING.max_conditional_error / unit_count)
+
+
+def _has_diverged(scales: Scales, inference: Inference) -> bool:
+    """Return whether the curvature vanishes along axes that are already very long.
+
+    Longer probes would leave that plateau, and spoil the Hessian of every parameter.
+    """
+    derivatives = inference.derivatives
+    lengths = np.linalg.norm(derivatives.basis.axes, axis=1) / scales.units
+    is_long = lengths.max() > _MAX_PLATEAU_AXIS_LENGTH
+    return bool(is_long and derivatives.measure_curvature_loss(inference.drift) > 2)
 
 
 def _whiten_scores(scales: Scales, derivatives: PooledDerivatives, power: float) -> WhiteningBasis:
