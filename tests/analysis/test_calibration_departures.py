@@ -38,3 +38,24 @@ def compute_z_scores(departed_count, has_availability, epsilon):
 @pytest.mark.parametrize("departed_count", [1500, 7500])
 def test_calibrated_constants_describe_those_who_remain(departed_count, has_availability):
     assert np.abs(compute_z_scores(departed_count, has_availability, 20.0)).max() < 3
+
+
+@pytest.mark.parametrize("theta", [0.3, 0.6])
+def test_calibrated_constants_of_a_nested_logit_describe_those_who_remain(theta):
+    travel = Travel(30_000, 3)
+    is_remaining = travel.owners >= 7500
+    travel.times[~is_remaining, 2] += 40
+    travel.columns["time_bike"] = travel.times[:, 2].copy()
+    travel.columns["choice"] = np.ones(travel.size)
+    utilities, shifts = travel.compute_utilities()[is_remaining], np.zeros(len(MODES))
+    for _ in range(150):
+        values = utilities + shifts
+        logsums = special.logsumexp(values[:, 1:3] / theta, axis=1, keepdims=True)
+        values[:, 1:3] = values[:, 1:3] / theta + (theta - 1) * logsums
+        shifts += theta * np.log(TARGETS / special.softmax(values, axis=1).mean(axis=0))
+    nest = 'nests.slow = { parameter = "theta", alternatives = ["transit", "bike"] }'
+    fit = FittedModel(format_model(["theta"], nest), (*TRUE_VALUES, theta))
+    task = CalibrationTask((fit,), dict(zip(MODES, TARGETS.tolist(), strict=True)))
+    estimate = run_with_departure(task, travel.diaries, 7500, 1, 20.0).estimate
+    errors = estimate.parameters[:3] - (TRUE_VALUES[:3] + shifts[1:] - shifts[0])
+    assert np.abs(errors / estimate.standard_errors[:3]).max() < 3

@@ -20,6 +20,8 @@ _SATURATION_THRESHOLD = 2
 class ShareEquations:
     """goal is the target shares, or an estimate of the observed minus the predicted shares.
 
+    min_nest_scale is the smallest scale of the model's nests, or 1 without nests.
+
     Attributes:
         step: shape (mode_count,), the shift of each utility. It is 0 unless has_constant is true.
         has_significant_gap: whether a share differs from its target by more than its noise.
@@ -34,6 +36,7 @@ class ShareEquations:
         substitutions: RatioEstimate,
         goal: RatioEstimate | FloatArray,
         has_constant: Flags,
+        min_nest_scale: float = 1.0,
     ) -> None:
         self._shares = shares
         self._gaps = goal if isinstance(goal, RatioEstimate) else shares
@@ -56,7 +59,10 @@ class ShareEquations:
         self.has_probable_gap = bool(((np.abs(gaps) > noise) & (np.abs(gaps) > ranges / 2)).any())
         log_ratios = np.log(targets / self._values)
         self.step = self._inverse @ (self._values * (log_ratios - self._values @ log_ratios))
-        self._curvature_errors = _compute_curvature_errors(self._values, laplacian, self.step)
+        # Within a nest, shares respond as a logit's do to the utilities over the nest's scale.
+        self._curvature_errors = _compute_curvature_errors(
+            self._values, min_nest_scale * laplacian, self.step / min_nest_scale
+        )
 
     def compute_parameter_responses(self) -> FloatArray:
         """Return the derivatives of step along the directions of the shares' gradients."""
