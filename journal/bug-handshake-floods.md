@@ -21,10 +21,16 @@ addresses with mostly unfinished handshakes wait, a busy process also starts 3 i
 **Result.** With the three operators and the flood on 4 cores, 0 of 29 revocations failed under 4,000 addresses; the slowest took 3.3 s.
 Under 100 addresses it was 0 of 20.
 
+**A busy shared address.** An independent model tester had 4,000 addresses complete one handshake in eight. An address with 1,500 earlier connections then ranked behind them all,
+because its connections did more than break ties. At most 16 now count. On 5 cores, 7 of 240 revocations from it failed instead of 53, in one run each, and `combined_loads` passed with and without `--shared`.
+In a model of the queue at 300 handshakes a second, its failures end after 20 s instead of never. If the flood completes every handshake, they never end. Its addresses then look like residents', and the shared
+one like a heavier flood. A cap of 2 let about 40% through in that case, but would rank a resident's second connection with the flood. Credit for signed requests was not built.
+
 **What remains.** A flood from the resident's own address that opens connections faster than they are served. Before the handshake, an operator
 knows only the address and the ClientHello, and a flood can copy a browser's. So every order of service gives the resident the flood's own
 chance. Dropping repeated ClientHellos is avoided at no cost. The revocation fails with an error that is safe to retry, also from another network.
 A flood from so many networks that none connects twice in a minute is the same case.
 
 **Tests.** `test_wait_of_a_new_address_does_not_grow_with_the_flooding_addresses` and the four after it;
-`test_flood_that_fills_the_queue_admits_a_resident_of_its_own_address` is expected to fail.
+`test_flood_that_fills_the_queue_admits_a_resident_of_its_own_address` and
+`test_busy_address_precedes_a_flooding_one_that_completes_every_handshake` are expected to fail.

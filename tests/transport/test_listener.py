@@ -347,3 +347,26 @@ async def test_flood_that_fills_the_queue_admits_a_resident_of_its_own_address(n
     flood += open_silent_connections(network, server, ["127.0.0.1"] * 40)
     await wait_until(lambda: count_closed([*flood, *resident]) == 61)
     assert count_closed(resident) == 0
+
+
+def record_handshakes(history, source, started_count, completed_count):
+    for index in range(started_count):
+        history.record_connection(source, 0)
+        history.record_started_handshake(source)
+        if index < completed_count:
+            history.record_completed_handshake(source)
+
+
+def test_busy_address_precedes_a_flooding_one_that_completes_some_handshakes():
+    history = SourceHistory()
+    record_handshakes(history, "127.0.0.1", 1500, 1500)
+    record_handshakes(history, "127.1.0.1", 2, 1)
+    assert history.count_connections("127.0.0.1") < history.count_connections("127.1.0.1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a flood looks like residents")
+def test_busy_address_precedes_a_flooding_one_that_completes_every_handshake():
+    history = SourceHistory()
+    record_handshakes(history, "127.0.0.1", 1500, 1500)
+    record_handshakes(history, "127.1.0.1", 4, 4)
+    assert history.count_connections("127.0.0.1") < history.count_connections("127.1.0.1")

@@ -10,6 +10,8 @@ _MAX_KEY_COUNT = 2**18
 _NETWORK_DIVISOR = 256
 # Many people can share an address, so connections that are waiting or completed only break ties.
 _CONNECTION_WEIGHT = 2**-10
+# With this cap, they weigh less than one unfinished handshake beside a completed one.
+_MAX_WEIGHTED_CONNECTION_COUNT = 16
 # Each completed handshake offsets this many in progress, so that a burst needs few round trips.
 _COMPLETED_FACTOR = 16
 
@@ -53,7 +55,7 @@ class SourceHistory:
         """
         accepted, started, completed = (self._count_events(event, source) for event in _Event)
         unfinished = max(started - completed, 0) / (1 + _COMPLETED_FACTOR * completed)
-        return unfinished + _CONNECTION_WEIGHT * accepted
+        return unfinished + _CONNECTION_WEIGHT * min(accepted, _MAX_WEIGHTED_CONNECTION_COUNT)
 
     def _record_event(self, event: _Event, source: str) -> None:
         for key in (source, f"{get_network(source)}/"):
