@@ -19,6 +19,9 @@ times and costs. The mean magnitude of the residents' influence shows a district
 Without a dictionary, an attribute of one alternative's term counts as a possible indicator, which lowered the fractions of a survey with
 income terms to between 0.05 and 0.3. Reference groups changed no fraction in three other surveys, or in `town`.
 
-**Limit.** A dummy inside a nonlinear term has no such measure. There, only a group of a few percent shows, in the Hessian's far layers.
+**Products.** In `b * (time + w * (1 - district))` the error was still 2.5 standard errors. Each coefficient of a product now counts with the term that its search parameter multiplies, which gives 1.1
+(`test_dummy_under_a_multiplier_covers_its_reference_district`).
+
+**Limit.** A dummy in a term with a parameter inside a function has no such measure. Two fits of `exp(b * (1 - district))` covered. There, only a group of a few percent shows, in the Hessian's far layers.
 
 **Tests.** `test_coefficient_covers_a_district_with_a_tenth_of_the_residents`, and the first four of `tests/fit/test_regional_absence.py`.

@@ -65,6 +65,14 @@ def test_allowance_does_not_depend_on_the_reference_group(factor):
     assert second[-1] == pytest.approx(first[-1], rel=0.3)
 
 
+def test_dummy_under_a_multiplier_covers_its_reference_district():
+    text = MODEL_TEXT.replace("b_time * time", "b_time * (time + w * (1 - district))")
+    text = text.replace("b_time = {}", "b_time = {}\nw = {}")
+    task, diaries = FitTask(text), create_diaries(600, district_count=3000)
+    result = run_job(task, OrdinaryAbsenceNodes(task, diaries, 600), 3.0, 0, offline_fraction=0)
+    assert (compute_z_scores(result, text, diaries) < 1.96).all()
+
+
 def test_continuous_attribute_has_no_reference_group():
     names = "choice", "time", "age"
     dictionary = Dictionary((), tuple(ColumnDefinition(x, minimum=-9, maximum=20) for x in names))

@@ -16,9 +16,11 @@ from choiceledger.model.expressions import (
     CONDITION_OPERATORS,
     Column,
     Expression,
+    Number,
     Operation,
     iterate_column_names,
 )
+from choiceledger.model.families.reparameterization import list_terms
 from choiceledger.model.structure import Model
 from choiceledger.queries.radial_code import FloatArray
 
@@ -63,9 +65,11 @@ def group_terms(model: Model, continuous_columns: Collection[str]) -> TermGroups
     """
     by_factors: dict[Hashable, list[int]] = defaultdict(list)
     by_expression: dict[Hashable, list[int]] = defaultdict(list)
+    product_terms = _list_product_terms(model)
     for coefficient in model.coefficients:
         name = coefficient.name
         terms = frozenset(item.utility[name] for item in model.alternatives if name in item.utility)
+        terms |= product_terms[name]
         if terms and not coefficient.location.is_fixed:
             index = model.parameter_names.index(coefficient.location.name)
             names = [set(map(str.casefold, iterate_column_names(term))) for term in terms]
@@ -74,6 +78,29 @@ def group_terms(model: Model, continuous_columns: Collection[str]) -> TermGroups
             by_factors[frozenset(frozenset(item.items()) for item in factors)].append(index)
             by_expression[terms].append(index)
     return TermGroups(tuple(by_factors.values()), tuple(by_expression.values()))
+
+
+def _list_product_terms(model: Model) -> dict[str, frozenset[Expression]]:
+    """Return the terms that each coefficient's search parameter multiplies, outside functions.
+
+    In b * (time + w * z), these are time for b and z for w.
+    """
+    terms = list_terms(model) if model.nonlinear_names else []
+    counts = Counter(name for term in terms for name in term.names)
+    monomials: dict[tuple[str, int], list[Expression]] = defaultdict(list)
+    for term in terms:
+        if term.names & model.nonlinear_names and not term.inner_names:
+            factors = [
+                item if power == 1 else Operation("power", (item, Number(power)))
+                for item, power in sorted(term.attributes, key=repr)
+            ]
+            name = min(sorted(term.names), key=counts.__getitem__)
+            monomial = Operation("multiply", (Number(term.weight), *factors))
+            monomials[name, term.alternative].append(monomial)
+    result: dict[str, frozenset[Expression]] = defaultdict(frozenset)
+    for (name, _), items in monomials.items():
+        result[name] |= {Operation("add", tuple(items)) if items[1:] else items[0]}
+    return result
 
 
 def _list_continuous_factors(term: Expression, columns: Collection[str]) -> list[Expression]:
