@@ -20,15 +20,36 @@ With starts on the wrong branch and 300,000 residents, 3 of 10 partial fits were
 
 **Still open.** The weak parameter itself has no estimate (`test_weak_nest_gets_an_estimate`). Along a measured ridge every coefficient follows the inner parameters, so none is kept.
 
-**Converged fits of weak terms can be wrong too**, as before. In those runs, 3 of the 6 converged fits of the decay with 48,000 residents were 3.1 to 4.3 standard errors off, and 1 of 3 on MTC had a constant 6.5 off.
-There the test widened the nests' errors two- and threefold, but only along the Hessian's ridges, and the constant's interval stayed too short. No fix was tried (`test_weak_term_that_converges_has_no_wrong_parameter`).
+**Beside a failed nest, that rule gave wrong values.** With two nests on MTC, 4 of 36 partial fits were 6.5 to 11.7 standard errors off.
+They had stalled at a nest parameter near 0.3, against 0.73. Every coefficient within a nest scales with that parameter, but beside the ridge the Hessian shows little correlation.
+An undetermined nest did not trigger the rule at all. Now both cases withhold the coefficients of nested alternatives and the constants. None of those 36 fits keeps a parameter, and the first two rows above no longer apply.
+
+## Converged fits of weak terms
+
+In those runs, 3 of the 6 converged fits of the decay with 48,000 residents were 3.1 to 4.3 standard errors off, and 1 of 3 on MTC had a constant 6.5 off.
+The information test found the true ridge by regression, but widened only the tested parameters, and the others along the Hessian's ridge, which is turned away from it.
+Now every parameter is widened by its sensitivity to the gradient along the true ridges. The same fits converge as before:
+
+| Case | Converged | Over 3 standard errors | Largest error | Standard errors' growth: median, 90th percentile |
+|---|---|---|---|---|
+| Decay, 150,000 residents | 36 of 64 | 12, now 1 | 9.1, now 3.0 | 1.24, 2.9 |
+| Decay, 450,000 residents | 23 of 24 | 2, now 0 | 7.4, now 1.9 | 1.04, 2.1 |
+| Two nests on MTC | 15 of 64 | 0 | 2.8, now 1.6 | 1.18, 1.5 |
+| Random nonlinear models | 47 of 48 | 0 | 1.3 | 1.00, 1.01 |
+
+**Still open.** One converged fit of the power stalled 5.7 standard errors off (`test_power_beside_a_linear_term_has_no_wrong_parameter`).
 
 ## Starts on another branch
 
 Those runs gave 240 random models starts of -10 to 30 times the truth. Of 173 that converged, one had a Box-Cox power at its bound of -4, from a start of -3.75, and was 32 standard errors off.
 An exponent that ends at its default bound after a given start is now withheld.
 
-A start that puts a pole among the attribute's values can end at a local maximum between two trips' poles. One did, with a coefficient near 0, thousands of standard errors off. **That is open**
-(`test_start_with_a_pole_among_the_diaries_gives_no_wrong_parameter`). No local test shows it. Refusing a negative offset would refuse `log(age + k)` for adults, and a second search from the default start would cost up to a third of the budget.
+A start that puts a pole among the attribute's values can end at a local maximum between two trips' poles, with a coefficient near 0. Of 400 such fits, 9 converged there, 110 to 5,000 standard errors off.
+`poles.py` compares the likelihood's sensitivity to the denominator's parameter with that to the whole term. Removing the term was equivalent to at most 0.03 units in the wrong fits,
+and to over 0.5 in ordinary ones. The limit is 0.1, so `1 / (k - age)` converges for a true k of 84 and ages up to 80, but not for 81. Most fits from such a start still spend their budget without a result.
 
-**Tests.** `tests/fit/test_partial_results.py`.
+**Rejected.** Replacing a start on the pole's side would break `1 / (capacity - flow)`. Requiring a significant coefficient would pass fits whose coefficient is 25 standard errors from 0.
+
+**Still open.** From the default start, a bell curve converged to a trough at another age, 83 standard errors off, in 1 of 6 fits (`test_bell_curve_reaches_its_global_maximum`). It is a true local maximum, so no local test shows it.
+
+**Tests.** `tests/fit/test_partial_results.py`, `tests/fit/test_information.py`.

@@ -57,11 +57,23 @@ def test_weakly_determined_term_gives_an_estimate_or_keeps_a_third_of_the_budget
     assert np.isfinite(result.standard_errors).any() or result.spent_share < 2 / 3
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the ridge bends within the widened interval")
 def test_weak_term_that_converges_has_no_wrong_parameter():
     for seed in 1004, 1007, 1017:
         result, expected = run_fit_on_repeated_trips(create_collinear_case("decay"), 1.0, seed, 16)
         assert not (np.abs(result.parameters - expected) > 3 * result.standard_errors).any()
+
+
+@pytest.mark.parametrize("seed", [8, 47, 48])
+def test_linear_coefficient_is_widened_along_the_ridge_of_the_outer_products(seed):
+    result, expected = run_fit_on_repeated_trips(create_collinear_case("decay"), 1.0, seed, 50)
+    assert result.estimate.converged, result.estimate.warnings
+    assert (np.abs(result.parameters - expected) < 3 * result.standard_errors).all()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the estimation stalls beside the ridge")
+def test_power_beside_a_linear_term_has_no_wrong_parameter():
+    result, expected = run_fit_on_repeated_trips(create_collinear_case("power"), 1.0, 11, 50)
+    assert not (np.abs(result.parameters - expected) > 4 * result.standard_errors).any()
 
 
 def test_nest_converges_on_repeated_trips():

@@ -4,7 +4,12 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import ResampledNodes, run_job
-from benchmarks.cases.nonlinear_models import NonlinearCase, create_case, draw_settings
+from benchmarks.cases.nonlinear_models import (
+    UNMATCHED_CASES,
+    NonlinearCase,
+    create_case,
+    draw_settings,
+)
 from choiceledger.queries.records import FitTask
 from tests.fit.test_information import (
     LINEAR_TERMS,
@@ -58,9 +63,35 @@ def test_start_on_another_branch_gives_no_wrong_parameter(seed, copy_count, star
     assert_no_wrong_parameter(*run_fit_on_copies(case, seed, diary_length, copy_count, **tables))
 
 
-@expect_failure(reason="the search finds a local maximum between the poles of two trips")
 def test_start_with_a_pole_among_the_diaries_gives_no_wrong_parameter():
     test_start_on_another_branch_gives_no_wrong_parameter(200_092, 100, {"half_time": -19.83})
+
+
+@pytest.mark.parametrize(("start", "copy_count", "seed"), [(-25.5, 7, 3), (-19.9274, 3, 161)])
+def test_local_maximum_between_poles_is_withheld(start, copy_count, seed):
+    term = "b_cost * cost_{0} + b * time_{0} / (k + time_{0})"
+    case = NonlinearCase({"b_cost": -0.4, "b": -6.0, "k": 19.0}, term)
+    assert_no_wrong_parameter(*run_fit_on_copies(case, seed, 5, copy_count, k=f"{{start={start}}}"))
+
+
+def test_pole_just_beyond_the_diaries_converges():
+    term = "b_time * time_{0} + b * cost_{0} / (k - age)"
+    case = NonlinearCase({"b_time": -0.08, "b": -8.0, "k": 84.0}, term)
+    result, expected = run_fit_on_copies(case, 0, 5, 7, 2.0, k="{ start = 85 }")
+    assert result.estimate.converged, result.estimate.warnings
+    assert_no_wrong_parameter(result, expected)
+
+
+@expect_failure(reason="a trough at another age is a local maximum")
+def test_bell_curve_reaches_its_global_maximum():
+    assert_no_wrong_parameter(*run_fit_on_copies(UNMATCHED_CASES["bell_curve"], 47, 5, 7, 2.0))
+
+
+def test_undetermined_nest_withholds_the_coefficients_of_its_members():
+    forms, units, diary_length, _ = draw_settings(11)
+    assert_no_wrong_parameter(
+        *run_fit_on_copies(create_case(forms, units, 11), 11, diary_length, 2)
+    )
 
 
 def test_coefficient_is_usable_beside_a_refuted_nest(monkeypatch):
@@ -68,7 +99,7 @@ def test_coefficient_is_usable_beside_a_refuted_nest(monkeypatch):
     result, expected = run_fit_on_copies(WEAK_NEST_CASE, 0, 4, 6)
     assert "theta (the search stopped on a curved ridge" in result.estimate.warnings[0]
     assert result.standard_errors[-2] < 0.003
-    assert np.isnan(result.standard_errors[-1])
+    assert np.isnan(np.delete(result.standard_errors, -2)).all()
     assert_no_wrong_parameter(result, expected)
 
 

@@ -58,6 +58,10 @@ EXTREME_EXPONENT = (
     "not converged: {} (the given start led {} to the default bound of an exponent, which may be "
     "a local maximum; remove that start)"
 )
+AT_POLE = (
+    "not converged: {} (a denominator with {} is nearly 0 for some trips, which makes a local "
+    "maximum; remove its start, or give one at which the denominator has one sign for all trips)"
+)
 _WITHHELD = "not separable from a failed nest or nonlinear term: {} (the others are usable)"
 _WRONG_SIGN = "{} tends to zero, so its sign is probably wrong: it should be {}"
 _UNSCALED = (
@@ -92,7 +96,8 @@ def convert_inference(
     is_undetermined, is_unconverged = status.is_undetermined, status.is_moving
     is_on_ridge = np.broadcast_to(information_ratios, len(point)) == 0
     partial_factors = np.ones(len(point))
-    if is_on_ridge.any() or (is_undetermined & _find_transform_parameters(model)).any():
+    is_nest = [item.kind == "nest" for item in model.parameters]
+    if is_on_ridge.any() or (is_undetermined & (_find_transform_parameters(model) | is_nest)).any():
         partial_factors = compute_partial_factors(session, scales, inference, is_on_ridge)
     # Without a variance, a coefficient of the wrong sign falls until it fails the test itself.
     is_falling = (inference.drift < -1 / 2) & _find_varying_mus(model)

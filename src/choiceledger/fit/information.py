@@ -92,9 +92,8 @@ def measure_information_ratios(
         if is_curved.any():
             kinds = {item.kind for item in compress(model.parameters, is_curved)}
             is_bounded = kinds <= {"nest", "correlation"}
-            ratios[is_curved] = _compute_curved_ratios(
-                inference, information, is_curved, is_bounded
-            )
+            curved_ratios = _compute_curved_ratios(inference, information, is_curved, is_bounded)
+            ratios[is_free] = curved_ratios[is_free]
         if model.weight_column:
             # The estimation's outer products have the squares of the weights.
             inverse = np.asarray(np.linalg.inv(information.transform).T, np.float64)
@@ -187,16 +186,18 @@ def _measure_information(
 def _compute_curved_ratios(
     inference: Inference, information: _Information, is_tested: Mask, is_bounded: bool
 ) -> FloatArray:
-    """Return each tested parameter's variance by the Hessian over that by the outer products.
+    """Return each parameter's standard error by the Hessian over that by the outer products.
 
     The Hessian's own ridges may be turned away from the true ones, so their scores are regressed
-    on those along the other axes. The result is 0 unless the residuals' outer products stand clear
-    of their noise in every direction: too noisy a release confirms nothing.
+    on those along the other axes. The untested parameters follow the true ridges. The result is 0
+    for is_tested unless the residuals' outer products stand clear of their noise in every
+    direction: too noisy a release confirms nothing.
     """
     matrix, size = information.matrix, int(is_tested.sum())
     residuals, slopes, other_values = regress_ridges(matrix, size, TUNING.min_information_ratio)
     values, vectors = np.linalg.eigh(residuals)
-    squares = (np.vstack([vectors, -slopes @ vectors]).T @ information.loadings) ** 2
+    ridges = np.vstack([vectors, -slopes @ vectors])
+    squares = (ridges.T @ information.loadings) ** 2
     variances = information.variances * (2 - np.eye(len(matrix)))
     errors = np.sqrt(np.vecdot(squares @ variances, squares))
     reference = max(np.quantile(other_values, _REFERENCE_QUANTILE), 1) if len(slopes) else 1
@@ -204,11 +205,16 @@ def _compute_curved_ratios(
     is_confirmed = lower_limits > _MIN_CONFIRMED_RATIO * reference
     is_confirmed &= values + errors > TUNING.min_information_ratio
     if not (lower_limits > _MIN_BOUNDED_RATIO if is_bounded else is_confirmed).all():
-        return np.zeros(size)
-    root, directions, transform = _find_ridges(inference, is_tested)
-    weights = (directions @ np.linalg.solve(root, transform)[:, :size] @ vectors) ** 2
+        return np.where(is_tested, 0.0, 1.0)
+    directions = inference.derivatives.basis.axes @ information.transform
+    directions /= np.linalg.norm(directions, axis=1, keepdims=True)
     typical = max(np.median(other_values), 1) if len(slopes) and not is_bounded else 1
-    ratios: FloatArray = 1 / (weights @ (typical / values))
+    loadings, factors = directions @ ridges, typical / values
+    # A parameter's error, per unit error of the gradient, if the outer products have the ridges.
+    sensitivities = loadings * factors @ ridges.T
+    sensitivities[:, size:] += directions[:, size:]
+    norms = np.linalg.norm(sensitivities, axis=1)
+    ratios: FloatArray = 1 / np.where(is_tested, loadings**2 @ factors, norms)
     return ratios
 
 

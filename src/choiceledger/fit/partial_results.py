@@ -61,17 +61,19 @@ def _may_be_far_from_maximum(session: FitSession, scales: Scales, inference: Inf
 def _find_ridge_parameters(model: Model) -> tuple[Mask, Mask]:
     """Return the parameters that can make up a ridge, and the constants that can follow it.
 
-    A linear term can replace part of a nonlinear one if the two have a column in common.
+    A linear term can replace part of a nonlinear one if the two have a column in common. The
+    utilities within a nest are divided by its parameter, so their coefficients move with it.
     """
     names, constant_names = set(model.nonlinear_names), set()
     terms = [item.nonlinear_term for item in model.alternatives]
     column_names = {name for term in terms if term for name in iterate_column_names(term)}
-    for alternative in model.alternatives:
+    nested_indexes = {index for nest in model.nests for index in nest.alternative_indexes}
+    for index, alternative in enumerate(model.alternatives):
         for name, expression in alternative.utility.items():
             own_names = set(iterate_column_names(expression))
-            if name and own_names & column_names:
+            if name and (own_names & column_names or index in nested_indexes):
                 names.add(name)
-            elif name and not own_names and model.nonlinear_names:
+            elif name and not own_names and (model.nonlinear_names or model.nests):
                 constant_names.add(name)
     is_on_ridge = _find_coefficient_parameters(model, names) | find_curved_parameters(model)
     return is_on_ridge, _find_coefficient_parameters(model, constant_names)

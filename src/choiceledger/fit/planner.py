@@ -16,6 +16,7 @@ from choiceledger.fit.given_starts import check_given_start
 from choiceledger.fit.nonlinear_starts import create_first_incumbent
 from choiceledger.fit.optimizer import search_optimum
 from choiceledger.fit.plain_annealing import run_plain_annealing
+from choiceledger.fit.poles import find_parameters_at_poles
 from choiceledger.fit.population_changes import widen_estimate
 from choiceledger.fit.reparameterized import run_reparameterized_fit
 from choiceledger.fit.ridge_search import search_ridge
@@ -62,6 +63,8 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         return stop_early(warning)
     if names := find_reversed_multipliers(session, scales, inference):
         return stop_early(diagnostics.LOCAL_MAXIMUM.format("{}", ", ".join(names)))
+    if names := find_parameters_at_poles(model, scales, inference):
+        return stop_early(diagnostics.AT_POLE.format("{}", ", ".join(names)))
     errors = inference.derivatives.negative_hessian.compute_relative_errors()
     has_other_cause = any(estimate.standard_errors) or diagnostics.has_wrong_sign(estimate)
     if np.mean(errors > TUNING.max_hessian_error) > 1 / 2 and not has_other_cause:
