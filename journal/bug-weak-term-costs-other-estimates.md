@@ -42,7 +42,7 @@ Now every parameter is widened by its sensitivity to the gradient along the true
 ## Starts on another branch
 
 Those runs gave 240 random models starts of -10 to 30 times the truth. Of 173 that converged, one had a Box-Cox power at its bound of -4, from a start of -3.75, and was 32 standard errors off.
-An exponent that ends at its default bound after a given start is now withheld.
+An exponent that goes from a negative start to that bound is now withheld. Applied to both bounds, the rule discarded right fits of a true exponent of 4, as an independent model tester found.
 
 A start that puts a pole among the attribute's values can end at a local maximum between two trips' poles, with a coefficient near 0. Of 400 such fits, 9 converged there, 110 to 5,000 standard errors off.
 `poles.py` compares the likelihood's sensitivity to the denominator's parameter with that to the whole term. Removing the term was equivalent to at most 0.03 units in the wrong fits,

@@ -74,6 +74,14 @@ def test_local_maximum_between_poles_is_withheld(start, copy_count, seed):
     assert_no_wrong_parameter(*run_fit_on_copies(case, seed, 5, copy_count, k=f"{{start={start}}}"))
 
 
+def test_given_start_keeps_an_exponent_whose_maximum_is_at_its_upper_bound():
+    term = "b_time * time_{0} + b * (cost_{0} / 4) ** p"
+    case = NonlinearCase({"b_time": -0.08, "b": -0.5, "p": 5.0}, term)
+    result, _ = run_fit_on_copies(case, 0, 5, 7, 2.0, p="{ start = 2 }")
+    assert result.estimate.converged, result.estimate.warnings
+    assert result.parameters[-1] == 4
+
+
 def test_pole_just_beyond_the_diaries_converges():
     term = "b_time * time_{0} + b * cost_{0} / (k - age)"
     case = NonlinearCase({"b_time": -0.08, "b": -8.0, "k": 84.0}, term)

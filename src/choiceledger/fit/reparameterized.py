@@ -83,20 +83,22 @@ def run_reparameterized_fit(
     )
     procedure = run_fit(inner, _convert_task(mapping, starts, task))
     estimate = yield from _run_procedure(mapping, procedure, inner, session)
-    if extreme_names := ", ".join(_find_extreme_exponents(session, given_names)):
+    if extreme_names := ", ".join(_find_extreme_exponents(session, task)):
         return create_failed_estimate(model, EXTREME_EXPONENT.format("{}", extreme_names))
     return estimate
 
 
-def _find_extreme_exponents(session: FitSession, given_names: set[str]) -> list[str]:
-    """Return those of given_names that are exponents at their default bound.
+def _find_extreme_exponents(session: FitSession, task: FitTask) -> list[str]:
+    """Return the exponents that went from a negative start to their default lower bound.
 
     There a few trips make up the term, which can be a local maximum on the wrong side of 0.
     """
     return [
         item.name
         for item, value in zip(session.model.parameters, session.incumbent, strict=True)
-        if item.kind == "exponent" and item.name in given_names and abs(value) == EXPONENT_LIMIT
+        if item.kind == "exponent"
+        and value == -EXPONENT_LIMIT
+        and task.start_values.get(item.name, item.value) < 0
     ]
 
 
