@@ -9,7 +9,7 @@
 **Fix.** Every calibration's covariance now includes a bound on the second-order error of its last step, from the measured substitutions. It needs no knowledge of why the step is long.
 In simulated jobs the worst error fell from 168 to 1.6 standard errors.
 
-A tester then showed errors of 6 standard errors in a nested logit, where the curvature is larger. The bound now takes the step over the smallest scale of a nest.
+A tester then showed errors of 6 standard errors in a nested logit, where the curvature is larger. The bound now allows for [the nests' scales](bug-nested-calibration-too-wide.md).
 The lower bounds of an availability in `share_equations.py` and `target_reachability.py` still assume a logit's derivatives; no wrong result from that is known.
 
 **Tried.** With that bound as the end of the 95% interval, errors still reached 2.2 standard errors, since a constant follows from two shares. Another step would need budget that every job holds back.

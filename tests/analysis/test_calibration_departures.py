@@ -5,6 +5,7 @@ import pytest
 from scipy import special
 
 from choiceledger.queries.records import CalibrationTask, FittedModel
+from tests.analysis.support import run_seeds
 from tests.analysis.travel import MODES, TRUE_VALUES, Travel, format_model
 from tests.fit.test_population_changes import run_with_departure
 
@@ -59,3 +60,22 @@ def test_calibrated_constants_of_a_nested_logit_describe_those_who_remain(theta)
     estimate = run_with_departure(task, travel.diaries, 7500, 1, 20.0).estimate
     errors = estimate.parameters[:3] - (TRUE_VALUES[:3] + shifts[1:] - shifts[0])
     assert np.abs(errors / estimate.standard_errors[:3]).max() < 3
+
+
+def test_nest_does_not_widen_the_constant_of_a_small_mode_outside_it():
+    travel = Travel(12_000, 3)
+    travel.columns["choice"] = np.ones(travel.size)
+    values = np.array(TRUE_VALUES)
+    values[2] -= 1.5
+    nest = 'nests.slow = { parameter = "theta", alternatives = ["transit", "bike"] }'
+    errors = []
+    for theta in 0.3, 1.0:
+        utilities = travel.compute_utilities() + [0, 0, 0, -1.5]
+        logsums = special.logsumexp(utilities[:, 1:3] / theta, axis=1, keepdims=True)
+        utilities[:, 1:3] = utilities[:, 1:3] / theta + (theta - 1) * logsums
+        shares = special.softmax(utilities + [0, 0, 0, 0.6], axis=1).mean(axis=0)
+        fit = FittedModel(format_model(["theta"], nest), (*values.tolist(), theta))
+        task = CalibrationTask((fit,), dict(zip(MODES, shares.tolist(), strict=True)))
+        estimates = run_seeds(task, travel.diaries, 12, 0.5)
+        errors.append(np.median([item.standard_errors[2] for item in estimates if item.converged]))
+    assert errors[0] < 1.5 * errors[1]

@@ -45,7 +45,7 @@ from choiceledger.model.columns import evaluate_constant
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
 from choiceledger.model.prediction import ChoicePredictor
-from choiceledger.model.structure import Model, Nest
+from choiceledger.model.structure import Model
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CalibrationTask, Estimate, JobContext
 from choiceledger.queries.results import ResultTable
@@ -234,9 +234,9 @@ class Calibration(ModelAnalysis):
     def _create_equations(self, estimates: Mapping[str, RatioEstimate]) -> ShareEquations:
         goal = estimates["difference"] if self._targets is None else self._targets
         values = dict(zip(self.model.parameter_names, self.parameter_values, strict=True))
-        scale = _compute_min_scale(self.model, self.model.nests, values)
+        scales = _compute_pair_scales(self.model, values)
         return ShareEquations(
-            estimates["share"], estimates["substitution"], goal, self._has_constant, scale
+            estimates["share"], estimates["substitution"], goal, self._has_constant, scales
         )
 
     def _create_estimate(
@@ -322,18 +322,14 @@ def find_constants(model: Model) -> FloatArray:
     return directions
 
 
-def _compute_min_scale(
-    model: Model, members: Sequence[int | Nest], values: Mapping[str, float]
-) -> float:
-    """Return the smallest product of nest parameters along a path down from members."""
+def _compute_pair_scales(model: Model, values: Mapping[str, float]) -> FloatArray:
+    """Return, for each pair of modes, the product of the parameters of the nests that hold both."""
     locations = {item.name: item.location for item in model.coefficients}
-    scales = [1.0]
-    for nest in members:
-        if isinstance(nest, Nest):
-            parameter = locations[nest.parameter]
-            value = values.get(parameter.name, parameter.value)
-            scales.append(value * _compute_min_scale(model, nest.members, values))
-    return min(scales)
+    scales = np.ones((len(model.alternatives),) * 2)
+    for nest in (item for root in model.nests for item in root.subtree):
+        parameter, indexes = locations[nest.parameter], list(nest.alternative_indexes)
+        scales[np.ix_(indexes, indexes)] *= values.get(parameter.name, parameter.value)
+    return scales
 
 
 def _normalize_targets(model: Model, targets: Mapping[str, float]) -> FloatArray:

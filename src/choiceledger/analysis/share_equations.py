@@ -20,7 +20,7 @@ _SATURATION_THRESHOLD = 2
 class ShareEquations:
     """goal is the target shares, or an estimate of the observed minus the predicted shares.
 
-    min_nest_scale is the smallest scale of the model's nests, or 1 without nests.
+    pair_scales has, for each pair of modes, the scale of the innermost nest that holds both, or 1.
 
     Attributes:
         step: shape (mode_count,), the shift of each utility. It is 0 unless has_constant is true.
@@ -36,7 +36,7 @@ class ShareEquations:
         substitutions: RatioEstimate,
         goal: RatioEstimate | FloatArray,
         has_constant: Flags,
-        min_nest_scale: float = 1.0,
+        pair_scales: FloatArray,
     ) -> None:
         self._shares = shares
         self._gaps = goal if isinstance(goal, RatioEstimate) else shares
@@ -59,9 +59,8 @@ class ShareEquations:
         self.has_probable_gap = bool(((np.abs(gaps) > noise) & (np.abs(gaps) > ranges / 2)).any())
         log_ratios = np.log(targets / self._values)
         self.step = self._inverse @ (self._values * (log_ratios - self._values @ log_ratios))
-        # Within a nest, shares respond as a logit's do to the utilities over the nest's scale.
         self._curvature_errors = _compute_curvature_errors(
-            self._values, min_nest_scale * laplacian, self.step / min_nest_scale
+            self._values, laplacian, self.step, pair_scales
         )
 
     def compute_parameter_responses(self) -> FloatArray:
@@ -94,18 +93,25 @@ def _compute_ranges(shares: FloatArray, derivatives: FloatArray, is_rising: Flag
 
 
 def _compute_curvature_errors(
-    shares: FloatArray, laplacian: FloatArray, step: FloatArray
+    shares: FloatArray, laplacian: FloatArray, step: FloatArray, pair_scales: FloatArray
 ) -> FloatArray:
     """Return the standard deviation by which a long step may miss each target share.
 
     Weight the trips by one mode's probability, and draw a mode on each. The second derivative of
     that share's logarithm is the step's variance between the trips minus that within them, so their
     sum bounds it. Two shares may err in opposite directions, so the whole bound is one deviation.
+
+    Within a nest, shares respond as a logit's do to the utilities over the nest's scale. The draw
+    for a nested mode has only that scale's fraction of the probability of the modes outside.
     """
-    weights = (np.diag(shares) - laplacian).clip(0)
+    scales = np.diag(pair_scales)[:, np.newaxis]
+    weights = (np.diag(shares) - scales * laplacian).clip(0)
     weights /= weights.sum(axis=1, keepdims=True)
-    variances = weights @ np.square(step) - np.square(weights @ step)
-    errors: FloatArray = shares * variances / 2
+    divisors = np.minimum(np.square(pair_scales), scales[..., np.newaxis])
+    squares = np.square(np.subtract.outer(step, step)) / divisors
+    variances = np.einsum("ij,ijk,ik->i", weights, squares, weights) / 2
+    # The shares add up to 1, so the mean error of their logarithms moves each of them.
+    errors: FloatArray = shares * np.maximum(variances, shares @ variances) / 2
     return errors
 
 
