@@ -36,4 +36,9 @@ The cells are the models in 24 jobs of 10,000 residents, at epsilon 1 unless sta
 **Why the last case stays.** Without its ten residents that target is reachable. The whole budget separates the two cohorts by two standard deviations, so refusing one
 would refuse most weighted calibrations that have a rare mode.
 
-**Tests.** `tests/analysis/test_joint_targets.py`, of which one case is expected to fail.
+**Why the lost models stay lost.** An independent model tester had no model for a reachable target on 1,964 London households. Its joint target of walk and drive was 85%,
+for an availability of 86.7%. In 40 simulated jobs at epsilon 1 and 2, the old exemption gave 9 models, with median standard errors of 0.8 to 2.3, and now there is 1.
+But it gave 11 for an unreachable 88%, and now none: it could not tell the two apart. At epsilon 8, the reachable target gets 11 models of 20 instead of 2.
+The 11 weighted MTC models were within 1.4 standard errors, but those were 1.6 to 12, or a factor of over 20 in a mode's odds at the interval's ends.
+
+**Tests.** `tests/analysis/test_joint_targets.py`, of which two cases are expected to fail.

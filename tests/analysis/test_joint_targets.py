@@ -75,3 +75,8 @@ def test_ordinary_targets_of_seven_modes_with_availabilities_get_a_model():
     diaries = Diaries(3 * np.arange(resident_count + 1), columns)
     estimates = run_seeds(CalibrationTask((fit,), targets), diaries, 12)
     assert sum(item.converged for item in estimates) >= 10
+
+
+@pytest.mark.xfail(strict=True, reason="noise cannot tell the target from an unreachable one")
+def test_joint_target_just_below_its_availability_gets_a_model():
+    assert count_models(0.87, 0, -0.005) >= 10
