@@ -214,6 +214,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A label in another letter case stored a trip twice](bug-label-case-duplicates-trips.md)
 - [A large cookie blocked the resident's page and was logged](bug-large-cookie-logs-address.md)
 - [A large node never returned after a restart](bug-large-node-cannot-restart.md)
+- [A large `tabulate` job missed after an import](bug-large-table-misses-after-import.md)
 - [Late copies of a write took effect](bug-late-copies-of-writes.md)
 - [A step's late count shows which nodes were slow](bug-late-count-shows-slow-nodes.md)
 - [A late departure missed a regional coefficient](bug-late-departure-regional-coefficient.md)
@@ -243,6 +244,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A move hid changed diaries from a paused fit](bug-move-hides-changed-diaries.md)
 - [Moves between nodes lost diaries, used backups, enrolled erased residents and stopped running nodes](bug-moves-lack-lineage.md)
 - [Two spellings of a negative offset stored a trip twice](bug-negative-offset-duplicates-trips.md)
+- [A nested logit's calibration had far too wide errors](bug-nested-calibration-too-wide.md)
 - [The new client could not change limits on old operators](bug-new-client-rejected-by-old-operators.md)
 - [A stream of new jobs starved another researcher's fit](bug-new-jobs-starve-running-job.md)
 - [A node under a new name answered from an outdated store, or without its residents](bug-new-name-accepts-outdated-store.md)

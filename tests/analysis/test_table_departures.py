@@ -24,17 +24,20 @@ TABLE_TEXTS = (
 
 
 @functools.cache
-def run_tabulation(departed_count):
+def run_tabulation(departed_count, departed_length=TRIP_COUNT, is_last_group_withheld=False):
     """The residents who leave before the last query take the bus, and travel 200 km."""
-    diaries = create_diaries(np.full(RESIDENT_COUNT, TRIP_COUNT))
+    lengths = np.where(np.arange(RESIDENT_COUNT) < departed_count, departed_length, TRIP_COUNT)
+    diaries = create_diaries(lengths)
     columns, is_departed = diaries.columns, diaries.columns["row"] < departed_count
     columns["choice"][is_departed] = 1
     columns["distance"] = np.where(is_departed, 200, columns["fare"])
     columns.update({f"x{index}": columns["fare"] for index in range(3)})
+    if is_last_group_withheld:  # No cell has 500 residents.
+        columns["x2"] = 1.0 * (columns["row"] % 32)
     task = TabulationTask(tuple(map(parse_table, TABLE_TEXTS)))
-    nodes = DepartingNodes(task, diaries, departed_count, 5)
+    nodes = DepartingNodes(task, diaries, departed_count, 3 if is_last_group_withheld else 5)
     result = run_job(task, nodes, 50.0, 0, offline_fraction=0)
-    assert len(result.steps) == 6
+    assert len(result.steps) == 6 + is_last_group_withheld
     choices = columns["choice"][~is_departed]
     return index_rows(result.estimate), {
         "residents": RESIDENT_COUNT - departed_count,
@@ -48,6 +51,17 @@ def run_tabulation(departed_count):
 @pytest.mark.parametrize("departed_count", [6, 60, 600, 3000])
 def test_earlier_group_of_tables_describes_those_who_remain(departed_count):
     rows, expected = run_tabulation(departed_count)
+    assert [x for x, value in expected.items() if not rows[x].lower <= value <= rows[x].upper] == []
+
+
+@pytest.mark.parametrize(("departed_count", "length"), [(60, 28), (600, 28), (3000, 1)])
+def test_earlier_group_of_tables_allows_for_the_length_of_departed_diaries(departed_count, length):
+    rows, expected = run_tabulation(departed_count, length)
+    assert [x for x, value in expected.items() if not rows[x].lower <= value <= rows[x].upper] == []
+
+
+def test_sizes_are_measured_again_if_the_last_group_is_withheld():
+    rows, expected = run_tabulation(600, 28, is_last_group_withheld=True)
     assert [x for x, value in expected.items() if not rows[x].lower <= value <= rows[x].upper] == []
 
 

@@ -112,12 +112,12 @@ class BlockPlanner:
         return tuple(self._create_part_blocks(Part.PAIRS, 1.0))
 
     def create_sum_blocks(
-        self, measurement: long_diaries.SizeMeasurement, permits_outliers: bool
+        self, measurement: long_diaries.SizeMeasurement, permits_outliers: bool, has_sizes: bool
     ) -> tuple[Block, ...]:
         blocks = [block for item in _SUM_COSTS.items() for block in self._create_part_blocks(*item)]
         if permits_outliers:
             blocks.append(outliers.create_outlier_block(sum(block.cost for block in blocks)))
-        has_sizes = any(ratio.denominator == SIZE_BLOCK_NAME for ratio in self.cell_counts)
+        has_sizes |= any(ratio.denominator == SIZE_BLOCK_NAME for ratio in self.cell_counts)
         return measurement.append_blocks(blocks, has_sizes * _SIZE_COST)
 
     def choose_bounds(self, ratio: Ratio, answer: Answer) -> bool:

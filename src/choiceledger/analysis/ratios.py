@@ -77,20 +77,28 @@ class RatioSurvey:
     """estimates, sizes and the counts are final once `run_queries` has returned.
 
     With max_weight, the intervals allow for a few residents whose weights reach it. With
-    is_filtered, the sums must include the diaries' full lengths.
+    is_filtered, the sums must include the diaries' full lengths. With measures_sizes, sizes is
+    precise even if no ratio divides by it.
 
     Attributes:
         arguments: what the queries of centres and sums pass to the task's own block source.
     """
 
     def __init__(
-        self, ratios: Sequence[Ratio], max_weight: float | None = None, is_filtered: bool = False
+        self,
+        ratios: Sequence[Ratio],
+        max_weight: float | None = None,
+        is_filtered: bool = False,
+        measures_sizes: bool = False,
     ) -> None:
         self._ratios, self._max_weight = list(ratios), max_weight
+        self._measures_sizes = measures_sizes
         self._planner = BlockPlanner(ratios, max_weight is not None, is_filtered)
         self._ranges: dict[Ratio, outliers.ResidualRange] = {}
         # How far a change of all residents could move each value, and the cells of those values.
         self._value_spans: dict[Ratio, tuple[FloatArray, Flags]] = {}
+        # The same for one more trip per resident, with a weight of 1.
+        self._trip_spans: dict[Ratio, tuple[FloatArray, Flags]] = {}
         self.arguments: dict[str, list[float]] = {}
         self.cohort_size = self.eligible_count = 0
         self.sizes = SizeEstimate(1.0, 0.0, 0.0, 0.0)
@@ -127,7 +135,7 @@ class RatioSurvey:
     def measure_sums(self, measurement: SizeMeasurement, share: float = 1.0) -> QuerySequence[None]:
         """With a share of the budget below 1, this query may be repeated."""
         ranges = self._plan_ranges(measurement)
-        blocks = self._planner.create_sum_blocks(measurement, bool(ranges))
+        blocks = self._planner.create_sum_blocks(measurement, bool(ranges), self._measures_sizes)
         arguments = self._list_centres() | measurement.arguments | ranges | self.arguments
         answer = yield Query("sums", share, blocks, arguments)
         self.cohort_size, self.eligible_count = answer.cohort_size, answer.eligible_count
@@ -148,6 +156,20 @@ class RatioSurvey:
             self.estimates[ratio.name].outlier_margins[cells] += share * spans[:, np.newaxis]
         error = share * self.sizes.max_region_size / bounds.NORMAL_QUANTILE_95
         self.sizes = replace(self.sizes, absence_error=self.sizes.absence_error + error)
+
+    def update_sizes(self, sizes: SizeEstimate, changed_share: float) -> None:
+        """Adopt sizes, measured after changed_share of the residents have left or changed.
+
+        `update_population` allows for diaries of mean length. The difference of the mean sizes
+        shows the further trips that were imported or removed, which may have any values too.
+        """
+        before, after = (item.clipped + item.detected_excess for item in (self.sizes, sizes))
+        change = min(abs(after - before), changed_share * long_diaries.MAX_EXCESS_RATIO * before)
+        # Removed trips move a value more, as they leave a smaller denominator.
+        change *= (1 + changed_share) * before / min(before, after)
+        for ratio, (spans, cells) in self._trip_spans.items():
+            self.estimates[ratio.name].outlier_margins[cells] += change * spans
+        self.sizes = sizes
 
     def drop_ratio(self, name: str) -> None:
         """Leave the named ratio out of the later queries."""
@@ -315,6 +337,10 @@ class RatioSurvey:
             filter_factor = measurement.filter_factor if ratio.grows_with_size else 1
             unit_margins = filter_factor * residual_range.compute_outage_margins()
             self._value_spans[ratio] = unit_margins.sum(axis=1) / denominators, cells
+            if ratio.grows_with_size:
+                # Imported trips move a value toward their own, and removed trips away from it.
+                distances = residual_range.distances.max(axis=1) / denominators
+                self._trip_spans[ratio] = distances[:, np.newaxis], cells
             margins = absence.region_share * unit_margins
             margins -= bounds.NORMAL_QUANTILE_95 * np.sqrt(variances)[:, np.newaxis]
             estimate.outlier_margins[cells] += margins.clip(0) / denominators[:, np.newaxis]

@@ -9,6 +9,7 @@ import numpy as np
 from choiceledger.analysis import rows
 from choiceledger.analysis.handlers import (
     Analysis,
+    Answer,
     BlockSource,
     Flags,
     Query,
@@ -57,6 +58,8 @@ _MIN_RANGE_MAGNITUDE = 1e-15
 _MAX_RESULT_BYTES, _ROW_BYTES = 13_000_000, 125
 # The argument with the index of the tables that a query measures.
 _GROUP_NAME = "group"
+# Of the remaining budget, for the sizes after a change that no group has measured.
+_SIZE_GROUP_SHARE = 0.25
 
 
 class Tabulation(Analysis):
@@ -80,6 +83,7 @@ class Tabulation(Analysis):
                 "for fewer cells in one job"
             )
         self._groups = _group_tables(self._tables)
+        self._size_table = _CountTable(Segmentation(()), task.weight)
         names = [
             item.column
             for table in task.tables
@@ -97,14 +101,19 @@ class Tabulation(Analysis):
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
         surveys, warnings, remaining_count = [], list[str](), len(self._tables)
         for index, group in enumerate(self._groups):
-            survey = RatioSurvey(_list_ratios(group), self._max_weight, self._is_filtered)
-            arguments, share = {_GROUP_NAME: [float(index)]}, len(group) / remaining_count
-            _, answer = yield from run_group(survey.run_queries(), arguments, share)
+            survey, answer = yield from self._measure_group(index, len(group) / remaining_count)
             surveys.append((survey, answer.changed_count))
             warnings, remaining_count = (
                 warnings or survey.sizes.list_warnings(),
                 remaining_count - len(group),
             )
+        # A group without a measurable cell skips its main query, which measures the sizes.
+        outdated = [x for x in surveys if x[0].cohort_size and x[1] < answer.changed_count]
+        if outdated and not survey.cohort_size:
+            survey, answer = yield from self._measure_group(len(self._groups), _SIZE_GROUP_SHARE)
+        for earlier, changed_count in outdated if survey.cohort_size else ():
+            share = (answer.changed_count - changed_count) / answer.eligible_count
+            earlier.update_sizes(survey.sizes, share)
         tables = []
         for group, (survey, changed_count) in zip(self._groups, surveys, strict=True):
             survey.update_population(answer.changed_count - changed_count, answer.eligible_count)
@@ -119,10 +128,22 @@ class Tabulation(Analysis):
         # The sums of all groups would take up to half a megabyte for each resident.
         def compute_blocks(query: Query, rows: Rows) -> Mapping[str, FloatArray]:
             [index] = query.arguments[_GROUP_NAME]
-            source = self._create_source(self._groups[int(index)], diaries.select_residents(rows))
+            source = self._create_source(
+                self._get_group(int(index)), diaries.select_residents(rows)
+            )
             return source(query, np.arange(len(rows)))
 
         return compute_blocks
+
+    def _get_group(self, index: int) -> Sequence["_Table"]:
+        """The index after the last group's gives an overall count, which is not reported."""
+        return self._groups[index] if index < len(self._groups) else [self._size_table]
+
+    def _measure_group(self, index: int, share: float) -> QuerySequence[tuple[RatioSurvey, Answer]]:
+        ratios, measures_sizes = _list_ratios(self._get_group(index)), len(self._groups) > 1
+        survey = RatioSurvey(ratios, self._max_weight, self._is_filtered, measures_sizes)
+        _, answer = yield from run_group(survey.run_queries(), {_GROUP_NAME: [float(index)]}, share)
+        return survey, answer
 
     def _create_source(self, tables: Sequence["_Table"], diaries: Diaries) -> RatioSource:
         trips = _WeightedTrips(diaries, self._compute_weights(diaries))
