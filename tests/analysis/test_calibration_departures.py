@@ -70,10 +70,10 @@ def test_nest_does_not_widen_the_constant_of_a_small_mode_outside_it():
     nest = 'nests.slow = { parameter = "theta", alternatives = ["transit", "bike"] }'
     errors = []
     for theta in 0.3, 1.0:
-        utilities = travel.compute_utilities() + [0, 0, 0, -1.5]
+        utilities = travel.compute_utilities() + np.array([0, 0, 0, -1.5])
         logsums = special.logsumexp(utilities[:, 1:3] / theta, axis=1, keepdims=True)
         utilities[:, 1:3] = utilities[:, 1:3] / theta + (theta - 1) * logsums
-        shares = special.softmax(utilities + [0, 0, 0, 0.6], axis=1).mean(axis=0)
+        shares = special.softmax(utilities + np.array([0, 0, 0, 0.6]), axis=1).mean(axis=0)
         fit = FittedModel(format_model(["theta"], nest), (*values.tolist(), theta))
         task = CalibrationTask((fit,), dict(zip(MODES, shares.tolist(), strict=True)))
         estimates = run_seeds(task, travel.diaries, 12, 0.5)
