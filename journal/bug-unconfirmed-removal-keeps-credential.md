@@ -10,4 +10,6 @@ Found by an independent model tester, from the code.
 **Fix.** Both errors name the commands that finish the change. The repetition does not revoke by itself: a revocation is for ever, and
 the membership does not show whether an unknown name is a former operator's or a misspelling of someone else's.
 
-**Test.** `test_unconfirmed_removal_and_its_repetition_name_the_remaining_step`.
+The first version advised `consortium revoke` after an interrupted change of address too, which would have barred that operator. A second model tester found that.
+
+**Tests.** `tests/client/test_unconfirmed_removal.py`.

@@ -31,3 +31,12 @@ def test_unconfirmed_removal_and_its_repetition_name_the_remaining_step(is_repla
                     administrator.replace_operator(FIRST.name, THIRD)
                 else:
                     administrator.remove_operator(FIRST.name)
+
+
+def test_repeated_change_of_address_advises_no_revocation():
+    with mock.patch.object(Connection, "from_config") as create_connection:
+        request_document = create_connection.return_value.request_document
+        request_document.return_value = MembershipDocument(2, 0, (SECOND,), ())
+        with pytest.raises(ConsortiumError, match=f"`operator add {FIRST.name} ") as error:
+            Administrator(mock.Mock()).replace_operator(FIRST.name, FIRST)
+    assert "revoke" not in str(error.value)

@@ -75,9 +75,11 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
     def remove_operator(self, name: str, is_vouched: bool = False) -> api.MembershipDocument:
         """Remove an operator and revoke its credential, which could otherwise copy the log."""
         membership = self.get_membership()
-        with _report_unconfirmed_removal(name, f"`consortium revoke {name}`"):
-            self._change_membership(membership, _exclude_operator(membership, name), is_vouched)
-        with _report_partial_removal(name, f"`consortium revoke {name}`"):
+        command = f"`consortium revoke {name}`"
+        remaining = _exclude_operator(membership, name, command)
+        with _report_unconfirmed_removal(name, command):
+            self._change_membership(membership, remaining, is_vouched)
+        with _report_partial_removal(name, command):
             self.revoke_credential(name)
             return self.get_membership()
 
@@ -89,14 +91,14 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         Removal comes first: adding first would raise the majority while a dead operator counts.
         """
         membership = self.get_membership()
-        remaining = _exclude_operator(membership, name)
-        self._validate_addition(membership, remaining, member)
-        if member in membership.operators:
-            return membership
         commands = f"`operator add {member.name} {member.peer_address} {member.http_address}"
         commands += " --vouch`" if is_vouched else "`"
         if member.name != name:
             commands += f" and `consortium revoke {name}`"
+        remaining = _exclude_operator(membership, name, commands)
+        self._validate_addition(membership, remaining, member)
+        if member in membership.operators:
+            return membership
         with _report_unconfirmed_removal(name, commands):
             membership = self._change_membership(membership, remaining, is_vouched, member.name)
         with _report_partial_removal(name, commands):
@@ -227,12 +229,13 @@ def _report_partial_removal(name: str, commands: str) -> Iterator[None]:
         ) from error
 
 
-def _exclude_operator(membership: api.MembershipDocument, name: str) -> list[Member]:
+def _exclude_operator(membership: api.MembershipDocument, name: str, commands: str) -> list[Member]:
+    """commands finish the change if an earlier attempt has already removed name."""
     names = [member.name for member in membership.operators]
     if name not in names:
         message = f"unknown operator {name!r}; the operators are {', '.join(names)}"
         if name not in membership.revoked_names:
-            message += f"; if it was one, its credential still needs `consortium revoke {name}`"
+            message += f"; if an earlier attempt removed it, finish with {commands}"
         raise ConsortiumError(message)
     if len(names) == 1:
         raise ConsortiumError(f"{name!r} is the only operator; add another one first")
