@@ -37,12 +37,20 @@ Now every parameter is widened by its sensitivity to the gradient along the true
 | Two nests on MTC | 15 of 64 | 0 | 2.8, now 1.6 | 1.18, 1.5 |
 | Random nonlinear models | 47 of 48 | 0 | 1.3 | 1.00, 1.01 |
 
-**Still open.** One converged fit of the power stalled 5.7 standard errors off (`test_power_beside_a_linear_term_has_no_wrong_parameter`).
+On further seeds, 5 of 101 converged fits of the two curves were still 3 to 6.3 off. Most had drifted by 5 to 13 standard errors in steps that the Hessian had shortened.
+If a linear term shares a column with a nonlinear one, up to that drift now joins the error, and the largest on those seeds is 2.9. The decay's standard errors grow by a further median of 1.5, and skew multiplies some by over 10.
+Applied to every model, this failed three tests of the width of ordinary fits. A partial result always allows for its drift: beside a refuted nest on London, a coefficient had drifted by 27 standard errors and was 8.8 off.
+
+**Still open.** A weighted, filtered nest on London with 20,000 residents converged in 103 of 160 fits, and one of them was 7.3 standard errors off, with a nest parameter of 0.21 for 0.65. No test without that survey shows it.
+Churn does not cause such a nest's failures. Of 12 fits with 36,000 residents, 10 converged without it and 11 with it for weekdays, and 2 and 2 for work trips, which reach 91 of 100 with 80,000 residents.
+
+An independent model tester found that a Box-Cox term of London's walking time, with 18,000 residents at epsilon 1, converged in 2 of 11 fits, and in all 17 before the test required evidence.
+The test's noise there is 0.1 to 1, so it can neither confirm nor refute. Passing such inconclusive tests made 30 of 48 fits converge, but with a standard error near 1 for the power, and admitted fits of collinear powers that were 4.1 and 4.6 off. That was not kept.
 
 ## Starts on another branch
 
 Those runs gave 240 random models starts of -10 to 30 times the truth. Of 173 that converged, one had a Box-Cox power at its bound of -4, from a start of -3.75, and was 32 standard errors off.
-An exponent that goes from a negative start to that bound is now withheld. Applied to both bounds, the rule discarded right fits of a true exponent of 4, as an independent model tester found.
+An exponent that goes from a negative start to -4, or to a declared bound of -2 or less, is now withheld. Applied to both bounds, the rule discarded right fits of a true exponent of 4, as an independent model tester found.
 
 A start that puts a pole among the attribute's values can end at a local maximum between two trips' poles, with a coefficient near 0. Of 400 such fits, 9 converged there, 110 to 5,000 standard errors off.
 `poles.py` compares the likelihood's sensitivity to the denominator's parameter with that to the whole term. Removing the term was equivalent to at most 0.03 units in the wrong fits,

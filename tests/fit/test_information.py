@@ -70,9 +70,9 @@ def test_linear_coefficient_is_widened_along_the_ridge_of_the_outer_products(see
     assert (np.abs(result.parameters - expected) < 3 * result.standard_errors).all()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the estimation stalls beside the ridge")
-def test_power_beside_a_linear_term_has_no_wrong_parameter():
-    result, expected = run_fit_on_repeated_trips(create_collinear_case("power"), 1.0, 11, 50)
+@pytest.mark.parametrize(("name", "seed"), [("power", 11), ("decay", 2057)])
+def test_estimation_that_stalls_beside_a_linear_term_has_no_wrong_parameter(name, seed):
+    result, expected = run_fit_on_repeated_trips(create_collinear_case(name), 1.0, seed, 50)
     assert not (np.abs(result.parameters - expected) > 4 * result.standard_errors).any()
 
 

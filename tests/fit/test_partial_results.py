@@ -1,5 +1,7 @@
 """A nest or nonlinear term that fails costs only the parameters that depend on it."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -10,6 +12,7 @@ from benchmarks.cases.nonlinear_models import (
     create_case,
     draw_settings,
 )
+from choiceledger.fit.partial_results import compute_partial_factors
 from choiceledger.queries.records import FitTask
 from tests.fit.test_information import (
     LINEAR_TERMS,
@@ -72,6 +75,26 @@ def test_local_maximum_between_poles_is_withheld(start, copy_count, seed):
     term = "b_cost * cost_{0} + b * time_{0} / (k + time_{0})"
     case = NonlinearCase({"b_cost": -0.4, "b": -6.0, "k": 19.0}, term)
     assert_no_wrong_parameter(*run_fit_on_copies(case, seed, 5, copy_count, k=f"{{start={start}}}"))
+
+
+@pytest.mark.parametrize("lower", [-3.8, -5])
+def test_negative_start_gives_no_wrong_parameter_at_a_declared_bound(lower):
+    forms, units, diary_length, _ = draw_settings(200_017)
+    tables = {"b_time": "{ start = -0.3914 }", "peak": "{ start = 140.3 }"}
+    tables["power"] = f"{{ start = -3.75, lower = {lower} }}"
+    case = create_case(forms, units, 200_017)
+    assert_no_wrong_parameter(*run_fit_on_copies(case, 200_017, diary_length, 6, **tables))
+
+
+def test_coefficient_beside_a_refuted_nest_allows_for_the_drift(monkeypatch):
+    def compute_with_drift(session, scales, inference, is_refuted):
+        inference = replace(inference, drift=20 * inference.standard_errors)
+        return compute_partial_factors(session, scales, inference, is_refuted)
+
+    monkeypatch.setattr("choiceledger.fit.information._MIN_BOUNDED_RATIO", 100)
+    error = run_fit_on_copies(WEAK_NEST_CASE, 0, 4, 6)[0].standard_errors[-2]
+    monkeypatch.setattr("choiceledger.fit.diagnostics.compute_partial_factors", compute_with_drift)
+    assert run_fit_on_copies(WEAK_NEST_CASE, 0, 4, 6)[0].standard_errors[-2] > 5 * error
 
 
 def test_given_start_keeps_an_exponent_whose_maximum_is_at_its_upper_bound():

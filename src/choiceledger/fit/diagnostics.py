@@ -55,7 +55,7 @@ LOCAL_MAXIMUM = (
     "the likelihood is higher with the other sign of {}, so remove the bound or bound that too)"
 )
 EXTREME_EXPONENT = (
-    "not converged: {} (the given start led {} to the default bound of an exponent, which may be "
+    "not converged: {} (the given start led {} to an extreme negative exponent, which may be "
     "a local maximum; remove that start)"
 )
 AT_POLE = (

@@ -7,7 +7,7 @@ it can take no part in that ridge, and is nearly uncorrelated with all the param
 import numpy as np
 
 from choiceledger.fit.inference import Inference
-from choiceledger.fit.information import find_curved_parameters
+from choiceledger.fit.information import find_curved_parameters, find_substitute_names
 from choiceledger.fit.ridges import create_ridge_map
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.fit.session import FitSession
@@ -39,7 +39,10 @@ def compute_partial_factors(
     # Each parameter's multiple correlation with those on the ridge.
     correlations = np.linalg.norm(roots @ np.linalg.qr(roots[is_on_ridge].T)[0], axis=1)
     is_usable = (correlations < TUNING.max_undetermined_correlation) & ~is_level
-    return np.where(is_usable, np.hypot(1, _RIDGE_ERROR_FACTOR * correlations), np.inf)
+    # An estimation that has not reached the maximum may lack as much again as it has moved.
+    drifts = inference.drift / inference.standard_errors
+    factors = np.sqrt(1 + (_RIDGE_ERROR_FACTOR * correlations) ** 2 + drifts**2)
+    return np.where(is_usable, factors, np.inf)
 
 
 def _may_be_far_from_maximum(session: FitSession, scales: Scales, inference: Inference) -> bool:
@@ -61,17 +64,14 @@ def _may_be_far_from_maximum(session: FitSession, scales: Scales, inference: Inf
 def _find_ridge_parameters(model: Model) -> tuple[Mask, Mask]:
     """Return the parameters that can make up a ridge, and the constants that can follow it.
 
-    A linear term can replace part of a nonlinear one if the two have a column in common. The
-    utilities within a nest are divided by its parameter, so their coefficients move with it.
+    The utilities within a nest are divided by its parameter, so their coefficients move with it.
     """
-    names, constant_names = set(model.nonlinear_names), set()
-    terms = [item.nonlinear_term for item in model.alternatives]
-    column_names = {name for term in terms if term for name in iterate_column_names(term)}
+    names, constant_names = {*model.nonlinear_names, *find_substitute_names(model)}, set()
     nested_indexes = {index for nest in model.nests for index in nest.alternative_indexes}
     for index, alternative in enumerate(model.alternatives):
         for name, expression in alternative.utility.items():
             own_names = set(iterate_column_names(expression))
-            if name and (own_names & column_names or index in nested_indexes):
+            if name and index in nested_indexes:
                 names.add(name)
             elif name and not own_names and (model.nonlinear_names or model.nests):
                 constant_names.add(name)

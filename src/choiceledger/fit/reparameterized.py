@@ -89,16 +89,16 @@ def run_reparameterized_fit(
 
 
 def _find_extreme_exponents(session: FitSession, task: FitTask) -> list[str]:
-    """Return the exponents that went from a negative start to their default lower bound.
+    """Return the exponents that went from a negative start to -4, or to a bound of -2 or less.
 
     There a few trips make up the term, which can be a local maximum on the wrong side of 0.
     """
+    limits = session.round_parameters(np.full(len(session.incumbent), -EXPONENT_LIMIT))
+    is_extreme = (session.incumbent <= limits) & (limits <= -EXPONENT_LIMIT / 2)
     return [
         item.name
-        for item, value in zip(session.model.parameters, session.incumbent, strict=True)
-        if item.kind == "exponent"
-        and value == -EXPONENT_LIMIT
-        and task.start_values.get(item.name, item.value) < 0
+        for item in compress(session.model.parameters, is_extreme)
+        if item.kind == "exponent" and task.start_values.get(item.name, item.value) < 0
     ]
 
 
