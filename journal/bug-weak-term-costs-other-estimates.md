@@ -41,8 +41,15 @@ On further seeds, 5 of 101 converged fits of the two curves were still 3 to 6.3 
 If a linear term shares a column with a nonlinear one, up to that drift now joins the error, and the largest on those seeds is 2.9. The decay's standard errors grow by a further median of 1.5, and skew multiplies some by over 10.
 Applied to every model, this failed three tests of the width of ordinary fits. A partial result always allows for its drift: beside a refuted nest on London, a coefficient had drifted by 27 standard errors and was 8.8 off.
 
-**Still open.** A weighted, filtered nest on London with 20,000 residents converged in 103 of 160 fits, and one of them was 7.3 standard errors off, with a nest parameter of 0.21 for 0.65. No test without that survey shows it.
-Churn does not cause such a nest's failures. Of 12 fits with 36,000 residents, 10 converged without it and 11 with it for weekdays, and 2 and 2 for work trips, which reach 91 of 100 with 80,000 residents.
+## Steps toward a nest parameter of 0
+
+An independent model tester found that 27 of 99 fits of an ordinary nest of 0.3 failed at epsilon 8. The search arrived near 0.55, and the first Newton step overshot to the bound of 0.05.
+The curvature there is a thousand times larger, and the estimation seldom recovered. One round now lowers a nest's parameter by at most a third (`tests/fit/test_nest_steps.py`).
+In process, 48 of 48 such fits converge, against 23 of 36, and 23 of 64 with two nests on MTC, against 15. A weighted, filtered nest on London had converged at 0.21 for 0.65 in 1 of 160 fits, 7.3 standard errors off. Now the largest error of those is 1.7.
+
+Churn does not cause that nest's failures. Of 12 fits with 36,000 residents, 10 converged without it and 11 with it for weekdays, and 2 and 2 for work trips, which reach 91 of 100 with 80,000 residents.
+
+## Inconclusive information tests
 
 An independent model tester found that a Box-Cox term of London's walking time, with 18,000 residents at epsilon 1, converged in 2 of 11 fits, and in all 17 before the test required evidence.
 The test's noise there is 0.1 to 1, so it can neither confirm nor refute. Passing such inconclusive tests made 30 of 48 fits converge, but with a standard error near 1 for the power, and admitted fits of collinear powers that were 4.1 and 4.6 off. That was not kept.

@@ -36,6 +36,8 @@ from choiceledger.queries.records import Estimate
 
 # In units. The probes of a longer axis move a parameter by about half a unit or more.
 _MAX_PLATEAU_AXIS_LENGTH = 100
+# The fraction by which one round may lower a nest's parameter.
+_MAX_NEST_DECREASE = 1 / 3
 
 
 def estimate_optimum(
@@ -86,6 +88,7 @@ def estimate_optimum(
             )
         point = _choose_next_point(scales, inference, len(measurements) == 1, is_separated)
         point = _limit_exponent_step(session, scales, inference.derivatives.centre, point)
+        point = _limit_nest_step(session, inference.derivatives.centre, point)
 
 
 def commit_estimate(
@@ -217,6 +220,15 @@ def _limit_exponent_step(
     if unit_count <= TUNING.max_conditional_error:
         return point
     return centre + (point - centre) * float(TUNING.max_conditional_error / unit_count)
+
+
+def _limit_nest_step(session: FitSession, centre: FloatArray, point: FloatArray) -> FloatArray:
+    """Shorten a move that would measure near a nest parameter of 0, which divides the utilities."""
+    is_nest = [item.kind == "nest" for item in session.model.parameters]
+    decrease = (1 - point[is_nest] / centre[is_nest]).max(initial=0)
+    if decrease <= _MAX_NEST_DECREASE:
+        return point
+    return centre + (point - centre) * float(_MAX_NEST_DECREASE / decrease)
 
 
 def _has_diverged(scales: Scales, inference: Inference) -> bool:
