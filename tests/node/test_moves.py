@@ -1,5 +1,6 @@
 """Residents keep their diaries, erasures and records through renames, splits and merges."""
 
+import contextlib
 import hashlib
 import itertools
 import random
@@ -72,7 +73,9 @@ class ModelledHosts:
         try:
             self.import_diaries(name, resident_ids, allow_empty_diaries=is_empty, **options)
         except InputError as error:
-            if "--allow-empty-diaries" not in str(error):
+            empty_count = sum(not self.weeks[each] for each in resident_ids)
+            is_expected = empty_count > max(10, len(set(resident_ids) - self.erased_ids) / 3)
+            if "--allow-empty-diaries" not in str(error) or not is_expected:
                 raise
             self.import_diaries(name, resident_ids, allow_empty_diaries=True, **options)
 
@@ -149,7 +152,11 @@ class ModelledHosts:
         try:
             self.import_diaries(name, replace_trips=True, residents=rows)
         except InputError as error:
-            if "remove other nodes' residents" not in str(error):
+            listed_ids = {each.resident_id for each in rows if not each.is_omitted}
+            supplied_ids = set(filter(self.weeks.get, self.list_live_ids(name)))
+            empty_count = len(listed_ids - supplied_ids)
+            is_expected = not supplied_ids or empty_count > max(10, len(listed_ids) / 3)
+            if "remove other nodes' residents" not in str(error) or not is_expected:
                 raise
             self.import_own_diaries(name, replace_trips=True)
         self.start_node(name)
@@ -484,6 +491,18 @@ def test_recovered_node_takes_only_its_part_of_a_second_split(hosts, origin):
     assert west_id not in list_rosters(hosts)[north]
 
 
+def test_saved_residents_of_both_halves_can_be_concatenated(hosts):
+    north, south = start_split(hosts)
+    hosts.import_diaries(south, replace_trips=True)
+    rows = [
+        export_residents(Host(hosts.directory / name).store.load_snapshot())
+        for name in (north, south)
+    ]
+    for first, second in (rows, rows[::-1]):
+        path = Host(hosts.directory / "files").write_file(format_records(first + second), "all.csv")
+        assert [each.is_omitted for each in read_residents(path)] == [False] * 4
+
+
 def test_rows_that_are_marked_as_omitted_take_no_trips(hosts):
     north, south = start_split(hosts)
     rows = hosts.save_residents(north)
@@ -508,6 +527,99 @@ def test_residents_file_of_both_halves_is_refused_with_the_diaries_of_one(hosts,
         hosts.import_diaries(name, resident_ids[:12], **options)
     assert store.read_import_counter() == expected_counter
     hosts.import_diaries(name, resident_ids[:12], allow_empty_diaries=True, **options)
+
+
+@pytest.mark.parametrize("is_replaced_first", [False, True])
+def test_residents_whose_trips_were_discarded_are_not_listed_unconfirmed(hosts, is_replaced_first):
+    name = hosts.found_node(50)
+    north_ids = hosts.resident_ids[name][:39]
+    if is_replaced_first:
+        hosts.import_diaries(name, north_ids, replace_trips=True, residents=[])
+        hosts.import_diaries(name, north_ids, replace_trips=True, residents=[])
+    options = {"residents": hosts.save_residents(name), "replace_trips": not is_replaced_first}
+    with pytest.raises(InputError, match="no trips of 11 of the 50 listed"):
+        hosts.import_diaries(name, north_ids, **options)
+    hosts.import_diaries(name, north_ids, allow_empty_diaries=True, **options)
+    hosts.import_diaries(name, north_ids, **options)
+
+
+@pytest.mark.parametrize("is_in_service", [False, True])
+@pytest.mark.parametrize("has_residents_file", [False, True])
+def test_residents_who_precede_their_diaries_are_checked_with_them(
+    hosts, is_in_service, has_residents_file
+):
+    earlier_name = hosts.found_node(24)
+    rows, resident_ids = hosts.save_residents(earlier_name), hosts.resident_ids[earlier_name]
+    name = hosts.found_node(1) if is_in_service else hosts.create_name()
+    hosts.import_diaries(name, [], residents=rows)
+    hosts.add_residents(name, 1)
+    options = {"residents": rows * has_residents_file}
+    with pytest.raises(InputError, match="no trips of 12 of the 24 listed"):
+        hosts.import_diaries(name, resident_ids[:12], **options)
+    hosts.import_diaries(name, resident_ids[:12], allow_empty_diaries=True, **options)
+    hosts.import_diaries(name, resident_ids[:12], **options)
+
+
+def test_recovery_without_the_saved_keys_is_checked_for_enrolled_residents(hosts):
+    name = hosts.found_node(24)
+    resident_ids = hosts.resident_ids[name]
+    rows = [ResidentRow(each, (), 1.0) for each in resident_ids]
+    Host(hosts.directory / name).store.path.unlink()
+    with pytest.raises(InputError, match="no trips of 12 of the 24 listed"):
+        hosts.import_diaries(name, resident_ids[:12], replace_trips=True, residents=rows)
+
+
+def test_confirmed_empty_diaries_do_not_admit_an_export_without_trips(hosts):
+    name, options = hosts.create_name(), {"replace_trips": True, "allow_empty_diaries": True}
+    resident_ids = hosts.add_residents(name, 2, 2)
+    with pytest.raises(InputError, match="would discard every diary"):
+        hosts.import_weeks(name, dict.fromkeys(resident_ids, ()), **options)
+    hosts.import_diaries(name, resident_ids[2:], **options)
+
+
+def test_recovery_accepts_the_later_trips_of_recruits_whom_a_replacement_omitted(hosts):
+    name = hosts.found_node(3)
+    hosts.add_residents(name, 0, 2)
+    hosts.consortium.run_rounds()
+    hosts.import_diaries(name, hosts.resident_ids[name][:3], replace_trips=True)
+    rows = hosts.save_residents(name)
+    hosts.add_week(name)
+    hosts.consortium.stop_node(name)
+    shutil.rmtree(hosts.directory / name)
+    hosts.import_diaries(name, replace_trips=True, residents=rows)
+    hosts.start_node(name)
+    hosts.check_completeness()
+
+
+@pytest.mark.xfail(strict=True, reason="it is the same input as a node with some empty diaries")
+@pytest.mark.parametrize("north_count, south_count", [(10, 10), (40, 20)])
+def test_wrongly_listed_residents_do_not_move_without_their_diaries(
+    hosts, north_count, south_count
+):
+    earlier_name = hosts.found_node(north_count + south_count)
+    rows, name = hosts.save_residents(earlier_name), replace_node(hosts, earlier_name)
+    north_ids = hosts.resident_ids[name][:north_count]
+    with contextlib.suppress(InputError):
+        hosts.import_diaries(name, north_ids, replace_trips=True, residents=rows)
+    hosts.consortium.start_node(name, hosts.directory / name)
+    hosts.consortium.run_rounds()
+    assert list_rosters(hosts)[name] <= set(north_ids)
+
+
+@pytest.mark.xfail(strict=True, reason="it is the same input as residents before their diaries")
+def test_move_by_a_plain_import_does_not_show_that_all_diaries_are_empty(hosts):
+    def count_moved_residents(trip_count):
+        earlier_name = hosts.create_name()
+        hosts.add_residents(earlier_name, trip_count, 3 - trip_count)
+        hosts.start_node(earlier_name)
+        name = hosts.found_node(1)
+        hosts.import_diaries(name, hosts.close_node(earlier_name))
+        hosts.consortium.revoke_node(earlier_name)
+        hosts.consortium.run_rounds()
+        hosts.consortium.stop_node(name)
+        return len(list_rosters(hosts)[name]) - 1
+
+    assert count_moved_residents(0) == count_moved_residents(1)
 
 
 def test_replacement_without_a_residents_file_counts_the_unlisted_residents(tmp_path):
@@ -588,7 +700,7 @@ def test_node_takes_back_the_half_that_it_omitted_by_a_plain_import(hosts):
     hosts.check_completeness()
 
 
-def test_residents_of_a_node_without_trips_move_with_their_first_import(hosts):
+def test_residents_of_a_node_without_trips_move_with_their_first_trip(hosts):
     earlier_name = hosts.create_name()
     resident_ids = hosts.add_residents(earlier_name, 0, 3)
     hosts.start_node(earlier_name)
@@ -598,6 +710,7 @@ def test_residents_of_a_node_without_trips_move_with_their_first_import(hosts):
     hosts.import_diaries(name)
     hosts.start_node(name)
     assert hosts.consortium.get_readiness(name)
+    assert not list_rosters(hosts)[name]
     hosts.weeks[resident_ids[0]] = [1]
     hosts.import_diaries(name, replace_trips=True)
     hosts.check_safety()

@@ -81,6 +81,24 @@ def test_dates_that_return_as_local_midnights_are_not_doubled(host, day_count, o
         import_rows(host, "second.csv", list_rows(second), DATED)
 
 
+@pytest.mark.parametrize("day_count", [1, 7])
+@pytest.mark.parametrize("has_departure", [False, True])
+@pytest.mark.parametrize("offsets", [("+01:00", "+02:00"), ("+01:00", "-05:00"), ("Z", "-08:00")])
+def test_dates_that_return_with_another_offset_are_not_doubled(
+    host, offsets, has_departure, day_count
+):
+    def import_days(name, days, offset):
+        rows = [f"r001,bus,2026-03-{day + 1:02}T00:00{offset}{departure}" for day in days]
+        return import_rows(host, name, rows, header)
+
+    header = "resident_id,choice,date" + ",dep_time" * has_departure
+    departure = ",08:10" * has_departure
+    import_days("first.csv", range(day_count), offsets[0])
+    with pytest.raises(InputError, match=OTHER_VALUES):
+        import_days("second.csv", range(day_count), offsets[1])
+    assert import_days("third.csv", [day_count], offsets[1]) == day_count + 1
+
+
 @pytest.mark.parametrize("clocks", [("", "T00:00+01:00"), ("T00:00-08:00", ""), ("T00:00Z", "")])
 def test_equal_trip_of_the_next_day_may_have_another_offset(host, clocks):
     import_rows(host, "first.csv", list_days(2, clock=clocks[0]), DATED)

@@ -325,13 +325,14 @@ def test_renumbered_trip_that_differs_in_one_cell_is_not_overwritten(host):
     assert "bus" in host.read_column("choice")
 
 
-def import_diaries(host, diaries, pattern="{}", mapping=""):
-    """Each diary is a list of values, whose trips are numbered from 1."""
+def import_diaries(host, diaries, pattern="{}", mapping="", step=1):
+    """Each diary is a list of values, whose trips are numbered from 1. None has no row."""
     rows = [
         f"r{index},{pattern.format(number)},bus,{value}\n"
         for index, values in enumerate(diaries)
         for number, value in enumerate(values, 1)
-    ]
+        if value is not None
+    ][::step]
     residents = [ResidentRow(f"r{index}", (), 1.0) for index in range(len(diaries))]
     text = "resident_id,trip_id,choice,time\n" + "".join(rows)
     return host.import_files(text, residents=residents, mapping=mapping).trip_count
@@ -344,6 +345,24 @@ def test_renumbered_week_of_equal_trips_with_shorter_and_longer_diaries_is_refus
     with pytest.raises(InputError, match="6 residents' diaries are shorter and 6 longer"):
         import_diaries(host, diaries, pattern)
     assert import_diaries(host, diaries, pattern, MERGE) == 126
+
+
+@pytest.mark.parametrize("pattern", ["{}", "T{}"])
+def test_renumbered_week_with_its_newest_trips_first_is_refused(host, pattern):
+    import_diaries(host, [[10] * 4] * 30, pattern, step=-1)
+    with pytest.raises(InputError, match="15 residents' diaries are shorter and 15 longer"):
+        import_diaries(host, [[10] * 3, [10] * 5] * 15, pattern, step=-1)
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_export_without_the_oldest_trips_needs_no_confirmation(host, step):
+    import_diaries(host, [[10] * 4] * 30, "T{}", step=step)
+    assert import_diaries(host, [[None, 10, 10, 10], [10] * 5] * 15, "T{}", step=step) == 135
+
+
+def test_longer_export_with_deleted_trips_needs_no_confirmation(host):
+    import_diaries(host, [[10] * 4] * 30)
+    assert import_diaries(host, [[10, None, 10, 10], [10] * 5] * 15) == 135
 
 
 def test_renumbered_week_with_a_quarter_of_other_trips_is_refused(host):

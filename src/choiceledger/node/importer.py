@@ -14,7 +14,7 @@ from choiceledger.node.capacity import (
     check_diary_lengths,
     load_fixed_capacity,
 )
-from choiceledger.node.claims import UNDECLARED, Claims, Declaration
+from choiceledger.node.claims import Claims, Declaration
 from choiceledger.node.enrolment import LinkFile, count_changed_rules, merge_residents
 from choiceledger.node.erasure import IncompleteErasureError, erase_in_place, erase_link
 from choiceledger.node.exports import find_resident_row
@@ -26,7 +26,7 @@ from choiceledger.node.inputs.plausibility import check_plausibility
 from choiceledger.node.inputs.settings import create_settings
 from choiceledger.node.recovery import ImportHistoryGuard
 from choiceledger.node.residents import ResidentRow
-from choiceledger.node.store import DiaryStore, StoredResident, StoreWriter
+from choiceledger.node.store import DiaryStore, StoredResident, StoreSnapshot, StoreWriter
 from choiceledger.node.store_file import descends_from
 from choiceledger.node.store_records import StoreRecords
 
@@ -40,7 +40,7 @@ class ImportSummary(msgspec.Struct, frozen=True):
         changed_rule_count: stored residents whose rule differs in the residents file. The ledger
             keeps the rule of a resident who is enrolled already.
         changed_key_count: stored residents who got a saved key, or the one on the ledger.
-        unlisted_resident_count: residents whom a replacement has left without a residents file.
+        unlisted_resident_count: stored residents whom a replacement has not listed.
         duplicate_trip_count: trips that the store or an earlier file already held.
         corrected_trip_count: rows that replaced other values of such a trip.
         updated_trip_count: stored trips that got new values from the residents' attributes.
@@ -139,7 +139,7 @@ def import_diaries(
                 merger.add_file(path, settings, find_row, check_plausibility)
         problems.raise_errors()
         is_emptied = replace_trips and previous.diaries.trip_count and not merger.input_trip_count
-        if is_emptied and not (allow_empty_diaries and residents):
+        if is_emptied and not (allow_empty_diaries and _has_no_stored_trips(previous, residents)):
             raise InputError("the files hold no trips, so --replace would discard every diary")
         trip_capacity = load_fixed_capacity(directory)
         declaration = Declaration(residents, enrolled_keys, replace_trips, allow_empty_diaries)
@@ -163,7 +163,7 @@ def import_diaries(
         new_resident_count=len(merged) - len(previous.residents),
         changed_rule_count=count_changed_rules(previous.residents, merged),
         changed_key_count=len(rekeyed_ids),
-        unlisted_resident_count=claims.counters.count(UNDECLARED) if replace_trips else 0,
+        unlisted_resident_count=sum(each < 0 for each in claims.counters) if replace_trips else 0,
         trip_count=trip_count,
         new_trip_count=trip_count - retained_trip_count + merger.removed_trip_count,
         duplicate_trip_count=merger.input_trip_count
@@ -184,6 +184,14 @@ def import_diaries(
             for key, column in settings.definitions.items()
             if stored_keys and key not in stored_keys
         ],
+    )
+
+
+def _has_no_stored_trips(store: StoreSnapshot, rows: Sequence[ResidentRow]) -> bool:
+    """Return whether rows list residents and none has a stored trip, as in one part of a split."""
+    listed_ids = {row.resident_id for row in rows if not row.is_omitted}
+    return bool(listed_ids) and listed_ids.isdisjoint(
+        store.residents[row].resident_id for row in np.flatnonzero(np.diff(store.diaries.offsets))
     )
 
 

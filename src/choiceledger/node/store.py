@@ -138,6 +138,8 @@ class StoreSnapshot:
         # Whether the store was given each row's diary, even if that is empty or erased by now.
         self.has_diary = np.array(manifest.trip_counts, np.int64) > 0
         self.has_diary[list(manifest.empty_diary_rows or ())] = True
+        self.discarded_diary_rows = manifest.discarded_diary_rows or ()
+        self.unchecked_rows = manifest.unchecked_rows or ()
         self.file_fingerprints = manifest.file_fingerprints or ()
         self.diaries = Diaries(np.zeros(1, np.int64), {})
         self.lineage: Lineage = ()
@@ -199,15 +201,16 @@ class StoreWriter:
         file_fingerprints: Sequence[bytes] = (),
         claim_counters: Sequence[int] = (),
         empty_diary_rows: Sequence[int] = (),
+        discarded_diary_rows: Sequence[int] = (),
+        unchecked_rows: Sequence[int] = (),
     ) -> None:
         assert len(residents) == len(trip_counts)
         assert sum(trip_counts) == sum(group.trip_count for group in self._row_groups)
         lineage = (*self._earlier_lineage, (self.import_counter, self.import_counter))
         diary_counter = self.previous.diary_counter if keeps_diaries else self.import_counter
         fields = residents, trip_counts, columns, self._row_groups, lineage, resident_id_parts
-        data = msgspec.msgpack.encode(
-            Manifest(*fields, diary_counter, file_fingerprints, claim_counters, empty_diary_rows)
-        )
+        claims = claim_counters, empty_diary_rows, discarded_diary_rows, unchecked_rows
+        data = msgspec.msgpack.encode(Manifest(*fields, diary_counter, file_fingerprints, *claims))
         header = Header(self.import_counter, self._file.tell(), zlib.crc32(data))
         self._file.write(data)
         self._file.seek(0)

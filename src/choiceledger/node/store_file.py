@@ -105,8 +105,8 @@ class Manifest(msgspec.Struct, frozen=True):
     lineage is as of the file's creation. resident_id_parts has the composite identifiers that
     other parts could spell too. diary_counter is that of the latest import that changed the diary
     of an earlier resident. file_fingerprints identify the imported files without trip identifiers.
-    claims.py defines claim_counters and empty_diary_rows. Older files lack these fields, and must
-    keep their layout.
+    claims.py defines claim_counters and the fields after it. Older files lack these fields, and
+    must keep their layout.
     """
 
     residents: Sequence[StoredResident] = ()
@@ -119,6 +119,8 @@ class Manifest(msgspec.Struct, frozen=True):
     file_fingerprints: Sequence[bytes] | msgspec.UnsetType = msgspec.UNSET
     claim_counters: Sequence[int] | msgspec.UnsetType = msgspec.UNSET
     empty_diary_rows: Sequence[int] | msgspec.UnsetType = msgspec.UNSET
+    discarded_diary_rows: Sequence[int] | msgspec.UnsetType = msgspec.UNSET
+    unchecked_rows: Sequence[int] | msgspec.UnsetType = msgspec.UNSET
 
     def locate_row_groups(self) -> Iterator[tuple[RowGroup, NDArray[np.int64]]]:
         """Yield each row group with its resident rows, one per trip."""

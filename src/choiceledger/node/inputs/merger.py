@@ -709,7 +709,7 @@ class TripMerger(ResidentSorter):
         )
         sources, residents = group.columns[_SOURCE_INDEX].astype(np.intp), group.resident_rows
         is_dated = find_dated_rows(group, date_keys)
-        times, is_date, time_keys = compute_trip_times(
+        times, is_date, midnights, time_keys = compute_trip_times(
             group, sources, date_keys, self.describe_columns()
         )
         value_keys = [key for key in self._column_names if key not in time_keys]
@@ -755,6 +755,7 @@ class TripMerger(ResidentSorter):
                 all_skipped[is_removing],
                 all_skipped[~is_removing],
                 is_date,
+                midnights,
             )
             if is_known:
                 # A later file of this import may remove such a row again.

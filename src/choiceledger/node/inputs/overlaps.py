@@ -79,6 +79,7 @@ class FileComparison(NamedTuple):
         removing: its skipped rows that remove an earlier trip.
         skipped: its other skipped rows.
         is_date: for every row, whether its time may be only a date.
+        midnights: for every row, the local midnight that may be its date, or NaN.
     """
 
     earlier: NDArray[np.intp]
@@ -88,6 +89,7 @@ class FileComparison(NamedTuple):
     removing: NDArray[np.intp]
     skipped: NDArray[np.intp]
     is_date: NDArray[np.bool_]
+    midnights: NDArray[np.float64]
 
 
 @dataclass
@@ -119,8 +121,10 @@ def compute_trip_times(
     sources: NDArray[np.intp],
     date_keys: Iterable[str],
     columns: Iterable[StoredColumn],
-) -> tuple[NDArray[np.float64], NDArray[np.bool_], list[str]]:
-    """Return each row's seconds since 1970 or NaN, which may be only dates, and the time keys.
+) -> tuple[NDArray[np.float64], NDArray[np.bool_], NDArray[np.float64], list[str]]:
+    """Return each row's seconds since 1970 or NaN, is_date, midnights and the time keys.
+
+    FileComparison defines is_date and midnights. Each source may have its own zone for the latter.
 
     A resident's trips are dated by the column with the most distinct dates. A date that is constant
     in a diary dates nothing, unless it is named like a trip's. Nor does an instant that most trips
@@ -144,6 +148,9 @@ def compute_trip_times(
         is_date[is_best] = "date" in key or not _DEPARTURE_NAME.fullmatch(key)
         best_counts = np.maximum(best_counts, counts[residents])
     times[np.isinf(times)] = np.nan
+    diary_parts = np.unique(residents + 1j * sources, return_inverse=True)[1]
+    is_midnight = _find_local_midnights(TripBlock(diary_parts, group.row_numbers, {}), times)
+    midnights = np.where((times % _DAY_SECONDS == 0) | (is_date & is_midnight), times, np.nan)
     is_date = (times % _DAY_SECONDS == 0) | (is_date & _find_local_midnights(group, times))
     for column in columns if time_keys else ():
         key = column.name.casefold()
@@ -153,7 +160,7 @@ def compute_trip_times(
             times[has_departure] += np.take(seconds, values[has_departure].astype(np.intp))
             is_date &= ~has_departure
             time_keys.append(key)
-    return times, is_date, time_keys
+    return times, is_date, midnights, time_keys
 
 
 def _find_local_midnights(group: TripBlock, times: NDArray[np.float64]) -> NDArray[np.bool_]:
@@ -299,12 +306,11 @@ def find_possible_date_changes(
     if is_interleaved[added].any():
         is_moved = _match_rows(group, times // _DAY_SECONDS, added, rows.omitted, value_keys)
         is_doubtful |= is_interleaved[added] & is_moved
-    # A date may return as its local midnight, or the reverse.
-    is_midnight = times % _DAY_SECONDS == 0
-    is_respelled = is_midnight[added].all() != is_midnight[rows.omitted].all()
-    if is_respelled and rows.is_date[np.append(added, rows.omitted)].all():
-        days = np.ceil((times - _MAX_WESTERN_OFFSET_SECONDS) / _DAY_SECONDS)
-        is_doubtful |= _match_rows(group, days, added, rows.omitted, value_keys)
+    # A date may return as its midnight in another time zone.
+    if np.isfinite(rows.midnights[np.append(added, rows.omitted)]).all():
+        days = np.ceil((rows.midnights - _MAX_WESTERN_OFFSET_SECONDS) / _DAY_SECONDS)
+        local_times = days * _DAY_SECONDS + times - rows.midnights
+        is_doubtful |= _match_rows(group, local_times, added, rows.omitted, value_keys)
     return added[is_doubtful]
 
 

@@ -80,12 +80,15 @@ def read_residents(path: Path, ignored_names: Iterable[str] = ()) -> list[Reside
             resident = ResidentRow(**dict(zip(columns, values, strict=True)))
             identity = resident.node, resident.resident_id
             first_row, first = first_rows.setdefault(identity, (row_number, resident))
-            if first != resident:
+            # The saved residents of two parts of a split mark each other's as omitted.
+            if first != msgspec.structs.replace(resident, is_omitted=first.is_omitted):
                 location = format_location(path, row_number, "resident_id")
                 raise InputError(
                     f"{location}: {resident.resident_id!r} is also in row {first_row}, "
                     "with other values"
                 )
+            if first.is_omitted:
+                first_rows[identity] = first_row, resident
     return [resident for _, resident in first_rows.values()]
 
 

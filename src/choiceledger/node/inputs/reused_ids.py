@@ -109,10 +109,14 @@ def find_restarted_diaries(
     return is_restarted
 
 
-def _sort_trips(group: TripBlock, rows: NDArray[np.intp]) -> NDArray[np.intp]:
+def _sort_trips(
+    group: TripBlock, rows: NDArray[np.intp], is_newest_first: bool = False
+) -> NDArray[np.intp]:
     """Sort rows by resident and number. Hashes have no order, so they keep that of their rows."""
     numbers = np.maximum(group.columns[TRIP_ID_COLUMN][rows], -1)
-    return rows[np.lexsort((rows, numbers, group.resident_rows[rows]))]
+    return rows[
+        np.lexsort((-rows if is_newest_first else rows, numbers, group.resident_rows[rows]))
+    ]
 
 
 @dataclass
@@ -132,12 +136,18 @@ class DiaryLengths:
         self, group: TripBlock, earlier: NDArray[np.intp], rows: NDArray[np.intp]
     ) -> None:
         """earlier has one row for each trip of earlier sources, and rows are the file's."""
-        residents = group.resident_rows
-        keys, earlier = residents + 1j * group.columns[TRIP_ID_COLUMN], _sort_trips(group, earlier)
-        first = earlier[np.diff(residents[earlier], prepend=-1) != 0]
-        repeated = residents[first[np.isin(keys[first], keys[rows])]]
-        has_omitted = np.isin(repeated, residents[earlier[~np.isin(keys[earlier], keys[rows])]])
-        has_added = np.isin(repeated, residents[rows[~np.isin(keys[rows], keys[earlier])]])
+        residents, trip_ids = group.resident_rows, group.columns[TRIP_ID_COLUMN]
+        keys, rows = residents + 1j * trip_ids, rows[np.argsort(residents[rows], kind="stable")]
+        is_added = ~np.isin(keys[rows], keys[earlier])
+        # A file that has its newest trips first has the added ones before the repeated ones.
+        steps = np.diff(is_added.astype(np.int64))[np.diff(residents[rows]) == 0]
+        earlier = _sort_trips(group, earlier, is_newest_first=bool(steps.sum() < 0))
+        is_omitted = ~np.isin(keys[earlier], keys[rows])
+        repeated = residents[earlier[~is_omitted & (np.diff(residents[earlier], prepend=-1) != 0)]]
+        # A numbering that restarts lacks the highest number. Any hash may be that one.
+        is_omitted &= (np.diff(residents[earlier], append=-1) != 0) | (trip_ids[earlier] < 0)
+        has_omitted = np.isin(repeated, residents[earlier[is_omitted]])
+        has_added = np.isin(repeated, residents[rows[is_added]])
         shorter = repeated[has_omitted & ~has_added]
         self.repeated_count += len(repeated)
         self.shorter_count += len(shorter)
