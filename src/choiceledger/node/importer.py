@@ -191,7 +191,8 @@ def _has_no_stored_trips(store: StoreSnapshot, rows: Sequence[ResidentRow]) -> b
     """Return whether rows list residents and none has a stored trip, as in one part of a split."""
     listed_ids = {row.resident_id for row in rows if not row.is_omitted}
     return bool(listed_ids) and listed_ids.isdisjoint(
-        store.residents[row].resident_id for row in np.flatnonzero(np.diff(store.diaries.offsets))
+        store.residents[row].resident_id
+        for row in np.flatnonzero(np.diff(store.diaries.offsets)).tolist()
     )
 
 
