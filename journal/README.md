@@ -329,6 +329,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Erased residents, and those of an empty node, stayed eligible](bug-residents-without-diaries.md)
 - [A node with a fixed capacity could not start on a full disk](bug-restart-on-full-disk-fails.md)
 - [Operators that were restored at other addresses never reached one another](bug-restore-at-new-addresses.md)
+- [A second restore keeps the abandoned history's epoch keys](bug-restore-reuses-epoch-key.md)
 - [Operators that were all restored recovered without a vouch](bug-restore-without-vouch.md)
 - [Restored jobs resumed by themselves](bug-restored-jobs-resume.md)
 - [A restored minority formed a second ledger](bug-restored-minority-forks.md)

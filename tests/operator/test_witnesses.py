@@ -65,3 +65,26 @@ def test_residents_who_moved_before_the_query_count_for_their_new_node():
     assert ledger.apply_statement(2, entries.ResidentsMoved(0, 1, keys)).error is None
     ledger.start_session(2)
     assert vouch_after_seal(ledger, [2], minimum_node_count=1)(2) is SealStatus.UNIQUE
+
+
+def test_nodes_outside_the_cohort_do_not_let_one_node_decide():
+    ledger = Ledger(node_count=5)
+    for index in range(3):
+        ledger.enrol_residents(index, range(2000 * (index + 1), 2000 * (index + 2)))
+    assess_seal = vouch_after_seal(ledger, [0, 1, 2])
+    assert assess_seal(0, 3, 4) is SealStatus.UNDECIDED
+    assert assess_seal(1) is SealStatus.UNIQUE
+
+
+@pytest.mark.xfail(strict=True, reason="a checkpoint does not show when the node received it")
+def test_node_that_was_rebuilt_after_a_vouch_is_no_witness_for_a_later_leader():
+    ledger = Ledger(node_count=4)
+    vouch_after_seal(ledger, [0, 1, 2, 3])
+    local = SimpleNamespace(
+        state=ledger.state, now_ms=0, replica=SimpleNamespace(get_hash=lambda _: b"h")
+    )
+    for checkpoint in None, Checkpoint(1, b"h", 1):
+        witnesses = SealWitnesses(local)
+        for index in range(4):
+            witnesses.admit_node(f"node-{index}", checkpoint)
+        assert witnesses.assess_seal(ledger.get_job().query) is SealStatus.UNPROVEN

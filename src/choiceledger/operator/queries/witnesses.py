@@ -8,8 +8,8 @@ A query that was sealed before the vouch needs witnesses. An abandoned history m
 for another cohort, and shares for two cohorts would unmask their difference. Only a later leader
 could have sealed that cohort, and each of its nodes would have stored a checkpoint from that leader
 first. So no other seal exists once the query's remaining nodes are too few for one, or hold too few
-residents. A node's disk can be old too, so the leader waits for a majority of witnesses. Once no
-more arrive, fewer suffice if no single one decides.
+residents. A node's disk can be old too, so the leader waits for a majority of witnesses, or until
+no more arrive, and no single one may decide.
 """
 
 from enum import Enum, auto
@@ -77,9 +77,7 @@ class SealWitnesses:
             # A void only frees the other jobs, and most would wait while most residents are away.
             is_void = is_complete or (is_final and self._have_most_residents_returned(query))
             return SealStatus.UNPROVEN if is_void else SealStatus.UNDECIDED
-        if 2 * len(witness_indices) > len(query.sessions):
-            return SealStatus.UNIQUE
-        if not is_final:
+        if not (is_final or 2 * len(witness_indices) > len(query.sessions)):
             return SealStatus.UNDECIDED
         other_indices = set(query.seal.node_indices).difference(witness_indices)
         if not (
