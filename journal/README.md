@@ -114,6 +114,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One blank departure changed other residents' periods](bug-blank-departure-changes-other-trips.md)
 - [TRUE and 1 did not match the label yes](bug-boolean-spellings-miss-category.md)
 - [Bounds that spoiled a fit](bug-bounds-in-fits.md)
+- [The information test rejects true maxima of Box-Cox terms](bug-box-cox-maximum-rejected.md)
 - [Fits that spend their budget without an estimate](bug-budget-spent-on-marginal-fits.md)
 - [A burst on a busy machine had its connections closed](bug-burst-closes-connections.md)
 - [A weighted `calibrate` accepted a target that a few large weights make unreachable](bug-calibrate-weighted-reachability.md)

@@ -21,7 +21,7 @@ So this function rejects them. The shared power fails the first condition. On Lo
 of 1.24 is rejected, which only the second condition can do: the regression on the other axes must
 have amplified the noise. The other axes' ratio of over 2 also multiplies the variance of fits that pass.
 
-**Attempts.** Only this diagnosis; no patch was run. Lower limits would accept these fits, but they
+**Attempts.** [Passing inconclusive tests](bug-weak-term-costs-other-estimates.md#inconclusive-information-tests) admitted wrong fits. Lower limits would accept these fits, but they
 are what rejects a search that stalled on a ridge, and there was no time to validate others against
 those cases. A shared power in a model of 6 parameters did not show the bug (6 of 6 converged).
 
