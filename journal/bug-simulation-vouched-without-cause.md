@@ -1,6 +1,6 @@
 # The simulation vouched for any expired lease
 
-Found by an independent model reviewer of the changed tests.
+Found by an independent model tester who read the changed tests.
 
 **How it showed.** With `has_lease_expired` forced to true, 40 of 40 consensus seeds still passed. Without the harness's vouch, 10 did.
 
