@@ -1,6 +1,8 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from choiceledger.dictionary.files import format_dictionary
 from choiceledger.dictionary.models import check_expression
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.model.expressions import parse_data_expression
@@ -170,23 +172,36 @@ def test_draft_tells_longer_trips_from_another_unit(tmp_path, trips, scales):
     read_pooled_inputs(model_text, paths, tmp_path / "mapping.toml")
 
 
-@pytest.mark.xfail(strict=True, reason="no file shows that the unit is wrong if all files share it")
-def test_draft_notices_a_unit_that_all_files_share(tmp_path, trips):
+def test_declared_median_range_notices_a_unit_that_all_files_share(tmp_path, trips):
+    pilot_profile = profile_file(create_settings(None), write_files(tmp_path, trips)[0])
+    dictionary = draft_dictionary([pilot_profile], ())
+    columns = tuple(replace(each, maximum=None) for each in dictionary.columns)
+    (path := tmp_path / "dictionary.toml").write_text(
+        format_dictionary(replace(dictionary, columns=columns))
+    )
+    read_pooled_inputs(MODEL_TEXT, write_files(tmp_path, trips), dictionary_path=path)
     trips["time_cycle"] *= 60
-    with pytest.raises(ChoiceLedgerError, match="time_cycle"):
-        read_pooled_inputs(MODEL_TEXT, write_files(tmp_path, trips))
+    with pytest.raises(ChoiceLedgerError, match=r"time_cycle.*median"):
+        read_pooled_inputs(MODEL_TEXT, write_files(tmp_path, trips), dictionary_path=path)
 
 
-@pytest.mark.xfail(strict=True, reason="a draft's range must include every value, without noise")
-def test_draft_does_not_show_one_residents_extreme_value(tmp_path, trips):
-    def draft_maximum():
+@pytest.mark.parametrize(
+    ("row_count", "message"), [(0, "hold no usable trip"), (None, "purpose is empty in every")]
+)
+def test_diary_without_values_is_not_reported_as_numbers(tmp_path, trips, row_count, message):
+    trips.assign(purpose="")[:row_count].to_csv(path := tmp_path / "diary.csv", index=False)
+    with pytest.raises(ChoiceLedgerError, match=message):
+        read_pooled_inputs(f"filter = \"purpose == 'work'\"\n{MODEL_TEXT}", [path])
+
+
+def test_draft_shows_an_extreme_value_to_one_significant_digit(tmp_path, trips):
+    def draft_maximum(value):
+        trips.loc[7, "time_cycle"] = value
         paths = write_files(tmp_path, trips)
         profiles = [profile_file(create_settings(None), path) for path in paths]
         return draft_dictionary(profiles, (), True).find_column("time_cycle").maximum
 
-    expected = draft_maximum()
-    trips.loc[7, "time_cycle"] = 120
-    assert draft_maximum() == expected
+    assert draft_maximum(90) == draft_maximum(120) == 200
 
 
 @pytest.mark.parametrize(("resident_count", "expected"), [(4, ()), (5, ("dialysis", "work"))])

@@ -15,6 +15,7 @@ from choiceledger.dictionary.constraints import apply_constraints
 from choiceledger.dictionary.errors import suggest_name
 from choiceledger.dictionary.files import read_dictionary
 from choiceledger.dictionary.models import resolve_model
+from choiceledger.dictionary.naming import compute_column_key
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.dictionary.violations import describe_violations
 from choiceledger.model.diaries import Diaries
@@ -59,6 +60,7 @@ def read_pooled_inputs(
             tables.append(table)
             report_progress(len(tables), len(diary_paths))
         if dictionary is None:
+            _require_values(tables, model)
             profiles = [table.profiles[0] for table in tables]
             dictionary = draft_dictionary(profiles, settings.mapping.modes)
             with explain_draft():
@@ -81,6 +83,16 @@ def _require_columns(table: DiaryTable, model: Model) -> None:
         if table.diaries.trip_count and name not in table.diaries.columns:
             suggestion = suggest_name(name, profile.column_names)
             raise InputError(f"{profile.path} has no column {name!r}{suggestion}")
+
+
+def _require_values(tables: Sequence[DiaryTable], model: Model) -> None:
+    """A draft cannot tell the type of a column that has no value."""
+    profiles = [table.profiles[0] for table in tables if table.diaries.trip_count]
+    if not profiles:
+        raise InputError("the diary files hold no usable trip")
+    for key in map(compute_column_key, model.column_names):
+        if not any(profile.columns[key].kind for profile in profiles):
+            raise InputError(f"column {profiles[0].columns[key].name} is empty in every diary file")
 
 
 def _check_table(settings: ImportSettings, dictionary: Dictionary, table: DiaryTable) -> None:

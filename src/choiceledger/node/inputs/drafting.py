@@ -49,13 +49,13 @@ def draft_dictionary(
     An income that is constant in a pilot can change later. So unless has_all_diaries, only a column
     that is named like a weight is declared per_resident.
     """
-    profiles = [profile for profile in profiles if profile.resident_count] or profiles
+    profiles = [profile for profile in profiles if profile.resident_count]
     column_files: dict[str, list[FileProfile]] = {}
     for profile in profiles:
         for key in profile.columns:
             column_files.setdefault(key, []).append(profile)
     if not column_files:
-        raise InputError("the diary files are empty, so no data dictionary can be drafted")
+        raise InputError("the diary files hold no trips, so no data dictionary can be drafted")
     check_distance_units(profiles)
     choice_codes: list[float] = []
     if not mode_names and CHOICE_COLUMN in column_files:

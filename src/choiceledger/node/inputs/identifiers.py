@@ -16,6 +16,8 @@ SERIAL_NUMBER = re.compile("0|[1-9][0-9]{0,14}")
 
 _WHOLE_NUMBER = re.compile(r"(\d+)\.0+")
 _ROUNDED_NUMBER = re.compile(r"\d(?:[.,]\d+)?[eE]\+\d+")
+# R writes a number in this form, with all of its digits, where that is shorter than the plain one.
+_SHORTEST_NUMBER = re.compile(r"[1-9](?:[.,]\d*[1-9])?e\+(?:0\d|10)")
 _HEXADECIMAL_CODE = re.compile("[0-9a-f-]{24,}|[0-9A-F-]{24,}")
 _NEGATIVE_OFFSET = r"-(?:(?:0\d|1[0-2]):?00|0[239]:?30)"
 # Stricter than parse_time, which reads a suffix such as _17-15 or 08:00-08:45 as a time with an
@@ -46,10 +48,17 @@ _GENERATED_CODE = re.compile(
 
 
 def parse_identifier(text: str) -> str:
-    """Return an identifier without the '.0' that a whole number gains in a float column."""
+    """Return an identifier without the '.0' or the exponent that it gains in a float column.
+
+    Spreadsheets round from 12 digits. Below that, a rounded form is longer than the plain number.
+    """
     if not text:
         raise ValueError("the value is missing")
     if _ROUNDED_NUMBER.fullmatch(text):
+        if _SHORTEST_NUMBER.fullmatch(text):
+            digits = f"{float(text.replace(',', '.')):.0f}"
+            if len(text) < len(digits):
+                return digits
         raise ValueError(
             f"{text!r} is an identifier that a spreadsheet has rounded; export the original "
             "column as text"

@@ -14,6 +14,7 @@ from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.mapping import (
     POPULATION_MAPPING,
     DiaryMapping,
+    list_names,
     read_mapping,
 )
 from choiceledger.node.inputs.table_files import TableFile
@@ -96,12 +97,22 @@ def _load_network(mapping: DiaryMapping, dictionary: Dictionary | None) -> "Netw
 
 
 def _split_mapping(mapping: DiaryMapping, path: Path) -> tuple[DiaryMapping, DiaryMapping]:
-    """Return one mapping for the diary files, and one for the columns of the table at path."""
-    keys = TableFile(path, "resident_id", mapping.encoding).column_names
+    """Return one mapping for the diary files, and one for the columns of the table at path.
+
+    The table names its residents in a column resident_id, or else as the diary files do.
+    """
+    id_names = ["resident_id"]
+    try:
+        keys = TableFile(path, id_names[0], mapping.encoding).column_names
+    except InputError:
+        id_names = list_names(mapping.resident_id)
+        keys = TableFile(path, id_names[0], mapping.encoding).column_names
+    shared_keys = {compute_column_key(name) for name in list_names(mapping.resident_id)}
 
     def select_entries(is_attribute: bool) -> dict[str, Any]:
         def is_selected(name: str) -> bool:
-            return (compute_column_key(name) in keys) == is_attribute
+            key = compute_column_key(name)
+            return key in keys if is_attribute else key not in keys or key in shared_keys
 
         return {
             "keep": mapping.keep and list(filter(is_selected, mapping.keep)),
@@ -116,6 +127,6 @@ def _split_mapping(mapping: DiaryMapping, path: Path) -> tuple[DiaryMapping, Dia
     return (
         msgspec.structs.replace(mapping, **select_entries(False)),
         msgspec.structs.replace(
-            mapping, **select_entries(True), resident_id="resident_id", trip_id=None
+            mapping, **select_entries(True), resident_id=id_names, trip_id=None
         ),
     )

@@ -1,6 +1,7 @@
 """Streams a delimited text file or a Parquet file as batches that know their row numbers."""
 
 import collections
+import copy
 import csv
 import io
 import itertools
@@ -163,6 +164,19 @@ def _format_cell(value: object) -> str:
     return " ".join(text.split())
 
 
+def _parse_record(line: str, later_lines: Iterator[str], delimiter: str) -> tuple[list[str], int]:
+    """Return the fields of the record that starts with line, and the number of its later_lines.
+
+    Only a well-formed record spans lines, so a title's stray quotation mark cannot hide the header.
+    """
+    lines = itertools.chain([line], later_lines)
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+    try:
+        return next(reader), reader.line_num - 1
+    except csv.Error:
+        return next(csv.reader([line], delimiter=delimiter, skipinitialspace=True)), 0
+
+
 def _classify_identifier(text: str) -> tuple[bool, ...]:
     """Return whether text has a digit, a letter and a space, which tells most codes from prose."""
     text = text.strip(' "')
@@ -216,6 +230,8 @@ class TableFile:
         self._identifier_key = compute_column_key(identifier_column)
         self._encoding = encoding
         self._header_row = 0
+        # The line breaks inside the header's quoted names, which are no rows of a spreadsheet.
+        self._header_break_count = 0
         self._has_data_rows = False
         with path.open("rb") as file:
             self._is_parquet = file.read(4) == b"PAR1"
@@ -269,7 +285,11 @@ class TableFile:
         text_names = [field.name for field in schema if field.type in _TEXT_TYPES]
         # Without a buffer size, a whole row group is read at once.
         with pyarrow.parquet.ParquetFile(
-            self.path, buffer_size=2**16, pre_buffer=False, read_dictionary=text_names
+            self.path,
+            buffer_size=2**16,
+            pre_buffer=False,
+            read_dictionary=text_names,
+            page_checksum_verification=True,
         ) as file:
             row_number = 1
             for records in file.iter_batches(batch_size, use_threads=False):
@@ -302,15 +322,17 @@ class TableFile:
     def _find_header(self) -> list[str]:
         """Return the first row that names the identifier column. Rows above it are a title."""
         with io.TextIOWrapper(self._open_stream(), self._encoding) as file:
-            lines = iter(lambda: file.readline(_CSV_BLOCK_BYTES), "")
+            [lines] = itertools.tee(iter(lambda: file.readline(_CSV_BLOCK_BYTES), ""), 1)
             is_blank = True
             for row_number, line in enumerate(itertools.islice(lines, _MAX_HEADER_ROW), 1):
                 is_blank = is_blank and not line.strip()
                 for delimiter in _DELIMITERS:
-                    fields = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+                    fields, break_count = _parse_record(line, copy.copy(lines), delimiter)
                     if len(fields) > 1 and self._identifier_key in map(compute_column_key, fields):
                         self.delimiter, self._header_row = delimiter, row_number
-                        self._has_data_rows = any(map(str.strip, lines))
+                        self._header_break_count = break_count
+                        later_lines = itertools.islice(lines, break_count, None)
+                        self._has_data_rows = any(map(str.strip, later_lines))
                         return fields
             if is_blank and not any(map(str.strip, lines)):
                 return []
@@ -326,7 +348,8 @@ class TableFile:
 
         def record_irregular_row(row: pyarrow.csv.InvalidRow) -> str:
             is_blank = not row.text.strip(f"{self.delimiter} \t")
-            irregular_rows[row.number] = 0 if is_blank else row.actual_columns
+            row_number = row.number - self._header_break_count
+            irregular_rows[row_number] = 0 if is_blank else row.actual_columns
             return "skip"
 
         names = [str(index) for index in range(len(self._header))]
@@ -338,7 +361,7 @@ class TableFile:
                 pyarrow.csv.ReadOptions(
                     use_threads=False,
                     block_size=_CSV_BLOCK_BYTES,
-                    skip_rows=self._header_row,
+                    skip_rows=self._header_row + self._header_break_count,
                     column_names=names,
                     encoding="utf8" if self._encoding == "utf-8-sig" else self._encoding,
                 ),
@@ -433,7 +456,8 @@ class TableFile:
         is_blank = np.ones(len(batch.records), bool)
         for name, values in zip(self._header, batch.records.columns, strict=True):
             is_empty = pc.or_kleene(values.is_null(), pc.utf8_is_space(values))
-            is_empty = pc.or_kleene(is_empty, pc.equal(pc.utf8_trim(values, " \ufeff"), name))
+            texts = pc.replace_substring(values, "\r\n", "\n") if "\n" in name else values
+            is_empty = pc.or_kleene(is_empty, pc.equal(pc.utf8_trim(texts, " \ufeff"), name))
             is_blank &= is_empty.to_numpy(zero_copy_only=False)
             if not is_blank.any():
                 break

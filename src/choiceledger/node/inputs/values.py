@@ -29,6 +29,8 @@ _NUMBER = re.compile(r"[-+]?(?:\d+[.,]?\d*|[.,]\d+)(?:[eE][-+]?\d+)?|[-+]?(?i:in
 _GROUPED_NUMBER = re.compile(r"[-+]?[1-9]\d{0,2}([.,' ])\d{3}(?:\1\d{3})*(?!\1)(?:([.,])\d*)?")
 # A number with a unit, a currency or brackets: 12 min, $1.50, CHF 3, (0.8).
 _QUANTITY = re.compile(r"\W{0,3}(?:[A-Z]{3} )?\d[\d.,' ]*\D*")
+# The label of an open range is text, like that of a closed one: <25k, 60+, 3 or more, 65 and over.
+_OPEN_RANGE = re.compile(r"[<>≤≥].*|.*(?:\+|(?<![a-z])(?:and|or|plus|&)(?![a-z])).*", re.IGNORECASE)
 _CANONICAL_INTEGER = re.compile(r"-?(?:0|[1-9]\d{0,14})(?:\.0)?")
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
 # The start of a date in any order: 2026-03-02, 2/3/26, 02.03.2026, 2 Mar 2026.
@@ -170,7 +172,7 @@ class ValueParser:
             return None if number in self._missing_numbers else number
         if _ANY_DATE.match(text) or _normalize_date(text) != text:
             return parse_time(text)
-        if _QUANTITY.fullmatch(text):
+        if _QUANTITY.fullmatch(text) and not _OPEN_RANGE.fullmatch(text):
             raise ValueError(
                 f"{text!r} is not a number; write the number alone, or list the column under "
                 "text or ignore in the mapping file"
