@@ -33,7 +33,7 @@ from choiceledger.queries.node_weights import MAX_ABSENCE_PERCENT, WeightCalibra
 
 # A node answers queries only if it, its relay and the leader have the same version. It advances
 # whenever an earlier release's node would reject or misread a job or a query.
-QUERY_VERSION = 4
+QUERY_VERSION = 5
 HEARTBEAT_INTERVAL_MS = 500
 # A shorter query fits into one TCP segment as it is.
 _MAX_UNPACKED_PAYLOAD_BYTES = 1000

@@ -204,7 +204,7 @@ def test_either_name_of_a_moved_residents_node_finds_the_earlier_queries(tmp_pat
     assert record.included is True
 
 
-@pytest.mark.parametrize("format_version", [1, 2, 3, 4])
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4, 5])
 def test_malformed_proposals_pass_only_in_the_formats_whose_leaders_appended_them(
     tmp_path, format_version
 ):

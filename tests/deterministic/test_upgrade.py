@@ -65,6 +65,7 @@ def test_upgrade_waits_until_a_job_that_has_spent_is_cancelled(system, earlier_v
     wait_until_finished(system, submit_job(system))
 
 
+@pytest.mark.parametrize("earlier_version", [3])
 def test_outage_limits_of_an_earlier_releases_job_can_change_during_the_upgrade(system):
     job = system.job
     limits = job.outage_limits, entries.OutageLimits(40)
@@ -135,6 +136,7 @@ def test_release_without_job_continue_cannot_resume_its_restored_job(system):
     assert not system.promises.reference.registry.accepts_sessions
 
 
+@pytest.mark.parametrize("earlier_version", [3])
 def test_earlier_release_gets_no_node_session_while_its_restored_job_is_held(system):
     job, registry = system.job, system.promises.reference.registry
     restore_operators(system)

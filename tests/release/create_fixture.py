@@ -17,6 +17,7 @@ import tarfile
 from pathlib import Path
 
 from choiceledger import consortium
+from choiceledger.ledger.entries import FORMAT_VERSION
 from choiceledger.simulation import cluster as cluster_module
 from choiceledger.simulation import launcher
 from choiceledger.simulation.workspace import open_workspace
@@ -29,6 +30,11 @@ FIRST_PORT = 10_870
 LINKED_RESIDENTS = "resident_id,purposes,epsilon_allowance\nlinked,planning,1000\n"
 LINKED_DIARY = (
     "resident_id,time_drive,time_transit,cost_drive,cost_transit,choice\nlinked,1,2,2,1,drive\n"
+)
+POWER_MODEL_TEXT = (
+    MODEL_TEXT.replace("b_cost = {}", "b_cost = {}\npower = {}")
+    .replace("* time_drive", "* time_drive ** power")
+    .replace("* time_transit", "* time_transit ** power")
 )
 
 
@@ -82,6 +88,10 @@ def create_history(cluster):
         run_job("tabulate", "tabulate", "count", "share choice", "mean time_drive(0, 2)")
         run_job("screen", "screen", "fit", "--term", "b_far = transit: time_drive > 2")
         run_job("validate", "validate", "fit")
+    if FORMAT_VERSION >= 4:  # The earlier archives predate these jobs.
+        run_job("calibrate", "calibrate", "fit", "--target", "drive = 0.5; transit = 0.5")
+        Path("population/power.toml").write_text(POWER_MODEL_TEXT)
+        run_job("power", "fit", "population/power.toml", epsilon=200)
     run_job("tiny", "fit", "population/model.toml", "--iterations", 1, epsilon=0.05)
     launcher.stop_processes([cluster.get_pid_file("node-2").find_process()])
     for job_id in ("cancelled", "paused"):

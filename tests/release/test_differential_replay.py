@@ -26,7 +26,7 @@ def replay_ledgers(release):
             assert actual == expected, f"replay differs: {seed=}, {index=}, {outcome.message}"
 
 
-@pytest.mark.parametrize("release", ["9910925", "564bd18", "840798c"])
+@pytest.mark.parametrize("release", ["9910925", "564bd18", "840798c", "4f6402e"])
 def test_random_ledgers_replay_as_in_the_release(release):
     replay_ledgers(release)
 

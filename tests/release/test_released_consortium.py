@@ -35,7 +35,7 @@ def assert_includes(actual, expected):
     assert select_fields(actual, expected) == expected
 
 
-@pytest.fixture(params=["9910925", "564bd18", "840798c"])
+@pytest.fixture(params=["9910925", "564bd18", "840798c", "4f6402e"])
 def release(request):
     return request.param
 

@@ -12,7 +12,7 @@ from pyroaring import BitMap
 # The version of snapshots and of the job archive. Raise it when a stored field changes its meaning,
 # or when a new field's default is wrong for entries that were applied before it existed. Raise it
 # also when an array gains a field, because the earlier release would adopt a cache and then fail.
-CACHE_FORMAT_VERSION = 3
+CACHE_FORMAT_VERSION = 4
 
 _Record = TypeVar("_Record")
 

@@ -26,7 +26,7 @@ from choiceledger.queries.records import (
     Task,
 )
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 # The leader appends no larger entry, so that each fits into one frame with its batch.
 MAX_ENTRY_BYTES = 14 * 2**20
 MINIMUM_COHORT_SIZE = 500

@@ -76,7 +76,8 @@ class FormatRules:
     separates_unlisted_pairs: bool = True
 
 
-_FORMAT_4 = FormatRules()
+_FORMAT_5 = FormatRules()
+_FORMAT_4 = replace(_FORMAT_5)
 _FORMAT_3 = replace(
     _FORMAT_4,
     validates_proposals=False,
@@ -117,4 +118,4 @@ _FORMAT_1 = replace(
 
 def get_format_rules(format_version: int) -> FormatRules:
     """format_version is 0 before the genesis entry."""
-    return {4: _FORMAT_4, 3: _FORMAT_3, 2: _FORMAT_2}.get(format_version, _FORMAT_1)
+    return {5: _FORMAT_5, 4: _FORMAT_4, 3: _FORMAT_3, 2: _FORMAT_2}.get(format_version, _FORMAT_1)
