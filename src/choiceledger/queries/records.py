@@ -16,7 +16,11 @@ MAX_WORD_COUNT = 16384
 MAX_QUERIES_IN_FLIGHT = 16
 
 
-class FitTask(msgspec.Struct, frozen=True, tag="fit", omit_defaults=True):
+class _Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """An operator must not ignore a field that a later release has added."""
+
+
+class FitTask(_Record, frozen=True, tag="fit", omit_defaults=True):
     """Estimate a model.
 
     Attributes:
@@ -37,7 +41,7 @@ class FitTask(msgspec.Struct, frozen=True, tag="fit", omit_defaults=True):
     continuous_columns: tuple[str, ...] = ()
 
 
-class FittedModel(msgspec.Struct, frozen=True):
+class FittedModel(_Record, frozen=True):
     """A model file with the estimates of a finished fit.
 
     Attributes:
@@ -59,14 +63,14 @@ class FittedModel(msgspec.Struct, frozen=True):
     skew_factors: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
-class Weight(msgspec.Struct, frozen=True):
+class Weight(_Record, frozen=True):
     """The column that holds each trip's weight. Larger weights are reduced to maximum."""
 
     column: str
     maximum: float
 
 
-class Classification(msgspec.Struct, frozen=True, omit_defaults=True):
+class Classification(_Record, frozen=True, omit_defaults=True):
     """Divides trips by a column: by its labels, or else by cutting at each of the edges."""
 
     column: str
@@ -77,7 +81,7 @@ class Classification(msgspec.Struct, frozen=True, omit_defaults=True):
 TableStatistic = Literal["count", "share", "mean"]
 
 
-class TableDefinition(msgspec.Struct, frozen=True, omit_defaults=True):
+class TableDefinition(_Record, frozen=True, omit_defaults=True):
     """One table of a tabulation. A segment has one class of each item of segmentation.
 
     Attributes:
@@ -91,7 +95,7 @@ class TableDefinition(msgspec.Struct, frozen=True, omit_defaults=True):
     is_partial: bool = False
 
 
-class PredictionTask(msgspec.Struct, frozen=True, tag="predict"):
+class PredictionTask(_Record, frozen=True, tag="predict"):
     """Predict shares as recorded, under changes, and under each of the named scenarios.
 
     changes and each scenario map a column to an expression for its new value.
@@ -113,7 +117,7 @@ class PredictionTask(msgspec.Struct, frozen=True, tag="predict"):
     column_ranges: dict[str, tuple[float, float]] = {}
 
 
-class ElasticityTask(msgspec.Struct, frozen=True, tag="elasticities"):
+class ElasticityTask(_Record, frozen=True, tag="elasticities"):
     """Estimate the elasticity of every alternative's share with respect to each column."""
 
     fits: tuple[FittedModel]
@@ -122,7 +126,7 @@ class ElasticityTask(msgspec.Struct, frozen=True, tag="elasticities"):
     column_ranges: dict[str, tuple[float, float]] = {}
 
 
-class ComparisonTask(msgspec.Struct, frozen=True, tag="compare", omit_defaults=True):
+class ComparisonTask(_Record, frozen=True, tag="compare", omit_defaults=True):
     """Score two fitted models on one cohort. A calibrated model has no covariance.
 
     column_ranges and column_labels are the data dictionary's, by the column's name in lower case.
@@ -135,7 +139,7 @@ class ComparisonTask(msgspec.Struct, frozen=True, tag="compare", omit_defaults=T
     service_code_columns: tuple[str, ...] = ()
 
 
-class ValidationTask(msgspec.Struct, frozen=True, tag="validate"):
+class ValidationTask(_Record, frozen=True, tag="validate"):
     """Compare predicted with observed shares, overall and in each segmentation."""
 
     fits: tuple[FittedModel]
@@ -143,7 +147,7 @@ class ValidationTask(msgspec.Struct, frozen=True, tag="validate"):
     weight: Weight | None = None
 
 
-class CalibrationTask(msgspec.Struct, frozen=True, tag="calibrate"):
+class CalibrationTask(_Record, frozen=True, tag="calibrate"):
     """Adjust a fit's constants to the shares in targets or, without any, to the observed shares."""
 
     fits: tuple[FittedModel]
@@ -151,14 +155,14 @@ class CalibrationTask(msgspec.Struct, frozen=True, tag="calibrate"):
     weight: Weight | None = None
 
 
-class ScreeningTask(msgspec.Struct, frozen=True, tag="screen"):
+class ScreeningTask(_Record, frozen=True, tag="screen"):
     """Test candidate coefficients. terms maps each to its attribute's expression by alternative."""
 
     fits: tuple[FittedModel]
     terms: dict[str, dict[str, str]]
 
 
-class TabulationTask(msgspec.Struct, frozen=True, tag="tabulate"):
+class TabulationTask(_Record, frozen=True, tag="tabulate"):
     """Describe the trips for which the expression filter, if given, is true."""
 
     tables: tuple[TableDefinition, ...]
@@ -178,7 +182,7 @@ AnalysisTask = (
 Task = FitTask | AnalysisTask
 
 
-class Move(msgspec.Struct, frozen=True, array_like=True):
+class Move(_Record, frozen=True, array_like=True):
     """A candidate that may replace the incumbent.
 
     Its log-likelihood gain is `gain_scale` times the released sum at `word_index`, where sums are
@@ -190,7 +194,7 @@ class Move(msgspec.Struct, frozen=True, array_like=True):
     gain_scale: float
 
 
-class QueryPlan(msgspec.Struct, frozen=True, omit_defaults=True):
+class QueryPlan(_Record, frozen=True, omit_defaults=True):
     """What one query asks of each resident.
 
     Attributes:
@@ -219,7 +223,7 @@ class QueryPlan(msgspec.Struct, frozen=True, omit_defaults=True):
         return np.frombuffer(self.candidates, "<f4").reshape(-1, self.parameter_count)
 
 
-class Estimate(msgspec.Struct, frozen=True, omit_defaults=True):
+class Estimate(_Record, frozen=True, omit_defaults=True):
     """Everything that a read reports about a step, besides the incumbent itself.
 
     Attributes:
@@ -267,7 +271,7 @@ class JobContext:
 _Scale = Annotated[float, msgspec.Meta(ge=0, le=10)]
 
 
-class NodeImbalance(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+class NodeImbalance(_Record, frozen=True, array_like=True):
     """How far a query's weighted nodes are from all eligible nodes. The default is for all of them.
 
     Attributes:

@@ -5,7 +5,7 @@ import math
 import msgspec
 
 
-class ResultRow(msgspec.Struct, frozen=True, omit_defaults=True):
+class ResultRow(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """One statistic. value is None if it is withheld or undetermined, and note says which.
 
     Attributes:
@@ -27,7 +27,7 @@ class ResultRow(msgspec.Struct, frozen=True, omit_defaults=True):
     note: str = ""
 
 
-class ResultTable(msgspec.Struct, frozen=True):
+class ResultTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     title: str
     key_names: tuple[str, ...]
     rows: tuple[ResultRow, ...]
