@@ -111,7 +111,7 @@ def test_nodes_refuse_a_ledger_that_was_rolled_back(system, caplog):
     assert "rolled back" in caplog.text
 
 
-def test_vouching_without_witnesses_ends_all_sessions_and_queries(system):
+def test_vouching_ends_all_sessions_and_queries(system):
     job = submit_job(system)
     query = wait_for_seal_without_shares(system, job)
     *survivors, _ = system.members

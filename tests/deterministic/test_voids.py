@@ -1,4 +1,4 @@
-"""A sealed query is paid for, so nothing but the loss of its keys may end it without a step."""
+"""A sealed query is paid for, so only a vouch or the loss of its keys may end it without a step."""
 
 import pytest
 from msgspec.structs import replace
@@ -7,9 +7,10 @@ from choiceledger.consensus.messages import Message
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import JobState
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
-from choiceledger.operator.messages import MembershipChange, ShareRequest
+from choiceledger.operator.keys import KeyKeeper
+from choiceledger.operator.messages import MembershipChange, ShareReply, ShareRequest
 from choiceledger.operator.queries import pipeline
-from choiceledger.operator.queries.witnesses import SealStatus, SealWitnesses
+from choiceledger.operator.queries.coordinator import Coordinator
 from tests.deterministic import fixtures, promise_checker
 from tests.deterministic.restore_run import create_backup
 from tests.deterministic.test_scenarios import (
@@ -74,24 +75,35 @@ def vouch_for_operators(system, operators):
         operator.vouch([each.name for each in operators])
 
 
-def test_change_of_operators_names_the_job_that_waits_for_nodes_after_a_vouch(system):
+def record_released_queries(system):
+    """Return a list that receives the query hash of every later message about mask shares."""
+    query_hashes, send_message = [], system.send_message
+
+    def record_shares(sender, recipient, message):
+        if isinstance(message, ShareRequest | ShareReply):
+            query_hashes.append(message.query_hash)
+        send_message(sender, recipient, message)
+
+    system.send_message = record_shares
+    return query_hashes
+
+
+def wait_for_void(system, query):
+    [void] = system.wait_until(lambda: system.list_entries(entries.QueryVoided), "void")
+    assert (void.query_index, void.reason[:7]) == (query.index, "a vouch")
+
+
+def test_operators_can_change_after_a_vouch_although_no_node_returns(system):
     job, leader = submit_job(system), system.find_leader()
     query = wait_for_seal_without_shares(system, job)
     survivors = [leader, system.get_followers(leader)[0]]
     system.crash([*system.members, *system.relays.values()])
     vouch_for_operators(system, survivors)
-    system.wait_until(lambda: query.vouch_index, "vouch")
+    wait_for_void(system, query)
     membership, names = system.promises.reference.membership, [each.name for each in survivors]
-    change = MembershipChange(
-        membership.epoch, tuple(member for member in membership.members if member.name in names)
-    )
-    outcomes = system.submit_command(leader, change)
-    [outcome] = system.wait_until(lambda: outcomes, "outcome")
-    assert outcome.error == "refused" and job.job_id in outcome.message
-    system.start(system.relays.values())
-    assert_finishes_without_a_void(system, job, query)
-    system.commit_command(change)
-    assert system.promises.reference.membership.members == change.members
+    members = tuple(member for member in membership.members if member.name in names)
+    system.commit_command(MembershipChange(membership.epoch, members))
+    assert system.promises.reference.membership.members == members
 
 
 def wait_for_uncommitted_seal(system, job):
@@ -107,7 +119,7 @@ def wait_for_uncommitted_seal(system, job):
 
 
 @pytest.mark.parametrize("is_committed", [False, True])
-def test_vouch_for_intact_disks_voids_nothing(system, is_committed):
+def test_vouch_costs_a_job_one_query_and_replaces_the_keys(system, is_committed):
     job, leader = submit_job(system), system.find_leader()
     if is_committed:
         wait_for_seal_without_shares(system, job)
@@ -116,8 +128,12 @@ def test_vouch_for_intact_disks_voids_nothing(system, is_committed):
     query, old_key, survivors = job.query, leader.key, [leader, system.get_followers(leader)[0]]
     system.crash(system.members)
     vouch_for_operators(system, survivors)
-    assert_finishes_without_a_void(system, job, query)
-    assert query.vouch_index and leader.key.private_key != old_key.private_key
+    released = record_released_queries(system)
+    wait_for_void(system, query)
+    wait_until_finished(system, job)
+    assert query.hash not in released
+    assert job.spent_rho_units == (len(job.steps) + 1) * query.entry.plan.rho_units
+    assert leader.key.private_key != old_key.private_key
 
 
 @pytest.mark.parametrize("is_backup", [False, True])
@@ -154,149 +170,55 @@ def test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_que
         operator.key = key
     # The new checker lacks the answers behind the old seal.
     system.log.handle_commit = system.promises.reference.apply_entry
-    released, send_message = [], system.send_message
-
-    def record_shares(sender, recipient, message):
-        if isinstance(message, ShareRequest):
-            released.append(message.query_hash)
-        send_message(sender, recipient, message)
-
-    system.send_message = record_shares
+    released = record_released_queries(system)
     vouch_for_operators(system, list(images))
+    wait_for_void(system, query)
+    system.commit_command(entries.JobCancelled(job.job_id, "researcher", 0))
     for node in system.nodes[1 : 1 + revoked_count]:
         system.commit_command(entries.CredentialRevoked(node.name, "administrator"))
-    system.run_for(max(0, (restart_delay_ms or 0) - 12_000 - 4000 * revoked_count))
-    assert query.hash not in released
-    [void] = system.wait_until(lambda: system.list_entries(entries.QueryVoided), "void")
-    assert (void.query_index, void.reason) == (
-        query.index,
-        "the vouched disks may lack another seal",
-    )
+    system.run_for((restart_delay_ms or 0) + 5000)
     assert query.hash not in released
 
 
-def test_vouch_for_intact_disks_voids_nothing_although_the_nodes_have_restarted(system):
+@pytest.mark.parametrize("node_state", ["old", "rebuilt"])
+def test_no_leader_releases_a_vouched_query_whatever_the_nodes_remember(system, node_state):
     job = submit_job(system)
     query = wait_for_seal_without_shares(system, job)
     system.crash([*system.members, *system.nodes])
-    system.start(system.nodes)
-    vouch_for_operators(system, system.members[:2])
-    assert_finishes_without_a_void(system, job, query)
-
-
-def test_witnesses_count_again_for_the_next_leader_after_a_vouch(system):
-    job = submit_job(system)
-    query = wait_for_seal_without_shares(system, job)
-    system.crash(system.members)
-    vouch_for_operators(system, system.members[:2])
-    system.filter_message = lambda _, __, message: not isinstance(message, ShareRequest)
-    system.run_for(10_000)
-    assert all(node.checkpoint.vouch_count for node in system.nodes) and not job.steps
-    system.find_leader().replica.step_down()
-    assert_finishes_without_a_void(system, job, query)
-    assert not system.list_entries(entries.RollbackDetected)
-
-
-def test_vouch_voids_nothing_if_most_nodes_stay_away(system):
-    job = submit_job(system)
-    query = wait_for_seal_without_shares(system, job)
-    system.crash([*system.members, *system.nodes[2:]])
-    vouch_for_operators(system, system.members[:2])
-    system.run_for(80_000)
-    assert [step.opened_index for step in job.steps] == [query.index]
-
-
-def test_vouch_voids_nothing_if_only_nodes_without_the_jobs_residents_return(system):
-    job = submit_job(system)
-    query = wait_for_seal_without_shares(system, job)
-    system.crash([*system.members, *system.nodes[:4]])
-    vouch_for_operators(system, system.members[:2])
-    system.run_for(80_000)
-    assert [step.opened_index for step in job.steps] == [query.index]
-    assert system.promises.reference.registry.accepts_sessions
-
-
-def wait_for_second_witness(system):
-    """Return a job and its sealed query, which one node alone cannot release after a vouch."""
-    job = submit_job(system)
-    query = wait_for_seal_without_shares(system, job)
-    system.crash([*system.members, *system.nodes[1:]])
-    vouch_for_operators(system, system.members[:2])
-    system.run_for(80_000)
-    return job, query
-
-
-def test_job_says_that_its_sealed_query_waits_for_nodes(system):
-    job, query = wait_for_second_witness(system)
-    assert (job.state, job.reason[:6], job.steps) == (JobState.PAUSED, "vouch:", [])
-    system.start(system.nodes)
-    assert_finishes_without_a_void(system, job, query)
-
-
-def test_wait_for_nodes_after_a_vouch_expires_no_job(system):
-    limits = entries.JobLimits(), entries.JobLimits(pause_timeout_ms=30_000)
-    system.commit_command(entries.JobLimitsSet(*limits, "administrator", 0))
-    job, _ = wait_for_second_witness(system)
-    other_job = submit_job(system)
-    system.run_for(60_000)
-    for node in system.nodes[1:]:
+    for node in system.nodes if node_state == "rebuilt" else ():
         node.checkpoint = None
     system.start(system.nodes)
-    wait_until_finished(system, job)
-    wait_until_finished(system, other_job)
-    assert len(system.list_entries(entries.QueryVoided)) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an operator holds only one key")
-def test_query_that_waits_for_nodes_after_a_vouch_blocks_no_other_job(system):
-    wait_for_second_witness(system)
-    assert system.promises.reference.registry.sessions
-
-
-def test_early_node_without_a_checkpoint_does_not_end_the_wait_for_witnesses(system):
-    job = submit_job(system)
-    query = wait_for_seal_without_shares(system, job)
-    system.crash([*system.members, *system.nodes])
-    system.nodes[0].checkpoint = None
-    system.nodes[0].start()
+    released = record_released_queries(system)
     vouch_for_operators(system, system.members[:2])
-    system.run_for(80_000)
-    system.start(system.nodes)
-    assert_finishes_without_a_void(system, job, query)
+    system.wait_until(lambda: query.vouch_index, "vouch")
+    system.find_leader().replica.step_down()
+    wait_until_finished(system, job)
+    assert query.hash not in released
 
 
-@pytest.mark.parametrize(("limit_percent", "is_void"), [(10, False), (100, True)])
-def test_absent_small_nodes_do_not_block_a_sealed_query_after_a_vouch(
-    monkeypatch, limit_percent, is_void
-):
-    """The absent nodes could have formed another cohort only under an outage limit of 100%."""
-    monkeypatch.setattr(fixtures, "NODE_SIZES", (300, 300, 300, 9, 9, 9))
-    monkeypatch.setattr(fixtures, "get_residents", fixtures.get_residents.__wrapped__)
-    system = start_system()
-    system.crash(system.nodes[3:])
-    system.run_for(10_000)
-    limits = entries.OutageLimits(limit_percent, limit_percent)
-    system.commit_command(submission := replace(system.create_job(5), outage_limits=limits))
-    job = system.get_job(submission.job_id)
+def test_holder_ignores_a_request_for_a_vouched_query(system, monkeypatch):
+    """A leader of the earlier release would send one."""
+    job = submit_job(system)
     query = wait_for_seal_without_shares(system, job)
     system.crash(system.members)
+    monkeypatch.setattr(Coordinator, "advance", lambda *_: None)
+    monkeypatch.setattr(KeyKeeper, "tick", lambda _: None)
     vouch_for_operators(system, system.members[:2])
-    system.run_for(50_000)
-    wait_until_finished(system, job)
-    assert (job.steps[0].opened_index != query.index) == is_void
+    system.wait_until(lambda: query.vouch_index, "vouch")
+    released, leader = record_released_queries(system), system.find_leader()
+    holder = next(each for each in system.members[:2] if each is not leader)
+    system.send_message(leader, holder, ShareRequest(query.index, query.hash, (0, 1, 2)))
+    system.run_for(2000)
+    assert job.query is query and released == [query.hash]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup has no key to the masks")
-def test_query_that_is_sealed_in_a_backup_gives_its_step(system):
+def test_paid_query_whose_nodes_stay_away_after_a_vouch_blocks_no_other_job(system):
     job = submit_job(system)
-    query = wait_for_seal_without_shares(system, job)
-    backup = create_backup(system.find_leader())
-    for operator in system.members:
-        operator.restore_disk(backup)
-        operator.key = None
-    vouch_for_operators(system, system.members)
-    system.run_for(10_000)
-    assert [step.opened_index for step in job.steps] == [query.index]
+    wait_for_seal_without_shares(system, job)
+    system.crash([*system.members, *system.nodes[3:]])
+    vouch_for_operators(system, system.members[:2])
+    system.wait_for_nodes(3)
+    wait_until_finished(system, submit_job(system))
 
 
 def restore_majority(system, keeps_keys):
@@ -310,41 +232,21 @@ def restore_majority(system, keeps_keys):
     vouch_for_operators(system, survivors)
 
 
-def test_query_that_is_sealed_in_a_backup_gives_its_step_if_the_keys_remain(system):
+@pytest.mark.parametrize("keeps_keys", [False, True])
+def test_query_that_is_sealed_in_a_backup_stays_charged_and_is_never_released(system, keeps_keys):
     job = submit_job(system)
     query = wait_for_seal_without_shares(system, job)
-    restore_majority(system, keeps_keys=True)
-    system.wait_until(lambda: "restored from a backup" in job.reason, "hold")
-    assert [step.opened_index for step in job.steps] == [query.index]
-    assert job.spent_rho_units == query.entry.plan.rho_units
-
-
-def test_sealed_query_without_keys_does_not_wait_for_nodes_after_a_vouch(system):
-    job = submit_job(system)
-    wait_for_seal_without_shares(system, job)
+    old_keys, released = {each.key for each in system.members}, record_released_queries(system)
     system.crash(system.relays.values())
-    restore_majority(system, keeps_keys=False)
+    restore_majority(system, keeps_keys)
     system.wait_until(lambda: "restored from a backup" in job.reason, "hold")
-    assert not job.queries
+    system.run_for(1000)
+    assert not (job.queries or job.steps or released)
+    assert job.spent_rho_units == query.entry.plan.rho_units
+    assert old_keys.isdisjoint(each.key for each in system.members[:2])
 
 
-def test_second_vouch_does_not_forget_that_a_seal_may_not_be_unique(system):
-    job = submit_job(system)
-    query = wait_for_seal_without_shares(system, job)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(SealWitnesses, "assess_seal", lambda *_: SealStatus.UNDECIDED)
-        restore_majority(system, keeps_keys=True)
-        system.wait_until(lambda: query.vouch_index, "vouch")
-        leader = system.find_leader()
-        leader.handle_event(leader.core.ledger.propose, entries.RollbackDetected("node-0", 99))
-        system.run_for(10_000)
-        system.crash(system.members)
-    vouch_for_operators(system, system.members[:2])
-    [void] = system.wait_until(lambda: system.list_entries(entries.QueryVoided), "void")
-    assert void.reason == "the vouched disks may lack another seal"
-
-
-def test_checkpoint_that_an_earlier_vouch_lost_neither_voids_a_query_nor_holds_its_job(system):
+def test_checkpoint_that_an_earlier_vouch_lost_holds_no_job(system):
     late_node, survivors = system.nodes[4], system.members[:2]
     backup = create_backup(system.find_leader())
     wait_until_finished(system, submit_job(system, step_count=20))
@@ -363,9 +265,9 @@ def test_checkpoint_that_an_earlier_vouch_lost_neither_voids_a_query_nor_holds_i
     late_node.start()
     vouch_for_operators(system, survivors)
     system.run_for(10_000)
-    assert not query.is_rolled_back and not job.is_held
+    assert not job.is_held
     system.start(system.nodes)
-    assert_finishes_without_a_void(system, job, query)
+    wait_until_finished(system, job)
 
 
 def test_invalid_later_plan_fails_the_job_only_after_its_paid_step(system, monkeypatch):

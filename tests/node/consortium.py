@@ -39,7 +39,8 @@ class Consortium:
 
     def __init__(self, monkeypatch, format_version=entries.FORMAT_VERSION, seed=0):
         self.state, self.payloads, self.drivers = LedgerState(), [], {}
-        self.replica = SimpleNamespace(term=1, is_leader=True)
+        self._hashes = {}
+        self.replica = SimpleNamespace(term=1, is_leader=True, get_hash=self._hashes.get)
         self.loss_probability, self._generator = 0.0, random.Random(seed)
         self._now_ms, self._requests = 0, deque()
         times_ns = itertools.count(fixtures.START_TIME_MS * 10**6, 10**9)
@@ -51,13 +52,13 @@ class Consortium:
     def _start_term(self):
         epoch = self.state.membership.epoch
         self.propose(entries.OperatorKeyPublished("north", epoch, _OPERATOR_KEY))
-        witnesses = SimpleNamespace(admit_node=lambda *_: True)
-        self._server = NodeSyncServer(self, SimpleNamespace(view=VIEW), witnesses, self._send_reply)
+        self._server = NodeSyncServer(self, SimpleNamespace(view=VIEW), self._send_reply)
 
     def _apply_payload(self, payload, membership=None):
         self.payloads.append(payload)
         previous_hash = self.state.applied_hash or GENESIS_PREVIOUS_HASH
         entry = create_entry(previous_hash, len(self.payloads), 1, payload, membership)
+        self._hashes[entry.index] = entry.hash
         return self.state.apply_entry(entry)
 
     def propose(self, entry, callback=lambda outcome: None):

@@ -115,10 +115,6 @@ class JobTable:
         queries = (query for job in self.active.values() for query in job.queries)
         return next((query for query in queries if query.index == query_index), None)
 
-    def list_vouched_queries(self) -> list[Query]:
-        """Return the sealed queries that have outlasted a vouch."""
-        return [job.query for job in self.active.values() if job.query and job.query.vouch_index]
-
     def has_unenforced_hold(self) -> bool:
         """Whether a job waits for `job continue`, which a leader of its release does not know."""
         return any(job.has_unenforced_hold for job in self.active.values())

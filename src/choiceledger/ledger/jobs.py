@@ -142,9 +142,8 @@ class Query:
         session_indices: each node's session index, or 0 for a node without a session.
         operator_keys: the keys to which those sessions are sealed.
         outage_limit_percent: the job's limit at index.
-        vouch_index: that of the first vouch that the sealed query has outlasted, or 0.
+        vouch_index: that of the first vouch after the seal, or 0. Such a query is never unmasked.
         changed_count: that of the job's population at index.
-        is_rolled_back: whether a node has shown a lost entry since vouch_index.
     """
 
     index: int
@@ -159,7 +158,6 @@ class Query:
     seal: Seal | None = None
     vouch_index: int = 0
     changed_count: int = 0
-    is_rolled_back: bool = False
 
     @property
     def max_unreachable_count(self) -> int:

@@ -326,8 +326,6 @@ class LedgerState:
         """One vouch holds the jobs once, so that a late node cannot undo `job continue`."""
         if not 0 < self.rollback_vouch_number == self.membership.vouch_count:
             self._hold_jobs(self.membership.vouch_count)
-        for query in self.jobs.list_vouched_queries():
-            query.is_rolled_back = True
 
     def _hold_jobs(self, vouch_number: int) -> None:
         self.rollback_vouch_number = vouch_number
@@ -341,7 +339,7 @@ class LedgerState:
     def _change_membership(self, membership: Membership, is_vouch: bool) -> None:
         """End all operator keys, sessions and queries. A sealed query keeps its charge.
 
-        After a vouch, the leader decides whether to unmask it.
+        After a vouch, it remains until the leader voids it.
         """
         self.membership = membership
         self.registry.replace_operator_keys(

@@ -216,8 +216,8 @@ class CommandRouter:
         elif job_ids := self._list_jobs_with_held_seals():
             message = (
                 f"job {job_ids[0]!r} has paid for a query that the change would void, and which "
-                "needs its data nodes after a vouch, or its own release during an upgrade; start "
-                "those, or run `consortium cancel`; nothing changed"
+                "needs its own release during an upgrade; start "
+                "that, or run `consortium cancel`; nothing changed"
             )
             callback(Outcome(0, ErrorCode.REFUSED, message))
         elif not self._pending_change and ledger.replica.membership == ledger.state.membership:
@@ -230,8 +230,7 @@ class CommandRouter:
         return [
             job.job_id
             for job in jobs
-            if job.query and job.query.seal
-            if job.query.vouch_index or job.format_version < FORMAT_VERSION
+            if job.query and job.query.seal and job.format_version < FORMAT_VERSION
         ]
 
     def _advance_membership_change(self, pending: _PendingChange) -> None:

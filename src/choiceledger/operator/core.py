@@ -49,7 +49,6 @@ from choiceledger.operator.queries.node_sync import NodeSyncServer
 from choiceledger.operator.queries.pipeline import LeaderContext
 from choiceledger.operator.queries.planners import PlannerCache
 from choiceledger.operator.queries.shares import ShareHolder
-from choiceledger.operator.queries.witnesses import SealWitnesses
 from choiceledger.operator.status import OperatorStatus
 from choiceledger.operator.storage.snapshot_transfer import (
     TRANSFER_LAG_ENTRY_COUNT,
@@ -397,7 +396,6 @@ class OperatorCore:
             self._send_to_operator,
             send_to_relay,
             self._recovered_index,
-            SealWitnesses(ledger),
         )
-        node_sync = NodeSyncServer(ledger, fleet, context.witnesses, send_to_relay)
+        node_sync = NodeSyncServer(ledger, fleet, send_to_relay)
         return _LeaderTasks(self.replica.term, fleet, node_sync, Coordinator(context))

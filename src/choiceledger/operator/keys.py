@@ -1,8 +1,13 @@
-"""An operator's encryption key, which lasts for one membership epoch."""
+"""An operator's encryption key, which lasts for one membership epoch.
+
+An operator publishes only a key that this process has drawn for the current membership. Epoch
+numbers repeat after a restore, so a stored key with the right number may be of a lost history.
+"""
 
 from collections.abc import Callable
 from typing import NamedTuple, Protocol
 
+from choiceledger.consensus.entries import Membership
 from choiceledger.ledger.entries import OperatorKeyPublished
 from choiceledger.ledger.outcomes import Outcome
 from choiceledger.operator.commands import CommandRouter
@@ -39,6 +44,7 @@ class KeyKeeper:
         self._store = store
         self._random_bytes = random_bytes
         self._is_updating = False
+        self._drawn_for: Membership | None = None
 
     def tick(self) -> None:
         state, replica, key = self._ledger.state, self._ledger.replica, self.key
@@ -56,17 +62,8 @@ class KeyKeeper:
             self._replace_key(None)
 
     def _needs_new_key(self) -> bool:
-        """The old key stays for as long as a query that outlasted a vouch needs it.
-
-        A leader of an earlier release ignores a hold, but cannot query without a majority of keys.
-        """
-        if self._ledger.state.jobs.has_unenforced_hold():
-            return False
-        name, queries = self._ledger.replica.name, self._ledger.state.jobs.list_vouched_queries()
-        return not self._is_published() and not (
-            self.key
-            and any(query.operator_keys.get(name) == self.key.public_key for query in queries)
-        )
+        """A leader of an earlier release ignores a hold, but cannot query without keys."""
+        return not (self._is_published() or self._ledger.state.jobs.has_unenforced_hold())
 
     def _is_published(self) -> bool:
         state = self._ledger.state
@@ -79,10 +76,11 @@ class KeyKeeper:
             self._is_updating = False
             return
         key = self.key
-        if key is None or key.epoch != membership.epoch:
+        if key is None or self._drawn_for != membership:
             private_key = self._random_bytes(PRIVATE_KEY_SIZE)
             key = EpochKey(membership.epoch, private_key, derive_public_key(private_key))
             self._replace_key(key)
+            self._drawn_for = membership
         entry = OperatorKeyPublished(name, key.epoch, key.public_key)
         self._commands.submit(entry, self._finish_update)
 

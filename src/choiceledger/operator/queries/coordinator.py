@@ -21,6 +21,9 @@ logger = logging.getLogger(__name__)
 _EXPIRY_GRACE_MS = 600_000
 _CLOCK_REPORT_INTERVAL_MS = 30_000
 _MAX_REASON_LENGTH = 10_000
+# The vouched disks may lack a seal for another cohort, and two unmasked sums would show their
+# difference. See journal/forced-recovery.md.
+_VOUCH_REASON = "a vouch has ended the query's mask keys"
 _EARLIER_RELEASE_REASON = (
     "upgrade: only the earlier release can finish this job. Start one operator, the relays and "
     "the nodes on that release, or cancel the job"
@@ -74,6 +77,9 @@ class Coordinator:
                 self._runs[job.job_id] = _JobRun(QueryPipeline(self._context), self._ledger.now_ms)
             run = self._runs[job.job_id]
             if run.pipeline.proposed_index > state.applied_index:
+                continue
+            if job.query and job.query.vouch_index:
+                run.pipeline.propose_entry(entries.QueryVoided(job.query.index, _VOUCH_REASON))
                 continue
             if job.format_version < entries.FORMAT_VERSION and not job.has_unenforced_hold:
                 self._pause_earlier_job(job, run, time_ms)
@@ -150,8 +156,7 @@ class Coordinator:
     def _has_pause_expired(self, job: Job, run: _JobRun, timeout_ms: int) -> bool:
         """Expiry loses what a job has spent, so neither one clock nor an outage may cause it."""
         now_ms = self._ledger.now_ms
-        # No job can run while a query waits for its nodes after a vouch.
-        if job.paused_at_ms is None or self._ledger.state.jobs.list_vouched_queries():
+        if job.paused_at_ms is None:
             run.unpaused_ms = now_ms
             return False
         is_in_flight = job.query and job.format_version == entries.FORMAT_VERSION

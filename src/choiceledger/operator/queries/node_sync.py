@@ -20,7 +20,7 @@ from choiceledger.ledger.state import LedgerState
 from choiceledger.ledger.verification import validate_node_statement, verify_entry
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.queries.fleet import Fleet
-from choiceledger.operator.queries.witnesses import SealWitnesses
+from choiceledger.operator.queries.rollbacks import RollbackDetector
 from choiceledger.protocol import (
     MAX_STATEMENT_BYTES,
     ROSTER_PAGE_SIZE,
@@ -56,12 +56,11 @@ class NodeSyncServer:
         self,
         ledger: LocalLedger,
         fleet: Fleet,
-        witnesses: SealWitnesses,
         send: Callable[[str, OperatorToRelay], None],
     ) -> None:
         self._ledger = ledger
         self._fleet = fleet
-        self._witnesses = witnesses
+        self._rollbacks = RollbackDetector(ledger)
         self._send = send
         self._term = ledger.replica.term
         self._queue: dict[str, _Queued] = {}
@@ -125,7 +124,7 @@ class NodeSyncServer:
         self._ledger.state.require_valid_credential(queued.node_name)
         if checkpoint:
             self._ledger.require_checkpoint(checkpoint)
-        return self._witnesses.admit_node(queued.node_name, checkpoint)
+        return self._rollbacks.admit_node(queued.node_name, checkpoint)
 
     def _validate_statement(self, queued: _Queued) -> None:
         ledger, entry = self._ledger, queued.request.entry

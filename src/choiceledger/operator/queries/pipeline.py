@@ -25,7 +25,6 @@ from choiceledger.operator.queries.fleet import Fleet
 from choiceledger.operator.queries.outages import OutageGate, Silences
 from choiceledger.operator.queries.planners import PlannerCache
 from choiceledger.operator.queries.rounds import ShareCollection, SumCollection
-from choiceledger.operator.queries.witnesses import SealStatus, SealWitnesses
 from choiceledger.protocol import OperatorToRelay, PartialSum, QueryProgress
 from choiceledger.queries.node_weights import add_offline_imbalance
 from choiceledger.queries.records import NodeImbalance, QueryPlan
@@ -41,10 +40,6 @@ _MAX_RESUMED_QUERY_AGE_MS = 15_000
 _TARGET_LATENCY_MS = 4000
 _TARGET_LATENCY_TIMEOUT_FRACTION = 0.25
 _MAX_DEPTH_GROWTH_FACTOR = 4
-_WITNESS_REASON = (
-    "vouch: a paid query needs more of its data nodes to return, and all other jobs wait for it. "
-    "Start those nodes, or cancel this job"
-)
 
 
 @dataclass(frozen=True)
@@ -58,7 +53,6 @@ class LeaderContext:
     send_to_peer: Callable[[str, PeerMessage], None]
     send_to_relay: Callable[[str, OperatorToRelay], None]
     recovered_index: int
-    witnesses: SealWitnesses
 
 
 @dataclass
@@ -123,17 +117,6 @@ class QueryPipeline:
 
         Raise RejectedError instead of proposing an entry that is invalid or too large.
         """
-        if job.query and job.query.vouch_index:
-            if not self._has_enough_keys(job.query):
-                self._void_query(job, job.query, "the mask keys are lost")
-                return
-            status = self._context.witnesses.assess_seal(job.query)
-            if status is SealStatus.UNPROVEN:
-                self._void_query(job, job.query, "the vouched disks may lack another seal")
-            elif status is SealStatus.UNDECIDED and self._context.witnesses.has_timed_out:
-                self._pause_job(job, _WITNESS_REASON, time_ms)
-            if status is not SealStatus.UNIQUE:
-                return
         self._collect_sums(job, time_ms)
         queries, incumbent = job.queries, job.incumbent
         if job.query and job.query.seal:
@@ -157,12 +140,6 @@ class QueryPipeline:
 
         self.proposed_index = self._ledger.propose(entry, record_outcome)
         return self.proposed_index
-
-    def _has_enough_keys(self, query: Query) -> bool:
-        """After a vouch, an operator publishes a new key only if it lacks that of query."""
-        new_keys = self._ledger.state.registry.operator_keys
-        names = [name for name, key in query.operator_keys.items() if key and not new_keys[name]]
-        return 2 * len(names) > len(query.operator_keys)
 
     def _collect_sums(self, job: Job, time_ms: int) -> None:
         """Forget the queries that have ended, and start or continue the exchanges of the others."""
