@@ -30,7 +30,8 @@ def test_unidentified_parameter_gets_no_numbers():
     summary = result.summary()
     assert "777" not in summary
     assert summary.index("NOT CONVERGED") < summary.index(warning) < summary.index("Estimate")
-    assert result.to_dataframe().loc["b_time"].isna().all()
+    row = result.to_dataframe().loc["b_time"]
+    assert row[:"t_ratio"].isna().all() and list(row["lower":]) == [-np.inf, np.inf]
     assert result.covariance["b_time"].isna().all()
     assert result.covariance.loc["asc", "asc"] == pytest.approx(0.01)
     with pytest.raises(JobError, match="has not converged"):

@@ -10,6 +10,8 @@ import base64
 import collections
 import heapq
 import math
+from collections.abc import Sequence
+from statistics import NormalDist
 from typing import Any
 
 from tests.history.arithmetic import matches_epsilon
@@ -213,6 +215,7 @@ def _describe_step(job: Job, step_number: int) -> dict[str, Any] | None:
     step, names = job.steps[step_number - 1], job.entry.payload.parameter_names
     estimate = step.entry.payload.estimate
     errors = estimate.get("standard_errors") or [None] * len(names)
+    intervals = estimate.get("intervals") or [(None, None)] * len(names)
     return {
         "commit_index": step.entry.index,
         "progress": estimate["progress"],
@@ -220,8 +223,20 @@ def _describe_step(job: Job, step_number: int) -> dict[str, Any] | None:
         "cohort_size": step.cohort_size,
         "participation": step.cohort_size / step.eligible_count,
         "parameters": {
-            name: {"estimate": value, "standard_error": error}
-            for name, value, error in zip(names, step.parameters, errors, strict=True)
+            name: _describe_parameter(name, *fields)
+            for name, *fields in zip(names, step.parameters, errors, intervals, strict=True)
             if job.entry.payload.task["type"] == "fit"
         },
     }
+
+
+def _describe_parameter(
+    name: str, value: float, error: float | None, interval: Sequence[float | None]
+) -> dict[str, float | None]:
+    lower, upper = interval
+    if error is not None and lower is None and upper is None:
+        margin = NormalDist().inv_cdf(0.975) * error
+        lower, upper = value - margin, value + margin
+    if name.endswith((".sd", ".sigma")):
+        lower = max(lower or 0.0, 0.0)
+    return {"estimate": value, "standard_error": error, "lower": lower, "upper": upper}

@@ -115,10 +115,17 @@ class Plan(msgspec.Struct, frozen=True):
 
 
 class ParameterEstimate(msgspec.Struct, frozen=True):
-    """standard_error is None until it is known, and for a parameter that is undetermined."""
+    """One parameter of a fit.
+
+    Attributes:
+        standard_error: None until it is known, and for a parameter that is undetermined.
+        lower, upper: the 95% interval, which need not be symmetric. None is an unbounded side.
+    """
 
     estimate: float
     standard_error: float | None
+    lower: float | None = None
+    upper: float | None = None
 
 
 class Statistic(msgspec.Struct, frozen=True):
@@ -199,6 +206,7 @@ class JobStatus(JobSummary, frozen=True):
         missing_column_count: the residents who consent but whose node lacks one of the columns.
         usable_resident_count: for a job that selects trips, the noised number of residents who
             have one.
+        estimand: in a finished job, names the quantity that the intervals cover.
     """
 
     commit_index: int
@@ -215,6 +223,7 @@ class JobStatus(JobSummary, frozen=True):
     usable_resident_count: Statistic | None = None
     tables: tuple[ResultTable, ...] = ()
     coverage: Coverage | None = None
+    estimand: str = ""
 
 
 class JobDetails(msgspec.Struct, frozen=True):

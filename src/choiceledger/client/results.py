@@ -26,6 +26,7 @@ from choiceledger.client.restrictions import (
 )
 from choiceledger.model.restrictions import RestrictionError
 from choiceledger.model.specification import parse_model
+from choiceledger.queries.intervals import compute_interval
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -38,6 +39,7 @@ class JobResult:
         job: everything that `Client.get_job` returns.
         converged: whether all the numbers can be used. If not, warnings says why.
         statistics: by name, a value and the standard deviation of its noise.
+        estimand: names the quantity that the intervals cover.
     """
 
     def __init__(self, job: JobStatus) -> None:
@@ -47,6 +49,7 @@ class JobResult:
         self.job_id = job.job_id
         self.converged = job.converged
         self.warnings = job.warnings
+        self.estimand = job.estimand
         self.statistics: dict[str, Statistic] = job.statistics
 
     def __repr__(self) -> str:
@@ -93,12 +96,17 @@ class ModelEstimates:
     @property
     def parameters(self) -> dict[str, ParameterEstimate]:
         """The estimates as a job's JSON has them."""
-        return {
-            name: ParameterEstimate(self.job.parameters[name].estimate, None)
-            if math.isnan(error)
-            else ParameterEstimate(self.estimates[name], error)
-            for name, error in self.standard_errors.items()
-        }
+        parameters = {}
+        for name, recorded in self.job.parameters.items():
+            value, error = self.estimates[name], self.standard_errors[name]
+            if not self.restrictions:
+                parameters[name] = recorded
+            elif math.isnan(error):
+                parameters[name] = ParameterEstimate(recorded.estimate, None)
+            else:
+                interval = compute_interval(name, value, error)
+                parameters[name] = ParameterEstimate(value, error, *interval)
+        return parameters
 
     @property
     def covariance(self) -> "pd.DataFrame":
@@ -109,14 +117,17 @@ class ModelEstimates:
         return pd.DataFrame(self._covariance, index=names, columns=names, copy=True)
 
     def to_dataframe(self) -> "pd.DataFrame":
-        """Return estimate, standard_error, t_ratio and the 95% interval, by parameter."""
+        """Return estimate, standard_error, t_ratio and the 95% interval, by parameter.
+
+        An unbounded side of an interval is infinite.
+        """
         import pandas as pd
 
         rows = {}
-        for name, estimate in self.estimates.items():
-            error = self.standard_errors[name]
+        for name, parameter in self.parameters.items():
+            estimate, error = self.estimates[name], self.standard_errors[name]
             t_ratio = estimate / error if error else np.nan
-            rows[name] = (estimate, error, t_ratio, *tables.compute_interval(name, estimate, error))
+            rows[name] = (estimate, error, t_ratio, *tables.get_interval(name, parameter))
         columns = ["estimate", "standard_error", "t_ratio", "lower", "upper"]
         return pd.DataFrame.from_dict(rows, "index", columns=columns).rename_axis("parameter")
 

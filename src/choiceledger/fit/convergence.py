@@ -4,7 +4,6 @@ A fit has converged if the likelihood's curvature determines every parameter, an
 from the last measured point lies within the reported error.
 """
 
-import statistics
 from dataclasses import dataclass
 
 import numpy as np
@@ -16,9 +15,9 @@ from choiceledger.fit.pooling import PooledDerivatives
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.fit.tuning import TUNING
 from choiceledger.queries.absence import compute_outage_ratios
+from choiceledger.queries.intervals import INTERVAL_Z as INTERVAL_Z
 from choiceledger.queries.radial_code import FloatArray
 
-INTERVAL_Z = statistics.NormalDist().inv_cdf(0.975)
 # A parameter is saturated above this variance of the scores, over the curvature times the trips,
 # and this standard error in whitened units.
 _MAX_VARIANCE_RATIO, _MAX_STRAIGHT_ERROR = 8.0, 0.2

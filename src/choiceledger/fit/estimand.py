@@ -16,3 +16,13 @@ def count_capped_residents(rho_units: int, resident_count: int) -> int:
     reference_units = convert_epsilon_to_rho_units(1.0, DEFAULT_DELTA)
     count = round(_CAPPED_COUNT_AT_EPSILON_1 * math.sqrt(reference_units / max(rho_units, 1)))
     return min(count, resident_count // _MIN_RESIDENTS_PER_CAPPED_RESIDENT)
+
+
+def describe_estimand(capped_count: int) -> str:
+    """Return the `Estimate.estimand` of a fit."""
+    if not capped_count:
+        return "the maximum likelihood estimate"
+    return (
+        f"the maximum likelihood estimate with the influence of the {capped_count:,} most extreme "
+        "residents capped"
+    )

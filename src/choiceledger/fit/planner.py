@@ -10,7 +10,7 @@ import numpy as np
 
 from choiceledger.fit import diagnostics
 from choiceledger.fit.correlations import add_correlation_table
-from choiceledger.fit.estimand import count_capped_residents
+from choiceledger.fit.estimand import count_capped_residents, describe_estimand
 from choiceledger.fit.estimation import commit_estimate, estimate_optimum
 from choiceledger.fit.given_starts import check_given_start
 from choiceledger.fit.nonlinear_starts import create_first_incumbent
@@ -83,7 +83,8 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
     statistics["capped_resident_count"] = float(capped_count), 0.0
     if estimate.converged:
         statistics["log_likelihood_shortfall"] = inference.optimality_gap
-    estimate = msgspec.structs.replace(estimate, statistics=statistics)
+    estimand = describe_estimand(capped_count)
+    estimate = msgspec.structs.replace(estimate, statistics=statistics, estimand=estimand)
     return diagnostics.report_unusable_trips(estimate, releases["unusable"])
 
 

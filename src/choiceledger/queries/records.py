@@ -236,6 +236,9 @@ class Estimate(_Record, frozen=True, omit_defaults=True):
         parameters: the result of a calibration. That of a fit is its incumbent.
         usable_resident_count: in a job that selects residents, the noised number of those with a
             usable trip, and the standard deviation of its noise.
+        intervals: empty, or per parameter the 95% interval, in which None is an unbounded side.
+            One without a finite side is symmetric if the parameter has a standard error.
+        estimand: names the quantity that the intervals cover.
     """
 
     progress: float
@@ -247,6 +250,8 @@ class Estimate(_Record, frozen=True, omit_defaults=True):
     tables: tuple[ResultTable, ...] = ()
     parameters: tuple[float, ...] = ()
     usable_resident_count: tuple[float, float] | None = None
+    intervals: tuple[tuple[float | None, float | None], ...] = ()
+    estimand: str = ""
 
 
 @dataclass(frozen=True)

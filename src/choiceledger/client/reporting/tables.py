@@ -1,6 +1,7 @@
 """Jobs and plans as plain text."""
 
 import datetime
+import math
 from collections.abc import Iterable, Mapping
 
 from choiceledger.api.jobs import (
@@ -14,12 +15,12 @@ from choiceledger.api.jobs import (
 from choiceledger.client.reporting.analysis_tables import create_analysis_tables
 from choiceledger.client.reporting.fit_statistics import create_fit_tables
 from choiceledger.client.reporting.formatting import (
-    NORMAL_QUANTILE_95,
     Row,
     Table,
     format_number,
     format_table,
 )
+from choiceledger.queries.intervals import compute_interval
 
 
 def describe_convergence(job: JobStatus) -> str:
@@ -72,22 +73,25 @@ def list_facts(job: JobStatus) -> list[Row]:
             f"{job.epsilon_spent:.4g} spent of {job.epsilon:g} at delta {job.delta:g} "
             f"(rho {job.rho_spent:.3g})",
         ),
+        *([("Intervals for", job.estimand)] if job.estimand else []),
     ]
 
 
 def tabulate_estimates(
     parameters: Mapping[str, ParameterEstimate], is_final: bool = True
 ) -> list[list[str]]:
-    """Return a header and one row per parameter. An undetermined parameter gets no numbers."""
+    """Return a header and one row per parameter. An undetermined one has only an interval."""
     rows = [["Parameter", "Estimate", "Std. error", "t-ratio", "95% lower", "95% upper"]]
     for name, parameter in parameters.items():
         value, error = parameter.estimate, parameter.standard_error
-        if error is None:
-            cells = ["undetermined" if is_final else format_number(value), *"----"]
+        lower, upper = get_interval(name, parameter)
+        if error is None and is_final:
+            cells = ["undetermined", *"--", format_number(lower), format_number(upper)]
+        elif error is None:
+            cells = [format_number(value), *"----"]
         elif error == 0:
             cells = [format_number(value), "fixed", *"---"]
         else:
-            lower, upper = compute_interval(name, value, error)
             cells = [format_number(number, error) for number in (value, error, lower, upper)]
             cells.insert(2, f"{value / error:.1f}")
         rows.append([name, *cells])
@@ -98,10 +102,12 @@ def create_result_tables(job: JobStatus) -> list[Table]:
     return create_fit_tables(job) if job.kind == "fit" else create_analysis_tables(job)
 
 
-def compute_interval(parameter_name: str, estimate: float, error: float) -> tuple[float, float]:
-    """Return the 95% interval. That of a standard deviation ends at 0."""
-    lower, upper = estimate - NORMAL_QUANTILE_95 * error, estimate + NORMAL_QUANTILE_95 * error
-    return max(lower, 0.0) if parameter_name.endswith((".sd", ".sigma")) else lower, upper
+def get_interval(name: str, parameter: ParameterEstimate) -> tuple[float, float]:
+    """Return the 95% interval. An unbounded side is infinite."""
+    lower, upper = compute_interval(
+        name, parameter.estimate, parameter.standard_error, (parameter.lower, parameter.upper)
+    )
+    return -math.inf if lower is None else lower, math.inf if upper is None else upper
 
 
 def format_job(job: JobStatus, truth: Mapping[str, float] | None = None) -> str:

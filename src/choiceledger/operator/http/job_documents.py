@@ -15,6 +15,7 @@ from choiceledger.model.recorded_correlations import list_implied_pairs
 from choiceledger.operator.http.job_coverage import create_coverage, list_coverage_warnings
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.privacy.units import RHO_UNIT
+from choiceledger.queries.intervals import compute_interval
 from choiceledger.queries.records import CalibrationTask, Estimate, FitTask
 from choiceledger.queries.results import withhold_undefined_rows
 
@@ -73,9 +74,12 @@ def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
     if values := get_parameters(job):
         names = job.submission.parameter_names
         standard_errors = estimate.standard_errors or (None,) * len(names)
+        intervals = estimate.intervals or ((None, None),) * len(names)
         parameters = {
-            name: api.ParameterEstimate(value, error)
-            for name, value, error in zip(names, values, standard_errors, strict=True)
+            name: api.ParameterEstimate(value, error, *compute_interval(name, value, error, pair))
+            for name, value, error, pair in zip(
+                names, values, standard_errors, intervals, strict=True
+            )
         }
     warnings = estimate.warnings
     if coverage := create_coverage(job):
@@ -101,6 +105,7 @@ def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
         usable_resident_count=api.Statistic(*usable_count) if usable_count else None,
         tables=estimate.tables,
         coverage=coverage,
+        estimand=estimate.estimand,
     )
 
 
