@@ -22,6 +22,7 @@ from choiceledger.ledger.entries import (
     NodeRegistered,
     NodeSigned,
     QueryOpened,
+    ResidentHistory,
     decode_entry,
     encode_entry,
 )
@@ -77,6 +78,7 @@ class View(WireMessage, frozen=True):
     after a sync in it has shown that the ledger extends the node's checkpoint. A relay without a
     leader announces an empty view_id. query_version is the leader's, or 1 through a relay of 1.
     is_isolated says that a relay without a leader also hears from no majority of the operators.
+    serves_histories is false through a leader or relay that cannot decode a HistoryRequest.
     """
 
     term: int
@@ -85,6 +87,7 @@ class View(WireMessage, frozen=True):
     query_version: int = 1
     presence: PresenceTally = PresenceTally()
     is_isolated: bool = False
+    serves_histories: bool = False
 
 
 class OperatorList(WireMessage, frozen=True):
@@ -245,6 +248,42 @@ class RelayedSyncRequest(WireMessage, frozen=True):
     request: SyncRequest
 
 
+class HistoryRequest(WireMessage, frozen=True):
+    """Asks for the rule changes and spending of a node's residents, once they have changed.
+
+    Attributes:
+        resident_indices: a Roaring bitmap of the residents in the ledger with vouch_number.
+        known_index: the node has their histories up to this log index.
+        is_urgent: whether to answer even if nothing has changed.
+        node_name: set by the relay, from the certificate of the node's link.
+    """
+
+    request_id: bytes
+    vouch_number: int
+    resident_indices: bytes
+    known_index: int
+    is_urgent: bool
+    node_name: str = ""
+
+
+class HistoryPage(WireMessage, frozen=True):
+    """The histories of the first of the requested residents, as of applied_index.
+
+    Attributes:
+        resident_indices: a Roaring bitmap of those residents.
+        charges: by vouch number, their spending as little-endian int64, unless the node has it.
+        changes: the histories, without charges, of those whose rule changed after known_index.
+    """
+
+    node_name: str
+    request_id: bytes
+    applied_index: int
+    resident_indices: bytes
+    is_last: bool
+    charges: dict[int, bytes]
+    changes: tuple[ResidentHistory, ...]
+
+
 class CommittedQuery(msgspec.Struct, frozen=True, array_like=True):
     """A committed QueryOpened entry and its JobSubmitted entry.
 
@@ -372,10 +411,10 @@ class PartialSum(WireMessage, frozen=True):
     represented_count: Annotated[float, msgspec.Meta(ge=0, le=1e12)] = 0.0
 
 
-OperatorToRelay = View | OperatorList | SyncReply | QueryBatch | QueryCutoff
-RelayToOperator = RelayStatus | RelayedSyncRequest | QueryProgress | PartialSum
-RelayToNode = View | SyncReply | NodeQuery | LateNotice | Ping
-NodeToRelay = NodeHeartbeat | SyncRequest | NodeAnswer | Ping
+OperatorToRelay = View | OperatorList | SyncReply | HistoryPage | QueryBatch | QueryCutoff
+RelayToOperator = RelayStatus | RelayedSyncRequest | HistoryRequest | QueryProgress | PartialSum
+RelayToNode = View | SyncReply | HistoryPage | NodeQuery | LateNotice | Ping
+NodeToRelay = NodeHeartbeat | SyncRequest | HistoryRequest | NodeAnswer | Ping
 
 encode_message = msgspec.msgpack.Encoder().encode
 

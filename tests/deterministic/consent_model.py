@@ -1,6 +1,6 @@
 """An independent, row-by-row model of consent and spending, to compare the ledger with."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from choiceledger.ledger import entries
 
@@ -15,6 +15,8 @@ class Resident:
     is_revoked: bool
     version: int = 1
     spent: int = 0
+    # By vouch number, before the current one.
+    earlier_charges: dict[int, int] = field(default_factory=dict)
 
     @property
     def unspent(self) -> int:
@@ -24,6 +26,7 @@ class Resident:
 class ConsentModel:
     def __init__(self) -> None:
         self.residents: list[Resident] = []
+        self.vouch_number = 0
         self.revoked_node_names: set[str] = set()
         self._residents_by_key: dict[bytes, Resident] = {}
         self._revoked_keys: set[bytes] = set()
@@ -60,6 +63,22 @@ class ConsentModel:
         if resident:
             resident.is_revoked = isinstance(request, entries.Revocation)
             resident.version += 1
+
+    def merge_history(self, history: entries.ResidentHistory) -> None:
+        """It models the first copy of a resident after a vouch, before any new change."""
+        resident = self._residents_by_key[history.public_key]
+        for vouch_number, total in history.charges.items():
+            known = resident.earlier_charges.get(vouch_number, 0)
+            resident.earlier_charges[vouch_number] = max(known, total)
+            resident.spent += max(0, total - known)
+        for change in filter(None, (history.grant, history.revocation)):
+            self.apply_request(change.request)
+
+    def record_vouch(self, vouch_number: int) -> None:
+        for resident in self.residents:
+            charges = resident.earlier_charges
+            charges[self.vouch_number] = resident.spent - sum(charges.values())
+        self.vouch_number = vouch_number
 
     def find_consenting(self, purpose: str, time_ms: int) -> dict[int, int]:
         """Map each consenting resident's index to the position of its present allowance."""

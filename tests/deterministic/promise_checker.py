@@ -88,6 +88,8 @@ class PromiseChecker:
         self.request_indexes: dict[bytes, int] = {}
         # A directed test that corrupts a sum sets this.
         self.expects_wrong_check_words = False
+        # The checker of the log from before a loss of commits.
+        self.predecessor: PromiseChecker | None = None
         self._refused_messages: set[bytes] = set()
         self._queries: dict[int, _Query] = {}
         self._queries_by_hash: dict[bytes, _Query] = {}
@@ -108,6 +110,8 @@ class PromiseChecker:
             self.model.apply_request(entry)
         if log_entry.membership:
             self._job_checker.discard_queries()
+            if log_entry.membership.vouch_count > self.model.vouch_number:
+                self.model.record_vouch(log_entry.membership.vouch_count)
         if entry is None or outcome.error:
             return
         self.counts[type(entry).__name__] += 1
@@ -117,6 +121,10 @@ class PromiseChecker:
                 statement = entries.decode_node_statement(entry.message)
                 if isinstance(statement, entries.ResidentsEnrolled):
                     self.model.enrol_residents(entry.node_name, statement)
+                elif isinstance(statement, entries.HistoriesReturned):
+                    require(self.predecessor, "P1: a node returned what an intact log lacks")
+                    for history in statement.histories:
+                        self.model.merge_history(history)
             case entries.CredentialRevoked():
                 self.model.revoked_node_names.add(entry.name)
             case entries.QueryOpened():
@@ -207,6 +215,8 @@ class PromiseChecker:
         sessions = {index: session.index for index, session in opened.sessions.items()}
         node_names = self.reference.registry.nodes_by_name.keys() - self.model.revoked_node_names
         query = _Query(entry, consenting, eligible, sessions, len(node_names))
+        if earlier := self.predecessor and self.predecessor._queries_by_hash.get(log_entry.hash):
+            query.contributions, query.noise_shares = earlier.contributions, earlier.noise_shares
         self._queries[log_entry.index] = self._queries_by_hash[log_entry.hash] = query
 
     def _check_seal(self, seal: entries.CohortSealed) -> None:

@@ -51,9 +51,10 @@ class System(Cluster):
     def forget_commits(self) -> None:
         """The masks and noise that nodes have used stay on record."""
         super().forget_commits()
-        sums_by_mask, noise = self.promises.sums_by_mask, self.promises.noise
+        previous = self.promises
         self._attach_checker()
-        self.promises.sums_by_mask, self.promises.noise = sums_by_mask, noise
+        self.promises.sums_by_mask, self.promises.noise = previous.sums_by_mask, previous.noise
+        self.promises.predecessor = previous
 
     def send_message(self, sender: Process, recipient: Process, message: object) -> None:
         match message:

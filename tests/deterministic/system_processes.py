@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from choiceledger import protocol
 from choiceledger.ledger.checkpoints import Checkpoint
+from choiceledger.ledger.history_copies import decode_history_copy, encode_history_copy
 from choiceledger.node import core as node_core
 from choiceledger.node.padding import sum_vectors
 from choiceledger.node.scoring import Scorer, ScoringTask
@@ -106,7 +107,7 @@ def _create_summer(job, secrets):
 
 
 class NodeProcess(Process):
-    """store and checkpoint are the node's disk."""
+    """store, checkpoint and history_file are the node's disk."""
 
     def __init__(self, node_index: int, system: "System") -> None:
         super().__init__(fixtures.get_node_name(node_index), system.scheduler)
@@ -114,6 +115,7 @@ class NodeProcess(Process):
         self.node_index = node_index
         self.store = fixtures.Store(1, fixtures.get_residents(node_index))
         self.checkpoint: Checkpoint | None = None
+        self.history_file = b""
         self.relay: RelayProcess | None = None
         self._system = system
         self._generator = np.random.default_rng(system.scheduler.random.getrandbits(64))
@@ -127,19 +129,24 @@ class NodeProcess(Process):
         self._attempt_count = self.node_index
         self._scorer = Scorer(_create_summer, self._sample_noise)
         self._contribution: Contribution | None = None
+        genesis_hash, self._saved_revision = self._system.genesis_entry.hash, 0
         self.core = node_core.NodeCore(
             self.name,
-            fixtures.NodeSigner(self.name, self._system.genesis_entry.hash),
+            fixtures.NodeSigner(self.name, genesis_hash),
             self.store,
             self.checkpoint,
             self._send_message,
             self.scheduler.create_random().randbytes,
             lambda count: self._generator.random(count) >= _OFFLINE_PROBABILITY,
+            history_copy=self.history_file and decode_history_copy(self.history_file, genesis_hash),
         )
 
     def tick(self) -> None:
         self.core.tick(self.now_ms)
         self.checkpoint = self.core.sync.checkpoint
+        if self._saved_revision != self.core.histories.revision:
+            self._saved_revision = self.core.histories.revision
+            self.history_file = encode_history_copy(self.core.histories.copy)
         if self.relay and self.relay.is_linked(self):
             if not self.core.should_change_relay:
                 return

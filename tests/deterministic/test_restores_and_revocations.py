@@ -11,8 +11,6 @@ from tests.deterministic.cluster import create_member
 from tests.deterministic.disk import EMPTY_IMAGE
 from tests.deterministic.restore_run import create_backup
 from tests.deterministic.test_scenarios import (
-    RESIDENT_ID,
-    get_row,
     start_system,
     submit_job,
     wait_until_finished,
@@ -62,25 +60,6 @@ def test_restored_job_waits_for_its_researcher(is_backup):
     assert (job.state, job.spent_rho_units) == (JobState.PAUSED, spent_rho_units)
     system.commit_command(change)
     wait_until_finished(system, job)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk holds the revocation")
-def test_revocation_outlasts_a_vouch_for_an_earlier_backup():
-    """The nodes are down, as they may be for a revocation, so only the operators learn of it."""
-    system = start_system()
-    backup = create_backup(system.find_leader())
-    system.crash(system.nodes)
-    system.commit_command(system.create_revocation(RESIDENT_ID))
-    system.crash(system.members)
-    system.forget_commits()
-    for operator in system.members:
-        operator.restore_disk(backup)
-        operator.start()
-        operator.vouch([each.name for each in system.members])
-    system.start(system.nodes)
-    system.wait_for_nodes(len(system.nodes))
-    wait_until_finished(system, submit_job(system))
-    assert system.promises.reference.consent["spent"][get_row(system, RESIDENT_ID)] == 0
 
 
 def test_logged_revocation_bars_a_name_before_recovery_and_replay():

@@ -32,6 +32,8 @@ _FIELD_NAMES = {
     "request_hash",
     "OutageLimitsSet": "job_id researcher replaces limits excluded_node_indices request_id "
     "read_index keeps_hold",
+    "HistoriesReturned": "histories",
+    "HistoriesMerged": "administrator histories",
     "RollbackDetected": "node_name checkpoint_index",
     "AbsentNodesListed": "node_indices time_ms",
     "DictionaryPublished": "replaces_version dictionary administrator request_id",

@@ -5,13 +5,14 @@ from typing import Annotated
 import msgspec
 
 from choiceledger.consensus.entries import Member
-from choiceledger.ledger.entries import JobLimits
+from choiceledger.ledger.entries import JobLimits, ResidentHistory
 from choiceledger.ledger.jobs import JobState
 
 MEMBERSHIP_PATH = "/v1/admin/membership"
 REVOCATIONS_PATH = "/v1/admin/revocations"
 LIMITS_PATH = "/v1/admin/limits"
 CANCELLATIONS_PATH = "/v1/admin/cancellations"
+HISTORIES_PATH = "/v1/admin/histories"
 VOUCH_PATH = "/v1/admin/vouch"
 
 
@@ -83,6 +84,17 @@ class CancellationResult(msgspec.Struct, frozen=True):
     researcher: str
     state: JobState
     reason: str
+
+
+class HistoryBatch(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    histories: tuple[ResidentHistory, ...]
+
+
+class MergeResult(msgspec.Struct, frozen=True):
+    """merged_count is how many of the residents had a change or charge that the ledger lacked."""
+
+    resident_count: int
+    merged_count: int
 
 
 class VouchQuery(msgspec.Struct, frozen=True):

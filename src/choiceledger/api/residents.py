@@ -3,11 +3,12 @@
 A field that a statement gains has a default, so that earlier receipts still decode.
 """
 
-from typing import Annotated
+from typing import Annotated, Self
 
 import msgspec
 
 from choiceledger.api.consent_form import Contact
+from choiceledger.api.request_ids import read_request_time_ms
 from choiceledger.ledger.entries import PUBLIC_KEY_SIZE, Grant, Revocation, Rule
 from choiceledger.ledger.jobs import JobState
 
@@ -129,6 +130,12 @@ class Change(msgspec.Struct, frozen=True):
     action: str
     time_ms: int | None
 
+    @classmethod
+    def from_request_key(cls, key: tuple[str, str], commit_index: int) -> Self:
+        """key is the name of the request's type, and its request_id."""
+        action = "grant" if key[0] == Grant.__name__ else "revoke"
+        return cls(commit_index, action, read_request_time_ms(key[1]))
+
 
 class ResidentRecord(Statement, frozen=True, tag="record"):
     """A resident's rule and spending.
@@ -144,6 +151,8 @@ class ResidentRecord(Statement, frozen=True, tag="record"):
         changes: the most recent ones, latest first.
         earlier_job_count: the consortium's jobs before those that studies covers.
         is_erased: whether the node has erased the diary, so that no job includes the resident.
+        restored_fraction: the share of the allowance that was charged in entries that a restore has
+            lost. It is part of the spending, but of no study.
     """
 
     resident_id: str
@@ -162,6 +171,7 @@ class ResidentRecord(Statement, frozen=True, tag="record"):
     changes: tuple[Change, ...] = ()
     earlier_job_count: int = 0
     is_erased: bool = False
+    restored_fraction: float = 0.0
 
     @property
     def refusals(self) -> list[Study]:

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 import click
 
 from choiceledger.cli.options import (
+    FILE,
     Command,
     client_options,
     config_option,
@@ -101,8 +102,8 @@ def replace_command(
 @click.argument("names", nargs=-1, required=True)
 @config_option
 @click.confirmation_option(
-    prompt="If these disks are old copies, later entries will be lost, revocations included. "
-    "Continue?"
+    prompt="If these disks are old copies, later entries will be lost, except for the consent "
+    "changes and charges that data nodes return. Continue?"
 )
 @json_option
 def vouch_command(names: tuple[str, ...], config_path: Path | None, as_json: bool) -> None:
@@ -112,7 +113,31 @@ def vouch_command(names: tuple[str, ...], config_path: Path | None, as_json: boo
     _print_membership(membership, as_json)
 
 
-ADMINISTRATION_COMMANDS = (add_command, remove_command, replace_command, vouch_command)
+@click.command("merge")
+@click.argument("file", type=FILE)
+@pass_administrator
+def merge_command(administrator: "Administrator", file: Path, as_json: bool) -> None:
+    """After a vouch, add the consent changes and charges that FILE holds and the ledger lacks.
+
+    FILE is an operator's ledger.sqlite, a backup, or a data node's resident-histories.
+    """
+    from choiceledger.operator.storage.surviving_disks import read_histories
+
+    result = administrator.merge_histories(read_histories(file, administrator.genesis_hash))
+    text = (
+        f"{file} has consent changes or charges of {result.resident_count:,} residents. "
+        f"Merged those of {result.merged_count:,}, which the ledger lacked."
+    )
+    print_result(result, text, as_json)
+
+
+ADMINISTRATION_COMMANDS = (
+    add_command,
+    remove_command,
+    replace_command,
+    vouch_command,
+    merge_command,
+)
 
 
 def _connect_administrator(config_path: Path | None, operator_name: str | None) -> "Administrator":

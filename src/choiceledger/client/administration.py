@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -16,7 +16,9 @@ from choiceledger.client.errors import ApiError, UnavailableError
 from choiceledger.consensus.entries import Member
 from choiceledger.consensus.vouching import compute_vouch_number
 from choiceledger.consortium import ConsortiumError, validate_added_operators
+from choiceledger.ledger.entries import ResidentHistory
 from choiceledger.ledger.outcomes import ErrorCode
+from choiceledger.ledger.resident_histories import batch_histories
 from choiceledger.transport.identity import Role
 
 # A membership change waits for queries in flight, and may be followed by an election.
@@ -33,6 +35,10 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
 
     def __exit__(self, *exception: object) -> None:
         self._connection.close()
+
+    @property
+    def genesis_hash(self) -> bytes:
+        return self._connection.genesis_hash
 
     def get_membership(self) -> api.MembershipDocument:
         membership = self._request("GET", api.MEMBERSHIP_PATH, api.MembershipDocument)
@@ -131,6 +137,16 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
                 f"{', '.join(accepted_names)} accepted the vouch, so it may have taken effect, but "
                 f"a later request failed ({error.code}); see `choiceledger status`",
             ) from error
+
+    def merge_histories(self, histories: Iterable[ResidentHistory]) -> api.MergeResult:
+        """Add the rule changes and charges that a vouch has lost. It is safe to repeat."""
+        results = [
+            self._request("POST", api.HISTORIES_PATH, api.MergeResult, api.HistoryBatch(batch))
+            for batch in batch_histories(histories)
+        ]
+        return api.MergeResult(
+            sum(each.resident_count for each in results), sum(each.merged_count for each in results)
+        )
 
     def _validate_addition(
         self, membership: api.MembershipDocument, operators: Sequence[Member], member: Member

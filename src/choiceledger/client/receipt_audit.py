@@ -10,7 +10,6 @@ from typing import BinaryIO, SupportsInt
 import msgspec
 
 from choiceledger.api.receipts import ReceiptError
-from choiceledger.api.request_ids import read_request_time_ms
 from choiceledger.api.residents import (
     Change,
     Confirmation,
@@ -44,7 +43,7 @@ def audit_receipt(
         if signer_name in state.revoked_names:
             raise ReceiptError(f"operator {signer_name} was revoked before entry {index}")
         if state.applied_hash.hex() != statement.entry_hash or not (
-            _is_confirmed(statement, entry)
+            _is_confirmed(statement, entry, state)
             if isinstance(statement, Confirmation)
             else _is_recorded(statement, state)
         ):
@@ -59,11 +58,15 @@ def audit_receipt(
         )
 
 
-def _is_confirmed(confirmation: Confirmation, entry: entries.Entry | None) -> bool:
-    return (
-        isinstance(entry, entries.ResidentSigned)
-        and entry.public_key == confirmation.public_key
-        and entries.decode_resident_request(entry.message) == confirmation.request
+def _is_confirmed(
+    confirmation: Confirmation, entry: entries.Entry | None, state: LedgerState
+) -> bool:
+    public_key, request = confirmation.public_key, confirmation.request
+    if not isinstance(entry, entries.ResidentSigned):
+        return request in state.histories.find_returned_requests(public_key, state.applied_index)
+    return (entry.public_key, entries.decode_resident_request(entry.message)) == (
+        public_key,
+        request,
     )
 
 
@@ -75,14 +78,9 @@ def _is_recorded(record: ResidentRecord, state: LedgerState) -> bool:
     rule, spent, allowance = consent.get_rule(row), consent["spent"][row], consent["allowance"][row]
     reserved = min(max(0, allowance - spent), state.jobs.get_reserved_rho_units(row))
     participations = {each.job.job_id: each for each in state.jobs.list_participations(row) if each}
-    changes = {
-        Change(
-            index,
-            "grant" if kind == entries.Grant.__name__ else "revoke",
-            read_request_time_ms(request_id),
-        )
-        for (kind, request_id), index in state.request_indices.get(record.public_key, {}).items()
-    }
+    indices = state.request_indices.get(record.public_key, {})
+    changes = {Change.from_request_key(key, index) for key, index in indices.items()}
+    restored_fraction = state.histories.get_returned_charge(row) / max(1, allowance)
     return (
         (record.rule, record.version, record.is_revoked, record.delta)
         == (rule, consent["version"][row], consent["is_revoked"][row], delta)
@@ -97,6 +95,7 @@ def _is_recorded(record: ResidentRecord, state: LedgerState) -> bool:
             record.reserved_fraction is None
             or math.isclose(record.reserved_fraction, reserved / max(1, allowance))
         )
+        and math.isclose(record.restored_fraction, restored_fraction)
         and changes.issuperset(record.changes)
         and record.revoked_at_ms in (None, *(change.time_ms for change in record.changes))
         and all(

@@ -229,10 +229,13 @@ class ConsentTable:
         """Replace a resident's rule. What the resident has spent stays spent."""
         row = self.require_replaced_version(public_key, grant)
         _validate_allowance(allowance)
-        self._scope_table.release_scope(int(self["scope_index"][row]))
-        self._write_rule(row, grant.rule, allowance)
+        self.replace_rule(row, grant.rule, allowance)
         self["is_revoked"][row] = False
         self["version"][row] += 1
+
+    def replace_rule(self, row: int, rule: Rule, allowance: int) -> None:
+        self._scope_table.release_scope(int(self["scope_index"][row]))
+        self._write_rule(row, rule, allowance)
 
     def require_replaced_version(self, public_key: bytes, grant: Grant) -> int:
         """Return the resident's row, or raise RejectedError."""

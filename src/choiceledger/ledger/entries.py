@@ -42,6 +42,7 @@ DEFAULT_OUTAGE_TOLERANCE_PERCENT = 5
 Label = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
 Labels = Annotated[tuple[Label, ...], msgspec.Meta(max_length=1024)]
 Percent = Annotated[int, msgspec.Meta(ge=0, le=100)]
+_Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 # Everyone, or one of the two halves into which the ledger divides the residents for ever.
 Sample = Literal["all", "estimation", "holdout"]
 
@@ -140,6 +141,47 @@ class ResidentSigned(_Record, frozen=True):
     allowance_rho_units: int = 0
 
 
+class _Part(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    pass
+
+
+class CommittedChange(_Part, frozen=True):
+    """A resident's request that took effect at index of the log with vouch_number."""
+
+    vouch_number: _Count
+    index: _Count
+    request: ResidentSigned
+
+    @property
+    def position(self) -> tuple[int, int]:
+        return self.vouch_number, self.index
+
+
+class ResidentHistory(_Part, frozen=True):
+    """What a ledger has held of one resident. `resident_histories` has the rules of a merge.
+
+    Attributes:
+        charges: by vouch number, what the resident was charged in the log with that number.
+        version: that of the resident's rule.
+        grant, revocation: the latest of each. revocation is None unless it is in force.
+    """
+
+    public_key: Annotated[
+        bytes, msgspec.Meta(min_length=PUBLIC_KEY_SIZE, max_length=PUBLIC_KEY_SIZE)
+    ]
+    charges: dict[_Count, _Count]
+    version: Annotated[int, msgspec.Meta(ge=1, le=2**30)] = 1
+    grant: CommittedChange | None = None
+    revocation: CommittedChange | None = None
+
+
+class HistoriesMerged(_Record, frozen=True):
+    """Residents' histories that an administrator has read from a disk that outlasted a vouch."""
+
+    administrator: str
+    histories: tuple[ResidentHistory, ...]
+
+
 class ConsentFormPublished(_Record, frozen=True):
     """The choices that residents are offered. The state machine does not interpret content."""
 
@@ -211,11 +253,18 @@ class NodeSessionStarted(_Record, frozen=True):
     sealed_keys: tuple[bytes, ...]
 
 
+class HistoriesReturned(_Record, frozen=True):
+    """The node's copy of residents' histories from before the latest vouch."""
+
+    histories: tuple[ResidentHistory, ...]
+
+
 NodeStatement = (
     DiariesImported
     | DiariesErased
     | CopiesErased
     | ResidentsEnrolled
+    | HistoriesReturned
     | ResidentsMoved
     | NodeSessionStarted
 )
@@ -470,6 +519,7 @@ Entry = (
     | RequestWithdrawn
     | DictionaryPublished
     | ResidentSigned
+    | HistoriesMerged
     | ConsentFormPublished
     | NodeRegistered
     | NodeSigned

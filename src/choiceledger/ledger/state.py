@@ -29,11 +29,13 @@ from choiceledger.ledger.nodes import Node, NodeRegistry
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.query_table import QueryTable
 from choiceledger.ledger.requests import RequestTable, identify_request
+from choiceledger.ledger.resident_histories import HistoryTable, is_well_formed
 from choiceledger.transport.decoding import DECODE_ERRORS
 from choiceledger.transport.identity import read_identity
 
 _NO_GENESIS = entries.Genesis(0, b"", 0.0, b"")
 _NO_MEMBERSHIP = Membership((), 0, 0)
+_FIRST_HISTORY_FORMAT_VERSION = 5
 
 
 class LedgerFormatError(ChoiceLedgerError):
@@ -68,6 +70,7 @@ class LedgerState:
     consent: ConsentTable = field(default_factory=ConsentTable)
     registry: NodeRegistry = field(default_factory=NodeRegistry)
     jobs: JobTable = field(default_factory=JobTable)
+    histories: HistoryTable = field(default_factory=HistoryTable)
     revoked_names: set[str] = field(default_factory=set)
     unenrolled_request_count: int = 0
     request_indices: dict[bytes, dict[tuple[str, str], int]] = field(default_factory=dict)
@@ -87,6 +90,7 @@ class LedgerState:
     def __post_init__(self) -> None:
         self._set_format_version(self.format_version)
         self.jobs.attach_tables(self.consent, self.registry)
+        self.histories.attach_tables(self.consent, self.request_indices)
         self._queries = QueryTable(self.jobs, self.consent, self.registry)
 
     @property
@@ -129,6 +133,19 @@ class LedgerState:
     def list_request_indices(self, public_key: bytes) -> list[int]:
         """Return the ascending log indexes of a key's grants and revocations that took effect."""
         return list(self.request_indices.get(public_key, {}).values())
+
+    def validate_histories(self, histories: Iterable[entries.ResidentHistory]) -> None:
+        require(
+            self.format_version >= _FIRST_HISTORY_FORMAT_VERSION,
+            ErrorCode.UPGRADE_REQUIRED,
+            f"a ledger of format version {self.format_version} cannot take back the consent "
+            "changes and charges that a vouch has lost; finish the upgrade",
+        )
+        require(
+            all(is_well_formed(each, self.genesis_hash.hex()) for each in histories),
+            ErrorCode.INVALID,
+            "a history has a change of another key, action or ledger",
+        )
 
     def require_applicable_grant(self, public_key: bytes, grant: entries.Grant) -> None:
         require(
@@ -207,6 +224,7 @@ class LedgerState:
                 self._queries.open_query(entry, index, self.applied_hash)
             case entries.CohortSealed():
                 self._queries.seal_cohort(entry)
+                self.histories.last_charge_index = index
             case entries.StepCommitted():
                 self._queries.commit_step(entry, index)
             case entries.QueryAbandoned():
@@ -215,6 +233,9 @@ class LedgerState:
                 self._queries.void_query(entry)
             case entries.ResidentSigned():
                 return self._apply_resident_request(entry)
+            case entries.HistoriesMerged():
+                self.require_valid_credential(entry.administrator)
+                self._merge_histories(entry.histories)
             case entries.NodeSigned():
                 self._apply_node_statement(entry)
             case entries.NodeRegistered():
@@ -319,6 +340,7 @@ class LedgerState:
 
     def _record_vouch(self, number: int, term: int) -> None:
         self.skipped_vouch_number_count += number - self.membership.vouch_count - 1
+        self.histories.record_vouch(number, self.applied_index)
         if is_restored_term(term):
             self._hold_jobs(number)
 
@@ -382,15 +404,23 @@ class LedgerState:
                 self.consent.grant_consent(entry.public_key, request, entry.allowance_rho_units)
             indices[request_key] = self.applied_index
             self.request_indices[entry.public_key] = indices
+            self.histories.record_change(entry.public_key, self.applied_index)
         return indices[request_key]
+
+    def _merge_histories(self, histories: tuple[entries.ResidentHistory, ...]) -> None:
+        self.validate_histories(histories)
+        self.histories.merge_histories(histories, self.applied_index)
 
     def _apply_node_statement(self, entry: entries.NodeSigned) -> None:
         node = self.get_node(entry.node_name)
         match statement := entries.decode_node_statement(entry.message):
             case entries.NodeSessionStarted():
                 self.registry.start_session(node, statement, self.applied_index)
+            case entries.HistoriesReturned():
+                self._merge_histories(statement.histories)
             case entries.ResidentsEnrolled():
                 self.consent.enrol_residents(node.index, statement)
+                self.histories.record_enrolment(statement.public_keys, self.applied_index)
                 for rule in statement.rules:
                     _record_names(self.known_purposes, rule.purposes)
                     _record_names(self.known_institutions, rule.institutions or ())

@@ -32,6 +32,8 @@ def verify_entry(state: LedgerState, entry: entries.Entry) -> None:
                 if isinstance(request, entries.Grant):
                     epsilon = request.rule.epsilon_allowance
                     _verify_conversion(entry.allowance_rho_units, epsilon, state.genesis.delta)
+            case entries.HistoriesMerged():
+                _verify_histories(state, entry.histories)
             case entries.NodeRegistered():
                 role = verify_certificate(
                     entry.certificate, state.genesis.authority_certificate
@@ -54,6 +56,8 @@ def validate_node_statement(state: LedgerState, entry: entries.NodeSigned) -> No
     statement, registry = entries.decode_node_statement(entry.message), state.registry
     if isinstance(statement, entries.ResidentsEnrolled):
         validate_enrolment(statement)
+    elif isinstance(statement, entries.HistoriesReturned):
+        state.validate_histories(statement.histories)
     elif isinstance(statement, entries.ResidentsMoved):
         state.validate_move(state.get_node(entry.node_name), statement)
     elif isinstance(statement, entries.CopiesErased):
@@ -65,6 +69,14 @@ def validate_node_statement(state: LedgerState, entry: entries.NodeSigned) -> No
             ErrorCode.STALE,
             f"the session of node {entry.node_name} is not sealed to the current operator keys",
         )
+
+
+def is_redundant_return(state: LedgerState, entry: entries.NodeSigned) -> bool:
+    """Return whether the verified statement returns only what the ledger already has."""
+    statement = entries.decode_node_statement(entry.message)
+    return isinstance(statement, entries.HistoriesReturned) and not any(
+        map(state.histories.has_effect, statement.histories)
+    )
 
 
 def verify_resident_signature(public_key: bytes, message: bytes, signature: bytes) -> None:
@@ -91,6 +103,14 @@ def _verify_node_statement(state: LedgerState, entry: entries.NodeSigned) -> Non
     if isinstance(statement, entries.ResidentsEnrolled):
         for rule, allowance in zip(statement.rules, statement.allowances, strict=False):
             _verify_conversion(allowance, rule.epsilon_allowance, state.genesis.delta)
+    elif isinstance(statement, entries.HistoriesReturned):
+        _verify_histories(state, statement.histories)
+
+
+def _verify_histories(state: LedgerState, histories: tuple[entries.ResidentHistory, ...]) -> None:
+    for history in histories:
+        for change in filter(None, (history.grant, history.revocation)):
+            verify_entry(state, change.request)
 
 
 def _verify_conversion(rho_units: int, epsilon: float, delta: float) -> None:

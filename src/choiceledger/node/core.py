@@ -19,6 +19,8 @@ from numpy.typing import NDArray
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.cohorts import compute_cohort_checksum
 from choiceledger.ledger.entries import QueryOpened
+from choiceledger.ledger.history_copies import HistoryCopy
+from choiceledger.node.history_keeper import HistoryKeeper
 from choiceledger.node.presence import PresenceHistory, PresenceRecord
 from choiceledger.node.scoring import ScoringTask
 from choiceledger.node.store import StoreSnapshot
@@ -29,6 +31,7 @@ from choiceledger.protocol import (
     HEARTBEAT_INTERVAL_MS,
     QUERY_VERSION,
     CommittedQuery,
+    HistoryPage,
     LateNotice,
     NodeAnswer,
     NodeHeartbeat,
@@ -83,8 +86,11 @@ class NodeCore:
         random_bytes: Callable[[int], bytes],
         presence: Presence | None = None,
         presence_record: PresenceRecord | None = None,
+        history_copy: HistoryCopy | None = None,
     ) -> None:
-        self.sync = LedgerSync(name, signer, store, checkpoint, send, random_bytes)
+        history_copy = history_copy or HistoryCopy(signer.genesis_hash)
+        self.histories = HistoryKeeper(history_copy, send, random_bytes)
+        self.sync = LedgerSync(name, signer, store, checkpoint, self.histories, send, random_bytes)
         self.active_job_ids: tuple[str, ...] = ()
         self.import_counter = store.import_counter
         self.presence_history = PresenceHistory(presence_record)
@@ -124,6 +130,7 @@ class NodeCore:
         self._silent_tick_count = self._leaderless_tick_count = 0
         self._queries, self._last_view = {}, None
         self.sync.set_view(b"", now_ms)
+        self.histories.set_view(b"", now_ms)
         self._send_heartbeat_if_changed()
 
     def set_store(self, store: StoreSnapshot, now_ms: float) -> None:
@@ -146,6 +153,9 @@ class NodeCore:
             case Ping():
                 self._send(message)
                 return False
+            case HistoryPage():
+                self.histories.handle_page(message, now_ms)
+                return False
             case SyncReply():
                 self.sync.handle_reply(message, now_ms)
             case View() if (message, self.sync.readiness is None) == self._last_view:
@@ -154,6 +164,7 @@ class NodeCore:
                 return False
             case View():
                 self.sync.set_view(message.view_id, now_ms)
+                self.histories.set_view(message.view_id * message.serves_histories, now_ms)
                 self._last_view = message, self.sync.readiness is None
                 if message.view_id:
                     self._leaderless_tick_count = self._isolated_relay_count = 0
@@ -173,6 +184,7 @@ class NodeCore:
         self._silent_tick_count += 1
         self._leaderless_tick_count += 1
         self.sync.tick(now_ms)
+        self.histories.tick(now_ms)
         self._heartbeat = self._create_heartbeat()
         self._send(self._heartbeat)
 

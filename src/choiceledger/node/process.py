@@ -31,6 +31,7 @@ from choiceledger.node.capacity import (
 from choiceledger.node.core import TICK_INTERVAL_MS, NodeCore, Presence
 from choiceledger.node.dictionary_monitor import DictionaryMonitor
 from choiceledger.node.erasure import erase_in_place
+from choiceledger.node.history_file import HistoryFile
 from choiceledger.node.host import retain_freed_memory
 from choiceledger.node.padding import PaddedSource, PaddingContext
 from choiceledger.node.presence import PRESENCE_FILE_NAME, read_presence, write_presence
@@ -101,6 +102,7 @@ class _NodeDriver:
             self._fixed_capacity = choose_fixed_capacity(directory, trip_capacity, offsets, has_run)
         self._capacity_dither = _derive_capacity_dither(credentials)
         self.shards = shards = self._start_shards(core_share)
+        self._history_file = HistoryFile(directory)
         self._core = NodeCore(
             credentials.identity.name,
             credentials,
@@ -110,6 +112,7 @@ class _NodeDriver:
             os.urandom,
             presence,
             read_presence(self._presence_path),
+            self._history_file.read_copy(credentials.genesis_hash),
         )
         self._saved_keys = self._records.read_enrolled_keys()
         self._core.sync.enrolled_keys = dict(self._saved_keys)
@@ -125,6 +128,7 @@ class _NodeDriver:
     def tick(self) -> None:
         now_ms = read_monotonic_ms()
         self._core.tick(now_ms)
+        self._history_file.start_write(self._core.histories, now_ms)
         if self._link and self._core.should_change_relay:
             logger.warning(
                 "Leaving relay %s, which is silent or has no leader", self._link.peer.name
@@ -141,9 +145,13 @@ class _NodeDriver:
                 self._dictionary_monitor.check_store(self._core.sync.dictionary, readiness.store)
         if now_ms >= self._checkpoint_due_ms and self._core.sync.readiness:
             self._checkpoint_due_ms = now_ms + _CHECKPOINT_INTERVAL_MS * random.uniform(1, 2)
-            self.save_state()
+            self._save_records()
 
     def save_state(self) -> None:
+        self._save_records()
+        self._history_file.flush_copy(self._core.histories)
+
+    def _save_records(self) -> None:
         self._save_ledger_records()
         self._save_checkpoint()
         with _log_write_error(self._presence_path):
@@ -172,7 +180,8 @@ class _NodeDriver:
             return
         if self._core.receive(message, now_ms):
             self.worker.notify_change()
-        # After a vouch, the stored checkpoint must show every leader that the node has answered.
+        self._history_file.start_write(self._core.histories, now_ms)
+        # After a vouch, the stored checkpoint shows that the disks lack a later leader's entries.
         if (readiness := self._core.sync.readiness) and readiness.view_id != self._saved_view_id:
             self._saved_view_id = readiness.view_id
             self._save_checkpoint()

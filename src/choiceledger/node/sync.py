@@ -1,8 +1,8 @@
 """Brings the ledger's record of this node up to date, one statement at a time.
 
 Each reply from the leader shows the record, and the node sends the first statement that is still
-missing: its certificate, its erasures, its import counter, moved and new residents, then a session.
-With none missing, the node is ready for that view.
+missing: its certificate, what a vouch may have lost, its erasures, its import counter, moved and
+new residents, then a session. With none missing, the node is ready for that view.
 """
 
 import logging
@@ -19,6 +19,7 @@ from choiceledger.dictionary.records import Dictionary
 from choiceledger.ledger import entries
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.outcomes import ErrorCode
+from choiceledger.node.history_keeper import HistoryKeeper
 from choiceledger.node.roster_plan import ON_OTHER_NODE, UNLISTED, RosterPlan, RosterPlanner
 from choiceledger.node.store import StoreSnapshot
 from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from
@@ -116,6 +117,7 @@ class LedgerSync:
         signer: Signer,
         store: StoreSnapshot,
         checkpoint: Checkpoint | None,
+        histories: HistoryKeeper,
         send: Callable[[SyncRequest], None],
         random_bytes: Callable[[int], bytes],
     ) -> None:
@@ -128,6 +130,8 @@ class LedgerSync:
         self.has_current_diaries = False
         self.started_move = StartedMove()
         self._dictionary_version = 0
+        self._histories = histories
+        self._return_entry: entries.NodeSigned | None = None
         self._name = name
         self._signer = signer
         self.store = store
@@ -174,8 +178,10 @@ class LedgerSync:
         self._request = None
         try:
             record = self._accept_record(reply)
+            if request.entry and request.entry is self._return_entry and not reply.outcome.error:
+                self._histories.confirm_return()
             has_roster = len(self._roster) >= record.roster_size
-            missing = self._find_missing_part(record) if has_roster else None
+            missing = self._find_missing_part(record, now_ms) if has_roster else None
         except _BlockedError as error:
             self._warn(f"Staying out of queries: {error}")
             self.readiness, self._due_ms = None, now_ms + _BLOCKED_INTERVAL_MS
@@ -255,10 +261,14 @@ class LedgerSync:
         return self._planner.plan
 
     def _find_missing_part(
-        self, record: NodeRecord
+        self, record: NodeRecord, now_ms: float
     ) -> entries.NodeRegistered | entries.NodeSigned | ResidentLookup | None:
         if self._signer.certificate_der not in record.certificates:
             return entries.NodeRegistered(self._signer.certificate_der)
+        if returned := self._histories.get_return(record.checkpoint.vouch_count):
+            self._return_entry = self._sign_statement(returned)
+            return self._return_entry
+        self._histories.follow_roster(self._roster, now_ms)
         erased_indices = BitMap.deserialize(record.erased_indices or BitMap().serialize())
         self.erased_ids |= {name for name, index, _ in self._roster if index in erased_indices}
         self.erased_ids |= self._erased_copies.keys() - {name for name, _, _ in self._roster}
@@ -274,8 +284,9 @@ class LedgerSync:
             retained_ids = (name for name, index, _ in roster if index not in erased_indices)
             statement = self._create_erasure(retained_ids)
         statement = statement or self._create_statement(record, plan)
-        if statement is None:
-            return None
+        return self._sign_statement(statement) if statement else None
+
+    def _sign_statement(self, statement: entries.NodeStatement) -> entries.NodeSigned:
         message = entries.encode_entry(statement)
         return entries.NodeSigned(self._name, message, self._signer.sign(message))
 

@@ -44,6 +44,7 @@ from choiceledger.operator.messages import (
 from choiceledger.operator.peers import PEER_HEARTBEAT_INTERVAL_MS, PeerMonitor
 from choiceledger.operator.queries.coordinator import Coordinator
 from choiceledger.operator.queries.fleet import Fleet
+from choiceledger.operator.queries.history_server import HistoryServer
 from choiceledger.operator.queries.node_presence import NodePresence
 from choiceledger.operator.queries.node_sync import NodeSyncServer
 from choiceledger.operator.queries.pipeline import LeaderContext
@@ -59,6 +60,7 @@ from choiceledger.operator.storage.snapshot_transfer import (
 from choiceledger.operator.workers.client import WorkerLink
 from choiceledger.operator.workers.messages import PlanResult, WorkerKind, WorkerResult
 from choiceledger.protocol import (
+    HistoryRequest,
     OperatorList,
     OperatorToRelay,
     PartialSum,
@@ -97,6 +99,7 @@ class _LeaderTasks:
     fleet: Fleet
     node_sync: NodeSyncServer
     coordinator: Coordinator
+    histories: HistoryServer
 
 
 class OperatorCore:
@@ -252,6 +255,8 @@ class OperatorCore:
                 self._tasks.coordinator.record_reply(relay_name, message)
             case RelayStatus():
                 self._tasks.fleet.record_status(relay_name, message)
+            case HistoryRequest():
+                self._tasks.histories.enqueue_request(relay_name, message)
             case RelayedSyncRequest():
                 self._tasks.node_sync.enqueue_request(relay_name, message)
 
@@ -280,6 +285,7 @@ class OperatorCore:
         if tasks := self._update_tasks():
             tasks.fleet.tick(self.peers.compute_time_ms)
             tasks.coordinator.tick()
+            tasks.histories.tick()
         self._send_heartbeats(now_ms)
 
     def flush(self, now_ms: float) -> bool:
@@ -398,4 +404,5 @@ class OperatorCore:
             self._recovered_index,
         )
         node_sync = NodeSyncServer(ledger, fleet, send_to_relay)
-        return _LeaderTasks(self.replica.term, fleet, node_sync, Coordinator(context))
+        histories = HistoryServer(ledger, send_to_relay)
+        return _LeaderTasks(self.replica.term, fleet, node_sync, Coordinator(context), histories)

@@ -89,6 +89,7 @@ Command = (
     | entries.DictionaryPublished
     | entries.ConsentFormPublished
     | entries.RequestWithdrawn
+    | entries.HistoriesMerged
 )
 
 

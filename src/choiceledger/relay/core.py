@@ -13,6 +13,8 @@ from choiceledger.consensus.entries import Member
 from choiceledger.consensus.timing import RunningClock
 from choiceledger.protocol import (
     QUERY_VERSION,
+    HistoryPage,
+    HistoryRequest,
     LateNotice,
     NodeAnswer,
     NodeHeartbeat,
@@ -139,6 +141,8 @@ class RelayCore:
             case Ping():
                 node.timing.record_round_trip(node.heard_ms - message.sent_ms)
                 self._set_mirrored(name, node.timing.needs_mirror)
+            case HistoryRequest():
+                self._send_to_leader(replace(message, node_name=name))
             case SyncRequest():
                 self._sync_window.add_request(name, message)
                 self._forward_sync_requests()
@@ -152,6 +156,8 @@ class RelayCore:
                 self._handle_cutoff(message)
             case View() if self._leader_name in (None, name) or message.term > self._view.term:
                 self._follow_leader(name, message)
+            case HistoryPage() if message.node_name in self._nodes:
+                self._send(message.node_name, message)
             case SyncReply():
                 self._sync_window.release_request(message.node_name)
                 self._forward_sync_requests()

@@ -37,6 +37,7 @@ def _format_record(record: ResidentRecord) -> list[str]:
     omission = (
         f" (earlier jobs not covered: {count})" if (count := record.earlier_job_count) else ""
     )
+    restored = f"  {record.restored_fraction:.1%} was charged by studies that a restore has lost"
     return [
         f"Resident {record.resident_id!r} on node {record.node}, at index {record.commit_index} "
         f"({format_time(record.time_ms)})",
@@ -46,6 +47,7 @@ def _format_record(record: ResidentRecord) -> list[str]:
         f"Left:          enough for one study of epsilon {record.epsilon_left:.4g}",
         f"Studies:       {len(record.studies)}, of which {len(record.refusals)} refused{omission}",
         *map(_format_study, record.studies),
+        *[restored] * bool(record.restored_fraction),
         *(
             f"Change:        {format_time(change.time_ms)}  {change.action} "
             f"at index {change.commit_index}"

@@ -10,7 +10,12 @@ from choiceledger.api.times import read_wall_clock_ms
 from choiceledger.consensus.vouching import compute_vouch_number
 from choiceledger.consortium import validate_added_operators
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.ledger.entries import CredentialRevoked, JobCancelledByAdministrator, JobLimitsSet
+from choiceledger.ledger.entries import (
+    CredentialRevoked,
+    HistoriesMerged,
+    JobCancelledByAdministrator,
+    JobLimitsSet,
+)
 from choiceledger.ledger.outcomes import ErrorCode, require
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.http.admission import RequestClass
@@ -22,6 +27,7 @@ from choiceledger.transport.identity import Role, validate_name
 _logger = logging.getLogger(__name__)
 
 _ADMINISTRATORS = frozenset({Role.ADMINISTRATOR})
+_MAX_HISTORY_BATCH_BYTES = 256 * 1024
 
 
 async def get_membership(call: Call) -> api.MembershipDocument:
@@ -97,6 +103,17 @@ async def vouch_for_disks(call: Call) -> api.Vouch:
     return vouch
 
 
+async def merge_histories(call: Call) -> api.MergeResult:
+    state, histories = call.service.state, call.decode_body(api.HistoryBatch).histories
+    require(
+        state.vouch_count, ErrorCode.FORBIDDEN, "the ledger has had no vouch, so it lacks nothing"
+    )
+    state.validate_histories(histories)
+    if missing := tuple(filter(state.histories.has_effect, histories)):
+        await call.service.submit(HistoriesMerged(call.caller.name, missing))
+    return api.MergeResult(len(histories), len(missing))
+
+
 async def get_limits(call: Call) -> api.LimitsDocument:
     state = call.service.state
     return api.LimitsDocument(state.jobs.limits, state.genesis.delta)
@@ -143,6 +160,14 @@ ROUTES = (
     Route("GET", api.LIMITS_PATH, get_limits, _ADMINISTRATORS, _CLASS),
     Route("POST", api.LIMITS_PATH, change_limits, _ADMINISTRATORS, _CLASS),
     Route("POST", api.CANCELLATIONS_PATH, cancel_job, _ADMINISTRATORS, _CLASS),
+    Route(
+        "POST",
+        api.HISTORIES_PATH,
+        merge_histories,
+        _ADMINISTRATORS,
+        _CLASS,
+        max_body_bytes=_MAX_HISTORY_BATCH_BYTES,
+    ),
     # Vouching is needed exactly when no majority can confirm a read.
     Route("POST", api.VOUCH_PATH, vouch_for_disks, _ADMINISTRATORS, _CLASS, has_read_barrier=False),
 )

@@ -7,7 +7,6 @@ from collections.abc import Iterator
 
 import msgspec
 
-from choiceledger.api.request_ids import read_request_time_ms
 from choiceledger.api.residents import Change, Confirmation, JobRange, ResidentRecord, Study
 from choiceledger.api.studies import create_study
 from choiceledger.ledger.entries import (
@@ -22,7 +21,6 @@ from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.http.service import HttpService
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 
-# Each listed change is one read from the log, on the event loop.
 _MAX_LISTED_CHANGE_COUNT = 20
 # Years of jobs take tens of milliseconds to read, so one pass of the event loop reads one batch.
 JOB_BATCH_SIZE = 16
@@ -51,7 +49,7 @@ async def create_resident_record(
     spent = int(consent["spent"][resident_index])
     remaining = max(0, allowance - spent)
     reserved = min(remaining, state.jobs.get_reserved_rho_units(resident_index))
-    changes = tuple(_list_changes(service, public_key))
+    changes = tuple(_list_changes(state, public_key))
     revocations = list(itertools.takewhile(lambda change: change.action == "revoke", changes))
     job_indices = job_range.select_indices(len(state.jobs.summaries))
     record = ResidentRecord(
@@ -76,41 +74,45 @@ async def create_resident_record(
         changes=changes,
         earlier_job_count=job_indices.start,
         is_erased=resident_index in state.registry.get_erased_rows(),
+        restored_fraction=state.histories.get_returned_charge(resident_index) / max(1, allowance),
     )
     studies = await _list_studies(state, resident_index, job_indices, allowance)
     return msgspec.structs.replace(record, studies=studies)
 
 
-def create_confirmation(service: HttpService, public_key: bytes, commit_index: int) -> Confirmation:
-    """State the request of public_key that took effect at commit_index."""
-    entry_hash, request = _read_request(service, commit_index)
+def create_confirmation(
+    service: HttpService,
+    public_key: bytes,
+    commit_index: int,
+    request_type: type[Revocation | Grant] | None = None,
+) -> Confirmation:
+    """State the request of public_key that took effect at commit_index.
+
+    A merge after a vouch can apply a grant and then a revocation. request_type selects one.
+    """
+    [log_entry] = service.read_entries(commit_index, commit_index + 1, max_bytes=1)
+    if isinstance(entry := decode_entry(log_entry.payload), ResidentSigned):
+        request = decode_resident_request(entry.message)
+    else:
+        requests = service.state.histories.find_returned_requests(public_key, commit_index)
+        request = requests[0 if request_type is Grant else -1]
     consent = service.state.consent
     resident_index = consent.find_resident(public_key)
     return Confirmation(
         ledger_id=service.state.genesis_hash.hex(),
         public_key=public_key,
         commit_index=commit_index,
-        entry_hash=entry_hash.hex(),
+        entry_hash=log_entry.hash.hex(),
         time_ms=service.get_time_ms(),
         request=request,
         resident_id=None if resident_index is None else consent.resident_ids[resident_index],
     )
 
 
-def _read_request(service: HttpService, index: int) -> tuple[bytes, Revocation | Grant]:
-    """Return the hash of a ResidentSigned entry, and its request."""
-    [log_entry] = service.read_entries(index, index + 1, max_bytes=1)
-    entry = decode_entry(log_entry.payload)
-    assert isinstance(entry, ResidentSigned), f"entry {index} is no resident's request"
-    return log_entry.hash, decode_resident_request(entry.message)
-
-
-def _list_changes(service: HttpService, public_key: bytes) -> Iterator[Change]:
-    indices = service.state.list_request_indices(public_key)
-    for index in reversed(indices[-_MAX_LISTED_CHANGE_COUNT:]):
-        _, request = _read_request(service, index)
-        action = str(request.__struct_config__.tag)
-        yield Change(index, action, read_request_time_ms(request.request_id))
+def _list_changes(state: LedgerState, public_key: bytes) -> Iterator[Change]:
+    indices = state.request_indices.get(public_key, {})
+    for key, index in itertools.islice(reversed(indices.items()), _MAX_LISTED_CHANGE_COUNT):
+        yield Change.from_request_key(key, index)
 
 
 async def _list_studies(

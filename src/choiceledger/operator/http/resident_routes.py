@@ -148,7 +148,8 @@ async def _commit_request(
             await charge_revocation(call, signed)
         entry = ResidentSigned(signed.public_key, signed.message, signed.signature, allowance)
         commit_index = await service.submit(entry, str(request.__struct_config__.tag))
-    return _sign_statement(service, create_confirmation(service, signed.public_key, commit_index))
+    confirmation = create_confirmation(service, signed.public_key, commit_index, type(request))
+    return _sign_statement(service, confirmation)
 
 
 def _find_commit_index(

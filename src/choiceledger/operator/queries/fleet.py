@@ -160,9 +160,8 @@ class Fleet:
     def update_view(self) -> None:
         state = self._ledger.state
         view_id = self._leadership_id + state.registry.key_version.to_bytes(8, "big")
-        view = View(
-            self._ledger.replica.term, view_id, tuple(state.jobs.active), QUERY_VERSION, self._tally
-        )
+        term, job_ids = self._ledger.replica.term, tuple(state.jobs.active)
+        view = View(term, view_id, job_ids, QUERY_VERSION, self._tally, serves_histories=True)
         if view_id != self.view.view_id:
             self._relays, self._assigned_revision, self.summary = {}, None, FleetSummary()
             self.arrival_ms = self.view_started_ms = self._ledger.now_ms

@@ -17,7 +17,11 @@ from choiceledger.ledger.moves import locate_residents, select_taken_ids
 from choiceledger.ledger.nodes import Node
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.state import LedgerState
-from choiceledger.ledger.verification import validate_node_statement, verify_entry
+from choiceledger.ledger.verification import (
+    is_redundant_return,
+    validate_node_statement,
+    verify_entry,
+)
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.queries.fleet import Fleet
 from choiceledger.operator.queries.rollbacks import RollbackDetector
@@ -104,7 +108,7 @@ class NodeSyncServer:
             try:
                 if not self._admit_node(queued):
                     continue
-                self._validate_statement(queued)
+                entry = self._validate_statement(queued)
             except RejectedError as error:
                 outcome = Outcome(0, error.code, str(error))
                 if error.code is ErrorCode.STALE:
@@ -112,11 +116,11 @@ class NodeSyncServer:
                 else:
                     self._send_reply(queued, outcome, None)
                 continue
-            if queued.request.entry is None:
+            if entry is None:
                 self._send_record(queued, Outcome())
             else:
                 callback = functools.partial(self._send_record, queued)
-                self._last_proposed_index = ledger.propose(queued.request.entry, callback)
+                self._last_proposed_index = ledger.propose(entry, callback)
 
     def _admit_node(self, queued: _Queued) -> bool:
         """Return False if the request gets no reply yet. The node repeats it."""
@@ -126,10 +130,11 @@ class NodeSyncServer:
             self._ledger.require_checkpoint(checkpoint)
         return self._rollbacks.admit_node(queued.node_name, checkpoint)
 
-    def _validate_statement(self, queued: _Queued) -> None:
+    def _validate_statement(self, queued: _Queued) -> NodeRegistered | NodeSigned | None:
+        """Return the entry to append, if any."""
         ledger, entry = self._ledger, queued.request.entry
         if entry is None:
-            return
+            return None
         require(
             queued.request.entry_size <= MAX_STATEMENT_BYTES,
             ErrorCode.INVALID,
@@ -147,7 +152,10 @@ class NodeSyncServer:
             f"node {queued.node_name!r} cannot act for {author!r}",
         )
         if isinstance(entry, NodeSigned):
+            if is_redundant_return(ledger.state, entry):
+                return None
             validate_node_statement(ledger.state, entry)
+        return entry
 
     def _send_record(self, queued: _Queued, outcome: Outcome) -> None:
         state, request = self._ledger.state, queued.request

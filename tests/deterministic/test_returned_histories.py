@@ -1,0 +1,181 @@
+"""A vouch for backups keeps the revocations and charges that a node holds."""
+
+import pytest
+
+from choiceledger.ledger import entries
+from choiceledger.operator.queries import history_server
+from choiceledger.protocol import HistoryPage, HistoryRequest, View
+from tests.deterministic import fixtures
+from tests.deterministic.restore_run import create_backup
+from tests.deterministic.test_scenarios import (
+    RESIDENT_ID,
+    get_row,
+    start_system,
+    submit_job,
+    wait_until_finished,
+)
+
+
+@pytest.fixture
+def system():
+    return start_system()
+
+
+def restore_operators(system, backup, vouch_number=1):
+    system.crash(system.members)
+    system.forget_commits()
+    for operator in (survivors := system.members[:2]):
+        operator.restore_disk(backup)
+        operator.start()
+        operator.replica.vouch([each.name for each in survivors], vouch_number)
+    system.wait_for_nodes(sum(node.is_running for node in system.nodes))
+
+
+def run_job(system):
+    """Return what it charged each resident."""
+    spent = system.promises.reference.consent["spent"].copy()
+    wait_until_finished(system, submit_job(system))
+    system.run_for(1000)
+    return system.promises.reference.consent["spent"] - spent
+
+
+def list_returns(system):
+    messages = (each.message for each in system.list_entries(entries.NodeSigned))
+    statements = map(entries.decode_node_statement, messages)
+    return [each for each in statements if isinstance(each, entries.HistoriesReturned)]
+
+
+@pytest.mark.parametrize("is_marked", [True, False])
+@pytest.mark.parametrize("restarts_nodes", [True, False])
+def test_revocation_and_charges_outlast_a_vouch_for_an_earlier_backup(
+    system, is_marked, restarts_nodes
+):
+    charges = run_job(system)
+    backup = create_backup(system.find_leader()) if is_marked else system.find_leader().disk.image
+    charges += run_job(system)
+    system.commit_command(system.create_revocation(RESIDENT_ID))
+    system.run_for(600)
+    if restarts_nodes:
+        system.crash(system.nodes)
+        system.start(system.nodes)
+    restore_operators(system, backup)
+    assert system.promises.reference.consent["spent"].tolist() == charges.tolist()
+    later_charges = run_job(system)
+    assert later_charges.any() and later_charges[get_row(system, RESIDENT_ID)] == 0
+
+
+def test_revocation_that_no_disk_holds_is_lost_and_can_be_repeated(system):
+    """The nodes are down, as they may be for a revocation, so only the operators learn of it."""
+    backup = create_backup(system.find_leader())
+    system.crash(system.nodes)
+    system.commit_command(revocation := system.create_revocation(RESIDENT_ID))
+    system.start(system.nodes)
+    restore_operators(system, backup)
+    assert not system.promises.reference.consent["is_revoked"].any()
+    system.commit_command(revocation)
+    assert run_job(system)[get_row(system, RESIDENT_ID)] == 0
+
+
+def test_node_that_was_down_at_a_revocation_fetches_it_when_it_starts(system):
+    backup = create_backup(system.find_leader())
+    system.nodes[0].crash()
+    system.commit_command(system.create_revocation(RESIDENT_ID))
+    system.nodes[0].start()
+    system.run_for(2000)
+    restore_operators(system, backup)
+    assert system.promises.reference.consent["is_revoked"][get_row(system, RESIDENT_ID)]
+
+
+def test_late_node_returns_before_it_answers_a_running_job(system):
+    backup, node = create_backup(system.find_leader()), system.nodes[0]
+    row, other_row = get_row(system, RESIDENT_ID), get_row(system, fixtures.SIGNER_IDS[1])
+    charges = run_job(system)
+    system.commit_command(system.create_revocation(RESIDENT_ID))
+    system.run_for(600)
+    node.crash()
+    restore_operators(system, backup)
+    job = submit_job(system, step_count=60)
+    system.wait_until(lambda: job.steps, "step")
+    node.start()
+    system.wait_until(lambda: job.charged[other_row], "charge on the late node")
+    assert not job.charged[row]
+    spent = system.promises.reference.consent["spent"]
+    assert spent[other_row] == charges[other_row] + job.charged[other_row]
+
+
+def test_second_vouch_for_the_same_backup_keeps_both_lost_logs(system):
+    backup, charges = create_backup(system.find_leader()), 0
+    for vouch_number, resident_id in enumerate(fixtures.SIGNER_IDS[:2], 1):
+        charges += run_job(system)
+        system.commit_command(system.create_revocation(resident_id))
+        system.run_for(600)
+        restore_operators(system, backup, vouch_number)
+    consent = system.promises.reference.consent
+    assert (consent["spent"].tolist(), consent["is_revoked"].sum()) == (charges.tolist(), 2)
+
+
+def test_rebuilt_node_gets_the_charges_of_every_log(system):
+    backup = create_backup(system.find_leader())
+    charges = run_job(system)
+    restore_operators(system, backup)
+    charges += run_job(system)
+    system.crash(system.nodes)
+    for node in system.nodes:
+        node.checkpoint, node.history_file = None, b""
+    system.start(system.nodes)
+    system.run_for(3000)
+    restore_operators(system, backup, 2)
+    assert system.promises.reference.consent["spent"].tolist() == charges.tolist()
+
+
+def test_vouch_for_intact_disks_appends_no_history(system):
+    run_job(system)
+    system.commit_command(system.create_revocation(RESIDENT_ID))
+    system.run_for(600)
+    system.crash(system.members)
+    for operator in system.members[:2]:
+        operator.start()
+        operator.vouch([each.name for each in system.members[:2]])
+    system.wait_for_nodes(len(system.nodes))
+    assert not list_returns(system)
+
+
+def test_histories_arrive_in_pages_although_some_are_lost(system, monkeypatch):
+    monkeypatch.setattr(history_server, "_MAX_PAGE_ROW_COUNT", 50)
+    monkeypatch.setattr(history_server, "_TICK_WORK", 1)
+    backup, generator = create_backup(system.find_leader()), system.scheduler.create_random()
+    system.filter_message = lambda _, __, message: (
+        not isinstance(message, HistoryPage | HistoryRequest) or generator.random() < 0.9
+    )
+    charges = run_job(system)
+    for resident_id in fixtures.SIGNER_IDS:
+        system.commit_command(system.create_revocation(resident_id))
+    system.run_for(90_000)
+    restore_operators(system, backup)
+    consent = system.promises.reference.consent
+    assert consent["spent"].tolist() == charges.tolist()
+    assert consent["is_revoked"].sum() == len(fixtures.SIGNER_IDS)
+
+
+def test_long_job_costs_one_page_for_each_node_in_five_seconds(system):
+    pages = []
+
+    def record_page(sender_name, _recipient_name, message):
+        if isinstance(message, HistoryPage) and sender_name in system.operators:
+            pages.append(message.node_name)
+        return True
+
+    system.filter_message = record_page
+    system.run_for(20_000)
+    assert not pages
+    job = submit_job(system, step_count=300)
+    system.run_for(18_000)
+    assert len(job.steps) > 50 and 3 <= pages.count("node-0") <= 4
+
+
+def test_node_sends_no_request_through_a_relay_that_cannot_decode_it(system):
+    node, sent = system.nodes[0], []
+    system.filter_message = lambda _, __, message: not sent.append(type(message))
+    node.core.receive(View(1, b"view", (), 5), node.now_ms)
+    node.core.tick(node.now_ms + 60_000)
+    assert sent and HistoryRequest not in sent
