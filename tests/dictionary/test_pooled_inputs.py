@@ -226,14 +226,13 @@ def test_files_that_reuse_identifiers_are_refused_and_corrections_are_counted(tm
     paths = [tmp_path / "first.csv", tmp_path / "second.csv"]
     trips.to_csv(paths[0], index=False)
     trips.assign(time_drive=trips.time_drive + 1).to_csv(paths[1], index=False)
-    with pytest.raises(ChoiceLedgerError, match="same trip_id but other values"):
+    with pytest.raises(ChoiceLedgerError, match="(?s)batch_per_file = true.*merge = true"):
         read_pooled_inputs(MODEL_TEXT, paths)
-    # Other values for a diary's first trips may also be a week that restarts its numbering.
+    (mapping_path := tmp_path / "mapping.toml").write_text("batch_per_file = true")
+    assert read_pooled_inputs(MODEL_TEXT, paths, mapping_path).diaries.trip_count == 2 * len(trips)
     trips[:2].assign(time_drive=trips.time_drive + 1).to_csv(paths[1], index=False)
-    with pytest.raises(ChoiceLedgerError, match="2 of 2 repeated identifiers"):
-        read_pooled_inputs(MODEL_TEXT, paths)
-    (mapping_path := tmp_path / "mapping.toml").write_text("merge = true")
-    dropped_counts = read_pooled_inputs(MODEL_TEXT, paths, mapping_path).dropped_counts
-    assert dropped_counts == {"corrected by a later file": 2}
-    trips.iloc[[1, -1]].assign(time_drive=trips.time_drive + 1).to_csv(paths[1], index=False)
-    assert read_pooled_inputs(MODEL_TEXT, paths).dropped_counts == {"corrected by a later file": 2}
+    for text in ("merge = true", "batch_per_file = true\nglobal_trip_ids = true"):
+        mapping_path.write_text(text)
+        inputs = read_pooled_inputs(MODEL_TEXT, paths, mapping_path)
+        assert inputs.dropped_counts == {"corrected by a later file": 2}
+        assert inputs.diaries.trip_count == len(trips)

@@ -15,8 +15,8 @@ from choiceledger.dictionary.records import Dictionary
 from choiceledger.model.diaries import Diaries
 from choiceledger.node.exports import ExportedValue, export_diary
 from choiceledger.node.importer import ImportSummary, import_diaries
+from choiceledger.node.inputs.errors import AmbiguousTripsError
 from choiceledger.node.inputs.mapping import DiaryMapping
-from choiceledger.node.inputs.overlaps import AmbiguousTripsError
 from choiceledger.node.inputs.settings import create_settings
 from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import DiaryStore
@@ -25,7 +25,7 @@ from choiceledger.simulation.resident_keys import derive_resident_seed
 
 EXAMPLES = Path(__file__).parents[2] / "examples" / "node-host"
 RESIDENTS = [ResidentRow(name, ("planning",), 3.0) for name in ("r001", "r002", "r003")]
-APPEND, MERGE = "append = true\n", "merge = true\n"
+APPEND, MERGE, GLOBAL = "append = true\n", "merge = true\n", "global_trip_ids = true\n"
 
 Trips = dict[str, list[dict[str, ExportedValue]]]
 

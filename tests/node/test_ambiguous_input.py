@@ -295,7 +295,7 @@ def test_longer_export_needs_less_than_twice_the_size_of_the_store(host, monkeyp
         return create_block(self, matrix)
 
     monkeypatch.setattr(sorter.ResidentSorter, "_create_block", record_size)
-    assert host.import_files(text, residents=residents).trip_count == 20_000
+    assert host.import_files(text, residents=residents, mapping=MERGE).trip_count == 20_000
     assert 0 < max(sizes) < 1.4 * host.store.path.stat().st_size
 
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import pytest
 
 from choiceledger.node.inputs import sorter
-from choiceledger.node.inputs.overlaps import AmbiguousTripsError
+from choiceledger.node.inputs.errors import AmbiguousTripsError
 from choiceledger.node.residents import ResidentRow
 from tests.node.hosts import APPEND, MERGE, Host
 
@@ -85,7 +85,7 @@ def test_exports_give_the_true_trips_or_stop(tmp_path, monkeypatch, layout, habi
         try:
             import_trips(host, layout, generator.sample(rows, len(rows)))
         except AmbiguousTripsError:
-            is_day_continued = kind == "increment" and start % 2 and layout not in TIMED_LAYOUTS
+            is_day_continued = kind == "increment" and start % 2
             assert "replace_trips" in options or is_day_continued or "%" not in LAYOUTS[layout][1]
             check_store(host, earlier)
             import_trips(host, layout, rows, **options)

@@ -60,7 +60,7 @@ def test_equal_trips_are_kept_once_per_occurrence_in_a_file(host):
 @pytest.mark.parametrize(
     ("rows", "options", "is_changed"),
     [
-        ("r001,1,bus,10\n", {}, False),
+        ("r001,1,bus,10\n", {"mapping": MERGE}, False),
         ("r001,2,bus,10\n", {}, True),
         ("r001,1,walk,10\n", {"mapping": MERGE}, True),
         ("r001,1,walk,10\nr002,1,bus,10\n", {"replace_trips": True}, True),
@@ -80,7 +80,9 @@ def test_trip_id_separates_equal_trips_and_applies_corrections(host):
     header = "resident_id,trip_id,choice,time\n"
     host.import_files(header + "r001,1,bus,10\nr002,1,bus,10\n")
     host.import_files(header + "r001,a7,bus,10\nr002,1.0,bus,15\n", mapping=MERGE)
-    host.import_files(header + "r001,a7,bus,10\nr001,01,bus,12\n", mapping='text = ["trip_id"]')
+    host.import_files(
+        header + "r001,a7,bus,10\nr001,01,bus,12\n", mapping=MERGE + 'text = ["trip_id"]'
+    )
     assert host.read_column("time") == [10, 10, 12, 15]
     assert "trip_id" not in host.store.load_snapshot().column_names
 

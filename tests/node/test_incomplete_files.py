@@ -70,8 +70,9 @@ def test_concatenated_files_may_repeat_their_header(host):
 
 
 def test_repeated_row_is_one_trip_and_outranks_an_unlabelled_copy(host):
+    path = host.write_file(HEADER + TRIP * 2 + TRIP.replace("bus", ""))
     for _ in range(2):
-        assert host.import_files(HEADER + TRIP * 2 + TRIP.replace("bus", "")).trip_count == 1
+        assert host.import_files(path).trip_count == 1
 
 
 def test_long_file_drops_repeated_rows_and_trips_without_a_choice(host):

@@ -6,11 +6,12 @@ import os
 import shlex
 import shutil
 
+import msgspec
 import pandas as pd
 import pytest
 
+from choiceledger.node import store
 from choiceledger.node.importer import erase_diary
-from choiceledger.node.inputs import merger
 from choiceledger.node.inputs.errors import InputError
 from tests.cluster.harness import run_command
 from tests.node.hosts import APPEND, EXAMPLES, MERGE, Host
@@ -61,11 +62,11 @@ def test_midnight_with_an_offset_does_not_prove_a_repeat(host, offsets):
     assert import_rows(host, "export.csv", days, DATED) == 3
 
 
-def test_departure_tells_trips_apart_beside_midnight_with_an_offset(host):
+def test_departure_shows_a_repeat_beside_midnight_with_an_offset(host):
     header, clocks = "resident_id,choice,date,dep_time", ("08:10", "17:10")
-    rows = [f"r001,bus,2026-03-0{day}T00:00+01:00,{each}" for day in (1, 2) for each in clocks]
+    rows = [f"r001,bus,2026-03-0{day}T00:00+01:00,{each}" for day in (1, 2, 3) for each in clocks]
     import_rows(host, "first.csv", rows[:3], header)
-    assert import_rows(host, "second.csv", rows[3:], header) == 4
+    assert import_rows(host, "second.csv", rows[2:], header) == 6
 
 
 @pytest.mark.parametrize("day_count", [1, 3])
@@ -143,9 +144,9 @@ def test_overwritten_weekly_file_with_one_unchanged_diary_is_refused(host):
 def test_store_of_an_earlier_release_learns_its_files(host, monkeypatch, rows):
     path = write_rows(host, "week1.csv", rows)
     with monkeypatch.context() as patch:
-        patch.setattr(merger.TripMerger, "_classify_source", lambda *_: None)
+        patch.setattr(store, "BatchTable", lambda *_: msgspec.UNSET)
         host.import_files(path)
-    assert not host.store.load_snapshot().file_fingerprints
+    assert host.store.load_snapshot().batches == [store.StoredBatch("default")]
     assert host.merge_ambiguous_file(path, OTHER_WEEK).trip_count == len(rows)
     assert host.import_files(path).trip_count == len(rows)
     with pytest.raises(InputError, match=OTHER_WEEK):
@@ -362,7 +363,7 @@ def test_one_day_diaries_are_dated_unless_the_date_may_be_of_birth(host, name):
     rows = [f"r00{index},bus,10,2026-03-02,{hour}:15" for index in (1, 2) for hour in (8, 17)]
     import_rows(host, "export.csv", rows[:1], header)
     with pytest.raises(InputError) if name == "birth_date" else contextlib.nullcontext():
-        assert import_rows(host, "export.csv", rows[1:2], header) == 2
+        assert import_rows(host, "export.csv", rows[:2], header) == 2
         assert import_rows(host, "export.csv", rows, header) == 4
 
 
@@ -370,8 +371,30 @@ def test_one_day_diaries_are_dated_unless_the_date_may_be_of_birth(host, name):
     ("name", "prefix"),
     [("dep_time", ""), *((each, "2026-03-02 ") for each in ("dep_time", "ArrTime", "pickup_time"))],
 )
-def test_later_time_of_a_trip_continues_the_last_stored_day(host, name, prefix):
+def test_later_time_on_the_last_stored_day_may_be_a_recomputed_departure(host, name, prefix):
     header = f"{UNDATED},date,{name}"
     rows = [f"r001,bus,10,2026-03-02,{prefix}{hour}:10" for hour in (10, 12, 17)]
     import_rows(host, "first.csv", rows[:2], header)
-    assert import_rows(host, "second.csv", rows[2:], header) == 3
+    with pytest.raises(InputError, match=OTHER_VALUES):
+        import_rows(host, "second.csv", rows[2:], header)
+    assert import_rows(host, "second.csv", rows, header) == 3
+
+
+@pytest.mark.parametrize("days", [(2, 3), (2,), (5, 6)])
+def test_dates_that_were_stored_with_two_offsets_are_not_doubled(host, days):
+    def import_days(name, days, suffix):
+        return import_rows(
+            host, name, [f"r001,bus,2026-03-0{x}{suffix},{x},2,3" for x in days], DATED
+        )
+
+    import_days("first.csv", (2, 3), "T00:00+01:00")
+    assert import_days("second.csv", (5, 6), "T00:00-05:00") == 4
+    with pytest.raises(InputError, match=OTHER_VALUES):
+        import_days("export.csv", days, "")
+
+
+@pytest.mark.parametrize("offsets", [("", ""), ("-07:00", "-06:00"), ("+13:00", "+13:00")])
+def test_morning_after_the_last_stored_evening_is_another_day(host, offsets):
+    import_rows(host, "first.csv", [f"r001,bus,2026-03-07T22:30{offsets[0]},10,2,3"], DATED)
+    rows = [f"r001,bus,2026-03-08T06:00{offsets[1]},10,2,3"]
+    assert import_rows(host, "second.csv", rows, DATED) == 2

@@ -350,7 +350,7 @@ def test_store_without_departures_stays_undated_until_it_is_replaced(host, monke
         patch.setattr(merger, "ImportContext", lambda *each: ImportContext(*each[:-1], ["choice"]))
         run_import()
     assert run_import()["trip_count"] == 2
-    with pytest.raises(ChoiceLedgerError, match="overlap only in part"):
+    with pytest.raises(ChoiceLedgerError, match="whether it is that trip or another"):
         run_import(diary="later.csv")
     assert run_import("later.csv", "--replace")["trip_count"] == 3
 
@@ -400,7 +400,7 @@ def test_merge_adds_no_trip_again_with_another_departure(host, patterns):
     run_import(skims="day.csv")
     expected = host.store.path.read_bytes()
     write_departures(host, map(patterns[1].format, (1, 2, 3)))
-    with pytest.raises(InputError, match="except in its departure time"):
+    with pytest.raises(ChoiceLedgerError, match="except in its departure time"):
         run_import("--merge", skims="day.csv")
     assert host.store.path.read_bytes() == expected
     assert run_import("--replace", skims="day.csv")["trip_count"] == 3

@@ -2,7 +2,7 @@
 
 import pytest
 
-from choiceledger.node.inputs.overlaps import AmbiguousTripsError
+from choiceledger.node.inputs.errors import AmbiguousTripsError
 from tests.node.hosts import MERGE, Host
 
 FIRST, SECOND, THIRD = (f"2026-03-0{day},10" for day in (2, 3, 4))

@@ -15,14 +15,13 @@ from choiceledger.node import erasure
 from choiceledger.node.capacity import FixedCapacity, load_fixed_capacity, save_fixed_capacity
 from choiceledger.node.erasure import IncompleteErasureError
 from choiceledger.node.importer import erase_diary
-from choiceledger.node.inputs.errors import InputError
-from choiceledger.node.inputs.overlaps import AmbiguousTripsError
+from choiceledger.node.inputs.errors import AmbiguousTripsError, InputError
 from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import StoreWriter
 from choiceledger.node.store_file import descends_from
 from choiceledger.node.store_records import StoreRecords
 from tests.node.consortium import Consortium
-from tests.node.hosts import MERGE, RESIDENTS, Host
+from tests.node.hosts import GLOBAL, MERGE, RESIDENTS, Host
 
 HEADER = "resident_id,trip_id,choice,note\n"
 MAPPING = 'unknown_modes = "skip"\nmodes = {car = [], bus = []}'
@@ -96,7 +95,7 @@ class ModelledNode:
         try:
             self.host.import_files(*paths, mapping=MAPPING, **options)
         except AmbiguousTripsError as error:
-            assert not self.trip_id_prefix and "repeated identifiers" in error.finding
+            assert not self.trip_id_prefix and "numbers its trips anew" in error.finding
             assert (path.exists() and path.read_bytes()) == expected
             self.host.import_files(*paths, mapping=MERGE + MAPPING, **options)
 
@@ -206,15 +205,15 @@ def test_store_in_queries_always_equals_the_model(tmp_path, monkeypatch, trip_id
 @pytest.mark.parametrize("is_store_restored", [False, True])
 def test_recovery_repeats_the_order_of_the_imports(host, tmp_path, is_store_restored):
     april, march = write_months(tmp_path)
-    host.import_files(march, mapping=MAPPING)
+    host.import_files(march, mapping=GLOBAL + MAPPING)
     backup = host.store.path.read_bytes()
-    host.import_files(april, mapping=MAPPING)
+    host.import_files(april, mapping=GLOBAL + MAPPING)
     host.store.path.unlink()
     if is_store_restored:
         host.store.path.write_bytes(backup)
     with pytest.raises(InputError, match=r"not known to be all of its files.*--replace"):
-        host.import_files(april, mapping=MAPPING)
-    host.import_files(april, march, mapping=MAPPING)
+        host.import_files(april, mapping=GLOBAL + MAPPING)
+    host.import_files(april, march, mapping=GLOBAL + MAPPING)
     assert host.read_column("choice") == ["bus", "car"]
 
 
@@ -225,8 +224,8 @@ def test_older_file_cannot_override_a_newer_by_its_name(host, tmp_path, is_copie
     if is_copied:
         march.touch()
     with pytest.raises(InputError, match=r"march\.csv may be the older file"):
-        host.import_files(april, march, mapping=MAPPING, residents=residents)
-    host.import_files(march, april, mapping=MAPPING, residents=residents)
+        host.import_files(april, march, mapping=GLOBAL + MAPPING, residents=residents)
+    host.import_files(march, april, mapping=GLOBAL + MAPPING, residents=residents)
     assert host.read_column("choice") == ["bus", "car"]
 
 
@@ -248,7 +247,7 @@ def test_replacement_does_not_trust_the_times_of_copies(host, tmp_path, has_back
         host.import_files(march, mapping=MAPPING)
     march.touch()
     with pytest.raises(InputError, match=r"march\.csv may be the older file"):
-        host.import_files(april, march, mapping=MAPPING, replace_trips=True)
+        host.import_files(april, march, mapping=GLOBAL + MAPPING, replace_trips=True)
 
 
 @pytest.mark.parametrize(

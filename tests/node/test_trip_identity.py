@@ -6,15 +6,16 @@ import datetime
 import pyarrow as pa
 import pytest
 
-from choiceledger.node.inputs import diary_files
+from choiceledger.node.inputs import identifiers
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.resident_files import read_residents
 from choiceledger.node.residents import ResidentRow
-from tests.node.hosts import APPEND, MERGE, Host, define_columns
+from tests.node.hosts import APPEND, GLOBAL, MERGE, Host, define_columns
 
 SKIP_MAPPING = 'unknown_modes = "skip"\nmodes = {car = [], bus = []}\n'
 COMPOSITE_MAPPING = SKIP_MAPPING + 'trip_id = ["day", "start"]'
 LONG_MAPPING = 'modes = {car = [], bus = []}\nlong = {mode = "mode", chosen = "chosen"}'
+REUSED = "or the file numbers its trips anew"
 UUID = "0f8fad5b-d9cb-469f-a165-70867728950e"
 HOUSEHOLD_PATTERNS = [
     "20110230_{}",
@@ -62,7 +63,7 @@ def test_parquet_dates_and_times_identify_the_trips_of_a_csv_file(host):
 @pytest.mark.parametrize(("first", "second"), SPELLINGS)
 def test_store_with_hashes_of_spellings_gains_no_duplicate(host, monkeypatch, first, second):
     with monkeypatch.context() as patch:
-        patch.setattr(diary_files, "normalize_trip_id_part", str)
+        patch.setattr(identifiers, "normalize_trip_id_part", str)
         import_trip(host, first)
     assert [import_trip(host, each).trip_count for each in (first, second, first)] == [1, 1, 1]
 
@@ -123,7 +124,7 @@ def test_label_in_another_spelling_is_the_same_trip(host):
     ("format_values", "message"),
     [
         (lambda week, trip: f"2026-03-0{4 * week + trip},10", "a trip of another day"),
-        (lambda week, trip: f"{10 + week + trip},{2 + week}", "as in 3 of 3 repeated identifiers"),
+        (lambda week, trip: f"{10 + week + trip},{2 + week}", REUSED),
     ],
 )
 def test_files_that_number_their_trips_anew_are_refused(
@@ -249,7 +250,7 @@ def test_identifier_in_another_letter_case_is_refused(host, is_one_import, first
 def test_file_with_an_identifier_in_both_letter_cases_has_two_trips(host):
     host.import_files(format_trips(["1a"]))
     for _ in range(2):
-        assert host.import_files(format_trips(["1a", "1A"])).trip_count == 6
+        assert host.import_files(format_trips(["1a", "1A"]), mapping=GLOBAL).trip_count == 6
 
 
 @pytest.mark.parametrize("trip_id", ["99", "099", "99.0"])
@@ -260,7 +261,7 @@ def test_trip_may_be_numbered_like_a_missing_value_code(host, trip_id):
 
 def test_code_that_stands_for_unknown_identifiers_overwrites_no_trip(host):
     host.import_files(format_trips([1, 2, 3, 99]), mapping="missing_values = [99]")
-    with pytest.raises(InputError, match=r"trip_id 99; if that is a missing-value code"):
+    with pytest.raises(InputError, match=REUSED):
         host.import_files(format_trips([4, 99], 1), mapping="missing_values = [99]")
     summary = host.import_files(format_trips([4, 99], 1), mapping="missing = {trip_id = [99]}")
     assert summary.skipped_trips == {"missing trip_id": 3}
@@ -272,7 +273,7 @@ def test_code_that_stands_for_unknown_identifiers_overwrites_no_trip(host):
 def test_restarted_numbering_is_refused(host, pattern, offset, mode, earlier_trip_count):
     trip_ids = list(map(pattern.format, range(1, earlier_trip_count + 1)))
     host.import_files(format_trips(trip_ids))
-    with pytest.raises(InputError, match="12 of 12 repeated identifiers"):
+    with pytest.raises(InputError, match=REUSED):
         host.import_files(format_trips(trip_ids[:4], offset, mode))
 
 
@@ -286,16 +287,31 @@ def test_trips_with_unique_identifiers_may_all_be_corrected(host, pattern):
 def test_identifiers_with_a_date_or_a_household_number_are_corrected_only_by_merge(host):
     trip_ids = list(map("20260302_{}".format, range(10)))
     host.import_files(format_trips(trip_ids))
-    summary = host.merge_ambiguous_file(format_trips(trip_ids, 1), "30 of 30 repeated identifiers")
+    summary = host.merge_ambiguous_file(format_trips(trip_ids, 1), REUSED)
     assert (summary.trip_count, summary.corrected_trip_count) == (30, 30)
 
 
 @pytest.mark.parametrize("pattern", ["{}", "T{}"])
-@pytest.mark.parametrize("added_numbers", [[], [11, 12]])
-def test_scattered_corrections_need_no_confirmation(host, pattern, added_numbers):
+@pytest.mark.parametrize("mapping", [MERGE, GLOBAL])
+def test_scattered_corrections_need_a_declaration(host, pattern, mapping):
     host.import_files(format_trips(list(map(pattern.format, range(1, 11)))))
-    trip_ids = list(map(pattern.format, [1, 7, *added_numbers]))
-    assert host.import_files(format_trips(trip_ids, 1)).corrected_trip_count == 6
+    text = format_trips(list(map(pattern.format, [1, 7, 11])), 1)
+    with pytest.raises(InputError, match=REUSED):
+        host.import_files(text)
+    summary = host.import_files(text, mapping=mapping)
+    assert (summary.corrected_trip_count, summary.trip_count) == (6, 33)
+
+
+def test_number_that_returns_on_the_same_day_is_a_correction(host):
+    text = "resident_id,trip_id,choice,date\nr001,1,{},2026-03-02\n"
+    host.import_files(text.format("bus"))
+    assert host.import_files(text.format("car")).corrected_trip_count == 1
+
+
+def test_unmodified_file_with_numbers_is_a_repeat(host):
+    weeks = [host.write_file(format_trips([week]), f"{week}.csv") for week in (1, 2)]
+    host.import_files(weeks[0])
+    assert host.import_files(*weeks).trip_count == 6
 
 
 def test_verified_file_leaves_the_checks_of_other_files(host):
@@ -304,10 +320,10 @@ def test_verified_file_leaves_the_checks_of_other_files(host):
         host.write_file(format_trips([1, 2], 1), "Fixes 1.csv"),
         'verified = ["Fixes 1.csv"]',
     )
-    with pytest.raises(InputError, match="are corrections, set merge = true"):
+    with pytest.raises(InputError, match="are new, set merge = true"):
         host.import_files(fixes)
     assert host.import_files(fixes, mapping=mapping).corrected_trip_count == 6
-    with pytest.raises(InputError, match="repeated identifiers"):
+    with pytest.raises(InputError, match=REUSED):
         host.import_files(format_trips([1, 2], 2), mapping=mapping)
 
 
@@ -325,7 +341,7 @@ def test_renumbered_trip_that_differs_in_one_cell_is_not_overwritten(host):
     assert "bus" in host.read_column("choice")
 
 
-def import_diaries(host, diaries, pattern="{}", mapping="", step=1):
+def import_diaries(host, diaries, pattern, step=1, **options):
     """Each diary is a list of values, whose trips are numbered from 1. None has no row."""
     rows = [
         f"r{index},{pattern.format(number)},bus,{value}\n"
@@ -335,54 +351,30 @@ def import_diaries(host, diaries, pattern="{}", mapping="", step=1):
     ][::step]
     residents = [ResidentRow(f"r{index}", (), 1.0) for index in range(len(diaries))]
     text = "resident_id,trip_id,choice,time\n" + "".join(rows)
-    return host.import_files(text, residents=residents, mapping=mapping).trip_count
+    return host.import_files(text, residents=residents, **options).trip_count
 
 
 @pytest.mark.parametrize("pattern", ["{}", "T{}"])
-def test_renumbered_week_of_equal_trips_with_shorter_and_longer_diaries_is_refused(host, pattern):
-    import_diaries(host, [[10] * 4] * 30, pattern)
-    diaries = [[10] * trip_count for trip_count in (3, 4, 4, 4, 5)] * 6
-    with pytest.raises(InputError, match="6 residents' diaries are shorter and 6 longer"):
-        import_diaries(host, diaries, pattern)
-    assert import_diaries(host, diaries, pattern, MERGE) == 126
-
-
-@pytest.mark.parametrize("pattern", ["{}", "T{}"])
-def test_renumbered_week_with_its_newest_trips_first_is_refused(host, pattern):
-    import_diaries(host, [[10] * 4] * 30, pattern, step=-1)
-    with pytest.raises(InputError, match="15 residents' diaries are shorter and 15 longer"):
-        import_diaries(host, [[10] * 3, [10] * 5] * 15, pattern, step=-1)
-
-
-@pytest.mark.parametrize("step", [1, -1])
-def test_export_without_the_oldest_trips_needs_no_confirmation(host, step):
-    import_diaries(host, [[10] * 4] * 30, "T{}", step=step)
-    assert import_diaries(host, [[None, 10, 10, 10], [10] * 5] * 15, "T{}", step=step) == 135
-
-
-def test_longer_export_with_deleted_trips_needs_no_confirmation(host):
-    import_diaries(host, [[10] * 4] * 30)
-    assert import_diaries(host, [[10, None, 10, 10], [10] * 5] * 15) == 135
-
-
-def test_renumbered_week_with_a_quarter_of_other_trips_is_refused(host):
-    import_diaries(host, [[10] * 4] * 30)
-    with pytest.raises(InputError, match="30 of 120 repeated identifiers"):
-        import_diaries(host, [[10, 10, 12, 10]] * 30)
-
-
-def test_older_and_longer_exports_with_a_few_edits_need_no_confirmation(host):
-    import_diaries(host, [[10] * 4] * 100)
-    assert import_diaries(host, [[10] * 3] * 100) == 400
-    diaries = [[10] * 3] * 4 + [[10, 10, 12, 10, 10]] * 30 + [[10] * 5] * 66
-    assert import_diaries(host, diaries) == 496
-
-
-@pytest.mark.xfail(strict=True, reason="it is the same input as a longer export")
-def test_renumbered_week_of_mostly_equal_trips_is_not_taken_for_a_repeat(host):
-    host.import_files(format_trips([1, 2]))
-    with contextlib.suppress(InputError):
-        assert host.import_files(format_trips([1, 2, 3])).trip_count == 15
+@pytest.mark.parametrize("steps", [(1, 1), (1, -1), (-1, -1)])
+@pytest.mark.parametrize(
+    "diaries",
+    [
+        [[10] * 3, [10] * 5],
+        [[10] * 4] * 2,
+        [[10] * 5] * 2,
+        [[10] * 3] * 2,
+        [[None, 10, 10, 10], [10] * 5],
+        [[10, 10, 12, 10]] * 2,
+    ],
+)
+def test_renumbered_week_is_never_taken_for_a_repeat(host, pattern, steps, diaries):
+    import_diaries(host, [[10] * 4] * 2, pattern, steps[0])
+    expected = host.store.path.read_bytes()
+    with pytest.raises(InputError, match=REUSED):
+        import_diaries(host, diaries, pattern, steps[1])
+    assert host.store.path.read_bytes() == expected
+    row_count = sum(value is not None for diary in diaries for value in diary)
+    assert import_diaries(host, diaries, pattern, steps[1], batch_name="week-2") == 8 + row_count
 
 
 def test_long_row_without_its_resident_id_skips_only_its_trip(host):
@@ -465,7 +457,7 @@ def test_trip_numbers_may_gain_or_lose_leading_zeros(host, patterns, day, order)
         )
         mapping = 'trip_id = ["day", "number"]' if day else 'trip_id = "number"\nignore = ["day"]'
         return host.import_files(
-            "resident_id,day,number,choice,time\n" + "".join(rows), mapping=mapping
+            "resident_id,day,number,choice,time\n" + "".join(rows), mapping=GLOBAL + mapping
         ).trip_count
 
     first, second = patterns[::order]
@@ -478,7 +470,7 @@ def test_trip_numbers_may_gain_or_lose_leading_zeros(host, patterns, day, order)
 def test_skipped_row_of_another_day_removes_no_trip(host, cells):
     text = "resident_id,trip_id,choice,available_bus,date\nr002,1,bus,1,2026-03-01\nr001,1,{},{}\n"
     host.import_files(text.format("bus,1", "2026-03-01"), mapping=SKIP_MAPPING)
-    with pytest.raises(InputError, match=r"row 3: .* remove a trip of another day"):
+    with pytest.raises(InputError, match=r"row 3: .* a trip of another day"):
         host.import_files(text.format(cells, "2026-03-20"), mapping=SKIP_MAPPING)
     summary = host.import_files(text.format(cells, "2026-03-01"), mapping=SKIP_MAPPING)
     assert summary.removed_trip_count == 1
@@ -487,10 +479,11 @@ def test_skipped_row_of_another_day_removes_no_trip(host, cells):
 @pytest.mark.parametrize("trip_columns", [["date"], []])
 @pytest.mark.parametrize("cells", ["bus,0", ",1"])
 def test_long_trip_of_another_day_without_a_choice_removes_no_trip(host, trip_columns, cells):
-    text = "resident_id,trip_id,mode,chosen,date\nr002,1,bus,1,2026-03-01\nr001,1,{},{}\n"
+    text = "resident_id,trip_id,mode,chosen,date\nr001,1,{},{}\n"
+    text += "r002,1,bus,1,2026-03-01\nr002,2,bus,1,2026-03-02\n"
     mapping = LONG_MAPPING.replace('"chosen"}', f'"chosen", trip_columns = {trip_columns}}}')
     host.import_files(text.format("bus,1", "2026-03-01"), mapping=mapping)
-    with pytest.raises(InputError, match="remove a trip of another day"):
+    with pytest.raises(InputError, match="a trip of another day"):
         host.import_files(text.format(cells, "2026-03-20"), mapping=mapping)
     summary = host.import_files(text.format(cells, "2026-03-01"), mapping=mapping)
     assert summary.removed_trip_count == 1
@@ -498,9 +491,9 @@ def test_long_trip_of_another_day_without_a_choice_removes_no_trip(host, trip_co
 
 def test_padded_numbers_of_an_earlier_release_may_lose_their_zeros(host, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(diary_files, "normalize_trip_id_part", str)
+        patch.setattr(identifiers, "normalize_trip_id_part", str)
         host.import_files(format_trips(["001", "002"]))
-    assert host.import_files(format_trips([1, 2, 3])).trip_count == 9
+    assert host.import_files(format_trips([1, 2, 3]), mapping=GLOBAL).trip_count == 9
 
 
 @pytest.mark.parametrize(
@@ -517,17 +510,17 @@ def test_any_number_in_an_earlier_releases_identifier_may_change_its_zeros(
 ):
     def import_trips(template, numbers):
         text = format_trips(list(map(template.format, numbers))).replace("trip_id", columns)
-        return host.import_files(text, mapping=f"trip_id = {columns.split(',')}").trip_count
+        return host.import_files(text, mapping=f"{GLOBAL}trip_id = {columns.split(',')}").trip_count
 
     with monkeypatch.context() as patch:
-        patch.setattr(diary_files, "normalize_trip_id_part", str)
+        patch.setattr(identifiers, "normalize_trip_id_part", str)
         import_trips(former, [1, 2])
     assert [import_trips(current, [1, 2, 3]) for _ in range(2)] == [9, 9]
 
 
 def test_file_with_a_number_in_two_paddings_has_two_trips(host):
     for _ in range(2):
-        assert host.import_files(format_trips(["1", "01"])).trip_count == 6
+        assert host.import_files(format_trips(["1", "01"]), mapping=GLOBAL).trip_count == 6
 
 
 def test_identifiers_that_may_be_one_time_but_have_other_values_are_refused(host):
@@ -536,7 +529,7 @@ def test_identifiers_that_may_be_one_time_but_have_other_values_are_refused(host
     text = format_trips(["2026-03-02 09:15:00-06"], 2)
     with pytest.raises(InputError, match="if a suffix such as -07 is an offset"):
         host.import_files(text)
-    assert host.import_files(text, mapping='text = ["trip_id"]').trip_count == 6
+    assert host.import_files(text, mapping=MERGE + 'text = ["trip_id"]').trip_count == 6
     assert host.import_files(text).trip_count == 6
 
 
@@ -550,7 +543,7 @@ def test_verified_file_corrects_a_trip_under_another_offset(host):
 @pytest.mark.parametrize("earlier_trip_count", [1, 9])
 def test_one_renumbered_trip_is_refused(host, earlier_trip_count):
     host.import_files(format_trips(range(1, earlier_trip_count + 1), resident_ids=["r001"]))
-    with pytest.raises(InputError, match="1 of 1 repeated identifiers"):
+    with pytest.raises(InputError, match=REUSED):
         host.import_files(format_trips([1], 1, resident_ids=["r001"]))
 
 

@@ -1,6 +1,5 @@
 """The commands with which a host manages a data node's diaries. They work on a running node."""
 
-import shlex
 import sys
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -19,7 +18,6 @@ if TYPE_CHECKING:
     from choiceledger.dictionary.records import Dictionary
     from choiceledger.node.importer import ImportSummary
     from choiceledger.node.inputs.mapping import DiaryMapping
-    from choiceledger.node.inputs.overlaps import AmbiguousTripsError
     from choiceledger.node.residents import ResidentRow
     from choiceledger.node.store import StoreSnapshot
 
@@ -59,6 +57,13 @@ _UNLISTED_LABEL = (
     metavar="NAME",
     help="Take only the residents whose node column holds NAME.",
 )
+@click.option(
+    "--batch",
+    "batch_name",
+    metavar="NAME",
+    help="Store the files as this batch, in place of an earlier batch of the name.",
+)
+@click.option("--batch-per-file", is_flag=True, help="Each file is a batch, named like the file.")
 @click.option("--append", is_flag=True, help="Every row is a new trip, even if it equals another.")
 @click.option(
     "--merge",
@@ -85,6 +90,8 @@ def import_command(
     mapping_path: Path | None,
     dictionary_path: Path | None,
     node_name: str | None,
+    batch_name: str | None,
+    batch_per_file: bool,
     append: bool,
     merge: bool,
     replace_trips: bool,
@@ -96,10 +103,11 @@ def import_command(
     """Add residents and trips from CSV, TSV or Parquet files, all or nothing."""
     import msgspec
 
+    from choiceledger.cli.import_choices import format_ambiguity
     from choiceledger.errors import ChoiceLedgerError
     from choiceledger.node.importer import import_diaries
+    from choiceledger.node.inputs.errors import AmbiguousTripsError
     from choiceledger.node.inputs.mapping import DiaryMapping, read_mapping
-    from choiceledger.node.inputs.overlaps import AmbiguousTripsError
     from choiceledger.node.store import DiaryStore
     from choiceledger.transport.addresses import parse_address
     from choiceledger.transport.credentials import Credentials
@@ -109,6 +117,8 @@ def import_command(
         raise ChoiceLedgerError("name at least one diary file, or --residents")
     if append and merge:
         raise ChoiceLedgerError("--append cannot be combined with --merge")
+    if batch_name is not None and batch_per_file:
+        raise ChoiceLedgerError("--batch cannot be combined with --batch-per-file")
     if operator_address is not None:
         parse_address(operator_address)
     elif not DiaryStore(directory).read_import_counter():
@@ -120,6 +130,8 @@ def import_command(
     )
     if append or merge:
         mapping = msgspec.structs.replace(mapping, append=append, merge=merge)
+    if batch_per_file:
+        mapping = msgspec.structs.replace(mapping, batch_per_file=True)
     try:
         summary = import_diaries(
             directory,
@@ -130,34 +142,17 @@ def import_command(
             if diary_paths or mapping.resident_attributes
             else None,
             operator_address=operator_address,
+            batch_name=batch_name,
             replace_trips=replace_trips,
             allow_empty_diaries=allow_empty_diaries,
         )
     except AmbiguousTripsError as error:
-        raise ChoiceLedgerError(_format_ambiguity(error, len(diary_paths))) from None
+        batches = () if replace_trips else DiaryStore(directory).load_snapshot().batches
+        is_batched = batch_name is not None or mapping.batch_per_file
+        raise ChoiceLedgerError(
+            format_ambiguity(error, sys.argv[1:], diary_paths, batches, is_batched)
+        ) from None
     print_result(msgspec.to_builtins(summary), _format_summary(summary), as_json)
-
-
-def _format_ambiguity(error: "AmbiguousTripsError", file_count: int) -> str:
-    """Return the finding, and the command for each meaning that the files may have."""
-    arguments = sys.argv[1:]
-    start = arguments.index("import") + 1 if "import" in arguments else len(arguments)
-    meanings = dict(error.meanings)
-    if "--replace" not in arguments:
-        meanings["replace"] = (
-            "the files that you name hold all current trips, so that every stored trip may be "
-            "discarded"
-        )
-    lines = [error.finding, "Nothing was changed."]
-    if file_count > 1:
-        lines.append(
-            f"Each command below applies to all {file_count} files. If their meanings differ, "
-            "import them one at a time."
-        )
-    for option, meaning in meanings.items():
-        command = ["choiceledger", *arguments[:start], f"--{option}", *arguments[start:]]
-        lines += [f"If {meaning}:", f"  {shlex.join(command)}"]
-    return "\n".join(lines)
 
 
 def _load_dictionary(directory: Path, path: Path | None) -> "Dictionary | None":
@@ -203,14 +198,22 @@ def _select_residents(
 
 
 def _format_summary(summary: "ImportSummary") -> str:
+    from choiceledger.node.store_file import DEFAULT_BATCH
+
     details = {
+        "Batches": _format_batches(summary.batches)
+        if set(summary.batches) - {DEFAULT_BATCH}
+        else "",
+        "Trips of the replaced batch discarded": summary.discarded_trip_count,
+        "Warning: trips that another batch has too, and that now count twice (remove a batch, or "
+        "see global_trip_ids)": summary.copied_trip_count,
         "Trips already stored": summary.duplicate_trip_count,
         "Trips corrected": summary.corrected_trip_count,
         "Stored trips with new resident attributes": summary.updated_trip_count,
         "Stored trips removed (their new version is skipped)": summary.removed_trip_count,
         **{f"Trips skipped ({cause})": count for cause, count in summary.skipped_trips.items()},
         "Rows that may correct earlier trips, which were kept (without a trip_id, import the "
-        "current files with --replace to correct them)": summary.ambiguous_trip_count,
+        "current files with --batch or --replace to correct them)": summary.ambiguous_trip_count,
         "Trips of erased diaries left out": summary.erased_trip_count,
         "Changed rules (the ledger keeps the rule of anyone enrolled)": summary.changed_rule_count,
         "Stored keys replaced (only a resident's first link works)": summary.changed_key_count,
@@ -227,6 +230,27 @@ def _format_summary(summary: "ImportSummary") -> str:
             f"Trips: {summary.trip_count} ({summary.new_trip_count} new)",
             *(f"{label}: {value}" for label, value in details.items() if value),
         ]
+    )
+
+
+def _format_batches(trip_counts: dict[str, int]) -> str:
+    return ", ".join(f"{name} ({count} trips)" for name, count in trip_counts.items()) or "none"
+
+
+@click.command("remove-batch")
+@directory_argument
+@click.argument("name")
+@json_option
+def remove_batch_command(directory: Path, name: str, as_json: bool) -> None:
+    """Delete the trips of one batch."""
+    from choiceledger.node.importer import remove_batch
+
+    _load_snapshot(directory)
+    removed_count, trip_count = remove_batch(directory, name)
+    print_result(
+        {"batch": name, "removed_trip_count": removed_count, "trip_count": trip_count},
+        f"Removed the batch {name} with {removed_count} trips. The node has {trip_count}.",
+        as_json,
     )
 
 
@@ -253,6 +277,7 @@ def status_command(directory: Path, as_json: bool) -> None:
     text = (
         f"Residents: {status.resident_count} ({status.erased_resident_count} erased)\n"
         f"Trips: {status.trip_count}\n"
+        f"Batches: {_format_batches(status.batches)}\n"
         f"Columns: {', '.join(columns)}\n"
         f"Import counter: {status.import_counter}"
     ) + "".join(f"\nData dictionary: {violation}" for violation in violations)
@@ -318,4 +343,11 @@ def _load_snapshot(directory: Path) -> "StoreSnapshot":
     return snapshot
 
 
-HOST_COMMANDS = [import_command, status_command, export_command, residents_command, erase_command]
+HOST_COMMANDS = [
+    import_command,
+    remove_batch_command,
+    status_command,
+    export_command,
+    residents_command,
+    erase_command,
+]

@@ -33,9 +33,9 @@ def erase_in_place(store: DiaryStore, row: int) -> int:
     """Erase the diary at row without allocating disk space, and return its number of trips."""
     with lock_directory(store.path.parent), store.path.open("r+b") as output:
         store.delete_temporary_files()
-        # Reading verifies every chunk, so that the new checksums cannot cover a corruption.
-        groups = store.load_snapshot().read_row_groups()
-        trip_count = sum(int(np.count_nonzero(rows == row)) for rows, _ in groups)
+        # The new checksums must not cover a corruption.
+        (snapshot := store.load_snapshot()).verify_checksums()
+        trip_count = int(np.diff(snapshot.diaries.offsets)[row])
         if (interrupted := StoreFile(store.path)).header.erasing_row is not None:
             _finish_erasure(store, interrupted, output)
         header = StoreFile(store.path).header
@@ -59,14 +59,17 @@ def _finish_erasure(store: DiaryStore, file: StoreFile, output: BinaryIO) -> Non
     assert row is not None
     groups = [
         _blank_trips(file, output, group, rows == row) if row in rows else group
-        for group, rows in manifest.locate_row_groups()
+        for group, rows in manifest.locate_all_row_groups()
     ]
     output.flush()  # The labels in use are read through another descriptor.
     columns = [
         _blank_unused_labels(column, file.read_column(groups, index)) if column.labels else column
         for index, column in enumerate(manifest.columns)
     ]
-    data = msgspec.msgpack.encode(replace(manifest, row_groups=groups, columns=columns))
+    count, table = len(manifest.row_groups), manifest.batch_table
+    table = table and replace(table, superseded_groups=groups[count:])
+    manifest = replace(manifest, row_groups=groups[:count], columns=columns, batch_table=table)
+    data = msgspec.msgpack.encode(manifest)
     _write_durably(output, offset, data)
     erase_link(store, manifest.residents[row].resident_id)
     _write_durably(output, 0, Header(file.header.import_counter, offset, zlib.crc32(data)).encode())

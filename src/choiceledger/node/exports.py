@@ -9,7 +9,7 @@ import msgspec
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.node.claims import OMITTED
 from choiceledger.node.residents import MAX_TIME_SECONDS, format_csv
-from choiceledger.node.store import DEPARTURE_COLUMN, TRIP_ID_COLUMN, StoredColumn, StoreSnapshot
+from choiceledger.node.store import DEPARTURE_COLUMN, IMPORT_COLUMNS, StoredColumn, StoreSnapshot
 
 ExportedValue = str | int | float | None
 
@@ -19,11 +19,14 @@ class UnknownResidentError(ChoiceLedgerError):
 
 
 class StoreStatus(msgspec.Struct, frozen=True):
+    """batches has the number of trips by name, oldest first."""
+
     import_counter: int
     resident_count: int
     erased_resident_count: int
     trip_count: int
     columns: dict[str, str]
+    batches: dict[str, int]
 
 
 def find_resident_row(snapshot: StoreSnapshot, resident_id: str) -> int:
@@ -35,16 +38,18 @@ def find_resident_row(snapshot: StoreSnapshot, resident_id: str) -> int:
 
 def inspect_store(snapshot: StoreSnapshot) -> StoreStatus:
     """Read every trip, so that a corrupt chunk raises StoreError, and describe the store."""
+    snapshot.verify_checksums()
     return StoreStatus(
         import_counter=snapshot.import_counter,
         resident_count=len(snapshot.residents),
         erased_resident_count=sum(resident.is_erased for resident in snapshot.residents),
-        trip_count=sum(len(resident_rows) for resident_rows, _ in snapshot.read_row_groups()),
+        trip_count=snapshot.diaries.trip_count,
         columns={
             column.name: column.kind or "empty"
             for column in snapshot.columns
-            if column.name != TRIP_ID_COLUMN
+            if column.name not in IMPORT_COLUMNS
         },
+        batches=snapshot.count_batch_trips(),
     )
 
 
@@ -55,7 +60,7 @@ def export_diary(snapshot: StoreSnapshot, resident_id: str) -> list[dict[str, Ex
         {
             column.name: _decode_value(column, value)
             for column, value in zip(snapshot.columns, trip, strict=True)
-            if column.name != TRIP_ID_COLUMN
+            if column.name not in IMPORT_COLUMNS
         }
         for resident_rows, arrays in snapshot.read_row_groups()
         for trip in zip(*(each[resident_rows == row].tolist() for each in arrays), strict=True)

@@ -1,6 +1,7 @@
-"""Changes a node's store: imports diaries and residents, and erases diaries."""
+"""Changes a node's store: imports diaries and residents, removes batches, and erases diaries."""
 
 import errno
+import itertools
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
@@ -8,6 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.dictionary.errors import suggest_name
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.node.capacity import (
     FixedCapacity,
@@ -18,6 +20,7 @@ from choiceledger.node.claims import Claims, Declaration
 from choiceledger.node.enrolment import LinkFile, count_changed_rules, merge_residents
 from choiceledger.node.erasure import IncompleteErasureError, erase_in_place, erase_link
 from choiceledger.node.exports import find_resident_row
+from choiceledger.node.inputs.batches import check_batch_name, compute_batch_key, derive_batch_names
 from choiceledger.node.inputs.diary_files import ERASED_ROW
 from choiceledger.node.inputs.errors import InputError, InputProblems
 from choiceledger.node.inputs.mapping import DiaryMapping
@@ -27,7 +30,7 @@ from choiceledger.node.inputs.settings import create_settings
 from choiceledger.node.recovery import ImportHistoryGuard
 from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import DiaryStore, StoredResident, StoreSnapshot, StoreWriter
-from choiceledger.node.store_file import descends_from
+from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from
 from choiceledger.node.store_records import StoreRecords
 
 _FULL_DISK_ERRORS = errno.ENOSPC, errno.EDQUOT
@@ -41,6 +44,9 @@ class ImportSummary(msgspec.Struct, frozen=True):
             keeps the rule of a resident who is enrolled already.
         changed_key_count: stored residents who got a saved key, or the one on the ledger.
         unlisted_resident_count: stored residents whom a replacement has not listed.
+        batches: by name, the trips of each batch of the new store.
+        discarded_trip_count: the trips of the earlier batches that have the imported names.
+        copied_trip_count: dated or uniquely identified trips that another batch has too.
         duplicate_trip_count: trips that the store or an earlier file already held.
         corrected_trip_count: rows that replaced other values of such a trip.
         updated_trip_count: stored trips that got new values from the residents' attributes.
@@ -61,6 +67,9 @@ class ImportSummary(msgspec.Struct, frozen=True):
     unlisted_resident_count: int
     trip_count: int
     new_trip_count: int
+    batches: dict[str, int]
+    discarded_trip_count: int
+    copied_trip_count: int
     duplicate_trip_count: int
     corrected_trip_count: int
     updated_trip_count: int
@@ -83,6 +92,7 @@ def import_diaries(
     dictionary: Dictionary | None = None,
     derive_seed: Callable[[str], bytes] | None = None,
     operator_address: str | None = None,
+    batch_name: str | None = None,
     replace_trips: bool = False,
     allow_empty_diaries: bool = False,
 ) -> ImportSummary:
@@ -95,15 +105,17 @@ def import_diaries(
         derive_seed: returns a simulated resident's private key. Without it, keys are random and
             go to the links file.
         operator_address: the host and port in new links; by default, from the node's credentials.
+        batch_name: the batch that the files replace or become. None adds them to the stored trips.
         replace_trips: whether to discard the stored trips, and the keys that residents replaces.
         allow_empty_diaries: whether the host confirms that the residents without trips have none.
     """
     store, settings = DiaryStore(directory), create_settings(mapping, dictionary)
-    with store.open_writer() as writer, TripMerger(store.path.parent) as merger:
+    with store.open_writer() as writer, TripMerger(settings, store.path.parent) as merger:
         previous = writer.previous
         links = LinkFile(directory, operator_address)
         guard = ImportHistoryGuard(directory, previous)
         paths = guard.order_files(list(diary_paths))
+        batch_names = _name_batches(paths, batch_name, settings.mapping)
         replace_trips = replace_trips or guard.requires_replacement(paths)
         if replace_trips:
             writer.start_lineage(guard.latest_counter)
@@ -131,14 +143,16 @@ def import_diaries(
             return resident_rows[resident_id]
 
         if not replace_trips:
-            merger.add_snapshot(previous, _list_erased_rows(merged), settings)
-        retained_trip_count = merger.input_trip_count
+            is_compared = bool(paths) and (settings.mapping.global_trip_ids or not batch_names)
+            merger.add_snapshot(previous, _list_erased_rows(merged), batch_names, is_compared)
         problems = InputProblems()
-        for path in paths:
+        for path, name in itertools.zip_longest(paths, batch_names):
             with problems.collect_error(str(path)):
-                merger.add_file(path, settings, find_row, check_plausibility)
+                merger.add_file(path, find_row, name, check_plausibility)
         problems.raise_errors()
-        is_emptied = replace_trips and previous.diaries.trip_count and not merger.input_trip_count
+        if not replace_trips:
+            _check_emptied_batches(previous, batch_names, merger)
+        is_emptied = replace_trips and previous.diaries.trip_count and not merger.row_count
         if is_emptied and not (allow_empty_diaries and _has_no_stored_trips(previous, residents)):
             raise InputError("the files hold no trips, so --replace would discard every diary")
         trip_capacity = load_fixed_capacity(directory)
@@ -148,14 +162,15 @@ def import_diaries(
         trip_count = int(trip_counts.sum())
         # Only the saved output of `node residents` has keys.
         is_restored = not previous.import_counter and any(each.public_key for each in residents)
-        guard.check_overrides(merger.overriding_paths, replace_trips or is_restored)
+        guard.check_overrides(merger.report.overriding_paths, replace_trips or is_restored)
         rekeyed_ids = {
             old.resident_id
             for old, new in zip(previous.residents, merged, strict=False)
             if old.public_key != new.public_key
         }
         links.save_links(rekeyed_ids | {each.resident_id for each in merged if each.is_erased})
-    guard.save_import(writer.import_counter, paths, keeps_trips=not replace_trips)
+    guard.save_import(writer.import_counter, paths, not replace_trips, bool(batch_names))
+    report, stored = merger.report, merger.stored
     stored_keys = {column.name.casefold() for column in merger.describe_columns()}
     return ImportSummary(
         import_counter=writer.import_counter,
@@ -165,15 +180,17 @@ def import_diaries(
         changed_key_count=len(rekeyed_ids),
         unlisted_resident_count=sum(each < 0 for each in claims.counters) if replace_trips else 0,
         trip_count=trip_count,
-        new_trip_count=trip_count - retained_trip_count + merger.removed_trip_count,
-        duplicate_trip_count=merger.input_trip_count
-        - trip_count
-        - merger.removed_trip_count
-        - merger.corrected_trip_count,
-        corrected_trip_count=merger.corrected_trip_count,
-        updated_trip_count=merger.updated_trip_count,
-        removed_trip_count=merger.removed_trip_count,
-        ambiguous_trip_count=merger.ambiguous_trip_count,
+        new_trip_count=report.new_trip_count,
+        batches=merger.count_batch_trips(),
+        discarded_trip_count=stored.discarded_trip_count if stored else 0,
+        copied_trip_count=report.copied_trip_count,
+        duplicate_trip_count=sum(merger.file_trip_counts.values())
+        - report.new_trip_count
+        - report.corrected_trip_count,
+        corrected_trip_count=report.corrected_trip_count,
+        updated_trip_count=stored.updated_trip_count if stored else 0,
+        removed_trip_count=report.removed_trip_count,
+        ambiguous_trip_count=report.ambiguous_trip_count,
         skipped_trip_count=merger.skipped_counts.total(),
         skipped_trips=dict(merger.skipped_counts),
         erased_trip_count=merger.erased_trip_count,
@@ -185,6 +202,58 @@ def import_diaries(
             if stored_keys and key not in stored_keys
         ],
     )
+
+
+def _name_batches(paths: Sequence[Path], name: str | None, mapping: DiaryMapping) -> list[str]:
+    """Return the batch of each file, or nothing if the host names none."""
+    if name is None:
+        return derive_batch_names(paths) if mapping.batch_per_file else []
+    if not paths:
+        raise InputError(f"name the diary files of the batch {name!r}")
+    return [check_batch_name(name)] * len(paths)
+
+
+def _check_emptied_batches(store: StoreSnapshot, names: Sequence[str], merger: TripMerger) -> None:
+    """Raise InputError if files without a trip, as after a failed export, replace a batch."""
+    emptied_keys = set(map(compute_batch_key, names)) - merger.supplied_batch_keys
+    for name, trip_count in store.count_batch_trips().items() if emptied_keys else ():
+        if trip_count and compute_batch_key(name) in emptied_keys:
+            raise InputError(
+                f"the files hold no trips, so the batch {name!r} would lose its {trip_count:,}; "
+                "to discard them, run `choiceledger node remove-batch`"
+            )
+
+
+def remove_batch(directory: Path, name: str) -> tuple[int, int]:
+    """Rewrite the store without a batch, and return the numbers of its trips and of all others."""
+    store = DiaryStore(directory)
+    # Checked before the writer creates a store in what may be a mistyped directory.
+    _require_batch(store.load_snapshot(), name)
+    with (
+        store.open_writer() as writer,
+        TripMerger(create_settings(None), store.path.parent) as merger,
+    ):
+        previous = writer.previous
+        _require_batch(previous, name)
+        guard = ImportHistoryGuard(directory, previous)
+        if guard.is_outdated:
+            raise InputError(f"the diary store is outdated; {OUTDATED_STORE_REMEDY}")
+        merger.add_snapshot(previous, _list_erased_rows(previous.residents), [name])
+        capacity = load_fixed_capacity(directory)
+        trip_counts, _ = _write_store(writer, merger, previous.residents, Declaration(), capacity)
+        check_diary_lengths([each.resident_id for each in previous.residents], trip_counts)
+    guard.save_import(writer.import_counter, [], keeps_trips=True, is_batched=True)
+    assert merger.stored
+    return merger.stored.discarded_trip_count, int(trip_counts.sum())
+
+
+def _require_batch(store: StoreSnapshot, name: str) -> None:
+    names = [batch.name for batch in store.batches]
+    if compute_batch_key(name) not in map(compute_batch_key, names):
+        raise InputError(
+            f"the node has no batch {name!r}{suggest_name(name, names)}; "
+            "`choiceledger node status` lists its batches"
+        )
 
 
 def _has_no_stored_trips(store: StoreSnapshot, rows: Sequence[ResidentRow]) -> bool:
@@ -239,7 +308,10 @@ def _delete_diary(store: DiaryStore, row: int) -> int:
 
 
 def _rewrite_without_diary(store: DiaryStore, row: int) -> int:
-    with store.open_writer() as writer, TripMerger(store.path.parent) as merger:
+    with (
+        store.open_writer() as writer,
+        TripMerger(create_settings(None), store.path.parent) as merger,
+    ):
         residents = list(writer.previous.residents)
         residents[row] = msgspec.structs.replace(residents[row], is_erased=True)
         merger.add_snapshot(writer.previous, [row])
@@ -261,8 +333,10 @@ def _write_store(
 ) -> tuple[NDArray[np.int64], Claims]:
     """Return each resident's number of trips, and the store's claims."""
     trip_counts = np.zeros(len(residents), np.int64)
-    for group in merger.read_groups():
+    for group, superseded in merger.merge_groups():
         writer.write_row_group(len(group), group.columns.values())
+        if len(superseded):
+            writer.write_superseded_rows(superseded.resident_rows, superseded.columns.values())
         trip_counts += np.bincount(group.resident_rows, minlength=len(residents))
     if trip_capacity:
         trip_capacity.check_diaries(np.cumulative_sum(trip_counts, include_initial=True))
@@ -276,7 +350,8 @@ def _write_store(
         merger.list_ambiguous_id_parts(),
         not declaration.replace_trips
         and _keeps_diaries(writer, merger, residents, trip_counts.tolist()),
-        sorted(merger.file_fingerprints),
+        merger.batches,
+        merger.get_utc_offsets(),
         *claims,
     )
     return trip_counts, claims
@@ -289,11 +364,12 @@ def _keeps_diaries(
     trip_counts: Sequence[int],
 ) -> bool:
     """Return whether the previous store's residents are unchanged or erased."""
+    report, stored = merger.report, merger.stored
     rows = zip(residents, trip_counts, np.diff(writer.previous.diaries.offsets), strict=False)
     return not (
-        merger.corrected_trip_count
-        or merger.removed_trip_count
-        or merger.updated_trip_count
-        or merger.has_recoded_values
+        report.corrected_trip_count
+        or report.removed_trip_count
+        or report.has_recoded_values
+        or (stored and (stored.updated_trip_count or stored.has_discarded_batches))
         or any(count != previous and not each.is_erased for each, count, previous in rows)
     )

@@ -74,11 +74,14 @@ class ImportHistoryGuard:
                     "the older file; import them with one command each, oldest first"
                 )
 
-    def save_import(self, import_counter: int, paths: Sequence[Path], keeps_trips: bool) -> None:
+    def save_import(
+        self, import_counter: int, paths: Sequence[Path], keeps_trips: bool, is_batched: bool
+    ) -> None:
+        """After is_batched, the files alone do not say how to rebuild the store."""
         files = dict.fromkeys(map(_identify_file, paths))
         kept_files = [file for file in self._history.files if keeps_trips and file not in files]
         has_gap = self._history.import_counter != self._store.import_counter
-        if keeps_trips and has_gap and _UNKNOWN_FILES not in kept_files:
+        if (is_batched or (keeps_trips and has_gap)) and _UNKNOWN_FILES not in kept_files:
             kept_files.insert(0, _UNKNOWN_FILES)
         self._records.save_history(ImportHistory(import_counter, (*kept_files, *files)))
 

@@ -1,5 +1,6 @@
 """The diary store: one file (see store_file.py) that each import replaces atomically."""
 
+import collections
 import contextlib
 import functools
 import zlib
@@ -13,8 +14,10 @@ from numpy.typing import NDArray
 
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.labels import LabelTable
+from choiceledger.node.store_file import DEFAULT_BATCH as DEFAULT_BATCH
 from choiceledger.node.store_file import (
     HEADER_SIZE,
+    BatchTable,
     Header,
     Lineage,
     Manifest,
@@ -23,6 +26,7 @@ from choiceledger.node.store_file import (
     advance_import_counter,
 )
 from choiceledger.node.store_file import ColumnKind as ColumnKind
+from choiceledger.node.store_file import StoredBatch as StoredBatch
 from choiceledger.node.store_file import StoredColumn as StoredColumn
 from choiceledger.node.store_file import StoredResident as StoredResident
 from choiceledger.node.store_file import StoreError as StoreError
@@ -33,6 +37,12 @@ TRIP_ID_COLUMN = "trip_id"
 # Holds the local departure time of a phone's trip without an identifier, as if it were in UTC. No
 # query reads it. No column of a file has a name with a space.
 DEPARTURE_COLUMN = "departure time"
+# Likewise for a trip with an identifier: the time in that identifier, or else the departure's date.
+TRIP_TIME_COLUMN = "trip time"
+# Holds an index into the store's batches, if it has several. A row that only removes an earlier
+# batch's trip has the bitwise complement.
+BATCH_COLUMN = "batch index"
+IMPORT_COLUMNS = TRIP_ID_COLUMN, TRIP_TIME_COLUMN, BATCH_COLUMN
 
 _Value = TypeVar("_Value")
 
@@ -69,7 +79,7 @@ def create_diaries(
             {
                 column.name: functools.partial(load_column, index)
                 for index, column in enumerate(columns)
-                if column.name not in (TRIP_ID_COLUMN, DEPARTURE_COLUMN)
+                if column.name not in (*IMPORT_COLUMNS, DEPARTURE_COLUMN)
             }
         ),
         labels=_ColumnLookup(
@@ -140,7 +150,8 @@ class StoreSnapshot:
         self.has_diary[list(manifest.empty_diary_rows or ())] = True
         self.discarded_diary_rows = manifest.discarded_diary_rows or ()
         self.unchecked_rows = manifest.unchecked_rows or ()
-        self.file_fingerprints = manifest.file_fingerprints or ()
+        table = manifest.read_batch_table()
+        self.batches, self.utc_offsets = table.batches, table.utc_offsets
         self.diaries = Diaries(np.zeros(1, np.int64), {})
         self.lineage: Lineage = ()
         if file:
@@ -154,9 +165,21 @@ class StoreSnapshot:
         if self._file:
             self._file.verify_chunks(self._manifest)
 
-    def read_row_groups(self) -> Iterator[tuple[NDArray[np.int64], list[NDArray[np.float64]]]]:
+    def count_batch_trips(self) -> dict[str, int]:
+        """Return, by name, the trips of each batch that queries use."""
+        names = [column.name for column in self.columns]
+        counts = np.full(len(self.batches), 0 if BATCH_COLUMN in names else self.diaries.trip_count)
+        for group, rows in self._manifest.locate_row_groups() if BATCH_COLUMN in names else ():
+            assert self._file
+            indices = self._file.read_column([group], names.index(BATCH_COLUMN))
+            np.add.at(counts, indices[self._is_retained[rows]].astype(np.intp), 1)
+        return {batch.name: int(count) for batch, count in zip(self.batches, counts, strict=True)}
+
+    def read_row_groups(
+        self, is_superseded: bool = False
+    ) -> Iterator[tuple[NDArray[np.int64], list[NDArray[np.float64]]]]:
         """Yield each row group's resident rows, one per trip, and its values by column."""
-        for group, rows in self._manifest.locate_row_groups():
+        for group, rows in self._manifest.locate_row_groups(is_superseded):
             assert self._file
             is_retained = self._is_retained[rows]
             columns = (
@@ -174,6 +197,8 @@ class StoreWriter:
         self._earlier_lineage = previous.lineage or ((0, 0),)
         self._file = file
         self._row_groups: list[RowGroup] = []
+        self._superseded_groups: list[RowGroup] = []
+        self._superseded_counts = collections.Counter[int]()
         file.seek(HEADER_SIZE)
 
     def start_lineage(self, latest_counter: int) -> None:
@@ -184,12 +209,21 @@ class StoreWriter:
         self._earlier_lineage = ()
 
     def write_row_group(self, trip_count: int, columns: Iterable[NDArray[np.float64]]) -> None:
+        self._row_groups.append(self._write_chunks(trip_count, columns))
+
+    def write_superseded_rows(
+        self, resident_rows: NDArray[np.int64], columns: Iterable[NDArray[np.float64]]
+    ) -> None:
+        self._superseded_groups.append(self._write_chunks(len(resident_rows), columns))
+        self._superseded_counts.update(resident_rows.tolist())
+
+    def _write_chunks(self, trip_count: int, columns: Iterable[NDArray[np.float64]]) -> RowGroup:
         group = RowGroup(self._file.tell(), trip_count, [])
         for values in columns:
             chunk = np.ascontiguousarray(values, "<f8").data
             group.checksums.append(zlib.crc32(chunk))
             self._file.write(chunk)
-        self._row_groups.append(group)
+        return group
 
     def write_manifest(
         self,
@@ -198,7 +232,8 @@ class StoreWriter:
         columns: Sequence[StoredColumn],
         resident_id_parts: Sequence[tuple[str, ...]] = (),
         keeps_diaries: bool = False,
-        file_fingerprints: Sequence[bytes] = (),
+        batches: Sequence[StoredBatch] = (StoredBatch(DEFAULT_BATCH),),
+        utc_offsets: Mapping[str, tuple[int, int]] | None = None,
         claim_counters: Sequence[int] = (),
         empty_diary_rows: Sequence[int] = (),
         discarded_diary_rows: Sequence[int] = (),
@@ -210,7 +245,16 @@ class StoreWriter:
         diary_counter = self.previous.diary_counter if keeps_diaries else self.import_counter
         fields = residents, trip_counts, columns, self._row_groups, lineage, resident_id_parts
         claims = claim_counters, empty_diary_rows, discarded_diary_rows, unchecked_rows
-        data = msgspec.msgpack.encode(Manifest(*fields, diary_counter, file_fingerprints, *claims))
+        counts = self._superseded_counts
+        table = BatchTable(
+            batches,
+            dict(utc_offsets or {}),
+            [counts[row] for row in range(max(counts, default=-1) + 1)],
+            self._superseded_groups,
+        )
+        data = msgspec.msgpack.encode(
+            Manifest(*fields, diary_counter, msgspec.UNSET, *claims, table)
+        )
         header = Header(self.import_counter, self._file.tell(), zlib.crc32(data))
         self._file.write(data)
         self._file.seek(0)

@@ -6,6 +6,7 @@ A row group holds the trips of consecutive residents as one little-endian float6
 column. Reading needs only NumPy and msgspec, because every node process does it.
 """
 
+import itertools
 import os
 import secrets
 import struct
@@ -23,6 +24,8 @@ from numpy.typing import NDArray
 from choiceledger.errors import ChoiceLedgerError
 
 FORMAT_VERSION = 1
+# Holds the trips that were imported without a batch name.
+DEFAULT_BATCH = "default"
 
 OUTDATED_STORE_REMEDY = (
     "run `choiceledger node import` on all current diary files, with --replace and the saved "
@@ -74,6 +77,40 @@ class StoredColumn(msgspec.Struct, frozen=True):
     labels: tuple[str, ...] = ()
 
 
+class RowGroup(msgspec.Struct, frozen=True, array_like=True):
+    file_offset: int
+    trip_count: int
+    checksums: list[int]
+
+
+class StoredBatch(msgspec.Struct, frozen=True):
+    """Trips that the host replaces or removes together. inputs/batches.py has the rules.
+
+    Attributes:
+        file_fingerprints: identify the batch's files for as long as they are unmodified.
+    """
+
+    name: str
+    has_global_ids: bool = False
+    file_fingerprints: tuple[bytes, ...] = ()
+
+
+class BatchTable(msgspec.Struct, frozen=True):
+    """What only imports and erasures read.
+
+    Attributes:
+        batches: oldest first.
+        utc_offsets: by column key, the lowest and highest that a time was written with.
+        superseded_counts: by resident row, the rows that a later batch's version hides.
+        superseded_groups: those rows, with the same columns as the trips.
+    """
+
+    batches: Sequence[StoredBatch] = ()
+    utc_offsets: dict[str, tuple[int, int]] = {}
+    superseded_counts: Sequence[int] = ()
+    superseded_groups: Sequence[RowGroup] = ()
+
+
 class Header(NamedTuple):
     """manifest_checksum has no meaning while erasing_row is set."""
 
@@ -93,18 +130,12 @@ class Header(NamedTuple):
         return fields + zlib.crc32(fields).to_bytes(4, "little")
 
 
-class RowGroup(msgspec.Struct, frozen=True, array_like=True):
-    file_offset: int
-    trip_count: int
-    checksums: list[int]
-
-
 class Manifest(msgspec.Struct, frozen=True):
     """trip_counts includes the blank trips that an erasure in place has left.
 
     lineage is as of the file's creation. resident_id_parts has the composite identifiers that
     other parts could spell too. diary_counter is that of the latest import that changed the diary
-    of an earlier resident. file_fingerprints identify the imported files without trip identifiers.
+    of an earlier resident. file_fingerprints are the default batch's, if batch_table is unset.
     claims.py defines claim_counters and the fields after it. Older files lack these fields, and
     must keep their layout.
     """
@@ -121,11 +152,23 @@ class Manifest(msgspec.Struct, frozen=True):
     empty_diary_rows: Sequence[int] | msgspec.UnsetType = msgspec.UNSET
     discarded_diary_rows: Sequence[int] | msgspec.UnsetType = msgspec.UNSET
     unchecked_rows: Sequence[int] | msgspec.UnsetType = msgspec.UNSET
+    batch_table: BatchTable | msgspec.UnsetType = msgspec.UNSET
 
-    def locate_row_groups(self) -> Iterator[tuple[RowGroup, NDArray[np.int64]]]:
+    def read_batch_table(self) -> BatchTable:
+        """All trips of a store without batches are in the default batch."""
+        batch = StoredBatch(DEFAULT_BATCH, file_fingerprints=tuple(self.file_fingerprints or ()))
+        return self.batch_table or BatchTable([batch] if self.row_groups else [])
+
+    def locate_all_row_groups(self) -> Iterator[tuple[RowGroup, NDArray[np.int64]]]:
+        return itertools.chain(self.locate_row_groups(), self.locate_row_groups(True))
+
+    def locate_row_groups(
+        self, is_superseded: bool = False
+    ) -> Iterator[tuple[RowGroup, NDArray[np.int64]]]:
         """Yield each row group with its resident rows, one per trip."""
-        start, stops = 0, np.cumsum(self.trip_counts)
-        for group in self.row_groups:
+        table = self.read_batch_table()
+        start, stops = 0, np.cumsum(table.superseded_counts if is_superseded else self.trip_counts)
+        for group in table.superseded_groups if is_superseded else self.row_groups:
             trip_indices = np.arange(start, start + group.trip_count)
             yield group, np.searchsorted(stops, trip_indices, side="right")
             start += group.trip_count
@@ -199,14 +242,16 @@ class StoreFile:
             return msgspec.msgpack.decode(data, type=Manifest)
         manifest = _decode_torn_manifest(data)
         self._erasing_group_offsets = {
-            group.file_offset for group, rows in manifest.locate_row_groups() if erasing_row in rows
+            group.file_offset
+            for group, rows in manifest.locate_all_row_groups()
+            if erasing_row in rows
         }
         residents = list(manifest.residents)
         residents[erasing_row] = msgspec.structs.replace(residents[erasing_row], is_erased=True)
         return msgspec.structs.replace(manifest, residents=residents)
 
     def verify_chunks(self, manifest: Manifest) -> None:
-        for group in manifest.row_groups:
+        for group in (*manifest.row_groups, *manifest.read_batch_table().superseded_groups):
             for column_index in range(len(manifest.columns)):
                 self.read_column([group], column_index)
 

@@ -37,24 +37,29 @@ class _ResidentRows(dict[str, int]):
 def read_table(settings: ImportSettings, paths: Iterable[Path]) -> DiaryTable:
     """Return the columns in settings.checked_keys, or all, or raise InputError."""
     resident_rows = _ResidentRows()
-    with TripMerger() as merger:
-        profiles = [merger.add_file(path, settings, resident_rows.__getitem__) for path in paths]
+    with TripMerger(settings) as merger:
+        profiles, batch_names = [], dict[Path, str]()
+        for path in paths:
+            name = batch_names.setdefault(path.resolve(), str(len(batch_names)))
+            batch_name = name if settings.mapping.batch_per_file else None
+            profiles.append(merger.add_file(path, resident_rows.__getitem__, batch_name))
         columns = [each for each in merger.describe_columns() if settings.is_checked(each.name)]
-        arrays = [np.empty(merger.input_trip_count) for _ in columns]
+        arrays = [np.empty(merger.row_count) for _ in columns]
         trip_counts = np.zeros(len(resident_rows), np.int64)
         trip_count = 0
-        for group in merger.read_groups():
+        for group, _ in merger.merge_groups():
             for column, values in zip(columns, arrays, strict=True):
                 values[trip_count : trip_count + len(group)] = group.columns[column.name.casefold()]
             trip_counts += np.bincount(group.resident_rows, minlength=len(trip_counts))
             trip_count += len(group)
     diaries = create_diaries(trip_counts.tolist(), columns, lambda at: arrays[at][:trip_count])
+    corrected_count = merger.report.corrected_trip_count
     return DiaryTable(
-        list(resident_rows), diaries, profiles, merger.skipped_counts, merger.corrected_trip_count
+        list(resident_rows), diaries, profiles, merger.skipped_counts, corrected_count
     )
 
 
 def profile_file(settings: ImportSettings, path: Path) -> FileProfile:
     """Read a file without keeping its trips, or raise InputError."""
-    with TripMerger() as merger:
-        return merger.add_file(path, settings, _ResidentRows().__getitem__)
+    with TripMerger(settings) as merger:
+        return merger.add_file(path, _ResidentRows().__getitem__)

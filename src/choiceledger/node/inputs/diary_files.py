@@ -26,14 +26,14 @@ from choiceledger.model.structure import normalize_label
 from choiceledger.node.inputs.errors import InputError, InputProblems
 from choiceledger.node.inputs.identifiers import (
     SERIAL_NUMBER,
+    IdentifierPart,
     encode_trip_id,
-    is_reusable,
     list_case_variants,
     list_former_paddings,
-    normalize_trip_id_part,
     parse_identifier,
+    parse_trip_id_part,
 )
-from choiceledger.node.inputs.mapping import CHOICE_COLUMN, list_names
+from choiceledger.node.inputs.mapping import CHOICE_COLUMN, DEPARTURE_COLUMNS, list_names
 from choiceledger.node.inputs.modes import invert_labels
 from choiceledger.node.inputs.settings import ImportSettings, holds_text
 from choiceledger.node.inputs.sorter import TripBlock
@@ -45,7 +45,7 @@ from choiceledger.node.inputs.table_files import (
     format_location,
 )
 from choiceledger.node.inputs.values import ColumnEncoder, Value, ValueParser
-from choiceledger.node.store import TRIP_ID_COLUMN
+from choiceledger.node.store import TRIP_ID_COLUMN, TRIP_TIME_COLUMN
 
 ERASED_ROW = -1
 UNKNOWN_MODE_CAUSE = "unknown or missing mode"
@@ -156,6 +156,7 @@ class DiaryFile:
         case_variant_ids: arrays of shape (3, count): a resident row, the hash of an identifier in
             another letter case, and its own hash. Empty if the mapping lists a part under text.
         has_reusable_ids: whether a hashed identifier neither has a date nor is a generated code.
+        has_timed_ids: whether an identifier includes a departure or another time of day.
         incomplete_mode_counts: chosen mode -> the number of its trips that lack a value.
         has_verbatim_ids: whether the mapping lists a part of the identifier under text.
         problems: the errors after which reading went on. The blocks are invalid if there are any.
@@ -193,6 +194,7 @@ class DiaryFile:
             list_names(mapping.trip_id or ([TRIP_ID_COLUMN] if has_trip_ids else []))
         )
         self.has_verbatim_ids = not set(self.trip_id_keys).isdisjoint(self._text_keys)
+        self.has_timed_ids = not DEPARTURE_COLUMNS.isdisjoint(self.trip_id_keys)
 
         new_names: dict[str, list[str]] = {}
         for source_key, name in zip(
@@ -260,7 +262,7 @@ class DiaryFile:
 
     def select_stored_columns(self, block: TripBlock) -> TripBlock:
         """Remove the omitted columns from block, unless that would lose an unavailability."""
-        omitted_keys = block.columns.keys() - self.column_names.keys()
+        omitted_keys = block.columns.keys() - {*self.column_names, TRIP_TIME_COLUMN}
         for mode, key in find_availability_keys(omitted_keys).items():
             for row_number in block.row_numbers[block.columns[key] == 0][:1]:
                 raise InputError(
@@ -299,37 +301,48 @@ class DiaryFile:
 
     def encode_trip_ids(
         self, batch: Batch, resident_rows: NDArray[np.int64]
-    ) -> NDArray[np.float64]:
+    ) -> dict[str, NDArray[np.float64]]:
+        """Return TRIP_ID_COLUMN, and TRIP_TIME_COLUMN if an identifier has a date and a time."""
         columns = [batch.get_cells(key) for key in self.trip_id_keys]
         if self.context.stored_hashes:
             self._record_former_paddings(columns, resident_rows)
         # Nearly every cell is distinct, so a Python call for each would dominate the import.
         if len(columns) == 1 and (numbers := columns[0].cast_matching(SERIAL_NUMBER)) is not None:
-            return numbers
-
-        def parse_part(text: str) -> tuple[str, str]:
-            part = parse_identifier(text)
-            return part, normalize_trip_id_part(part)
+            return {TRIP_ID_COLUMN: numbers}
 
         @functools.cache
-        def encode_parts(*parts: tuple[str, str]) -> tuple[float, ...]:
-            """Return the hash as spelled, the stored hash, and then those of the case variants."""
-            spelled_parts, normalized_parts = zip(*parts, strict=True)
-            self.has_reusable_ids = self.has_reusable_ids or is_reusable(normalized_parts)
-            variants = [] if self.has_verbatim_ids else list_case_variants(normalized_parts)
-            return tuple(map(encode_trip_id, (spelled_parts, normalized_parts, *variants)))
+        def encode_parts(*parts: IdentifierPart) -> tuple[float, ...]:
+            """Return the hash as spelled, the stored hash, the time, and the case variants."""
+            spellings, texts, _, _, are_unique = zip(*parts, strict=True)
+            self.has_reusable_ids = self.has_reusable_ids or not any(are_unique)
+            dates = [part.date_seconds for part in parts if part.date_seconds is not None]
+            clocks = [part.clock_seconds for part in parts if part.clock_seconds is not None]
+            self.has_timed_ids = self.has_timed_ids or bool(clocks)
+            seconds = dates[0] + sum(clocks[:1]) if dates else math.nan
+            is_caseless = self.has_verbatim_ids or len(dates) == len(parts)
+            variants = map(encode_trip_id, [] if is_caseless else list_case_variants(texts))
+            return encode_trip_id(spellings), encode_trip_id(texts), seconds, *variants
 
-        hashes = list(map(encode_parts, *(cells.parse_values(parse_part) for cells in columns)))
-        pairs = np.array([each[:2] for each in hashes], np.float64).reshape(-1, 2)
-        table = np.vstack([resident_rows, pairs.T])
+        codes = list(
+            map(encode_parts, *(each.parse_values(parse_trip_id_part) for each in columns))
+        )
+        *hashes, times = np.array([each[:3] for each in codes], np.float64).reshape(-1, 3).T
+        table = np.vstack([resident_rows, *hashes])
         variant_rows = [
             (row, variant, each[1])
-            for row, each in zip(resident_rows.tolist(), hashes, strict=True)
-            for variant in each[2:]
+            for row, each in zip(resident_rows.tolist(), codes, strict=True)
+            for variant in each[3:]
         ]
         self.case_variant_ids.append(np.array(variant_rows, np.float64).reshape(-1, 3).T)
-        self.former_trip_ids.append(table[:, table[1] != table[2]])
-        return np.array(table[2], np.float64)
+        if self.context.stored_hashes:
+            self.former_trip_ids.append(table[:, table[1] != table[2]])
+        encoded = {TRIP_ID_COLUMN: np.array(table[2], np.float64)}
+        if self.has_timed_ids and not np.isnan(times).all():
+            encoded[TRIP_TIME_COLUMN] = self.encode_times(TRIP_TIME_COLUMN, times.copy())
+        return encoded
+
+    def encode_times(self, key: str, seconds: NDArray[np.float64]) -> NDArray[np.float64]:
+        return self.context.encoders[key].recode_values(seconds, "time", (), str(self.table.path))
 
     def _record_former_paddings(
         self, columns: Iterable[Cells], resident_rows: NDArray[np.int64]
@@ -473,7 +486,7 @@ class DiaryFile:
             if CHOICE_COLUMN in block.columns:
                 self._count_incomplete_modes(block.columns[CHOICE_COLUMN][is_skipped])
         if self.trip_id_keys:
-            keys = block.columns.keys() & {TRIP_ID_COLUMN, *self.list_time_keys()}
+            keys = block.columns.keys() & {TRIP_ID_COLUMN, TRIP_TIME_COLUMN, *self.list_time_keys()}
             block = replace(block, columns={key: block.columns[key] for key in keys})
         blocks = (
             self.withdrawn_blocks if is_withdrawn and self.trip_id_keys else self.skipped_blocks

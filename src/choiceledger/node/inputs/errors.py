@@ -12,6 +12,27 @@ class InputError(ChoiceLedgerError):
     """A diary, residents or mapping file is invalid. The message may quote one of its values."""
 
 
+class AmbiguousTripsError(InputError):
+    """A file's rows may be earlier trips or new ones.
+
+    Attributes:
+        finding: the message without its remedies.
+        meanings: by a key of the mapping file, what the host declares with it.
+        batch_name: the batch of the earlier trip, if that is stored.
+    """
+
+    def __init__(self, finding: str, meanings: dict[str, str], batch_name: str | None) -> None:
+        super().__init__(finding, meanings, batch_name)
+        self.finding, self.meanings, self.batch_name = finding, meanings, batch_name
+
+    def __str__(self) -> str:
+        remedies = (
+            f"If {meaning}, set {key} = true in the mapping file."
+            for key, meaning in self.meanings.items()
+        )
+        return "\n".join([self.finding, *remedies])
+
+
 class InputProblems(dict[str, str]):
     """The first error message for each subject, such as a column or a file."""
 

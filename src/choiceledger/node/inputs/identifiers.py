@@ -6,11 +6,12 @@ import hashlib
 import itertools
 import re
 from collections.abc import Container, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.node.inputs.values import parse_time, parse_time_of_day
+from choiceledger.node.inputs.values import DAY_SECONDS, parse_time, parse_time_of_day
 
 SERIAL_NUMBER = re.compile("0|[1-9][0-9]{0,14}")
 
@@ -98,10 +99,40 @@ def _format_time(time: datetime.datetime) -> str:
     return time.astimezone(datetime.UTC).replace(tzinfo=None).isoformat().removesuffix("T00:00:00")
 
 
-def is_reusable(parts: Sequence[str]) -> bool:
-    """Return whether another file may give normalized parts, such as 001 or T1, to another trip."""
-    parts = [part.replace("\\", "") for part in parts]
-    return not (any(map(_ISO_DATE.search, parts)) or all(map(_GENERATED_CODE.fullmatch, parts)))
+class IdentifierPart(NamedTuple):
+    """One column's value in a trip identifier.
+
+    Attributes:
+        spelling: the text that earlier releases hashed.
+        text: the one spelling that is hashed now.
+        date_seconds: the local date that it is, in seconds since 1970, or None.
+        clock_seconds: its time of day, in seconds since local midnight, or None.
+        is_unique: whether it includes a date or is a generated code, which no file reuses.
+    """
+
+    spelling: str
+    text: str
+    date_seconds: float | None
+    clock_seconds: float | None
+    is_unique: bool
+
+
+def parse_trip_id_part(text: str) -> IdentifierPart:
+    spelling = parse_identifier(text)
+    normalized = normalize_trip_id_part(spelling)
+    if _ISO_DATE.match(normalized):  # Any other part's hyphens are escaped.
+        with contextlib.suppress(ValueError):
+            local_time = parse_time(spelling).replace(tzinfo=datetime.UTC)
+            days, seconds = divmod(local_time.timestamp(), DAY_SECONDS)
+            return IdentifierPart(spelling, normalized, days * DAY_SECONDS, seconds or None, True)
+    if ":" in spelling:
+        with contextlib.suppress(ValueError):
+            time = parse_time_of_day(spelling)
+            seconds = 3600 * time.hour + 60 * time.minute + time.second
+            return IdentifierPart(spelling, normalized, None, seconds, False)
+    plain = normalized.replace("\\", "")
+    is_unique = bool(_ISO_DATE.search(plain) or _GENERATED_CODE.fullmatch(plain))
+    return IdentifierPart(spelling, normalized, None, None, is_unique)
 
 
 def list_case_variants(parts: tuple[str, ...]) -> list[tuple[str, ...]]:

@@ -22,7 +22,7 @@ from choiceledger.node.inputs.modes import ModeResolver
 from choiceledger.node.inputs.sorter import ResidentSorter, TripBlock
 from choiceledger.node.inputs.table_files import Batch, format_location
 from choiceledger.node.inputs.values import ColumnEncoder
-from choiceledger.node.store import TRIP_ID_COLUMN
+from choiceledger.node.store import TRIP_ID_COLUMN, TRIP_TIME_COLUMN
 
 # Keys of a long block's own columns. No column of a file has a key with a space.
 _MODE_INDEX, _IS_CHOSEN, _IS_AVAILABLE = "mode index", "is chosen", "is available"
@@ -43,6 +43,7 @@ class LongDiaryFile(DiaryFile):
                 f'{path} has no column trip_id; name it with trip_id = "COLUMN" in the mapping file'
             )
         self._layout = layout
+        self._has_trip_times: bool | None = None
         self._resolver = ModeResolver(context.settings, ())
         self._modes = list(self.mapping.modes)
         # By mode index, the residents who have such a row without a trip identifier.
@@ -125,7 +126,9 @@ class LongDiaryFile(DiaryFile):
                 self._check_rows(batch.row_numbers[is_missing], name, problem)
                 batch, is_chosen = batch.select_rows(~is_missing), is_chosen[~is_missing]
                 mode_indices = mode_indices[~is_missing]
-            owners = self.encode_trip_ids(batch, np.full(len(mode_indices), ERASED_ROW))
+            owners = self.encode_trip_ids(batch, np.full(len(mode_indices), ERASED_ROW))[
+                TRIP_ID_COLUMN
+            ]
             self._owner_counts.update(owners[is_chosen].tolist())
         else:
             owners = self.find_resident_rows(batch).astype(np.float64)
@@ -180,8 +183,13 @@ class LongDiaryFile(DiaryFile):
             )
         mode_cells = batch.get_cells(compute_column_key(self._layout.mode))
         mode_indices = mode_cells.parse_numbers(self._find_mode_index)
-        columns = {
-            TRIP_ID_COLUMN: self.encode_trip_ids(batch, resident_rows[is_included]),
+        columns = self.encode_trip_ids(batch, resident_rows[is_included])
+        # The sorter needs the same columns in every block, so the first one decides.
+        if self._has_trip_times is None and len(is_chosen):
+            self._has_trip_times = TRIP_TIME_COLUMN in columns
+        if self._has_trip_times:
+            columns.setdefault(TRIP_TIME_COLUMN, np.full(len(is_chosen), np.nan))
+        columns |= {
             _MODE_INDEX: mode_indices,
             _IS_CHOSEN: is_chosen,
             _IS_AVAILABLE: is_available,
@@ -243,7 +251,8 @@ class LongDiaryFile(DiaryFile):
                 "the value differs within one trip, but the column is listed under trip_columns",
             )
         trips = group.select_rows(chosen_rows[is_included])
-        columns = {key: trips.columns[key] for key in self.column_names if key in trips.columns}
+        keys = (*self.column_names, TRIP_TIME_COLUMN)
+        columns = {key: trips.columns[key] for key in keys if key in trips.columns}
         columns[CHOICE_COLUMN] = self.context.encoders[CHOICE_COLUMN].recode_values(
             trips.columns[_MODE_INDEX], "text", self._modes, f"{self.table.path}, column choice"
         )

@@ -11,6 +11,9 @@ from choiceledger.dictionary.naming import compute_column_key
 from choiceledger.node.inputs.errors import InputError
 
 CHOICE_COLUMN = "choice"
+# The conventional names of a trip's date, and of its departure with or without the date.
+DATE_COLUMNS = frozenset({"date", "trip_date", "travel_date", "day", "travel_day"})
+DEPARTURE_COLUMNS = frozenset({"start_time", "departure_time", "dep_time", "departure"})
 
 NameList = Annotated[list[str], msgspec.Meta(min_length=1)]
 # Stored label -> its other labels in the file.
@@ -60,6 +63,8 @@ class DiaryMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         verified: columns whose unusual values the host has confirmed.
         append: whether every row of a file without trip identifiers is a new trip.
         merge: whether equal rows are repeats, and rows with a known identifier corrections.
+        batch_per_file: whether each file is a batch, which is named like the file.
+        global_trip_ids: whether an identifier names the same trip in every file and batch.
         missing: column -> its missing-value codes.
     """
 
@@ -70,6 +75,8 @@ class DiaryMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     verified: list[str] = []
     append: bool = False
     merge: bool = False
+    batch_per_file: bool = False
+    global_trip_ids: bool = False
     text: list[str] = []
     optional: list[str] = []
     missing_values: list[str | float] = []

@@ -2,6 +2,7 @@
 
 import dataclasses
 import datetime
+import functools
 import math
 from collections.abc import Iterator
 from pathlib import Path
@@ -19,9 +20,9 @@ from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.mapping import CHOICE_COLUMN, Locations, list_names
 from choiceledger.node.inputs.sorter import TripBlock
 from choiceledger.node.inputs.table_files import Batch, Cells
-from choiceledger.node.inputs.values import ColumnEncoder, ValueParser, parse_time
+from choiceledger.node.inputs.values import DAY_SECONDS, ColumnEncoder, ValueParser, parse_time
 from choiceledger.node.inputs.wide_format import WideDiaryFile
-from choiceledger.node.store import DEPARTURE_COLUMN
+from choiceledger.node.store import DEPARTURE_COLUMN, TRIP_TIME_COLUMN
 
 if TYPE_CHECKING:
     from choiceledger.node.inputs.network import Network
@@ -35,12 +36,16 @@ _PAIR_PATTERN = (
 )
 # Seconds since 1970 for the years 1973 to 2286; milliseconds and serial dates lie outside.
 _TIMESTAMP_RANGE = (1e8, 1e10)
+_CACHED_TIME_COUNT = 2**17
+_EPOCH_ORDINAL = datetime.date(1970, 1, 1).toordinal()
+_TIME_ERROR = "{!r} is not a time such as 2027-12-31T08:15:00, or seconds since 1970"
 
 
 class PhoneDiaryFile(WideDiaryFile):
     """Stores each mode's attributes and availability, and the period; no location.
 
-    Without identifiers it also stores the departure, by which later imports recognize a trip.
+    It also stores what later imports need to recognize a trip: the departure, or only its date if
+    the trip has an identifier other than that.
     """
 
     def __init__(self, path: Path, context: ImportContext, network: "Network") -> None:
@@ -68,11 +73,24 @@ class PhoneDiaryFile(WideDiaryFile):
         is_ignored = self._departure_key in map(compute_column_key, self.mapping.ignore)
         if is_compatible and not (self.trip_id_keys or is_stored or is_ignored):
             self.column_names[DEPARTURE_COLUMN] = DEPARTURE_COLUMN
+        self.has_timed_ids = self.has_timed_ids or self._departure_key in self.trip_id_keys
+        self._stores_trip_times = bool(self.trip_id_keys) and not (is_stored or is_ignored)
+        self._stores_trip_times &= self._departure_key in self.table.column_names
+        # A departure is parsed for its date and for its period, and is new in every row.
+        self._parse_time = functools.lru_cache(_CACHED_TIME_COUNT)(self._parse_local_time)
+
+    def add_trip_times(self, batch: Batch, block: TripBlock) -> None:
+        if DEPARTURE_COLUMN in self.column_names:
+            block.columns[DEPARTURE_COLUMN] = self._encode_departures(batch, DEPARTURE_COLUMN, 60)
+        elif self._stores_trip_times and TRIP_TIME_COLUMN not in block.columns:
+            step_seconds = 1 if self.has_timed_ids else DAY_SECONDS
+            block.columns[TRIP_TIME_COLUMN] = self._encode_departures(
+                batch, TRIP_TIME_COLUMN, step_seconds
+            )
 
     def read_blocks(self) -> Iterator[TripBlock]:
         network, located_count = self._network, 0
         for batch, block in self.encode_batches():
-            block.columns.update(self._encode_departures(batch))
             points = [self._parse_coordinates(batch, names) for names in self._point_names]
             origins, destinations = map(network.zones.locate_points, points)
             is_located = (origins >= 0) & (destinations >= 0)
@@ -123,10 +141,7 @@ class PhoneDiaryFile(WideDiaryFile):
             )
 
     def encode_skipped_rows(self, batch: Batch) -> dict[str, NDArray[np.float64]]:
-        network, columns = (
-            self._network,
-            super().encode_skipped_rows(batch) | self._encode_departures(batch),
-        )
+        network, columns = self._network, super().encode_skipped_rows(batch)
         origins, destinations = (
             network.zones.locate_points(self._parse_skipped_coordinates(batch, names))
             for names in self._point_names
@@ -143,32 +158,29 @@ class PhoneDiaryFile(WideDiaryFile):
         skims = network.look_up_trips(periods, origins * is_known, destinations * is_known)
         return columns | {key: np.where(is_known, values, np.inf) for key, values in skims.items()}
 
-    def _encode_departures(self, batch: Batch) -> dict[str, NDArray[np.float64]]:
-        """Return DEPARTURE_COLUMN if it is stored, with NaN for a departure without a date.
+    def _encode_departures(self, batch: Batch, key: str, step_seconds: int) -> NDArray[np.float64]:
+        """Return the local departures, rounded down, with NaN for one without a date.
 
-        In local time, a date without a time is a multiple of a day, as in other files. Seconds are
-        dropped, as a spreadsheet drops them when it saves the file.
+        In local time, a date without a time is a multiple of a day, as in other files. A
+        spreadsheet drops the seconds when it saves the file.
         """
-        if DEPARTURE_COLUMN not in self.column_names:
-            return {}
+        offsets = set()
 
         def parse_cell(text: str) -> float:
-            parser, time_zone = self.create_parser(), self._network.time_zone
-            if parser.is_missing(text):
+            if self.parser.is_missing(text):
                 return math.nan
-            if (number := parser.parse_number(text)) is None:
-                time = parse_time(text, time_zone).astimezone(time_zone)
-            elif _TIMESTAMP_RANGE[0] <= number <= _TIMESTAMP_RANGE[1]:
-                time = datetime.datetime.fromtimestamp(number, time_zone)
+            seconds, offset = self._parse_time(text)
+            if key == DEPARTURE_COLUMN:
+                offsets.add(offset)
             else:
-                return math.nan
-            return time.replace(second=0, microsecond=0, tzinfo=datetime.UTC).timestamp()
+                seconds += offset
+            return seconds - seconds % step_seconds
 
         seconds = np.full(len(batch.row_numbers), np.nan)
         if self._departure_key in self.table.column_names:
             seconds = batch.get_cells(self._departure_key).parse_numbers(parse_cell, math.nan)
-        encoder = self.context.encoders[DEPARTURE_COLUMN]
-        return {DEPARTURE_COLUMN: encoder.recode_values(seconds, "time", (), str(self.table.path))}
+        self.context.encoders[key].observe_utc_offsets(*offsets)
+        return self.encode_times(key, seconds)
 
     def _parse_skipped_coordinates(
         self, batch: Batch, names: str | tuple[str, str]
@@ -244,14 +256,23 @@ class PhoneDiaryFile(WideDiaryFile):
         """Return the seconds since midnight in the network's time zone, or NaN."""
         if parser.is_missing(text):
             return math.nan
-        number, time_zone = parser.parse_number(text), self._network.time_zone
-        if number is None and ":" in text:
-            # A time that is in time_zone already stays, even in the hour that the clocks skip.
-            time = parse_time(text, time_zone).astimezone(time_zone)
-        elif number is not None and _TIMESTAMP_RANGE[0] <= number <= _TIMESTAMP_RANGE[1]:
-            time = datetime.datetime.fromtimestamp(number, time_zone)
+        if ":" not in text and parser.parse_number(text) is None:
+            raise ValueError(_TIME_ERROR.format(text))
+        return self._parse_time(text)[0] % DAY_SECONDS
+
+    def _parse_local_time(self, text: str) -> tuple[int, int]:
+        """Return the network's local time as seconds since 1970, and an offset as in TripDates."""
+        time_zone = self._network.time_zone
+        if ":" in text or (number := self.create_parser().parse_number(text)) is None:
+            written = parse_time(text, time_zone)
+        elif _TIMESTAMP_RANGE[0] <= number <= _TIMESTAMP_RANGE[1]:
+            written = datetime.datetime.fromtimestamp(number, time_zone)
         else:
-            raise ValueError(
-                f"{text!r} is not a time such as 2027-12-31T08:15:00, or seconds since 1970"
-            )
-        return 3600 * time.hour + 60 * time.minute + time.second
+            raise ValueError(_TIME_ERROR.format(text))
+        # A time that is in time_zone already stays, even in the hour that the clocks skip.
+        time = written.astimezone(time_zone)
+        seconds = (time.toordinal() - _EPOCH_ORDINAL) * DAY_SECONDS
+        seconds += 3600 * time.hour + 60 * time.minute + time.second
+        # Skims without periods have no time zone, so only the file shows the local date.
+        offset = None if self._has_periods else written.utcoffset()
+        return seconds, int(offset.total_seconds()) if offset else 0

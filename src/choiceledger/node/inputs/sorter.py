@@ -46,6 +46,9 @@ class TripBlock:
             self.resident_rows[selection], self.row_numbers[selection], columns, cell_row_numbers
         )
 
+    def select_columns(self, keys: Iterable[str]) -> "TripBlock":
+        return TripBlock(self.resident_rows, self.row_numbers, {k: self.columns[k] for k in keys})
+
     def pack_rows(self, keys: Iterable[str]) -> NDArray[np.void]:
         """Return byte strings that are equal for rows with the same resident and values at keys."""
         matrix = np.column_stack([self.resident_rows, *(self.columns[key] for key in keys)]) + 0.0
@@ -109,7 +112,8 @@ class ResidentSorter:
         Args:
             blocks: in resident order, with row_counts[r] rows of resident r.
         """
-        self._keys, self._row_counts = list(keys), row_counts
+        self._keys = list(keys)
+        self._count_rows(row_counts)
         self._sorted_matrices = map(self._create_matrix, blocks)
 
     def read_groups(self) -> Iterator[TripBlock]:
@@ -174,11 +178,14 @@ class ResidentSorter:
 
     def _write_run(self) -> None:
         matrix = self._take_buffer()
-        row_counts = np.bincount(matrix[:, 0].astype(np.int64), minlength=len(self._row_counts))
-        row_counts[: len(self._row_counts)] += self._row_counts
-        self._row_counts = row_counts
+        self._count_rows(np.bincount(matrix[:, 0].astype(np.int64)))
         self._file.write(matrix.data)
         self._run_lengths.append(len(matrix))
+
+    def _count_rows(self, row_counts: NDArray[np.int64]) -> None:
+        padding = 0, max(0, len(row_counts) - len(self._row_counts))
+        self._row_counts = np.pad(self._row_counts, padding)
+        self._row_counts[: len(row_counts)] += row_counts
 
     def _read_rows(self, start: int, stop: int) -> NDArray[np.float64]:
         rows = np.empty((stop - start, 2 + len(self._keys)))

@@ -34,6 +34,7 @@ MISSING_TEXTS = frozenset(
 
 _DELIMITERS = ",;\t|"
 _COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+COMPRESSION_SUFFIXES = frozenset({*_COMPRESSIONS, ".xz", ".zip"})
 # RuntimeError is zipfile's for an encrypted member.
 _READ_ERRORS = (
     pa.ArrowException,

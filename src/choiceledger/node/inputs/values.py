@@ -24,6 +24,7 @@ from choiceledger.node.inputs.table_files import MISSING_TEXTS, Cells
 from choiceledger.node.store import ColumnKind, StoredColumn
 
 MAX_LABEL_COUNT = 100_000
+DAY_SECONDS = 86_400
 
 _NUMBER = re.compile(r"[-+]?(?:\d+[.,]?\d*|[.,]\d+)(?:[eE][-+]?\d+)?|[-+]?(?i:inf|infinity)")
 _GROUPED_NUMBER = re.compile(r"[-+]?[1-9]\d{0,2}([.,' ])\d{3}(?:\1\d{3})*(?!\1)(?:([.,])\d*)?")
@@ -264,10 +265,15 @@ class ValueParser:
 
 
 class ColumnEncoder:
-    """The kind and labels of one stored column, across the store and the files of an import."""
+    """The kind and labels of one stored column, across the store and the files of an import.
+
+    Attributes:
+        utc_offsets: the lowest and highest offset, in seconds, that a time was written with.
+    """
 
     def __init__(self) -> None:
         self.kind: ColumnKind | None = None
+        self.utc_offsets: tuple[int, int] | None = None
         self._kind_origin = ""
         self._label_indices: dict[str, int] = {}
         self._first_indices: dict[str | float | datetime.time, int] = {}
@@ -278,6 +284,10 @@ class ColumnEncoder:
     def start_file(self) -> None:
         """Exempt the labels of earlier sources from MAX_LABEL_COUNT."""
         self._earlier_label_count = len(self._label_indices)
+
+    def observe_utc_offsets(self, *offsets: int) -> None:
+        if offsets := (*offsets, *(self.utc_offsets or ())):
+            self.utc_offsets = min(offsets), max(offsets)
 
     def find_stored_value(self, value: Value) -> float:
         """Return how an equal value is stored, or infinity if none can be. Nothing is added."""
@@ -334,6 +344,11 @@ class ColumnEncoder:
             if kind != self.kind:
                 location = cells.locate_cell(np.argmax(indices == position))
                 self._declare_kind(kind, repr(str(value)), location)
+        if self.kind == "time":
+            offsets = {each.utcoffset() for each in distinct if isinstance(each, datetime.datetime)}
+            self.observe_utc_offsets(
+                *(int(each.total_seconds()) if each else 0 for each in offsets)
+            )
         if len(self._label_indices) - self._earlier_label_count > MAX_LABEL_COUNT:
             raise InputError(
                 f"{cells.path}, column {cells.column_name}: more than {MAX_LABEL_COUNT} different "

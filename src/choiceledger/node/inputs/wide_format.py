@@ -22,7 +22,6 @@ from choiceledger.node.inputs.mapping import CHOICE_COLUMN
 from choiceledger.node.inputs.modes import ModeColumns, ModeResolver
 from choiceledger.node.inputs.sorter import TripBlock
 from choiceledger.node.inputs.table_files import Batch, Cells
-from choiceledger.node.store import TRIP_ID_COLUMN
 
 _MAX_CAUSE_COUNT = 10
 
@@ -54,8 +53,9 @@ class WideDiaryFile(DiaryFile):
             batch, resident_rows = batch.select_rows(is_included), resident_rows[is_included]
             columns, skipped_batch = {}, None
             if self.trip_id_keys:
-                columns[TRIP_ID_COLUMN] = self.encode_trip_ids(batch, resident_rows)
+                columns = self.encode_trip_ids(batch, resident_rows)
             block = TripBlock(resident_rows, batch.row_numbers, columns)
+            self.add_trip_times(batch, block)
             if CHOICE_COLUMN in self.source_keys:
                 cells = batch.get_cells(self.source_keys[CHOICE_COLUMN])
                 earlier_block_count = len(self.skipped_blocks)
@@ -82,6 +82,9 @@ class WideDiaryFile(DiaryFile):
             if not is_complete.all():
                 batch, block = batch.select_rows(is_complete), block.select_rows(is_complete)
             yield batch, block
+
+    def add_trip_times(self, batch: Batch, block: TripBlock) -> None:
+        """Add the times that no stored column has, before any row is skipped."""
 
     def _add_dates(self, batch: Batch, skipped_blocks: list[TripBlock]) -> None:
         """A skipped row's date shows whether its identifier is an earlier trip's or reused."""
