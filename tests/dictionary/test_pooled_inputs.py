@@ -226,7 +226,7 @@ def test_files_that_reuse_identifiers_are_refused_and_corrections_are_counted(tm
     paths = [tmp_path / "first.csv", tmp_path / "second.csv"]
     trips.to_csv(paths[0], index=False)
     trips.assign(time_drive=trips.time_drive + 1).to_csv(paths[1], index=False)
-    with pytest.raises(ChoiceLedgerError, match="(?s)batch_per_file = true.*merge = true"):
+    with pytest.raises(ChoiceLedgerError, match=r"(?s)batch_per_file = true.*merge = true"):
         read_pooled_inputs(MODEL_TEXT, paths)
     (mapping_path := tmp_path / "mapping.toml").write_text("batch_per_file = true")
     assert read_pooled_inputs(MODEL_TEXT, paths, mapping_path).diaries.trip_count == 2 * len(trips)

@@ -60,7 +60,8 @@ class ModelledHosts:
             for each in weeks
         ]
         options.setdefault("residents", residents)
-        Host(self.directory / name).import_files(path, mapping='verified = ["week"]', **options)
+        mapping = 'verified = ["week"]\nglobal_trip_ids = true'
+        Host(self.directory / name).import_files(path, mapping=mapping, **options)
 
     def import_diaries(self, name, resident_ids=None, **options):
         resident_ids = self.resident_ids[name] if resident_ids is None else resident_ids

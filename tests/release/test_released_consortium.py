@@ -100,6 +100,19 @@ def test_repeated_import_into_a_released_store_adds_no_trip(expected):
     assert_includes(read_json_lines("node", "export", directory, "r0"), [expected["diary"]])
 
 
+def test_released_store_is_the_default_batch(expected):
+    directory, trip_count = Path("cluster/data/node-0"), expected["store"]["trip_count"]
+    Path("diary.csv").write_text(LINKED_DIARY)
+    for _ in range(2):
+        [summary] = read_json_lines("node", "import", directory, "diary.csv", "--batch", "week")
+        assert summary["batches"] == {"default": trip_count, "week": LINKED_DIARY.count("linked")}
+    read_json_lines("node", "remove-batch", directory, "week")
+    [status] = read_json_lines("node", "status", directory)
+    assert status["batches"] == {"default": trip_count}
+    assert status["columns"] == expected["store"]["columns"]
+    assert_includes(read_json_lines("node", "export", directory, "r0"), [expected["diary"]])
+
+
 def test_released_store_can_be_erased_in_place(expected):
     store = DiaryStore(Path("cluster/data/node-0"))
     trip_count = erase_in_place(store, 2)
