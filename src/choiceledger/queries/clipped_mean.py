@@ -1,0 +1,311 @@
+"""Estimates a winsorized mean from a release in the radial code. Fits and analyses both use it.
+
+The *cap* shortens every longer vector to its own length. A weighted sum of the layers counts each
+resident's vector by a known function of its norm, so the sum's error has two parts:
+
+- the privacy noise, which follows exactly from the weights;
+- the difference between that function and the winsorized norm, summed over the residents who point
+  one way. That sum is the *bias bound*.
+
+The number of residents beyond each knot is measured, and continued as a power law where noise hides
+it. The weights minimize the two errors together. journal/clipped-mean.md has the alternatives.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+import scipy
+
+from choiceledger.queries.blocks import Release
+from choiceledger.queries.radial_code import FloatArray, RadialCode, create_radial_code
+
+# The chance that noise passes for residents in the next layer, and in any later one.
+_NEXT_LAYER_LEVEL, _FAR_LAYER_LEVEL = 1e-3, 1e-4
+# The chance that noise passes for a difference from the uncapped mean.
+_EXCESS_LEVEL = 1e-3
+# The default share of the residents beyond the cap, in standard deviations of a layer's noise.
+_CAPPED_NOISE_RATIO = 1 / 2
+# The exponents of a hidden tail, from one without a mean to an abrupt end.
+_TAIL_INDICES = np.geomspace(3 / 4, 16, 24)
+# Their prior is lognormal about the last measured exponent, above a uniform floor.
+_INDEX_INCREASE, _INDEX_LOG_STDDEV, _INDEX_FLOOR = 1 / 2, 0.3, 0.1
+# The fraction of a layer's residents who point one way grows as this power of its knot.
+_COHERENCE_EXPONENT = 2 / 3
+# The sine of the angle by which the hidden layers turn from the last detected one.
+_TURN_SINE = 3 / 4
+# The positions between two knots at which the tail is integrated.
+_SEGMENT_FRACTIONS = (np.arange(8) + 1 / 2) / 8
+
+
+@dataclass(frozen=True)
+class ClippedMean:
+    """The mean of the residents' vectors, each shortened to a norm of at most cap.
+
+    Attributes:
+        values: shape (size,).
+        direction: the unit vector of the outermost detected layer.
+        directional_noise: the noise's standard deviation along direction, and across it.
+        directional_bias: likewise the bias bound.
+        capped_share: the measured share of the residents whose norm exceeds cap.
+        layer_count: the layers up to the last in which residents were detected; 0 for pure noise.
+        excess: the uncapped mean minus values if that is significant, and otherwise zeros.
+        excess_noise: the standard deviation of each value of excess, or 0.
+    """
+
+    values: FloatArray
+    direction: FloatArray
+    directional_noise: FloatArray
+    directional_bias: FloatArray
+    cap: float
+    capped_share: float
+    layer_count: int
+    excess: FloatArray
+    excess_noise: float
+
+    @property
+    def is_detected(self) -> bool:
+        return self.layer_count > 0
+
+    @property
+    def variance(self) -> FloatArray:
+        """That of the noise in each value."""
+        return self._project_squares(self.directional_noise)
+
+    @property
+    def noise(self) -> FloatArray:
+        return np.sqrt(self.variance)
+
+    @property
+    def bias_bound(self) -> FloatArray:
+        """How far the measured tail can move each value from the winsorized mean."""
+        return np.sqrt(self._project_squares(self.directional_bias))
+
+    @property
+    def error(self) -> FloatArray:
+        """The standard error of each value: its noise and its bias bound together."""
+        return np.hypot(self.noise, self.bias_bound)
+
+    def compute_covariance(self) -> FloatArray:
+        """Return the matrix whose diagonal is the square of error."""
+        along, across = self.directional_noise**2 + self.directional_bias**2
+        matrix: FloatArray = (along - across) * np.outer(self.direction, self.direction)
+        matrix[np.diag_indices_from(matrix)] += across
+        return matrix
+
+    def _project_squares(self, pair: FloatArray) -> FloatArray:
+        along, across = pair**2
+        squares: FloatArray = along * self.direction**2 + across * (1 - self.direction**2)
+        return squares
+
+
+@dataclass(frozen=True)
+class _Tail:
+    """The measured distribution of the norms, with one continuation for each of _TAIL_INDICES.
+
+    Attributes:
+        shares: shape (index_count, layer_count). The share of the residents beyond a norm,
+            averaged over the norms from the preceding knot to the layer's own.
+        probabilities: shape (index_count,), the posterior of the continuations.
+        coherences: per layer, the fraction of those residents who may point one way.
+    """
+
+    shares: FloatArray
+    probabilities: FloatArray
+    coherences: FloatArray
+    direction: FloatArray
+    layer_count: int
+
+
+def estimate_clipped_mean(
+    release: Release,
+    norms: Release | None = None,
+    *,
+    capped_share: float = 0.0,
+    min_cap: float = 0.0,
+    is_exact: bool = False,
+) -> ClippedMean:
+    """Return a winsorized mean, its noise and its bias bound.
+
+    Args:
+        norms: the release of each resident's norm, with the same knots. Without it, release
+            measures its own tail, and misses residents whose vectors cancel.
+        capped_share: if positive, the mean is that with this share of the residents capped, and the
+            bias bound includes the uncertainty of that cap. Otherwise the mean is for the returned
+            cap, which lies where the measured tail ends.
+        min_cap: is rounded up to a knot.
+        is_exact: make the cap a knot, and count every larger resident for exactly the cap, even
+            those whom noise hides. The bias is then 0, and each higher knot adds noise.
+    """
+    unit, (layer_count, size) = float(release.knots[0]), release.layers.shape
+    code = create_radial_code(layer_count, round(float(release.knots[:2][-1] / unit), 6))
+    layers, noise = _convert_to_shares(release, code)
+    tail = _measure_tail(layers, noise, _convert_to_shares(norms, code) if norms else None, code)
+    min_count = _count_layers(code, min_cap / unit)
+    targets, cap, capped_share = _locate_cap(tail, code.knots, capped_share, noise, min_count)
+    if is_exact:
+        cap = float(code.knots[_count_layers(code, cap) - 1])
+        weights = np.tile(np.linalg.solve(code.code_words, code.knots.clip(max=cap)), (2, 1))
+        biases = np.zeros(2)
+    else:
+        shares = np.where(np.arange(layer_count) < min_count, 1, tail.shares * tail.coherences)
+        pairs = [
+            _choose_weights(code, targets, factor * shares / noise, tail.probabilities)
+            for factor in (1, _TURN_SINE / math.sqrt(size))
+        ]
+        weights, biases = map(np.array, zip(*pairs, strict=True))
+    excess, excess_noise = _measure_excess(weights, layers, noise, tail.direction, code)
+    return ClippedMean(
+        values=unit * _combine_layers(weights, layers, tail.direction),
+        direction=tail.direction,
+        directional_noise=unit * noise * np.linalg.norm(weights, axis=1),
+        directional_bias=unit * noise * biases,
+        cap=unit * cap,
+        capped_share=capped_share,
+        layer_count=tail.layer_count,
+        excess=unit * excess,
+        excess_noise=unit * excess_noise,
+    )
+
+
+def _count_layers(code: RadialCode, norm: float) -> int:
+    """Return the count up to the first knot that reaches norm, or of all layers."""
+    return 1 + int(np.searchsorted(code.knots[:-1], norm * (1 - 1e-9)))
+
+
+def _convert_to_shares(release: Release, code: RadialCode) -> tuple[FloatArray, float]:
+    """Return the mean of the code words times the residents' unit vectors, and its noise."""
+    layers = release.layers / (release.knots[0] * code.loadings[:, None])
+    return layers, float(release.noise[0] / release.knots[0])
+
+
+def _detect_layers(layers: FloatArray, noise: float, code: RadialCode) -> tuple[int, FloatArray]:
+    """Return the count of the layers up to the last that holds residents, and that layer's value.
+
+    A group of one norm is spread over several layers, so each test is along a code word.
+    """
+    count, last_layer = 0, np.zeros(layers.shape[1])
+    while count < len(layers):
+        words = code.code_words[count:, count:]
+        word_norms = np.linalg.norm(words, axis=1)
+        projections = words / word_norms[:, None] @ layers[count:]
+        squares = np.vecdot(projections, projections) / noise**2
+        levels = np.full(len(words), _FAR_LAYER_LEVEL / len(words))
+        levels[0] = _NEXT_LAYER_LEVEL
+        is_significant = squares > scipy.special.chdtri(layers.shape[1], levels)
+        if not is_significant.any():
+            break
+        index = int(np.argmax(squares * is_significant))
+        signal_ratio = math.sqrt(1 - layers.shape[1] / squares[index])
+        last_layer = projections[index] * signal_ratio * words[index, index] / word_norms[index]
+        count += index + 1
+    return count, last_layer
+
+
+def _measure_tail(
+    layers: FloatArray, noise: float, norms: tuple[FloatArray, float] | None, code: RadialCode
+) -> _Tail:
+    """A layer of the norms, its *mass*, is at least as long as that of the vectors."""
+    count, last_layer = _detect_layers(layers, noise, code)
+    direction = last_layer if count else layers[0] + 1e-100
+    direction = direction / np.linalg.norm(direction)
+    lengths = np.sqrt(np.maximum(np.vecdot(layers, layers) - layers.shape[1] * noise**2, 0))
+    masses = lengths * (np.arange(len(layers)) < count)
+    masses[max(count - 1, 0)] = max(float(np.linalg.norm(last_layer)), noise)
+    if norms:
+        norm_count, [last_mass] = _detect_layers(*norms, code)
+        measured = np.r_[norms[0][: max(norm_count - 1, 0), 0], last_mass]
+        masses[: len(measured)] = np.maximum(masses[: len(measured)], measured)
+        count = max(count, norm_count * bool(last_mass > 0))
+
+    start = max(count, 1)
+    knot_ratios = code.knots / code.knots[start - 1]
+    hidden = masses[start - 1] * knot_ratios[start:] ** -_TAIL_INDICES[:, None]
+    deviations = (np.abs(layers[start:] @ direction) - hidden) / noise
+    squares = deviations**2
+    if norms:
+        squares = deviations.clip(0) ** 2 + ((norms[0][start:, 0] - hidden) / norms[1]) ** 2
+    log_priors = _compute_log_priors(masses[:start], code)
+    probabilities = scipy.special.softmax(log_priors - squares.sum(axis=1) / 2)
+
+    coherence = (lengths[start - 1] + noise) / masses[start - 1]
+    coherences = np.where(knot_ratios > 1, coherence * knot_ratios**_COHERENCE_EXPONENT, 1)
+    all_masses = np.hstack([np.tile(masses[:start], (len(hidden), 1)), hidden])
+    knot_shares = np.linalg.solve(code.code_words.T, all_masses.T).T
+    shares = np.maximum.accumulate(np.cumsum(knot_shares[:, ::-1], axis=1), axis=1)[:, ::-1]
+    return _Tail(shares.clip(1e-100), probabilities, coherences.clip(max=1), direction, count)
+
+
+def _compute_log_priors(masses: FloatArray, code: RadialCode) -> FloatArray:
+    """Masses that have not begun to fall, as in a bulk or a separate group, favour no exponent."""
+    if len(masses) < 2 or masses[-2] <= code.knots[1] * masses[-1]:
+        return np.zeros(len(_TAIL_INDICES))
+    index = math.log(masses[-2] / masses[-1], code.knots[1]) + _INDEX_INCREASE
+    deviations = np.log(_TAIL_INDICES / index) / _INDEX_LOG_STDDEV
+    log_priors: FloatArray = np.log(np.exp(-(deviations**2) / 2) + _INDEX_FLOOR)
+    return log_priors
+
+
+def _locate_cap(
+    tail: _Tail, knots: FloatArray, capped_share: float, noise: float, min_count: int
+) -> tuple[FloatArray, float, float]:
+    """Return the winsorized norm's rise to each knot, the typical cap, and the share beyond it.
+
+    The rises have one row per continuation. The code is linear between knots, so the segment that
+    holds the cap gets the rise that gives its residents the right sum.
+    """
+    lower_knots = np.r_[0, knots[:-1]]
+    lengths, indices = knots - lower_knots, np.arange(len(knots))
+    norms = lower_knots[:, None] + np.outer(lengths, _SEGMENT_FRACTIONS)
+    positions = np.interp(np.log(norms), np.log(lower_knots + lengths / 2), indices)
+    interpolation = (1 - np.abs(positions[..., None] - indices)).clip(0)
+    shares = np.exp(np.tensordot(np.log(tail.shares), interpolation, (1, 2)))
+    is_kept = shares > (capped_share or _CAPPED_NOISE_RATIO * noise)
+    is_kept[:, :min_count] = True
+    cap = float(np.exp(tail.probabilities @ np.log(is_kept.mean(axis=2) @ lengths)))
+    if not capped_share:
+        is_kept[:] = norms < cap
+    rises = lengths * np.sum(shares * is_kept, axis=2) / shares.sum(axis=2)
+    mean_shares = np.tensordot(tail.probabilities, shares, 1)
+    return rises, cap, min(float(np.interp(cap, norms.ravel(), mean_shares.ravel())), 1.0)
+
+
+def _choose_weights(
+    code: RadialCode, rises: FloatArray, shares: FloatArray, probabilities: FloatArray
+) -> tuple[FloatArray, float]:
+    """Return the layers' weights with the least expected squared error, and their bias bound.
+
+    An error in the rise to a knot counts once for each resident beyond it. shares and the bound are
+    in standard deviations of the noise.
+    """
+    increments = np.diff(code.code_words, axis=0, prepend=0)
+    roots = np.sqrt(probabilities @ shares**2)
+    matrix = np.vstack([roots[:, None] * increments, np.eye(len(roots))])
+    targets = np.r_[probabilities @ (rises * shares**2) / roots, np.zeros(len(roots))]
+    weights: FloatArray = scipy.linalg.lstsq(matrix, targets, lapack_driver="gelsy")[0]
+    biases = np.sum(shares * np.abs(rises - increments @ weights), axis=1)
+    return weights, math.sqrt(probabilities @ biases**2)
+
+
+def _combine_layers(weights: FloatArray, layers: FloatArray, direction: FloatArray) -> FloatArray:
+    """The first row of weights applies along direction, and the second across it."""
+    along, across = weights @ layers
+    values: FloatArray = across + direction * ((along - across) @ direction)
+    return values
+
+
+def _measure_excess(
+    weights: FloatArray, layers: FloatArray, noise: float, direction: FloatArray, code: RadialCode
+) -> tuple[FloatArray, float]:
+    """Return the difference of a longer, plain sum of layers and its noise, if it is significant.
+
+    The most significant sum ends within the residents that it shows, so one more layer is added.
+    """
+    size, first_count = layers.shape[1], int(np.sum(weights[0] > 0.9 * code.loadings))
+    changes = (np.tri(len(layers)) * code.loadings)[first_count:, None] - weights
+    noises = noise * np.linalg.norm(changes, axis=2, keepdims=True).clip(1e-100)
+    squares = [np.sum(_combine_layers(x, layers, direction) ** 2) for x in changes / noises]
+    if max(squares, default=0) < scipy.special.chdtri(size, _EXCESS_LEVEL / len(layers)):
+        return np.zeros(size), 0.0
+    index = min(int(np.argmax(squares)) + 1, len(squares) - 1)
+    return _combine_layers(changes[index], layers, direction), float(noises[index].max())
