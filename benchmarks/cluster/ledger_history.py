@@ -6,6 +6,7 @@ import time
 import numpy as np
 from nacl.signing import SigningKey
 
+from benchmarks.cases.ledger_sums import create_masked_sum, create_released_sums
 from benchmarks.cluster.local_clusters import RESIDENTS_PER_NODE
 from choiceledger.consensus.entries import GENESIS_INDEX, create_entry
 from choiceledger.consensus.sqlite_storage import SqliteLogStorage
@@ -129,23 +130,28 @@ class LedgerHistory:
                 job.job_id, step, plan, node_count, registry.collusion_bound, time_ms
             )
         )
-        query, words = job.query, self._generator.bytes(8 * plan.word_count)
+        query, words = (
+            job.query,
+            np.frombuffer(self._generator.bytes(8 * plan.word_count), "<u8").tolist(),
+        )
+        cohort = query.eligible & is_online
         self._append_entry(
             entries.CohortSealed(
                 query.index,
-                encode_indices(np.flatnonzero((query.eligible & is_online) ^ job.cohort)),
+                encode_indices(np.flatnonzero(cohort ^ job.cohort)),
                 encode_indices(np.arange(node_count)),
                 compute_session_digest(query.session_indices),
-                words + bytes(16),
+                create_masked_sum(job, cohort, query.session_indices, words),
                 time_ms,
             )
         )
-        check_words = np.array([query.seal.cohort_size, job.cohort_checksum], "<u8").tobytes()
         triangle_size = plan.parameter_count * (plan.parameter_count + 1) // 2
         covariance = self._generator.random(triangle_size if progress == 1 else 0).tobytes()
         estimate = Estimate(progress, progress == 1, (0.1,) * plan.parameter_count, covariance)
         self._append_entry(
-            entries.StepCommitted(query.index, words + check_words, 0, estimate, time_ms)
+            entries.StepCommitted(
+                query.index, create_released_sums(job, words), 0, estimate, time_ms
+            )
         )
 
     def _append_entry(self, entry):

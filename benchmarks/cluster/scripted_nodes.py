@@ -25,6 +25,7 @@ from choiceledger.dictionary.files import format_dictionary
 from choiceledger.model.specification import parse_model
 from choiceledger.node.core import TICK_INTERVAL_MS, NodeCore
 from choiceledger.node.store import StoredResident
+from choiceledger.privacy.checksums import append_checksum
 from choiceledger.privacy.noise import compute_node_noise_scale
 from choiceledger.protocol import RelayToNode, encode_message
 from choiceledger.runtime import read_monotonic_ms, run_periodically, run_process
@@ -86,7 +87,7 @@ class ScriptedNode:
             noise = self.generator.normal(0, scale, entry.plan.word_count)
             if self.scorer:
                 noise += self.scorer.compute_sums(task)
-            self.core.finish_task(task, noise.astype(np.int64))
+            self.core.finish_task(task, append_checksum(noise.astype(np.int64), len(task.rows)))
 
 
 async def run_nodes(consortium, secret, node_indices, resident_count, credentials_directory):

@@ -9,7 +9,7 @@ in that order (`numpy.packbits`), so each node's part of a batch is a whole numb
 A field is added at the end of a message, with a default. An earlier release ignores it.
 """
 
-from typing import Annotated, NamedTuple
+from typing import Annotated
 
 import msgspec
 from msgspec.structs import replace
@@ -26,6 +26,7 @@ from choiceledger.ledger.entries import (
     decode_entry,
     encode_entry,
 )
+from choiceledger.ledger.faults import FaultKind
 from choiceledger.ledger.moves import ResidentLocation
 from choiceledger.ledger.outcomes import Outcome
 from choiceledger.privacy.word_packing import UNPACKED_FORMAT, WordFormat
@@ -364,7 +365,7 @@ class NodeAnswer(WireMessage, frozen=True):
     represented_count: float = 0.0
 
 
-class AnswerCounts(NamedTuple):
+class AnswerCounts(msgspec.Struct, frozen=True, array_like=True):
     """The state of a batch.
 
     Attributes:
@@ -411,10 +412,29 @@ class PartialSum(WireMessage, frozen=True):
     represented_count: Annotated[float, msgspec.Meta(ge=0, le=1e12)] = 0.0
 
 
-OperatorToRelay = View | OperatorList | SyncReply | HistoryPage | QueryBatch | QueryCutoff
-RelayToOperator = RelayStatus | RelayedSyncRequest | HistoryRequest | QueryProgress | PartialSum
-RelayToNode = View | SyncReply | HistoryPage | NodeQuery | LateNotice | Ping
-NodeToRelay = NodeHeartbeat | SyncRequest | HistoryRequest | NodeAnswer | Ping
+class FaultReport(WireMessage, frozen=True):
+    """A check has failed. The relay sets node_name, or leaves it empty for a fault of its own."""
+
+    kind: FaultKind
+    query_index: int
+    node_name: str = ""
+
+
+class FaultNotice(WireMessage, frozen=True):
+    """Tells a node's host, or without node_name the relay's, of a fault or a quarantine."""
+
+    node_name: str
+    text: str
+
+
+OperatorToRelay = (
+    FaultNotice | View | OperatorList | SyncReply | HistoryPage | QueryBatch | QueryCutoff
+)
+RelayToOperator = (
+    FaultReport | RelayStatus | RelayedSyncRequest | HistoryRequest | QueryProgress | PartialSum
+)
+RelayToNode = FaultNotice | View | SyncReply | HistoryPage | NodeQuery | LateNotice | Ping
+NodeToRelay = FaultReport | NodeHeartbeat | SyncRequest | HistoryRequest | NodeAnswer | Ping
 
 encode_message = msgspec.msgpack.Encoder().encode
 

@@ -6,10 +6,10 @@ import msgspec
 import numpy as np
 from nacl.signing import SigningKey
 
+from benchmarks.cases.ledger_sums import create_masked_sum, create_released_sums
 from choiceledger.consensus.entries import GENESIS_PREVIOUS_HASH, Membership, create_entry
 from choiceledger.ledger import entries
 from choiceledger.ledger.cohorts import (
-    compute_cohort_checksum,
     compute_session_digest,
     encode_indices,
 )
@@ -133,7 +133,7 @@ class LedgerBuilder:
                 encode_indices(np.flatnonzero(cohort ^ self.job.cohort)),
                 encode_indices(np.array([0])),
                 compute_session_digest([self.session_index]),
-                bytes(24),
+                create_masked_sum(self.job, cohort, [self.session_index]),
                 time_ms=0,
             )
         )
@@ -141,8 +141,6 @@ class LedgerBuilder:
 
     def commit_step(self, gain):
         index = self.seal_query()
-        cohort = np.flatnonzero(self.job.cohort)
-        words = [gain % 2**64, len(cohort), compute_cohort_checksum(cohort)]
-        sums = np.array(words, "<u8").tobytes()
+        sums = create_released_sums(self.job, [gain])
         self.append_entry(entries.StepCommitted(index, sums, int(gain >= 0), Estimate(0.5), 0))
         return index

@@ -10,8 +10,9 @@ from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
 from choiceledger.ledger.audit import Replay, verify_export
 from choiceledger.ledger.cohorts import encode_indices
-from choiceledger.ledger.export import AuditError, ExportReader, write_export
+from choiceledger.ledger.export import AuditError, ExportReader, sign_head, write_export
 from choiceledger.ledger.query_history import list_queries
+from choiceledger.ledger.state_digest import compute_state_digest
 from choiceledger.queries.records import MAX_WORD_COUNT, QueryPlan
 from choiceledger.transport.identity import Role
 from tests.audit.ledger_builder import JOB_ID, LedgerBuilder, chain_entries, export_log
@@ -234,3 +235,18 @@ def test_added_field_fails_under_a_recomputed_checksum(builder, record_index):
     content = magic + b"\n" + b"".join(parts)
     with pytest.raises(AuditError, match="no hash covers"):
         verify_export(io.BytesIO(content + hashlib.sha256(content).digest()))
+
+
+def test_step_with_a_flipped_bit_takes_no_effect_and_fails_a_signer_that_applied_it(tmp_path):
+    builder = LedgerBuilder(tmp_path, entries.FORMAT_VERSION)
+    builder.commit_step(gain=5)
+    assert verify_export(export_ledger(builder)).checked_step_count == 1
+    sums = builder.records[-1][0].sums
+    log = falsify_last_entry(builder, entries.StepCommitted, sums=b"\4" + sums[1:])
+    report = verify_export(export_log(log, builder.operator))
+    assert (report.step_count, report.corrupt_entry_count, report.jobs[0].parameters) == (0, 1, {})
+    signer, digest = builder.operator, compute_state_digest(builder.state)
+    head = sign_head(log[-1].index, log[-1].hash, signer.certificate_der, signer.sign, digest)
+    write_export(file := io.BytesIO(), head, log)
+    with pytest.raises(AuditError, match="differs from the replay"):
+        verify_export(file)

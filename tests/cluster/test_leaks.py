@@ -17,7 +17,6 @@ from nacl.public import PrivateKey
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.audit import Replay
-from choiceledger.ledger.cohorts import CHECK_WORD_COUNT
 from choiceledger.node.importer import import_diaries
 from choiceledger.node.inputs.mapping import DiaryMapping
 from choiceledger.operator.http import status_routes
@@ -167,7 +166,7 @@ def test_no_minority_of_operator_disks_unmasks_a_sealed_sum(start_cluster):
     cluster = start_cluster(operator_count=5)
     job_id = cluster.fit_model(iteration_count=12)["job_id"]
     *_, (query, released_words) = replay_steps(cluster, job_id)
-    masked_words = np.frombuffer(query.seal.masked_sum, "<u8")
+    masked_words = np.frombuffer(query.seal.masked_sum, "<u8", len(released_words))
 
     shares_by_operator = []
     for operator_index, name in enumerate(query.operator_keys):
@@ -224,7 +223,7 @@ def test_released_noise_covers_the_charge(start_cluster, tmp_path, has_dropouts)
         node_counts.add(node_count)
         # A fifth of the 6 nodes may reveal their noise, so only the others' part counts.
         honest_stddev_fraction = math.sqrt((node_count - 1) / node_count)
-        standardized.append(words[:-CHECK_WORD_COUNT] * honest_stddev_fraction / required_stddev)
+        standardized.append(words[:-1] * honest_stddev_fraction / required_stddev)
     noise = np.concatenate(standardized)
     assert min(node_counts) == (4 if has_dropouts else 6)
     assert len(noise) >= 3000

@@ -33,6 +33,8 @@ EXPIRY_MS = START_TIME_MS + 6000
 _SPARE_QUERY_COUNT = 3
 # The model_text of a job that has several queries in flight.
 PIPELINED_MODEL = "pipelined"
+# That of a job whose words outnumber the check words, as in a real one.
+WIDE_MODEL = "wide"
 
 # Ed25519 signatures are deterministic, so the ledger's hashes depend only on the seed.
 _AUTHORITY_KEY = ed25519.Ed25519PrivateKey.from_private_bytes(bytes(32))
@@ -144,7 +146,7 @@ class SecretVectorSource:
 
 
 def get_weights(plan: QueryPlan) -> list[int]:
-    return [1, int(plan.get_candidates()[1, 0]) % 7 - 3]
+    return [1, int(plan.get_candidates()[1, 0]) % 7 - 3] * (plan.word_count // 2)
 
 
 class ScriptedPlanner:
@@ -159,6 +161,7 @@ class ScriptedPlanner:
         self._is_pipelined = task.model_text == PIPELINED_MODEL
         # The negative scale rejects a move with any sum far above the temperature of 1.
         self._gain_scale = -1.0 if self._is_pipelined and context.seed % 2 else 1e-9
+        self._word_count = 64 if task.model_text == WIDE_MODEL else 2
         self._step = 0
         self._incumbent = self._total = 0.0
 
@@ -177,7 +180,7 @@ class ScriptedPlanner:
             moves=(Move(1, 1, 0.0 if self._is_pipelined and step % 5 else self._gain_scale),),
             temperature=1.0,
             statistic=b"",
-            word_count=2,
+            word_count=self._word_count,
             clip_norm=QUANTIZED_NORM,
             rho_units=rho_units,
             is_search=step < self._step_count,

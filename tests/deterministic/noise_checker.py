@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.privacy.checksums import append_checksum
 from choiceledger.privacy.units import QUANTIZED_NORM, RHO_UNIT
 from choiceledger.queries.records import QueryPlan
 from tests.deterministic.scheduler import require
@@ -18,7 +19,7 @@ class NoiseChecker:
 
     def draw_values(self, scale: float, count: int) -> NDArray[np.int64]:
         self._scales += [scale] * count
-        return _STRIDE * np.arange(len(self._scales) - count, len(self._scales))
+        return append_checksum(_STRIDE * np.arange(len(self._scales) - count, len(self._scales)))
 
     def check_answer(self, true_sum: NDArray[np.int64], noised_sum: NDArray[np.int64]) -> float:
         """Recover the noise from one node's sum, and return its least scale."""

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 import msgspec
+import numpy as np
 from nacl.public import PrivateKey
 
 from choiceledger import protocol
@@ -146,8 +147,10 @@ class OperatorProcess(ReplicaProcess):
                 key = list(query.operator_keys).index(self.name), self.key.private_key
                 sessions = map(query.sessions.get, query.seal.node_indices)
                 keystreams = [_open_session(each.sealed_keys, *key)[key_index] for each in sessions]
-                expected = sum_masks(keystreams, query.hash, len(share) // 8).tobytes()
-                require(share == expected, "P4: a mask share is not that of the sealed nodes")
+                expected = sum_masks(keystreams, query.hash, len(share) // 8)
+                wrong_count = np.count_nonzero(np.frombuffer(share, "<u8") != expected)
+                is_right = wrong_count <= min(2, self.cluster.promises.flip_counts[self.name])
+                require(is_right, "P4: a mask share is not that of the sealed nodes")
 
     def _send_to_relay(self, name: str, message: protocol.OperatorToRelay) -> None:
         if isinstance(message, protocol.QueryBatch):

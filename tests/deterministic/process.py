@@ -76,10 +76,12 @@ class Process:
         if self._paused_events is not None:
             self._paused_events.append((callback, arguments))
         elif self.is_running:
+            outer_name, self.scheduler.running_name = self.scheduler.running_name, self.name
             try:
                 callback(*arguments)
             except PowerLossError:
                 self.crash()
+            self.scheduler.running_name = outer_name
 
     def _run_and_flush(self, callback: Callable, *arguments: object) -> None:
         callback(*arguments)

@@ -90,6 +90,8 @@ class PromiseChecker:
         self.expects_wrong_check_words = False
         # The checker of the log from before a loss of commits.
         self.predecessor: PromiseChecker | None = None
+        # By process name, the flipped bits that the process may be blamed for.
+        self.flip_counts: Counter[str] = Counter()
         self._refused_messages: set[bytes] = set()
         self._queries: dict[int, _Query] = {}
         self._queries_by_hash: dict[bytes, _Query] = {}
@@ -112,6 +114,8 @@ class PromiseChecker:
             self._job_checker.discard_queries()
             if log_entry.membership.vouch_count > self.model.vouch_number:
                 self.model.record_vouch(log_entry.membership.vouch_count)
+        if outcome.error is ErrorCode.CORRUPT:
+            require(self.flip_counts, f"P2: a correct leader proposed this: {outcome.message}")
         if entry is None or outcome.error:
             return
         self.counts[type(entry).__name__] += 1
@@ -136,10 +140,21 @@ class PromiseChecker:
             case entries.QueryVoided():
                 is_expected = self.expects_wrong_check_words or "check words" not in entry.reason
                 require(is_expected, "P2: a sum does not match its cohort")
+            case entries.FaultRecorded():
+                require(self.flip_counts[entry.name], f"faults: {entry.name} is blamed without one")
             case entries.JobFailed():
                 is_expected = entry.reason.startswith(_EXPECTED_FAILURE_REASONS)
                 require(is_expected, f"progress: job failed: {entry.reason}")
         self._job_checker.check_entry(entry)
+
+    def record_flip(self, process_name: str, site_name: str) -> None:
+        """A flip on arrival looks like one before sending, so it may count against the sender."""
+        self.counts["bit_flips"] += 1
+        self.flip_counts[process_name] += 1
+        if site_name == "relay: received answer":
+            self.flip_counts.update(self.reference.registry.nodes_by_name.keys())
+        elif site_name == "mask worker: sent share":
+            self.flip_counts.update(self.reference.membership.names)
 
     def record_refusal(self, message: bytes) -> None:
         require(message not in self.request_indexes, "P3: a committed request was refused")
@@ -170,7 +185,7 @@ class PromiseChecker:
         share = self.noise.check_answer(true_sum, noised_sum)
         query.noise_shares[answer.session_index] = share
         word_format = contribution.word_format
-        sent = sum_packed_words([answer.masked_words], len(mask) + 2, word_format)[:-2]
+        sent = sum_packed_words([answer.masked_words], len(mask) + 4, word_format)[:-4]
         rounding = _wrap_words(sent.view(np.int64) - contribution.masked_sum, word_format)
         is_negligible = np.abs(rounding).max() <= share / 16
         require(is_negligible, "P2: packing changed an answer by over a sixteenth of its noise")
@@ -276,4 +291,6 @@ class PromiseChecker:
         candidates = query.entry.plan.get_candidates()[:, 0]
         require(candidates[0] == job.incumbent, "P2: a step does not start at the incumbent")
         job.incumbent = candidates[step.accepted_index]
-        require(step.estimate.statistics["total"][0] == job.total, "P2: the planner diverged")
+        # A flip in a planner's input passes its check if it changes a sum by under half a unit.
+        error = abs(step.estimate.statistics["total"][0] - job.total)
+        require(error <= self.counts["bit_flips"] / 2, "P2: the planner diverged")

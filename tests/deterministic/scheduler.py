@@ -20,6 +20,7 @@ class Scheduler:
         self.random = Random(seed)
         self.now_ms = 0.0
         self.event_count = 0
+        self.running_name = ""  # That of the process whose callback is running.
         self._sequence = itertools.count()
         self._events: list[tuple] = []
 

@@ -13,9 +13,8 @@ from choiceledger import protocol
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.history_copies import decode_history_copy, encode_history_copy
 from choiceledger.node import core as node_core
-from choiceledger.node.padding import sum_vectors
+from choiceledger.node.padding import sum_vectors_with_checksum
 from choiceledger.node.scoring import Scorer, ScoringTask
-from choiceledger.privacy.word_packing import WordFormat, pack_words
 from choiceledger.relay.core import RelayCore
 from tests.deterministic import fixtures
 from tests.deterministic.operator_process import OperatorProcess
@@ -103,7 +102,7 @@ class RelayProcess(Process):
 
 def _create_summer(job, secrets):
     source = fixtures.SecretVectorSource(job.task, secrets)
-    return lambda *arguments: [sum_vectors(source, *arguments)]
+    return lambda *arguments: [sum_vectors_with_checksum(source, *arguments)]
 
 
 class NodeProcess(Process):
@@ -184,18 +183,22 @@ class NodeProcess(Process):
         *_, noised_sum = self._scorer.compute_noised_sum(task)
         resident_ids = [task.store.residents[row].resident_id for row in task.rows.tolist()]
 
-        def record_words(words: NDArray[np.uint64], word_format: WordFormat) -> bytes:
-            masked_sum = words[: len(noised_sum)].astype(np.int64)
-            self._contribution = Contribution(resident_ids, noised_sum, masked_sum, word_format)
-            return pack_words(words, word_format)
+        mask_checked_sum = node_core.mask_checked_sum
 
-        with mock.patch.object(node_core, "pack_words", record_words):
+        def record_words(words, mask, *arguments) -> NDArray[np.uint64]:
+            masked_sum, word_format = (words + mask[:-1])[:-1], arguments[-1]
+            self._contribution = Contribution(
+                resident_ids, noised_sum[:-1], masked_sum, word_format
+            )
+            return mask_checked_sum(words, mask, *arguments)
+
+        with mock.patch.object(node_core, "mask_checked_sum", record_words):
             self.core.finish_task(task, noised_sum.copy())
         self._contribution = None
         self.flush()
 
     def _send_message(self, message: protocol.NodeToRelay) -> None:
-        if self._contribution and isinstance(message, protocol.NodeAnswer):
+        if self._contribution and isinstance(message, protocol.NodeAnswer) and message.masked_words:
             self._system.promises.check_answer(message, self._contribution)
         if self.relay:
             self._system.send_message(self, self.relay, message)

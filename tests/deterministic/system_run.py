@@ -1,5 +1,8 @@
 """One seeded run of the whole system: jobs, consent changes and reads under faults."""
 
+import contextlib
+from random import Random
+
 import msgspec
 
 from choiceledger.ledger import entries
@@ -9,6 +12,7 @@ from choiceledger.operator.commands import COMMAND_TIMEOUT_MS
 from choiceledger.operator.messages import Command
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_rho_units_to_epsilon
 from tests.deterministic import fixtures
+from tests.deterministic.bit_flips import SITES, arm_flips
 from tests.deterministic.faults import FaultInjector
 from tests.deterministic.operator_process import OperatorProcess
 from tests.deterministic.report import RunReport
@@ -246,7 +250,10 @@ class Workload:
 
 
 def run_system_seed(operator_count: int, seed: int) -> RunReport:
-    """Every fifth seed starts at ledger format 1, and upgrades its operators one by one."""
+    """Every fifth seed starts at ledger format 1, and upgrades its operators one by one.
+
+    Every third seed also flips bits.
+    """
     is_upgrade = seed % 5 == 4
     system = System(operator_count, seed, 1 if is_upgrade else entries.FORMAT_VERSION)
     scheduler, random = system.scheduler, system.scheduler.random
@@ -265,12 +272,32 @@ def run_system_seed(operator_count: int, seed: int) -> RunReport:
     # Most runs enrol first, so that the faults meet queries.
     system.run_for(random.choice([0, 1200, 1200, 1200]))
     system.worker_fault_probability = random.choice([0, 0.02, 0.1, 0.3])
-    faults.run_for(FAULT_DURATION_MS)
+    with contextlib.ExitStack() as stack:
+        if seed % 3 == 2:
+            _start_bit_flips(system, Random(seed), stack)
+        faults.run_for(FAULT_DURATION_MS)
     system.worker_fault_probability = 0
     system.draw_scoring_time_ms = lambda _: 5
     workload.stop_requests()
     check_progress(system)
     return RunReport.create(system, system.promises.counts)
+
+
+def _start_bit_flips(system: System, random: Random, stack: contextlib.ExitStack) -> None:
+    """Flip bits until stack closes. An administrator soon ends each quarantine."""
+
+    def reinstate_processes() -> None:
+        faults, leader = system.promises.reference.faults, system.find_leader()
+        for name in sorted(faults.quarantined_names) if leader else ():
+            fault_count = faults.histories[name].fault_count
+            entry = entries.QuarantineEnded(name, fault_count, "administrator", 0)
+            system.submit_command(leader, entry)
+        system.scheduler.schedule(3000, reinstate_processes)
+
+    for name in random.sample(sorted(SITES), 4):
+        flip_count, skip_count = random.choice([1, 1, 2, 5]), random.randrange(6)
+        stack.enter_context(arm_flips(system, name, random, flip_count, skip_count))
+    reinstate_processes()
 
 
 def are_all_nodes_ready(system: System) -> bool:

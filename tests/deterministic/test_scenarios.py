@@ -3,6 +3,7 @@
 import itertools
 
 import msgspec
+import numpy as np
 import pytest
 
 from choiceledger.consensus.messages import Message, VoteRequest
@@ -10,6 +11,7 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.operator.messages import ShareReply
+from choiceledger.privacy.checksums import get_weights
 from choiceledger.protocol import (
     NodeAnswer,
     NodeQuery,
@@ -162,8 +164,12 @@ def test_two_sums_with_wrong_check_words_keep_their_charges_and_pause_the_job(sy
     send_message = system.send_message
 
     def corrupt_sum(sender, recipient, message):
-        if isinstance(message, PartialSum):
-            message = msgspec.structs.replace(message, masked_sum=bytes(len(message.masked_sum)))
+        """Change a word together with the outer checksum, so that only the inner one fails."""
+        if isinstance(message, PartialSum) and sender.name == "relay-0":
+            words = np.frombuffer(message.masked_sum[-32:], "<u8").copy()
+            words += np.array([1, 0, 0, get_weights(3)[2]], np.uint64)
+            masked_sum = message.masked_sum[:-32] + words.tobytes()
+            message = msgspec.structs.replace(message, masked_sum=masked_sum)
         send_message(sender, recipient, message)
 
     system.send_message = corrupt_sum

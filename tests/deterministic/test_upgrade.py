@@ -1,10 +1,12 @@
 """A job of the earlier release is neither continued nor wasted by this one."""
 
+import dataclasses
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from choiceledger.ledger import entries
+from choiceledger.ledger import entries, formats
 from choiceledger.ledger.jobs import JobState
 from choiceledger.operator import commands, core, peers
 from choiceledger.operator.messages import ForwardedCommand, PeerHeartbeat
@@ -39,6 +41,9 @@ def system(earlier_version, monkeypatch):
         reasons = (*promise_checker._EXPECTED_FAILURE_REASONS, "cancelled by administrator")
         monkeypatch.setattr(promise_checker, "_FORMAT_1_ENTRY", entry_types)
         monkeypatch.setattr(promise_checker, "_EXPECTED_FAILURE_REASONS", reasons)
+    # This release's nodes stand in for the earlier one's, and they always send checksums.
+    rules = dataclasses.replace(formats.get_format_rules(earlier_version), has_checksums=True)
+    monkeypatch.setattr(formats, f"_FORMAT_{earlier_version}", rules)
     with pytest.MonkeyPatch.context() as patch:
         for module in (entries, commands, core, peers, planners):
             patch.setattr(module, "FORMAT_VERSION", earlier_version)

@@ -1,4 +1,4 @@
-"""The checker's own step rule, cohort checksum, hold-out sample and privacy conversion."""
+"""The checker's own step rule, checksums, hold-out sample and privacy conversion."""
 
 import decimal
 import functools
@@ -36,6 +36,13 @@ def decide_step(plan: dict[str, Any], sums: Sequence[int], seed: int, step: int)
 def compute_checksum(resident_indices: np.ndarray) -> int:
     mixed = (resident_indices.astype(np.uint64) + 1) * np.uint64(0x9E3779B97F4A7C15)
     return int(((mixed ^ (mixed >> 32)) * np.uint64(0xD6E8FEB86659FD93)).sum())
+
+
+def has_word_checksum(vector: bytes, resident_count: int = 0) -> bool:
+    """The last word is a weighted sum of the others, and of the number of residents."""
+    *words, checksum = np.frombuffer(vector, "<u8").tolist()
+    total = sum(word * ((2 * index + 1) ** 3 * 0x9E377 % 2**20) for index, word in enumerate(words))
+    return checksum == (total + resident_count * 0x9E3779B97F4A7C15) % 2**64
 
 
 def compute_holdout(nonce: bytes, row_count: int) -> np.ndarray:

@@ -35,6 +35,8 @@ _FIELD_NAMES = {
     "HistoriesReturned": "histories",
     "HistoriesMerged": "administrator histories",
     "RollbackDetected": "node_name checkpoint_index",
+    "FaultRecorded": "name fault_kind query_index time_ms",
+    "QuarantineEnded": "name fault_count administrator time_ms",
     "AbsentNodesListed": "node_indices time_ms",
     "DictionaryPublished": "replaces_version dictionary administrator request_id",
     "ConsentFormPublished": "replaces_version content administrator request_id",

@@ -180,6 +180,9 @@ class Replay:
                 for job in jobs:
                     if job.entry.payload.researcher == payload.name:
                         self._end_job(job, "cancelled")
+            case "FaultRecorded" | "QuarantineEnded":
+                # No history flips a bit, so this would blame a process that only crashed or paused.
+                self._require(False, "P2.false_fault", f"a fault is recorded for {payload.name}")
             case "ResidentSigned":
                 self._apply_resident_request(payload)
             case "JobSubmitted" if payload.job_id not in self.jobs:
@@ -495,6 +498,17 @@ class Replay:
         self._check_outage_wait(query, seal.time_ms)
         self._check_imbalance(query, node_indices, seal.imbalance[0])
         self._check_cohort(query, node_indices)
+        self._require(
+            arithmetic.has_word_checksum(seal.masked_sum),
+            "P2.checksum",
+            f"the masked sum of query {query.index} does not match its checksum",
+        )
+        self._require(
+            int.from_bytes(seal.masked_sum[-24:-16], "little")
+            == arithmetic.compute_checksum(members),
+            "P2.cohort",
+            f"the sums of query {query.index} are not over its recorded cohort",
+        )
 
     def _check_absences(
         self, query: Query, node_indices: list[int], late_indices: list[int]
@@ -591,11 +605,11 @@ class Replay:
     def _commit_step(self, query: Query, entry: Entry) -> None:
         job, plan, payload = query.job, query.opened.plan, entry.payload
         words = np.frombuffer(payload.sums, "<i8").tolist()
-        check_words = [word % 2**64 for word in words[plan["word_count"] :]]
         self._require(
-            check_words == [len(query.members), arithmetic.compute_checksum(query.members)],
-            "P2.cohort",
-            f"the sums of query {query.index} are not over its recorded cohort",
+            len(words) == plan["word_count"] + 1
+            and arithmetic.has_word_checksum(payload.sums, len(query.members)),
+            "P2.checksum",
+            f"the sums of query {query.index} do not match their checksum",
         )
         decision = arithmetic.decide_step(plan, words, job.entry.payload.seed, query.opened.step)
         self._require(

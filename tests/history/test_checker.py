@@ -200,6 +200,24 @@ def drop_member_silently(history, replay):
     toggle_members(seal, [BitMap.deserialize(seal.payload.cohort_delta).max()])
 
 
+@expect_violation("P2.checksum")
+def flip_bit_of_released_sum(history, replay):
+    step = select_entries(history, "StepCommitted")[0].payload
+    step.sums = bytes([step.sums[0] ^ 1]) + step.sums[1:]
+
+
+@expect_violation("P2.checksum")
+def flip_bit_of_masked_sum(history, replay):
+    seal = select_entries(history, "CohortSealed")[0].payload
+    seal.masked_sum = bytes([seal.masked_sum[0] ^ 1]) + seal.masked_sum[1:]
+
+
+@expect_violation("P2.false_fault")
+def blame_correct_node(history, replay):
+    payload = SimpleNamespace(kind="FaultRecorded", name="node-0")
+    history.ledger.append(Entry(len(history.ledger) + 1, 1, payload, None, ""))
+
+
 @expect_violation("P2.absent_node", "P4.few_nodes")
 def omit_node(history, replay):
     select_entries(history, "CohortSealed")[0].payload.node_indices = BitMap([0]).serialize()

@@ -6,10 +6,10 @@ from unittest import mock
 import msgspec
 import numpy as np
 
+from benchmarks.cases.ledger_sums import create_masked_sum, create_released_sums
 from choiceledger.consensus.entries import GENESIS_PREVIOUS_HASH, Member, Membership, create_entry
 from choiceledger.ledger import entries
 from choiceledger.ledger.cohorts import (
-    compute_cohort_checksum,
     compute_session_digest,
     encode_indices,
 )
@@ -147,23 +147,26 @@ class Ledger:
         query = job.query
         cohort = query.eligible if cohort is None else cohort
         node_indices = sorted(query.sessions) if node_indices is None else node_indices
+        session_indices = [query.sessions[index].index for index in node_indices]
         seal = entries.CohortSealed(
             query.index,
             encode_indices(np.flatnonzero(cohort ^ job.cohort)),
             encode_indices(np.array(node_indices)),
-            compute_session_digest([query.sessions[index].index for index in node_indices]),
-            bytes(24),
+            compute_session_digest(session_indices),
+            create_masked_sum(job, cohort, session_indices),
             time_ms=0,
         )
         return msgspec.structs.replace(seal, **fields)
 
     def create_step(self, job_id="job", gain=1, progress=0.5):
         job = self.get_job(job_id)
-        cohort = np.flatnonzero(job.cohort)
-        sums = np.array([gain % 2**64, len(cohort), compute_cohort_checksum(cohort)], "<u8")
         accepted_index = int(gain >= 0)
         return entries.StepCommitted(
-            job.query.index, sums.tobytes(), accepted_index, Estimate(progress), 0
+            job.query.index,
+            create_released_sums(job, [gain]),
+            accepted_index,
+            Estimate(progress),
+            0,
         )
 
     def run_step(self, job_id="job", rho_units=10, **step_fields):

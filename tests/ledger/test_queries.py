@@ -117,12 +117,19 @@ def test_abandoned_query_charges_nothing_and_cannot_be_sealed(ledger):
     assert not ledger.spent.any()
 
 
-@pytest.mark.parametrize("change", [{"accepted_index": 0}, {"sums": bytes(24)}])
-def test_step_with_wrong_decision_or_check_words_is_invalid(ledger, change):
+@pytest.mark.parametrize(
+    ("change", "code"),
+    [
+        ({"accepted_index": 0}, ErrorCode.INVALID),
+        ({"sums": bytes(24)}, ErrorCode.CORRUPT),
+        ({"sums": bytes(16)}, ErrorCode.CORRUPT),
+    ],
+)
+def test_step_with_wrong_decision_or_check_words_is_rejected(ledger, change, code):
     ledger.open_query()
     ledger.commit_entry(ledger.create_seal())
     step = msgspec.structs.replace(ledger.create_step(), **change)
-    assert_rejected(ledger, step, ErrorCode.INVALID)
+    assert_rejected(ledger, step, code)
 
 
 def test_query_must_continue_trajectory_within_budget(ledger):

@@ -99,6 +99,8 @@ def import_diaries(host, trip_counts):
 def test_default_capacity_does_not_depend_on_one_diary(host, monkeypatch):
     capacities = []
 
+    monkeypatch.setattr(process, "check_known_answers", lambda _task: None)
+
     def record_capacity(_create_source, _diaries, trip_capacity, *_):
         capacities.append(trip_capacity)
         raise NodeStartedError
@@ -146,6 +148,7 @@ def check_work_in_child_process(host, monkeypatch, is_child_killed):
         raise NodeStartedError
 
     monkeypatch.setattr(process, "_create_source", create_source)
+    monkeypatch.setattr(process, "check_known_answers", lambda _task: None)
     monkeypatch.setattr(process, "MirrorClient", answer_query)
     start_node(host, None)
     assert sum(sums).all()

@@ -19,6 +19,7 @@ from choiceledger.node.capacity import (
     weigh_diaries,
 )
 from choiceledger.node.padding import PaddedSource
+from choiceledger.privacy.checksums import append_checksum
 from choiceledger.privacy.clipping import sum_clipped_vectors
 from choiceledger.queries.records import MAX_WORD_COUNT, QueryPlan
 
@@ -141,7 +142,7 @@ def test_sum_includes_the_first_trips_of_an_overlong_diary(clock):
     diaries, plan = create_diaries([MAX_DIARY_TRIP_COUNT + 1, 0, 7], 1000.0), create_plan(1)
     source = PaddedSource(create_source, diaries, MINIMUM_TRIP_CAPACITY)
     expected = sum_clipped_vectors([[MAX_DIARY_TRIP_COUNT + 1000], [7]], plan.clip_norm)
-    assert sum(source.sum_slices(plan, np.arange(3))) == expected
+    assert sum(source.sum_slices(plan, np.arange(3)))[:-1] == expected
 
 
 def test_every_trip_of_an_overlong_stored_diary_counts(clock):
@@ -197,7 +198,7 @@ def test_slices_and_batches_add_up_to_the_whole_sum_in_bounded_memory(clock):
     total = sum(PaddedSource(lambda _: source, diaries, 10**5).sum_slices(plan, rows))
     assert 8 * max(batch_sizes) * plan.word_count <= 8 * 2**20
     expected = sum_clipped_vectors(compute_vectors(plan, rows), plan.clip_norm)
-    np.testing.assert_array_equal(total, expected)
+    np.testing.assert_array_equal(total, append_checksum(expected, len(rows)))
 
 
 @pytest.mark.parametrize("is_first_query_complete", [False, True])

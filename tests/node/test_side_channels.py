@@ -174,7 +174,7 @@ def sized_summers(limited_context):
 def test_older_job_evicts_a_newer_job_that_was_admitted_first(sized_summers, is_in_query):
     older, newer = create_submitted_task("z", 1, 1500), create_submitted_task("a", 2, 1500)
     slices = sized_summers.sum_slices(newer)
-    assert next(slices) if is_in_query else list(slices)
+    assert next(slices).all() if is_in_query else list(slices)
     for _ in range(2):
         assert list(sized_summers.sum_slices(older))
         with pytest.raises(MemoryLimitError):

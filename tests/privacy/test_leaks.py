@@ -14,11 +14,12 @@ from nacl.public import PrivateKey
 from scipy import stats
 
 from choiceledger.ledger.entries import JobSubmitted, QueryOpened, encode_entry
-from choiceledger.node.padding import sum_vectors
+from choiceledger.node.padding import sum_vectors_with_checksum
 from choiceledger.node.scoring import Scorer, ScoringTask
 from choiceledger.privacy import masks
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
-from choiceledger.privacy.noise import sample_noise
+from choiceledger.privacy.checksums import append_checksum
+from choiceledger.privacy.noise import sample_checked_noise, sample_noise
 from choiceledger.privacy.units import QUANTIZED_NORM, RHO_UNIT
 from choiceledger.queries.records import FitTask, QueryPlan
 
@@ -28,12 +29,12 @@ JOB_PAYLOAD = encode_entry(JobSubmitted("job", "", "", "", "", FitTask(""), (), 
 def create_worst_case_summer(job, diaries):
     """Treat each diary as the resident's vector, as if the researcher could choose any model."""
     source = SimpleNamespace(compute_vectors=lambda plan, rows: diaries[rows])
-    return lambda *arguments: [sum_vectors(source, *arguments)]
+    return lambda *arguments: [sum_vectors_with_checksum(source, *arguments)]
 
 
 def compute_answer(scorer, task):
     *_, noised_sum = scorer.compute_noised_sum(task)
-    return noised_sum
+    return noised_sum[:-1]
 
 
 def create_task(vectors, rows, rho_units, minimum_node_count=1, collusion_bound=0):
@@ -76,7 +77,7 @@ def test_noise_of_the_honest_nodes_covers_the_charge(answering_count):
     """Of 10 nodes, 2 may drop out in mid-query and 2 reveal their noise."""
     rho_units, word_count = 10**6, 16384
     task = create_task(np.zeros((0, word_count)), [], rho_units, 8, 2)
-    scorer = Scorer(create_worst_case_summer, sample_noise)
+    scorer = Scorer(create_worst_case_summer, sample_checked_noise)
     honest_noise = sum(compute_answer(scorer, task) for _ in range(answering_count - 2))
     required_variance = (2 * QUANTIZED_NORM) ** 2 / (2 * rho_units * RHO_UNIT)
     tolerance = 5.5 * math.sqrt(2 / word_count)
@@ -122,7 +123,7 @@ def create_batched_sampler():
     def sample_word(scale, count):
         if not batches.get(scale):
             batches[scale] = list(sample_noise(scale, 1000).reshape(-1, count))
-        return batches[scale].pop()
+        return append_checksum(batches[scale].pop())
 
     return sample_word
 

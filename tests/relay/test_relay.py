@@ -4,6 +4,8 @@ import pytest
 
 from choiceledger import protocol
 from choiceledger.consensus.entries import Member
+from choiceledger.ledger.cohorts import compute_session_checksum
+from choiceledger.privacy.checksums import append_checksum
 from choiceledger.relay.core import NODE_TIMEOUT_MS, TICK_INTERVAL_MS, RelayCore
 
 VIEW = protocol.View(1, b"view", ("job",), protocol.QUERY_VERSION)
@@ -11,21 +13,23 @@ SESSIONS = {"a": 3, "b": 4}
 BATCH = protocol.QueryBatch(
     protocol.CommittedQuery(VIEW.view_id, 10, b"hash", b"", b""),
     "job",
-    masked_word_count=1,
+    masked_word_count=5,
     timeout_ms=20_000,
     nodes=(("a", 3, 1), ("b", 4, 2)),
     eligibility=b"\xf0\xff\x80",
 )
 
 
-def encode_word(value):
-    return np.uint64(value).tobytes()
+def encode_word(value, *session_indices):
+    """Return a vector of one word, with its check words."""
+    words = np.array([value, 0, 0, compute_session_checksum(session_indices)], np.uint64)
+    return append_checksum(words).tobytes()
 
 
-ANSWER_A = protocol.NodeAnswer(b"hash", 3, b"\x30", encode_word(2**64 - 1))
-ANSWER_B = protocol.NodeAnswer(b"hash", 4, b"\x0f\x80", encode_word(8))
+ANSWER_A = protocol.NodeAnswer(b"hash", 3, b"\x30", encode_word(2**64 - 1, 3))
+ANSWER_B = protocol.NodeAnswer(b"hash", 4, b"\x0f\x80", encode_word(8, 4))
 SUM_OF_A = protocol.PartialSum(b"view", b"hash", b"\1\0", b"\x30\0\0", ANSWER_A.masked_words)
-SUM_OF_BOTH = protocol.PartialSum(b"view", b"hash", b"\1\1", b"\x30\x0f\x80", encode_word(7))
+SUM_OF_BOTH = protocol.PartialSum(b"view", b"hash", b"\1\1", b"\x30\x0f\x80", encode_word(7, 3, 4))
 
 
 class Relay:
@@ -228,7 +232,7 @@ def test_silence_is_judged_by_the_links_own_heartbeats(relay, interval_ms, expec
         relay.advance_time(TICK_INTERVAL_MS, SESSIONS)
     relay.advance_time(1200, ["a"])
     reports = [each for each in relay.to_leader if isinstance(each, protocol.QueryProgress)]
-    assert reports[-1].counts == (1, 2, expected_count)
+    assert reports[-1].counts == protocol.AnswerCounts(1, 2, expected_count)
     relay.advance_time(TICK_INTERVAL_MS, SESSIONS)
     relay.core.receive_from_operator("leader", protocol.QueryCutoff(b"view", b"hash", 0))
     assert not relay.sums, "a node that has spoken again is awaited"
@@ -274,7 +278,7 @@ def test_short_link_is_silent_sooner_than_a_long_one(relay, round_trip_ms, expec
     relay.answer_query(11, "a")
     relay.advance_time(800, ["a"])
     reports = [each for each in relay.to_leader if isinstance(each, protocol.QueryProgress)]
-    assert reports[-1].counts == (1, 2, expected_count)
+    assert reports[-1].counts == protocol.AnswerCounts(1, 2, expected_count)
 
 
 def test_query_without_late_nodes_reports_progress_only_once_the_rest_are_silent(relay):
@@ -285,4 +289,4 @@ def test_query_without_late_nodes_reports_progress_only_once_the_rest_are_silent
     for live_nodes in (SESSIONS, ["a"], SESSIONS):
         relay.advance_time(1500, live_nodes)
     reports = [each for each in relay.to_leader if isinstance(each, protocol.QueryProgress)]
-    assert [each.counts for each in reports] == [(1, 2, 0), (1, 2, 9)]
+    assert [msgspec.structs.astuple(each.counts) for each in reports] == [(1, 2, 0), (1, 2, 9)]

@@ -13,6 +13,7 @@ REVOCATIONS_PATH = "/v1/admin/revocations"
 LIMITS_PATH = "/v1/admin/limits"
 CANCELLATIONS_PATH = "/v1/admin/cancellations"
 HISTORIES_PATH = "/v1/admin/histories"
+REINSTATEMENTS_PATH = "/v1/admin/reinstatements"
 VOUCH_PATH = "/v1/admin/vouch"
 
 
@@ -56,6 +57,16 @@ class RevocationResult(msgspec.Struct, frozen=True):
     commit_index: int
     is_known_name: bool
     similar_names: tuple[str, ...] = ()
+
+
+class Reinstatement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    name: str
+
+
+class ReinstatementResult(msgspec.Struct, frozen=True):
+    name: str
+    fault_count: int
+    commit_index: int
 
 
 class LimitsDocument(msgspec.Struct, frozen=True):

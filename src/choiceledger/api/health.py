@@ -86,6 +86,7 @@ class Observation:
     is_fleet_known: bool = True
     expected_relay_count: int = 0
     has_clock_disagreement: bool = False
+    quarantined_count: int = 0
 
     @property
     def is_leader_lost(self) -> bool:
@@ -111,6 +112,7 @@ def assess_health(observation: Observation) -> Health:
         *_find_clock_problems(observation),
         *_find_operator_problems(observation),
         *_find_outdated_processes(observation),
+        *_find_quarantines(observation),
         *_find_node_problems(observation),
         *_find_job_problems(observation),
         *_find_expiring_certificates(observation),
@@ -254,6 +256,16 @@ def _find_outdated_processes(observation: Observation) -> Iterator[Problem]:
             "Releases are mixed. Upgraded operators accept no job until all are upgraded, and jobs "
             "omit outdated relays and data nodes.",
             f"Upgrade {', '.join(names)}.",
+        )
+
+
+def _find_quarantines(observation: Observation) -> Iterator[Problem]:
+    if count := observation.quarantined_count:
+        yield Problem(
+            "quarantine",
+            f"{_format_count(count, 'machine')} quarantined after repeated faults in sums.",
+            "The table of faults names each. Ask its host to test or replace it. Then run "
+            "`choiceledger consortium reinstate NAME`, or wait for the quarantine's end.",
         )
 
 

@@ -32,6 +32,7 @@ class OperatorReport(msgspec.Struct, frozen=True):
         is_fleet_known: false while no leader has reported the relays and the ready nodes.
         expected_relay_count: the relay addresses in this operator's credentials.
         has_clock_disagreement: the clocks that this operator hears do not determine the time.
+        quarantined_count: the nodes, relays and operators that repeated faults have excluded.
     """
 
     name: str
@@ -63,6 +64,7 @@ class OperatorReport(msgspec.Struct, frozen=True):
     is_fleet_known: bool = True
     expected_relay_count: int = 0
     has_clock_disagreement: bool = False
+    quarantined_count: int = 0
 
     def count_jobs(self) -> dict[str, int]:
         return self.job_counts | {
@@ -96,6 +98,7 @@ class OperatorReport(msgspec.Struct, frozen=True):
             is_fleet_known=self.is_fleet_known,
             expected_relay_count=self.expected_relay_count,
             has_clock_disagreement=self.has_clock_disagreement,
+            quarantined_count=self.quarantined_count,
         )
 
 
@@ -118,6 +121,7 @@ class NodeState(StrEnum):
     MISSING = "missing"
     SLOW = "slow"
     OUTDATED = "outdated"
+    QUARANTINED = "quarantined"
 
 
 class NodeReport(msgspec.Struct, frozen=True):

@@ -130,6 +130,15 @@ def _format_report(report: "AuditReport") -> str:
     ]
     if report.vouch_count:
         lines.append(f"vouches {report.vouch_count} (committed entries may have been lost at each)")
+    if report.step_count:
+        lines.append(
+            f"sums    {report.checked_step_count:,} of {report.step_count:,} steps have checksums, "
+            f"all valid; {report.corrupt_entry_count:,} corrupt entries took no effect"
+        )
+    lines += [
+        f"faults  {fault.name}: {fault.fault_count:,}; the latest: {fault.cause}"
+        for fault in report.faults
+    ]
     lines += [
         f"job {job.job_id} of {job.researcher} for {job.purpose!r}: {job.state} at step "
         f"{job.step}, epsilon {job.epsilon_spent:.4g}, {job.refused_count:,} refused"

@@ -196,6 +196,15 @@ def revoke_command(administrator: "Administrator", name: str, as_json: bool) -> 
         raise click.ClickException(f"{name!r} may be misspelt: {names} is still valid")
 
 
+@consortium_command.command("reinstate")
+@click.argument("name")
+@pass_administrator
+def reinstate_command(administrator: "Administrator", name: str, as_json: bool) -> None:
+    """End the quarantine of the node, relay or operator NAME, once its machine is repaired."""
+    result = administrator.reinstate_process(name)
+    print_result(result, f"Reinstated {name} at entry {result.commit_index}.", as_json)
+
+
 def _print_consortium(consortium: "Consortium", as_json: bool) -> None:
     from msgspec.structs import asdict
 

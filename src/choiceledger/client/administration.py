@@ -49,6 +49,11 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         revocation = api.CredentialRevocation(name)
         return self._request("POST", api.REVOCATIONS_PATH, api.RevocationResult, revocation)
 
+    def reinstate_process(self, name: str) -> api.ReinstatementResult:
+        """End the quarantine of a node, relay or operator. Its next fault counts as its first."""
+        request = api.Reinstatement(name)
+        return self._request("POST", api.REINSTATEMENTS_PATH, api.ReinstatementResult, request)
+
     def get_limits(self) -> api.LimitsDocument:
         return self._request("GET", api.LIMITS_PATH, api.LimitsDocument)
 

@@ -15,6 +15,7 @@ from choiceledger.api.status import JobReport, NodeReport, OperatorReport
 from choiceledger.api.times import read_wall_clock_ms
 from choiceledger.client.errors import ApiError, UnavailableError
 from choiceledger.consensus.replica import ReplicaRole
+from choiceledger.ledger.faults import FaultSummary
 from choiceledger.ledger.outcomes import ErrorCode
 
 _TIMEOUT_SECONDS = 2.0
@@ -37,7 +38,7 @@ class OperatorProbe(msgspec.Struct, frozen=True):
 class ConsortiumStatus(msgspec.Struct, frozen=True):
     """ready_node_count, relay_count and nodes are None without a leader.
 
-    jobs and nodes, the missing and slow ones, are None if the caller may not list them.
+    jobs, faults and nodes, the ones that need attention, are None if the caller may not list them.
     """
 
     health: Health
@@ -50,6 +51,7 @@ class ConsortiumStatus(msgspec.Struct, frozen=True):
     jobs: list[JobReport] | None
     nodes: list[NodeReport] | None
     operators: list[OperatorProbe]
+    faults: list[FaultSummary] | None = None
 
 
 def fetch_status(
@@ -81,10 +83,12 @@ def fetch_status(
             repeated = {probe.name: probe for probe in _probe_operators(client, answering)}
             probes = [repeated.get(probe.name, probe) for probe in probes]
         address, report = _select_source(probes)
-        jobs = nodes = None
+        jobs = nodes = faults = None
         with contextlib.suppress(ApiError):
             jobs = _fetch_document(client, address, "/v1/status/jobs", list[JobReport])
             nodes = _fetch_document(client, address, "/v1/status/nodes", list[NodeReport])
+        with contextlib.suppress(ApiError):
+            faults = _fetch_document(client, address, "/v1/status/faults", list[FaultSummary])
     probes = [msgspec.structs.replace(p, state=_get_state(p, report)) for p in probes]
     # A leader of an earlier release does not know that it is outdated, but an upgraded peer does.
     for peer in (probe.report for probe in probes if probe.state is OperatorState.READY):
@@ -114,6 +118,7 @@ def fetch_status(
         jobs=jobs,
         nodes=nodes,
         operators=probes,
+        faults=faults,
     )
 
 

@@ -1,8 +1,9 @@
 """Offline verification of an exported ledger.
 
 Replay runs the operators' own state machine, which recomputes every eligibility check, cohort,
-charge and step decision, and repeats the checks of signatures and epsilon conversions that
-precede an append. An entry that merely lost a race is counted; an invalid one fails the audit.
+charge, checksum and step decision, and repeats the checks of signatures and epsilon conversions
+that precede an append. An entry that lost a race or fails its checksum has no effect, and is
+counted. An invalid one fails the audit.
 """
 
 from collections import Counter
@@ -15,6 +16,7 @@ from choiceledger.consensus.entries import LogEntry
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
 from choiceledger.ledger.export import AuditError, ExportReader, encode_head_message
+from choiceledger.ledger.faults import FaultSummary
 from choiceledger.ledger.formats import get_format_rules
 from choiceledger.ledger.jobs import Job
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
@@ -56,6 +58,9 @@ class AuditReport(msgspec.Struct, frozen=True):
         effective_entry_counts: by entry type, the entries that took effect.
         rejected_entry_count: entries that the state machine rejected, and that changed nothing.
         vouch_count: how often an administrator vouched for disks. Entries may have been lost then.
+        checked_step_count: the steps whose sums have a checksum, as they do from ledger format 5.
+        corrupt_entry_count: the rejected entries that are seals or steps with a wrong checksum.
+        faults: every process against which a fault is recorded.
     """
 
     genesis_hash: str
@@ -71,6 +76,9 @@ class AuditReport(msgspec.Struct, frozen=True):
     cohort_count: int
     step_count: int
     jobs: list[JobSummary]
+    checked_step_count: int = 0
+    corrupt_entry_count: int = 0
+    faults: list[FaultSummary] = []
 
 
 class Replay:
@@ -79,7 +87,7 @@ class Replay:
     def __init__(self, file: BinaryIO, expected_genesis_hash: bytes | None = None) -> None:
         self._file = file
         self.state = LedgerState()
-        self.rejected_entry_count = 0
+        self.rejected_entry_count = self.corrupt_entry_count = 0
         # A first pass keeps unauthenticated entries away from the state machine.
         reader = ExportReader(file)
         log_entries = reader.read_entries()
@@ -131,6 +139,7 @@ class Replay:
             raise RejectedError(outcome.error, outcome.message)
         if outcome.error is not None:
             self.rejected_entry_count += 1
+            self.corrupt_entry_count += outcome.error is ErrorCode.CORRUPT
             return None
         is_repetition = outcome.index != log_entry.index
         return None if is_repetition else entry
@@ -169,6 +178,10 @@ def verify_export(
     replay = Replay(file, expected_genesis_hash)
     counts = Counter(type(entry).__name__ for entry in replay.apply_entries(report_progress))
     state = replay.state
+    summaries, checked_step_count = [], 0
+    for job in map(state.jobs.get_job, state.jobs.summaries):
+        summaries.append(_summarize_job(job))
+        checked_step_count += job.rules.has_checksums * len(job.steps)
     return AuditReport(
         genesis_hash=state.genesis_hash.hex(),
         is_genesis_pinned=expected_genesis_hash is not None,
@@ -182,7 +195,10 @@ def verify_export(
         resident_count=len(state.consent),
         cohort_count=counts[entries.CohortSealed.__name__],
         step_count=counts[entries.StepCommitted.__name__],
-        jobs=[_summarize_job(state.jobs.get_job(job_id)) for job_id in state.jobs.summaries],
+        jobs=summaries,
+        checked_step_count=checked_step_count,
+        corrupt_entry_count=replay.corrupt_entry_count,
+        faults=state.faults.list_summaries(),
     )
 
 

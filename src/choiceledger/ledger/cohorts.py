@@ -10,9 +10,6 @@ from pyroaring import BitMap
 
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 
-# Every masked vector ends with its resident count and cohort checksum, which carry no noise.
-CHECK_WORD_COUNT = 2
-
 
 def create_bitmap(indices: NDArray[Any]) -> BitMap:
     return BitMap(array("I", indices.astype(np.uint32).tobytes()), optimize=True)
@@ -39,10 +36,19 @@ def decode_indices(encoded: bytes, index_limit: int) -> NDArray[np.uint32]:
 
 def compute_cohort_checksum(resident_indices: NDArray[Any]) -> int:
     """Return a sum of hashes modulo 2**64, so that disjoint cohorts' checksums add up."""
-    hashes = (resident_indices.astype(np.uint64) + np.uint64(1)) * np.uint64(0x9E3779B97F4A7C15)
+    return int(hash_indices(resident_indices).sum())
+
+
+def compute_session_checksum(session_indices: ArrayLike) -> int:
+    """Unlike the digest, it adds up over disjoint sets of sessions."""
+    return int(hash_indices(session_indices).sum())
+
+
+def hash_indices(indices: ArrayLike) -> NDArray[np.uint64]:
+    hashes = (np.asarray(indices).astype(np.uint64) + np.uint64(1)) * np.uint64(0x9E3779B97F4A7C15)
     hashes ^= hashes >> np.uint64(32)
     hashes *= np.uint64(0xD6E8FEB86659FD93)
-    return int(hashes.sum(dtype=np.uint64))
+    return hashes
 
 
 def compute_session_digest(session_indices: ArrayLike) -> bytes:

@@ -292,6 +292,27 @@ class AbsentNodesListed(_Record, frozen=True):
     time_ms: int
 
 
+# Faults
+
+
+class FaultRecorded(_Record, frozen=True):
+    """A check has found a fault of the node, relay or operator with name. kind is a FaultKind."""
+
+    name: str
+    kind: str
+    query_index: int
+    time_ms: int
+
+
+class QuarantineEnded(_Record, frozen=True):
+    """It is rejected unless name has fault_count faults. The leader's has no administrator."""
+
+    name: str
+    fault_count: int
+    administrator: str
+    time_ms: int
+
+
 # Jobs
 
 
@@ -471,7 +492,8 @@ class CohortSealed(_Record, frozen=True):
             previous sealed cohort.
         node_indices: Roaring bitmap of the nodes whose vectors are in the sum.
         session_digest: identifies the sessions under which those nodes answered.
-        masked_sum: little-endian uint64: the plan's words, then the two check words.
+        masked_sum: little-endian uint64: the plan's words, then those of `masked_vectors`.
+            Up to format 4, those were the resident count and the cohort's checksum.
         late_node_indices: Roaring bitmap of the responsive nodes that the seal did not wait for,
             or empty. A node in neither bitmap was unreachable.
         imbalance: the leader's input to the intervals. No charge or step rule depends on it.
@@ -502,7 +524,7 @@ class QueryVoided(_Record, frozen=True):
 
 
 class StepCommitted(_Record, frozen=True):
-    """The unmasked sum (little-endian int64, check words last) and the step rule's decision."""
+    """The unmasked sum (little-endian int64, its checksum last) and the step rule's decision."""
 
     query_index: int
     sums: bytes
@@ -525,6 +547,8 @@ Entry = (
     | NodeSigned
     | RollbackDetected
     | AbsentNodesListed
+    | FaultRecorded
+    | QuarantineEnded
     | JobLimitsSet
     | JobSubmitted
     | OutageLimitsSet

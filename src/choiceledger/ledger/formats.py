@@ -46,6 +46,7 @@ class FormatRules:
         fixes_population: nobody joins a job after its first charge, and its steps count changes.
         requires_diaries: erased residents, and those of a node without diaries, are ineligible.
         separates_unlisted_pairs: two random coefficients that list no correlation are independent.
+        has_checksums: seals and steps carry checksums of their sums.
     """
 
     has_job_limits: bool = True
@@ -74,10 +75,11 @@ class FormatRules:
     fixes_population: bool = True
     requires_diaries: bool = True
     separates_unlisted_pairs: bool = True
+    has_checksums: bool = True
 
 
 _FORMAT_5 = FormatRules()
-_FORMAT_4 = replace(_FORMAT_5)
+_FORMAT_4 = replace(_FORMAT_5, has_checksums=False)
 _FORMAT_3 = replace(
     _FORMAT_4,
     validates_proposals=False,

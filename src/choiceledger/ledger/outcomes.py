@@ -10,6 +10,7 @@ from choiceledger.errors import ChoiceLedgerError
 class ErrorCode(StrEnum):
     INVALID = "invalid"  # No correct operator appends this entry; it fails an audit.
     STALE = "stale"  # The entry lost a race with an earlier one.
+    CORRUPT = "corrupt"  # A seal or step fails its checksum, so the leader has a hardware fault.
     FORBIDDEN = "forbidden"
     UNKNOWN_COLUMN = "unknown_column"
     UNKNOWN_JOB = "unknown_job"

@@ -21,8 +21,8 @@ from pyroaring import BitMap
 from choiceledger.ledger import entries
 from choiceledger.ledger.absences import Absences, classify_absences
 from choiceledger.ledger.cohorts import (
-    CHECK_WORD_COUNT,
     compute_cohort_checksum,
+    compute_session_checksum,
     compute_session_digest,
     decode_indices,
 )
@@ -38,8 +38,18 @@ from choiceledger.ledger.job_table import (
 from choiceledger.ledger.jobs import Job, JobState, Query, Seal, Step
 from choiceledger.ledger.nodes import NodeRegistry
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
+from choiceledger.privacy.checksums import WORD_MODULUS, has_valid_checksum
+from choiceledger.privacy.masked_vectors import (
+    CHECK_WORD_COUNT,
+    COHORT_INDEX,
+    SESSIONS_INDEX,
+    read_check_word,
+)
 from choiceledger.queries.records import CANDIDATE_COUNT, MAX_WORD_COUNT, QueryPlan
 from choiceledger.queries.step_rule import decide_step
+
+# Up to format 4, a vector ended with its resident count and its cohort's checksum, both masked.
+_LEGACY_CHECK_WORD_COUNT = 2
 
 
 class QueryTable:
@@ -110,10 +120,7 @@ class QueryTable:
         changed, cohort, node_indices, absences = self.validate_seal(job, query, entry)
         cohort_size = int(np.count_nonzero(cohort))
         offline_count, late_count, unreachable_count = map(len, absences)
-        has_joined = cohort[changed]
-        job.cohort_checksum += compute_cohort_checksum(changed[has_joined])
-        job.cohort_checksum -= compute_cohort_checksum(changed[~has_joined])
-        job.cohort_checksum %= 2**64
+        job.cohort_checksum = _update_cohort_checksum(job, changed, cohort)
         job.cohort = cohort
         self._jobs.funding.charge_cohort(job, plan.rho_units)
         self._jobs.record_seal(job)
@@ -138,13 +145,14 @@ class QueryTable:
     ) -> tuple[NDArray[np.uint32], NDArray[np.bool_], NDArray[np.uint32], Absences]:
         """Return the residents who joined or left, the cohort, its nodes and the absences."""
         plan = query.entry.plan
+        check_word_count = CHECK_WORD_COUNT if job.rules.has_checksums else _LEGACY_CHECK_WORD_COUNT
         require(
             entry.time_ms <= query.entry.time_ms + job.submission.timeout_ms + SEAL_GRACE_MS,
             ErrorCode.STALE,
             f"the seal of query {query.index} is later than its timeout",
         )
         require(
-            len(entry.masked_sum) == 8 * (plan.word_count + CHECK_WORD_COUNT),
+            len(entry.masked_sum) == 8 * (plan.word_count + check_word_count),
             ErrorCode.INVALID,
             f"masked_sum does not hold word_count={plan.word_count} words and the check words",
         )
@@ -162,6 +170,12 @@ class QueryTable:
         unreachable_count = len(absences.unreachable_rows)
         minimum_size = job.compute_minimum_cohort_size(query.eligible_count, unreachable_count)
         require(cohort_size >= minimum_size, ErrorCode.INVALID, f"{cohort_size=} < {minimum_size=}")
+        if job.rules.has_checksums:
+            _validate_checksums(
+                entry,
+                _update_cohort_checksum(job, changed, cohort),
+                compute_session_checksum(query.session_indices[node_indices]),
+            )
         return changed, cohort, node_indices, absences
 
     def abandon_query(self, entry: entries.QueryAbandoned) -> None:
@@ -183,8 +197,8 @@ class QueryTable:
         plan = query.entry.plan
         require(
             has_valid_check_words(job, entry.sums),
-            ErrorCode.INVALID,
-            f"the check words of query {query.index} do not match its cohort",
+            ErrorCode.CORRUPT if job.rules.has_checksums else ErrorCode.INVALID,
+            f"the check words of query {query.index} do not match its sums or its cohort",
         )
         accepted_index = decide_job_step(job, entry.sums)
         require(
@@ -285,6 +299,30 @@ def _validate_sealed_nodes(query: Query, entry: entries.CohortSealed) -> NDArray
     return node_indices
 
 
+def _update_cohort_checksum(
+    job: Job, changed: NDArray[np.uint32], cohort: NDArray[np.bool_]
+) -> int:
+    """Return the checksum of cohort, which differs from the job's by the residents in changed."""
+    has_joined = cohort[changed]
+    checksum = job.cohort_checksum + compute_cohort_checksum(changed[has_joined])
+    return (checksum - compute_cohort_checksum(changed[~has_joined])) % WORD_MODULUS
+
+
+def _validate_checksums(
+    entry: entries.CohortSealed, cohort_checksum: int, session_checksum: int
+) -> None:
+    for name, is_valid in (
+        ("masked sum", has_valid_checksum(np.frombuffer(entry.masked_sum, "<u8"))),
+        ("cohort", read_check_word(entry.masked_sum, COHORT_INDEX) == cohort_checksum),
+        ("list of nodes", read_check_word(entry.masked_sum, SESSIONS_INDEX) == session_checksum),
+    ):
+        require(
+            is_valid,
+            ErrorCode.CORRUPT,
+            f"the {name} of query {entry.query_index} does not match its checksum",
+        )
+
+
 def _find_funding_failure(job: Job, eligible_count: int) -> str:
     if eligible_count < MINIMUM_COHORT_SIZE:
         return TOO_FEW_RESIDENTS_REASON
@@ -336,17 +374,26 @@ def is_well_formed(plan: QueryPlan, job: Job) -> bool:
     )
 
 
+def count_masked_words(job: Job, query: Query) -> int:
+    """Return the length of the query's masks, and of its unmasked sums."""
+    check_word_count = 1 if job.rules.has_checksums else _LEGACY_CHECK_WORD_COUNT
+    return query.entry.plan.word_count + check_word_count
+
+
 def has_valid_check_words(job: Job, sums: bytes) -> bool:
     """Return whether sums can be the unmasked result of the job's sealed query."""
     assert job.query is not None and job.query.seal is not None
     seal = job.query.seal
-    check_words = np.array([seal.cohort_size, job.cohort_checksum], "<u8").tobytes()
-    return len(sums) == len(seal.masked_sum) and sums.endswith(check_words)
+    if len(sums) != 8 * count_masked_words(job, job.query):
+        return False
+    if job.rules.has_checksums:
+        return has_valid_checksum(np.frombuffer(sums, "<i8"), seal.cohort_size)
+    return sums.endswith(np.array([seal.cohort_size, job.cohort_checksum], "<u8").tobytes())
 
 
 def decide_job_step(job: Job, sums: bytes) -> int:
     """Apply the step rule to the unmasked result of the job's sealed query."""
     assert job.query is not None
-    integer_sums = np.frombuffer(sums, "<i8")[:-CHECK_WORD_COUNT].tolist()
     entry = job.query.entry
+    integer_sums = np.frombuffer(sums, "<i8", entry.plan.word_count).tolist()
     return decide_step(entry.plan, integer_sums, job.submission.seed, entry.step)

@@ -21,6 +21,7 @@ from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
 from choiceledger.ledger.case_folding import fold_name
 from choiceledger.ledger.consent import ConsentTable
+from choiceledger.ledger.faults import FaultTable
 from choiceledger.ledger.formats import get_format_rules
 from choiceledger.ledger.job_table import JobTable
 from choiceledger.ledger.jobs import Job, JobState, Query
@@ -86,6 +87,7 @@ class LedgerState:
     rollback_vouch_number: int = 0
     unit_history: UnitHistory = field(default_factory=UnitHistory)
     narrowed_columns: set[str] = field(default_factory=set)
+    faults: FaultTable = field(default_factory=FaultTable)
 
     def __post_init__(self) -> None:
         self._set_format_version(self.format_version)
@@ -258,6 +260,11 @@ class LedgerState:
                 self.registry.record_absences(entry)
             case entries.RollbackDetected():
                 self._record_rollback()
+            case entries.FaultRecorded():
+                self.faults.record_fault(entry)
+            case entries.QuarantineEnded():
+                self.require_valid_credential(entry.administrator)
+                self.faults.end_quarantine(entry)
             case entries.JobPaused():
                 self.jobs.pause_job(entry, change_index)
             case entries.JobFailed():

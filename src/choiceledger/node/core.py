@@ -5,7 +5,7 @@ start_task(), has a Scorer compute each while needs_result() holds, and then cal
 
 Invariant: no mask covers two values. Mask keys live in this process only; a query is answered only
 if it was opened after their session started; and each query is answered once, a repeat getting the
-same bytes.
+same bytes. An answer that fails its checksum is never sent, so the node may compute another.
 """
 
 import logging
@@ -17,20 +17,24 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from choiceledger.ledger.checkpoints import Checkpoint
-from choiceledger.ledger.cohorts import compute_cohort_checksum
+from choiceledger.ledger.cohorts import compute_cohort_checksum, compute_session_checksum
 from choiceledger.ledger.entries import QueryOpened
+from choiceledger.ledger.faults import FaultKind, describe_fault
 from choiceledger.ledger.history_copies import HistoryCopy
 from choiceledger.node.history_keeper import HistoryKeeper
 from choiceledger.node.presence import PresenceHistory, PresenceRecord
 from choiceledger.node.scoring import ScoringTask
 from choiceledger.node.store import StoreSnapshot
 from choiceledger.node.sync import AcceptedIndices, LedgerSync, Readiness, Signer
-from choiceledger.privacy.masks import sum_masks
+from choiceledger.privacy.masked_vectors import CHECK_WORD_COUNT, is_intact, mask_checked_sum
+from choiceledger.privacy.masks import create_checked_mask
 from choiceledger.privacy.word_packing import pack_words
 from choiceledger.protocol import (
     HEARTBEAT_INTERVAL_MS,
     QUERY_VERSION,
     CommittedQuery,
+    FaultNotice,
+    FaultReport,
     HistoryPage,
     LateNotice,
     NodeAnswer,
@@ -41,6 +45,7 @@ from choiceledger.protocol import (
     RelayToNode,
     SyncReply,
     View,
+    count_residents,
 )
 from choiceledger.queries.absence import REPLICATE_COUNT
 from choiceledger.transport.silence import SilenceTimeout
@@ -73,6 +78,7 @@ class _Query:
     task: ScoringTask | None = None
     answer: NodeAnswer | None = None
     is_deferred: bool = False
+    has_failed_check: bool = False
 
 
 class NodeCore:
@@ -156,6 +162,9 @@ class NodeCore:
             case HistoryPage():
                 self.histories.handle_page(message, now_ms)
                 return False
+            case FaultNotice():
+                logger.error("%s", message.text)
+                return False
             case SyncReply():
                 self.sync.handle_reply(message, now_ms)
             case View() if (message, self.sync.readiness is None) == self._last_view:
@@ -215,24 +224,38 @@ class NodeCore:
         return self._find_unanswered_query(task) is not None
 
     def finish_task(self, task: ScoringTask, noised_sum: NDArray[np.int64] | None) -> None:
-        """Mask and send the task's result, or decline the query if it is None."""
+        """Mask and send the task's result, a checked vector, or decline the query if it is None."""
         if (query := self._find_unanswered_query(task)) is None:
             return
-        assert query.included is not None
-        message, readiness = query.message, query.readiness
-        query.answer = _create_decline(message)
-        if noised_sum is not None:
-            cohort = readiness.resident_indices[query.included]
-            check_words = np.array([len(cohort), compute_cohort_checksum(cohort)], np.uint64)
-            words = np.concatenate([noised_sum.view(np.uint64), check_words])
-            words += sum_masks(readiness.session.keystreams, message.query.hash, len(words))
-            size = len(message.eligibility)
-            included = np.packbits(query.included).tobytes()[:size].ljust(size, b"\0")
-            packed = pack_words(words, message.query.word_format)
-            query.answer = NodeAnswer(
-                message.query.hash, message.session_index, included, packed, query.represented_count
-            )
-        self._send(query.answer)
+        if noised_sum is None:
+            answer = _create_decline(query.message)
+        elif not _is_intact(query, answer := _create_answer(query, noised_sum)):
+            self.fail_task(task, FaultKind.ANSWER)
+            return
+        query.answer = answer
+        self._send(answer)
+
+    def fail_task(self, task: ScoringTask, kind: FaultKind) -> None:
+        """Report a fault. The query gets one more task, and is declined if that fails too."""
+        if (query := self._find_unanswered_query(task)) is None:
+            return
+        self._report_fault(query, kind)
+        if query.has_failed_check:
+            self.finish_task(task, None)
+        else:
+            query.has_failed_check, query.task = True, None
+
+    def _repeat_answer(self, query: _Query, answer: NodeAnswer) -> None:
+        """An answer that has become corrupt is not computed again, since its mask has been used."""
+        if answer.masked_words and not _is_intact(query, answer):
+            self._report_fault(query, FaultKind.ANSWER)
+            answer = query.answer = _create_decline(query.message)
+        self._send(answer)
+
+    def _report_fault(self, query: _Query, kind: FaultKind) -> None:
+        index = query.message.query.index
+        logger.error("This node has a fault in query %d: %s", index, describe_fault(kind))
+        self._send(FaultReport(kind, index))
 
     def _find_online_residents(self, store: StoreSnapshot) -> NDArray[np.bool_]:
         resident_count = len(store.residents)
@@ -248,7 +271,7 @@ class NodeCore:
         queries = self._queries.get(entry.job_id, {})
         if (known := queries.get(committed.index)) and _is_same_query(known.message, message):
             if known.answer:
-                self._send(known.answer)
+                self._repeat_answer(known, known.answer)
             return
         held = _get_newest_query(queries) if queries else None
         if held and held.job_hash == committed.job_hash and not committed.job_payload:
@@ -330,6 +353,33 @@ def _is_same_query(first: NodeQuery, second: NodeQuery) -> bool:
         first.query.hash == second.query.hash
         and first.session_index == second.session_index
         and first.eligibility == second.eligibility
+    )
+
+
+def _create_answer(query: _Query, noised_sum: NDArray[np.int64]) -> NodeAnswer:
+    assert query.included is not None
+    message, readiness, size = query.message, query.readiness, len(query.message.eligibility)
+    included = np.packbits(query.included).tobytes()[:size].ljust(size, b"\0")
+    cohort = readiness.resident_indices[query.included]
+    words = mask_checked_sum(
+        noised_sum,
+        create_checked_mask(readiness.session.keystreams, message.query.hash, len(noised_sum)),
+        count_residents(included),
+        (compute_cohort_checksum(cohort), compute_session_checksum([message.session_index])),
+        message.query.word_format,
+    )
+    packed = pack_words(words, message.query.word_format)
+    return NodeAnswer(
+        message.query.hash, message.session_index, included, packed, query.represented_count
+    )
+
+
+def _is_intact(query: _Query, answer: NodeAnswer) -> bool:
+    return is_intact(
+        answer.masked_words,
+        compute_session_checksum([answer.session_index]),
+        query.entry.plan.word_count + CHECK_WORD_COUNT,
+        query.message.query.word_format,
     )
 
 

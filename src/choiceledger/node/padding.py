@@ -35,7 +35,7 @@ from choiceledger.node.capacity import (
 from choiceledger.node.host import release_freed_memory
 from choiceledger.node.memory import QUERY_BYTES, MemoryBudget, MemoryLimitError, MemoryNeed
 from choiceledger.node.store import StoredColumn, create_diaries
-from choiceledger.privacy.clipping import FactoredVectors, sum_clipped_vectors
+from choiceledger.privacy.clipping import FactoredVectors, sum_checked_vectors
 from choiceledger.queries.absence import Weighting, create_unit_weighting
 from choiceledger.queries.blocks import apply_weighting
 from choiceledger.queries.records import QueryPlan
@@ -113,14 +113,15 @@ class _BatchSummer:
     def sum_vectors(
         self, source: "VectorSource", rows: NDArray[np.int64], weighting: Weighting | None
     ) -> NDArray[np.int64]:
-        total = np.zeros(self._plan.word_count, np.int64)
+        """Return a checked vector."""
+        total = np.zeros(self._plan.word_count + 1, np.int64)
         batch_size = _BATCH_WORD_COUNT >> (self._stored_word_count.bit_length() - 1)
         for start in range(0, len(rows), batch_size):
             batch = rows[start : start + batch_size]
             vectors = source.compute_vectors(self._plan, batch)
             if weighting:
                 vectors = apply_weighting(vectors, weighting.select_rows(batch))
-            total += sum_clipped_vectors(vectors, self._plan.clip_norm)
+            total += sum_checked_vectors(vectors, self._plan.clip_norm)
             if isinstance(vectors, FactoredVectors):
                 self._stored_word_count = sum(values.shape[1] for _, values in vectors.parts)
         return total
@@ -133,6 +134,15 @@ def sum_vectors(
     weighting: Weighting | None = None,
 ) -> NDArray[np.int64]:
     """Return the sum of the clipped vectors of rows, without padding."""
+    return sum_vectors_with_checksum(source, plan, rows, weighting)[:-1]
+
+
+def sum_vectors_with_checksum(
+    source: "VectorSource",
+    plan: QueryPlan,
+    rows: NDArray[np.int64],
+    weighting: Weighting | None = None,
+) -> NDArray[np.int64]:
     return _BatchSummer(plan).sum_vectors(source, rows, weighting)
 
 
@@ -215,7 +225,7 @@ class PaddedSource:
     def sum_slices(
         self, plan: QueryPlan, rows: NDArray[np.int64], weighting: Weighting | None = None
     ) -> Iterator[NDArray[np.int64]]:
-        """Yield clipped sums that add up to that of rows. Another job may run between two.
+        """Yield checked, clipped sums that add up to that of rows. Another job may run between two.
 
         A query that is dropped before its last slice changes no state, not even the sample's.
         """
@@ -243,7 +253,7 @@ class PaddedSource:
             if is_batched:
                 batches = list(_split_batches(slices[index], self._trip_counts, *limits))
             with transaction.collect_updates():
-                total = np.zeros(plan.word_count, np.int64)
+                total = np.zeros(plan.word_count + 1, np.int64)
                 for batch in batches:
                     total += summer.sum_vectors(self._source, batch, weighting)
             if index == slice_count - 1:

@@ -33,6 +33,7 @@ from choiceledger.node.dictionary_monitor import DictionaryMonitor
 from choiceledger.node.erasure import erase_in_place
 from choiceledger.node.history_file import HistoryFile
 from choiceledger.node.host import retain_freed_memory
+from choiceledger.node.known_answers import check_known_answers
 from choiceledger.node.padding import PaddedSource, PaddingContext
 from choiceledger.node.presence import PRESENCE_FILE_NAME, read_presence, write_presence
 from choiceledger.node.scoring import Scorer, SliceSummer
@@ -42,7 +43,7 @@ from choiceledger.node.store_file import StoreChangedError
 from choiceledger.node.store_records import StoreRecords
 from choiceledger.node.warm_up import preload_node, warm_up_thread
 from choiceledger.node.worker import ScoringWorker
-from choiceledger.privacy.noise import sample_noise
+from choiceledger.privacy.noise import sample_checked_noise
 from choiceledger.protocol import NodeQuery, NodeToRelay, RelayToNode, encode_message
 from choiceledger.runtime import read_monotonic_ms, run_periodically
 from choiceledger.transport.credentials import Credentials
@@ -122,7 +123,7 @@ class _NodeDriver:
         except OSError as error:
             logger.error("Cannot record the trip capacity, so imports do not check it: %s", error)
         self._note_recorded_erasures()
-        scorer = Scorer(self._create_summer, sample_noise, shards)
+        scorer = Scorer(self._create_summer, sample_checked_noise, shards)
         self.worker = ScoringWorker(self._core, scorer, self._padding_context.cancellation)
 
     def tick(self) -> None:
@@ -294,6 +295,7 @@ class _NodeDriver:
     def _create_summer(
         self, job: JobSubmitted, diaries: Diaries, shard_count: int = 1
     ) -> SliceSummer:
+        check_known_answers(job.task)
         create_source = functools.partial(_create_source, job)
         trip_capacity, context = self._compute_capacity(diaries), self._padding_context
         work = msgspec.msgpack.encode((job.task, job.constraints, list(diaries.columns)))

@@ -16,8 +16,9 @@ from choiceledger.privacy.noise import compute_node_noise_scale
 from choiceledger.queries.absence import Weighting
 from choiceledger.queries.records import QueryPlan
 
+# Given a scale and a count, returns a checked vector.
 NoiseSampler = Callable[[float, int], NDArray[np.int64]]
-# Given a plan, store rows and a weighting, returns clipped sums over disjoint slices of the rows.
+# Given a plan, store rows and a weighting, returns checked sums over disjoint slices of the rows.
 SliceSummer = Callable[
     [QueryPlan, NDArray[np.int64], Weighting | None], Iterable[NDArray[np.int64]]
 ]
@@ -40,7 +41,7 @@ class SliceSource(Protocol):
     """One thread at a time may use it."""
 
     def sum_slices(self, task: ScoringTask) -> Iterator[NDArray[np.int64]]:
-        """Yield clipped sums, without noise, that add up to that of task.rows."""
+        """Yield checked, clipped sums, without noise, that add up to that of task.rows."""
 
     def discard_jobs(self, active_job_ids: Collection[str], import_counter: int) -> None:
         """Free what belongs to an ended job, or to a store that may hold an erased diary."""
@@ -150,13 +151,13 @@ class Scorer:
         self._source = shards or JobSummers(create_summer)
 
     def compute_noised_sum(self, task: ScoringTask) -> Iterator[NDArray[np.int64] | None]:
-        """Yield None wherever another job may run, and lastly the noised sum."""
+        """Yield None wherever another job may run, and lastly the checked, noised sum."""
         entry, plan = task.entry, task.entry.plan
         # The node derives its noise from the charge, and takes no scale on trust.
         scale = compute_node_noise_scale(
             plan.rho_units, entry.minimum_node_count, entry.collusion_bound
         )
-        total = np.zeros(plan.word_count, np.int64)
+        total = np.zeros(plan.word_count + 1, np.int64)
         for slice_sum in self._source.sum_slices(task):
             total += slice_sum
             yield None

@@ -24,7 +24,7 @@ from choiceledger.node.roster_plan import ON_OTHER_NODE, UNLISTED, RosterPlan, R
 from choiceledger.node.store import StoreSnapshot
 from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from
 from choiceledger.node.store_records import StartedMove
-from choiceledger.privacy.masks import Keystream, create_session_keys
+from choiceledger.privacy.masks import MaskKey, create_session_keys
 from choiceledger.protocol import (
     ROSTER_PAGE_SIZE,
     NodeRecord,
@@ -71,7 +71,7 @@ class NodeSession:
     """Mask keys that exist in this process only, and the statement that commits them."""
 
     statement: entries.NodeSessionStarted
-    keystreams: list[Keystream]
+    keystreams: list[MaskKey]
     accepted_indices: dict[str, AcceptedIndices] = field(default_factory=dict)
 
 

@@ -10,9 +10,11 @@ from typing import NamedTuple, NoReturn, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.ledger.faults import FaultKind
 from choiceledger.node.cancellation import Cancellation, JobCancelledError
 from choiceledger.node.core import NodeCore
 from choiceledger.node.fair_queue import FairQueue
+from choiceledger.node.known_answers import KnownAnswerError
 from choiceledger.node.memory import MemoryLimitError
 from choiceledger.node.scoring import Scorer, ScoringTask
 from choiceledger.node.shards import ShardExitedError
@@ -116,6 +118,10 @@ class ScoringWorker:
         except StoreError:
             raise
         except JobCancelledError:
+            return
+        except KnownAnswerError as error:
+            logger.error("%s", error)
+            self._core.fail_task(task, FaultKind.KNOWN_ANSWER)
             return
         except Exception as error:
             # The cause stays in this node's log. The relay learns only that the node declined.

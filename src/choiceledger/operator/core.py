@@ -43,6 +43,7 @@ from choiceledger.operator.messages import (
 )
 from choiceledger.operator.peers import PEER_HEARTBEAT_INTERVAL_MS, PeerMonitor
 from choiceledger.operator.queries.coordinator import Coordinator
+from choiceledger.operator.queries.faults import FaultRecorder, OwnFaultLog
 from choiceledger.operator.queries.fleet import Fleet
 from choiceledger.operator.queries.history_server import HistoryServer
 from choiceledger.operator.queries.node_presence import NodePresence
@@ -60,6 +61,7 @@ from choiceledger.operator.storage.snapshot_transfer import (
 from choiceledger.operator.workers.client import WorkerLink
 from choiceledger.operator.workers.messages import PlanResult, WorkerKind, WorkerResult
 from choiceledger.protocol import (
+    FaultReport,
     HistoryRequest,
     OperatorList,
     OperatorToRelay,
@@ -99,6 +101,7 @@ class _LeaderTasks:
     fleet: Fleet
     node_sync: NodeSyncServer
     coordinator: Coordinator
+    faults: FaultRecorder
     histories: HistoryServer
 
 
@@ -136,7 +139,10 @@ class OperatorCore:
         self._shares = ShareHolder(
             self.ledger, self._keys, environment.workers[WorkerKind.MASK], self._send_to_operator
         )
-        self._planners = PlannerCache(self.ledger, environment.workers[WorkerKind.PLANNER])
+        self._planners = PlannerCache(
+            self.ledger, environment.workers[WorkerKind.PLANNER], self._report_own_fault
+        )
+        self._fault_log = OwnFaultLog(self.ledger)
         self._snapshot_server = SnapshotServer(
             self.ledger, environment.snapshot_store, environment.send_to_operator
         )
@@ -253,6 +259,8 @@ class OperatorCore:
         match message:
             case QueryProgress() | PartialSum():
                 self._tasks.coordinator.record_reply(relay_name, message)
+            case FaultReport():
+                self._tasks.faults.handle_report(relay_name, message)
             case RelayStatus():
                 self._tasks.fleet.record_status(relay_name, message)
             case HistoryRequest():
@@ -281,10 +289,12 @@ class OperatorCore:
         self._snapshot_fetcher.tick()
         self._shares.tick()
         self._planners.tick()
+        self._fault_log.tick()
         self._handover.tick(self.is_code_replaced)
         if tasks := self._update_tasks():
             tasks.fleet.tick(self.peers.compute_time_ms)
             tasks.coordinator.tick()
+            tasks.faults.tick()
             tasks.histories.tick()
         self._send_heartbeats(now_ms)
 
@@ -301,6 +311,11 @@ class OperatorCore:
             commands = self._commands
             tasks.coordinator.advance(not commands.is_changing_membership, commands.permits_seals)
         return self.ledger.needs_flush or self._has_local_messages
+
+    def _report_own_fault(self, query_index: int) -> None:
+        logger.error("The sums of query %d reached this operator's planner corrupt", query_index)
+        if self._tasks:
+            self._tasks.faults.record_own_fault(query_index)
 
     def _read_agreed_time_ms(self) -> int | None:
         """During a replay, the state's members are not those whose clocks count."""
@@ -402,7 +417,10 @@ class OperatorCore:
             self._send_to_operator,
             send_to_relay,
             self._recovered_index,
+            FaultRecorder(ledger, self.peers.compute_time_ms, send_to_relay, self._relay_names),
         )
         node_sync = NodeSyncServer(ledger, fleet, send_to_relay)
         histories = HistoryServer(ledger, send_to_relay)
-        return _LeaderTasks(self.replica.term, fleet, node_sync, Coordinator(context), histories)
+        return _LeaderTasks(
+            self.replica.term, fleet, node_sync, Coordinator(context), context.faults, histories
+        )

@@ -1,7 +1,8 @@
 """Leaves the leadership to another operator while this one cannot run the active jobs.
 
 Planners and nodes differ between releases, so only an operator of a job's own release continues it.
-An operator whose package was replaced in place cannot start a worker.
+An operator whose package was replaced in place cannot start a worker. A quarantined one has
+corrupted sums, and the leader is the one operator that handles all of them.
 """
 
 import logging
@@ -30,7 +31,13 @@ class Handover:
         needs_earlier_release = (
             bool(self._peers.list_running_outdated_operators()) and not jobs.has_unenforced_hold()
         )
-        ledger.avoids_leadership = bool(jobs.active) and (is_code_replaced or needs_earlier_release)
+        quarantined_names = ledger.state.faults.quarantined_names
+        is_faulty = ledger.replica.name in quarantined_names and not quarantined_names.issuperset(
+            self._peers.list_reachable_peers()
+        )
+        ledger.avoids_leadership = bool(jobs.active) and (
+            is_code_replaced or needs_earlier_release or is_faulty
+        )
         if not ledger.replica.is_leader:
             self._due_ms = max(self._due_ms, ledger.now_ms + _MIN_LEADERSHIP_MS)
         elif ledger.avoids_leadership and ledger.now_ms >= self._due_ms:

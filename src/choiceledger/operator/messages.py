@@ -85,6 +85,7 @@ Command = (
     | entries.JobSubmitted
     | entries.JobCancelledByAdministrator
     | entries.JobLimitsSet
+    | entries.QuarantineEnded
     | entries.OutageLimitsSet
     | entries.DictionaryPublished
     | entries.ConsentFormPublished
@@ -107,13 +108,15 @@ class ShareRequest(WireMessage, frozen=True):
     """Asks for the cohort's mask under some keys, to be sent once the query's seal is applied.
 
     proposed_nodes has one bit per node (`numpy.packbits`). It tells the holder which share to
-    compute while the seal commits, and has no effect on which one is released.
+    compute while the seal commits, and has no effect on which one is released. A new
+    recomputation_count says that the sums failed their checksum, so no earlier result may be used.
     """
 
     query_index: int
     query_hash: bytes
     key_indices: tuple[int, ...]
     proposed_nodes: bytes = b""
+    recomputation_count: int = 0
 
 
 class ShareReply(WireMessage, frozen=True):
@@ -121,6 +124,7 @@ class ShareReply(WireMessage, frozen=True):
 
     query_hash: bytes
     shares: dict[int, bytes]
+    recomputation_count: int = 0
 
 
 class SnapshotRequest(WireMessage, frozen=True):

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from choiceledger.privacy.accounting import PrivacyParameterError
+from choiceledger.privacy.checksums import RESIDENT_WEIGHT, create_checked_vector, get_weights
 from choiceledger.privacy.units import QUANTIZED_NORM
 
 # A float64 norm of n words has a relative error below n * 2**-53, so this covers 2**22 words.
@@ -49,6 +50,11 @@ ResidentVectors = NDArray[np.floating] | FactoredVectors
 
 
 def sum_clipped_vectors(vectors: ResidentVectors, clip_norm: float) -> NDArray[np.int64]:
+    """Return the result of `sum_checked_vectors` without its checksum."""
+    return sum_checked_vectors(vectors, clip_norm)[:-1]
+
+
+def sum_checked_vectors(vectors: ResidentVectors, clip_norm: float) -> NDArray[np.int64]:
     """Clip each row to clip_norm, quantize it, and sum the rows.
 
     Whatever a row holds, its integers have an L2 norm of at most QUANTIZED_NORM, because
@@ -60,12 +66,16 @@ def sum_clipped_vectors(vectors: ResidentVectors, clip_norm: float) -> NDArray[n
         vectors: shape (resident_count, word_count). Not modified.
 
     Returns:
-        Shape (word_count,), in units of clip_norm / QUANTIZED_NORM.
+        Shape (word_count + 1,): the sum, in units of clip_norm / QUANTIZED_NORM, and the sum of
+        the rows' checksums. That is exact, so only a fault can make it differ from the sum's.
     """
     if not 0 < clip_norm < math.inf:
         raise PrivacyParameterError(f"{clip_norm=} is not a finite, positive number")
     if not isinstance(vectors, FactoredVectors):
-        return _sum_truncated_rows(_scale_to_grid(np.asarray(vectors, np.float64), clip_norm))
+        rows = _scale_to_grid(np.asarray(vectors, np.float64), clip_norm)
+        accumulator = _Accumulator(*rows.shape)
+        accumulator.add_rows(rows, 0, 0)
+        return accumulator.create_checked_sum()
     # A row has the norm of its factors times their values' norms, so clipping those clips the row.
     with np.errstate(all="ignore"):
         norms = [np.sqrt(np.vecdot(values, values))[:, None] for _, values in vectors.parts]
@@ -73,14 +83,12 @@ def sum_clipped_vectors(vectors: ResidentVectors, clip_norm: float) -> NDArray[n
         products = [factors * norm for (factors, _), norm in zip(vectors.parts, norms, strict=True)]
     stops = np.cumsum([item.shape[1] for item in products])
     products = np.hsplit(_scale_to_grid(np.hstack(products), clip_norm), stops[:-1])
-    return np.concatenate(
-        [
-            _sum_truncated_products(
-                product / np.fmin(norm, sys.float_info.max), values, np.isfinite(norm)
-            )
-            for (_, values), norm, product in zip(vectors.parts, norms, products, strict=True)
-        ]
-    )
+    accumulator, first_word = _Accumulator(*vectors.shape), 0
+    for (_, values), norm, product in zip(vectors.parts, norms, products, strict=True):
+        factors = product / np.fmin(norm, sys.float_info.max)
+        accumulator.add_products(factors, values, np.isfinite(norm), first_word)
+        first_word += factors.shape[1] * values.shape[1]
+    return accumulator.create_checked_sum()
 
 
 def clear_values(
@@ -110,20 +118,50 @@ def _scale_to_grid(rows: _FloatArray, clip_norm: float) -> _FloatArray:
     return scaled
 
 
-def _sum_truncated_rows(rows: _FloatArray) -> NDArray[np.int64]:
-    """Overwrites rows."""
-    # A float64 sum of these integers is exact for up to 2**53 / QUANTIZED_NORM rows.
-    sums: NDArray[np.int64] = np.trunc(rows, out=rows).sum(axis=0).astype(np.int64)
-    return sums
+class _Accumulator:
+    """Truncates and adds clipped rows. Each row's checksum and norm are taken before it is added.
 
+    All three are exact in float64, in any order of addition: a sum for up to
+    2**53 / QUANTIZED_NORM rows, and a checksum by the Cauchy-Schwarz inequality.
+    """
 
-def _sum_truncated_products(
-    factors: _FloatArray, values: _FloatArray, is_finite: NDArray[np.bool]
-) -> NDArray[np.int64]:
-    total = np.zeros((factors.shape[1], values.shape[1]), np.int64)
-    row_count = math.ceil(_CHUNK_WORD_COUNT / total.size)
-    for start in range(0, len(values), row_count):
-        rows = slice(start, start + row_count)
-        chunk = clear_values(values[rows], is_finite[rows])
-        total += _sum_truncated_rows(np.einsum("ik,ij->ikj", factors[rows], chunk))
-    return total.ravel()
+    def __init__(self, row_count: int, word_count: int) -> None:
+        self._weights = get_weights(word_count).astype(np.float64)
+        self._total = np.zeros(word_count)
+        self._checksums, self._squared_norms = np.zeros((2, row_count))
+
+    def add_rows(self, rows: _FloatArray, first_row: int, first_word: int) -> None:
+        """Overwrites rows, which may be any rectangle of the vectors."""
+        row_slice = slice(first_row, first_row + rows.shape[0])
+        word_slice = slice(first_word, first_word + rows.shape[1])
+        np.trunc(rows, out=rows)
+        self._checksums[row_slice] += rows @ self._weights[word_slice]
+        self._squared_norms[row_slice] += np.vecdot(rows, rows)
+        self._total[word_slice] += np.ones(len(rows)) @ rows
+
+    def add_products(
+        self,
+        factors: _FloatArray,
+        values: _FloatArray,
+        is_finite: NDArray[np.bool],
+        first_word: int,
+    ) -> None:
+        word_count = factors.shape[1] * values.shape[1]
+        row_count = math.ceil(_CHUNK_WORD_COUNT / word_count)
+        for start in range(0, len(values), row_count):
+            rows = slice(start, start + row_count)
+            chunk = clear_values(values[rows], is_finite[rows])
+            products = np.einsum("ik,ij->ikj", factors[rows], chunk)
+            self.add_rows(products.reshape(-1, word_count), start, first_word)
+
+    def create_checked_sum(self) -> NDArray[np.int64]:
+        """A row above the clip norm is not counted, which invalidates the checksum.
+
+        So a fault before a row's checksum is taken either fails the check, or has no more
+        influence than one resident.
+        """
+        resident_count = int(np.count_nonzero(self._squared_norms <= QUANTIZED_NORM**2))
+        with np.errstate(invalid="ignore"):
+            checksum = int(self._checksums.astype(np.int64).sum())
+            total = self._total.astype(np.int64)
+        return create_checked_vector(total, checksum + RESIDENT_WEIGHT * resident_count)

@@ -18,6 +18,8 @@ from nacl.exceptions import CryptoError
 from nacl.public import Box, PrivateKey, PublicKey
 from numpy.typing import NDArray
 
+from choiceledger.privacy.checksums import create_checked_vector, get_weights
+
 PRIVATE_KEY_SIZE = PrivateKey.SIZE
 _KEY_SIZE = 16
 _QUERY_HASH_PREFIX_SIZE = 14
@@ -29,6 +31,17 @@ _EVEN_LAYOUT_SUFFIX = b"\x01"
 
 # Encrypts counter blocks under one mask key.
 Keystream = Callable[[bytes], bytes]
+
+
+class MaskKey:
+    """A node's keystream. It has a second key schedule, with which it checks the first."""
+
+    def __init__(self, key: bytes) -> None:
+        self._encrypt = _create_keystream(key)
+        self.decrypt = Cipher(algorithms.AES(key), modes.ECB()).decryptor().update
+
+    def __call__(self, counters: bytes) -> bytes:
+        return self._encrypt(counters)
 
 
 @functools.cache
@@ -49,7 +62,7 @@ def derive_public_key(private_key: bytes) -> bytes:
 
 def create_session_keys(
     operator_keys: Sequence[bytes], random_bytes: Callable[[int], bytes]
-) -> tuple[list[Keystream], tuple[bytes, ...]]:
+) -> tuple[list[MaskKey], tuple[bytes, ...]]:
     """Draw a session's keys, and return their keystreams and what each operator may open.
 
     An operator whose entry in operator_keys is empty receives nothing.
@@ -62,7 +75,7 @@ def create_session_keys(
         if operator_count % 2 == 0:
             held += _EVEN_LAYOUT_SUFFIX
         sealed_keys.append(public_key and _seal_bytes(held, public_key, random_bytes))
-    return [_create_keystream(key) for key in keys], tuple(sealed_keys)
+    return [MaskKey(key) for key in keys], tuple(sealed_keys)
 
 
 def open_session_keys(
@@ -91,17 +104,39 @@ def sum_masks(
     keystreams: Iterable[Keystream], query_hash: bytes, word_count: int
 ) -> NDArray[np.uint64]:
     """Return the sum modulo 2**64 of the first word_count words of keystreams for one query."""
-    block_count = (word_count + 1) // 2
-    blocks = np.empty(block_count, [("query", f"V{_QUERY_HASH_PREFIX_SIZE}"), ("number", ">u2")])
-    blocks["query"] = query_hash[:_QUERY_HASH_PREFIX_SIZE]
-    blocks["number"] = np.arange(block_count)
-    counters = blocks.tobytes()
+    block_count, counters = (word_count + 1) // 2, _create_counters(query_hash, word_count)
     total = np.zeros(2 * block_count, np.uint64)
     # Chunks keep the ciphertext in cache, whatever the number of nodes.
     iterator, chunk_size = iter(keystreams), max(1, 2**14 // block_count)
     while chunk := [keystream(counters) for keystream in itertools.islice(iterator, chunk_size)]:
         total += np.frombuffer(b"".join(chunk), "<u8").reshape(len(chunk), -1).sum(axis=0)
     return total[:word_count]
+
+
+def create_checked_mask(
+    keys: Sequence[MaskKey], query_hash: bytes, word_count: int
+) -> NDArray[np.int64]:
+    """Return `sum_masks` as a checked vector.
+
+    A keystream that does not decrypt to its counters invalidates it. Operators would otherwise
+    find a wrong keystream only after the seal.
+    """
+    counters = _create_counters(query_hash, word_count)
+    ciphertexts = [key(counters) for key in keys]
+    rows = [np.frombuffer(each, "<u8", word_count) for each in ciphertexts]
+    checksum = int((np.array(rows) @ get_weights(word_count)).sum())
+    counters = _create_counters(query_hash, word_count)
+    pairs = zip(keys, ciphertexts, strict=True)
+    checksum += sum(key.decrypt(ciphertext) != counters for key, ciphertext in pairs)
+    return create_checked_vector(np.sum(rows, axis=0), checksum)
+
+
+def _create_counters(query_hash: bytes, word_count: int) -> bytes:
+    block_count = (word_count + 1) // 2
+    blocks = np.empty(block_count, [("query", f"V{_QUERY_HASH_PREFIX_SIZE}"), ("number", ">u2")])
+    blocks["query"] = query_hash[:_QUERY_HASH_PREFIX_SIZE]
+    blocks["number"] = np.arange(block_count)
+    return blocks.tobytes()
 
 
 def _seal_bytes(plaintext: bytes, public_key: bytes, random_bytes: Callable[[int], bytes]) -> bytes:

@@ -8,6 +8,7 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 from choiceledger.privacy.accounting import PrivacyParameterError
+from choiceledger.privacy.checksums import compute_checksum, create_checked_vector
 from choiceledger.privacy.discrete_gaussian import MAX_SCALE, DiscreteGaussianSampler
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS, QUANTIZED_NORM, RHO_UNIT
 
@@ -21,6 +22,8 @@ L2_SENSITIVITY = 2 * QUANTIZED_NORM
 MINIMUM_SCALE = 4.0
 _SCALE_MARGIN = 1 + 1e-9
 _MINIMUM_BATCH_SIZE = 128
+# In units of the scale. A correct value exceeds it with a probability below 1e-31.
+_MAX_MAGNITUDE = 12
 
 
 def compute_node_noise_scale(
@@ -41,6 +44,14 @@ def compute_node_noise_scale(
     honest_node_count = max(1, minimum_node_count - collusion_bound)
     scale = L2_SENSITIVITY / math.sqrt(2 * rho_units * RHO_UNIT * honest_node_count)
     return max(MINIMUM_SCALE, scale * _SCALE_MARGIN)
+
+
+def sample_checked_noise(scale: float, count: int) -> NDArray[np.int64]:
+    """Return `sample_noise` as a checked vector. An impossibly large value invalidates it."""
+    values, bound = sample_noise(scale, count), _MAX_MAGNITUDE * math.ceil(scale)
+    checksum = compute_checksum(values)
+    outlier_count = int(np.count_nonzero((values < -bound) | (values > bound)))
+    return create_checked_vector(values, checksum + outlier_count)
 
 
 def sample_noise(scale: float, count: int) -> NDArray[np.int64]:

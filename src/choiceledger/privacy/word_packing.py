@@ -8,9 +8,10 @@ rounding error uniform and independent of the diaries.
 
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
 
+import msgspec
 import numpy as np
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from choiceledger.privacy.units import QUANTIZED_NORM
@@ -21,7 +22,7 @@ _MIN_STEPS_PER_NOISE_SCALE = 8
 _NOISE_BOUND = 16
 
 
-class WordFormat(NamedTuple):
+class WordFormat(msgspec.Struct, frozen=True, array_like=True):
     """Each of the first packed_count words keeps byte_count bytes, from bit number shift upward.
 
     Any further words keep all 64 bits.
@@ -54,9 +55,9 @@ def choose_word_format(
 
 
 def pack_words(words: NDArray[np.uint64], word_format: WordFormat) -> bytes:
-    packed_count, byte_count, shift = word_format
+    packed_count, byte_count, shift = astuple(word_format)
     rounded = (words[:packed_count] + (1 << shift) // 2) >> shift
-    packed = rounded.view(np.uint8).reshape(-1, 8)[:, :byte_count]
+    packed: NDArray[np.uint8] = rounded.view(np.uint8).reshape(-1, 8)[:, :byte_count]
     return packed.tobytes() + words[packed_count:].tobytes()
 
 
@@ -64,7 +65,7 @@ def sum_packed_words(
     vectors: Sequence[bytes], word_count: int, word_format: WordFormat
 ) -> NDArray[np.uint64]:
     """Return the sum of vectors in 64-bit words. Packing it again rounds nothing."""
-    packed_count, byte_count, shift = word_format
+    packed_count, byte_count, shift = astuple(word_format)
     rows = np.frombuffer(b"".join(vectors), np.uint8)
     rows = rows.reshape(-1, word_format.compute_size(word_count))
     packed_size = packed_count * byte_count
@@ -75,7 +76,7 @@ def sum_packed_words(
 
 def extend_signs(sums: NDArray[np.uint64], word_format: WordFormat) -> NDArray[np.int64]:
     """Restore the high bits of unmasked sums."""
-    packed_count, byte_count, shift = word_format
+    packed_count, byte_count, shift = astuple(word_format)
     dropped_count, extended = 64 - 8 * byte_count - shift, sums.astype(np.int64)
     extended[:packed_count] = extended[:packed_count] << dropped_count >> dropped_count
     return extended

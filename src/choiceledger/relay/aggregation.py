@@ -1,8 +1,11 @@
 """Adds the masked answers of one relay's nodes to one query."""
 
+import math
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
+from choiceledger.ledger.cohorts import hash_indices
+from choiceledger.privacy.masked_vectors import deduct_overflow, is_intact
 from choiceledger.privacy.word_packing import pack_words, sum_packed_words
 from choiceledger.protocol import (
     AnswerCounts,
@@ -25,6 +28,7 @@ class _Part(NamedTuple):
     offset: int
     eligible_count: int
     query: NodeQuery
+    session_checksum: int
 
 
 class Aggregation:
@@ -48,23 +52,44 @@ class Aggregation:
         self.pending: dict[str, _Part] = {}
         self.reported_progress: QueryProgress | None = None
         self._late_positions: tuple[int, ...] = ()
-        self._has_answered = bytearray(len(batch.nodes))
-        self._included = bytearray(len(batch.eligibility))
-        self._masked_vectors: list[bytes] = []
-        self._represented_count = 0.0
+        self._answers: list[tuple[_Part, NodeAnswer]] = []
+        self._included_count = 0
+        self._repeated_names: set[str] = set()
+        self._has_created_sum = False
         self._answer_size = batch.query.word_format.compute_size(batch.masked_word_count)
         committed, packed_candidates = batch.query.split_candidates()
-        offset = 0
+        offset, checksums = 0, hash_indices([node[1] for node in batch.nodes]).tolist()
         for position, (name, session_index, size) in enumerate(batch.nodes):
             if sessions.get(name) == session_index < batch.query.index:
                 eligibility = batch.eligibility[offset : offset + size]
                 query = NodeQuery(committed, session_index, eligibility, packed_candidates)
-                self.pending[name] = _Part(position, offset, count_residents(eligibility), query)
+                self.pending[name] = _Part(
+                    position, offset, count_residents(eligibility), query, checksums[position]
+                )
             offset += size
         self.awaited = dict.fromkeys(name for name in self.pending if name not in stragglers)
 
+    def is_corrupt(self, name: str, answer: NodeAnswer) -> bool:
+        """Return whether answer is one that could be added, but for its check words."""
+        part = self.pending.get(name)
+        return (
+            part is not None
+            and answer.session_index == part.query.session_index
+            and len(answer.masked_words) == self._answer_size
+            and not self._is_intact(part, answer)
+        )
+
+    def admit_repeat(self, name: str) -> bool:
+        """Return whether to ask name again after a corrupt answer. A node gets one more try."""
+        is_first = name not in self._repeated_names
+        self._repeated_names.add(name)
+        return is_first
+
     def add_answer(self, name: str, answer: NodeAnswer) -> bool:
-        """Add answer, unless it would spoil the seal. Return whether it was the last one."""
+        """Add answer, unless it would spoil the seal. Return whether it was the last one.
+
+        The caller has checked `is_corrupt`.
+        """
         part = self.pending.pop(name, None)
         if part is None or not self.awaited:
             return False
@@ -76,10 +101,8 @@ class Aggregation:
             and not int.from_bytes(answer.included) & ~int.from_bytes(eligibility)
             and 0 <= answer.represented_count <= MAX_WEIGHT * part.eligible_count
         ):
-            self._has_answered[part.position] = 1
-            self._included[part.offset : part.offset + len(eligibility)] = answer.included
-            self._masked_vectors.append(answer.masked_words)
-            self._represented_count += answer.represented_count
+            self._answers.append((part, answer))
+            self._included_count += count_residents(answer.included)
         self.awaited.pop(name, None)
         return not self.awaited
 
@@ -98,8 +121,8 @@ class Aggregation:
         if not is_reported and any(part.eligible_count for part in parts):
             return None
         counts = AnswerCounts(
-            len(self._masked_vectors),
-            count_residents(self._included),
+            len(self._answers),
+            self._included_count,
             sum(part.eligible_count for part in parts),
         )
         unanswered_count = sum(self.pending[name].eligible_count for name in self.awaited)
@@ -131,17 +154,32 @@ class Aggregation:
         return list(self.awaited) if is_long and is_minority else []
 
     def create_partial_sum(self) -> PartialSum:
+        """A repeat may be due to a corrupt sum, so it leaves out the answers that are corrupt."""
+        if self._has_created_sum:
+            self._answers = [each for each in self._answers if self._is_intact(*each)]
+        self._has_created_sum = True
+        has_answered = bytearray(len(self.batch.nodes))
+        included = bytearray(len(self.batch.eligibility))
+        for part, answer in self._answers:
+            has_answered[part.position] = 1
+            included[part.offset : part.offset + len(answer.included)] = answer.included
         word_count, word_format = self.batch.masked_word_count, self.batch.query.word_format
-        masked_sum = sum_packed_words(self._masked_vectors, word_count, word_format)
+        vectors = [answer.masked_words for _, answer in self._answers]
+        masked_sum = sum_packed_words(vectors, word_count, word_format)
+        deduct_overflow(masked_sum, word_format)
         return PartialSum(
             self.batch.query.view_id,
             self.batch.query.hash,
-            bytes(self._has_answered),
-            bytes(self._included),
+            bytes(has_answered),
+            bytes(included),
             pack_words(masked_sum, word_format),
             self._late_positions,
-            self._represented_count,
+            math.fsum(answer.represented_count for _, answer in self._answers),
         )
+
+    def _is_intact(self, part: _Part, answer: NodeAnswer) -> bool:
+        word_count, word_format = self.batch.masked_word_count, self.batch.query.word_format
+        return is_intact(answer.masked_words, part.session_checksum, word_count, word_format)
 
     def _iterate_responsive_parts(self, is_silent: Callable[[str], bool]) -> Iterator[_Part]:
         return (self.pending[name] for name in self.awaited if not is_silent(name))

@@ -3,6 +3,7 @@
 The driver reports events and calls tick() every TICK_INTERVAL_MS.
 """
 
+import logging
 import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
@@ -11,8 +12,11 @@ from msgspec.structs import replace
 
 from choiceledger.consensus.entries import Member
 from choiceledger.consensus.timing import RunningClock
+from choiceledger.ledger.faults import FaultKind
 from choiceledger.protocol import (
     QUERY_VERSION,
+    FaultNotice,
+    FaultReport,
     HistoryPage,
     HistoryRequest,
     LateNotice,
@@ -37,6 +41,8 @@ from choiceledger.relay.link_timing import LinkTiming
 from choiceledger.relay.stragglers import Stragglers
 from choiceledger.relay.sync_window import SyncWindow
 
+logger = logging.getLogger(__name__)
+
 TICK_INTERVAL_MS = 25
 NODE_TIMEOUT_MS = 3000
 _LEADER_TIMEOUT_MS = 2500
@@ -49,6 +55,8 @@ _NO_VIEW = View(0, b"", ())
 _ISOLATED_VIEW = View(0, b"", (), is_isolated=True)
 # Every operator sends an OperatorList every 2 s.
 _OPERATOR_TIMEOUT_MS = 3000
+# Corrupt answers from two nodes within this time count against the relay.
+_COMMON_CAUSE_WINDOW_MS = 3_600_000
 
 
 @dataclass(slots=True)
@@ -98,6 +106,8 @@ class RelayCore:
         self._aggregations: dict[bytes, Aggregation] = {}
         self._oldest_open_indices: dict[str, int] = {}
         self._stragglers: dict[str, Stragglers] = {}
+        # The sender and the time of the latest corrupt answer.
+        self._last_corruption = "", -math.inf
 
     def advance_clock(self, now_ms: float) -> None:
         self._clock.advance(now_ms)
@@ -143,6 +153,8 @@ class RelayCore:
                 self._set_mirrored(name, node.timing.needs_mirror)
             case HistoryRequest():
                 self._send_to_leader(replace(message, node_name=name))
+            case FaultReport() if message.kind in (FaultKind.ANSWER, FaultKind.KNOWN_ANSWER):
+                self._send_to_leader(replace(message, node_name=name))
             case SyncRequest():
                 self._sync_window.add_request(name, message)
                 self._forward_sync_requests()
@@ -163,6 +175,10 @@ class RelayCore:
                 self._forward_sync_requests()
                 if message.node_name in self._nodes:
                     self._send(message.node_name, message)
+            case FaultNotice(node_name=""):
+                logger.error("%s", message.text)
+            case FaultNotice() if message.node_name in self._nodes:
+                self._send(message.node_name, message)
             case OperatorList() if name == self._leader_name:
                 self.members = dict.fromkeys(message.members)
             case OperatorList() if self._leader_name is None:
@@ -302,6 +318,12 @@ class RelayCore:
 
     def _handle_answer(self, name: str, answer: NodeAnswer) -> None:
         aggregation = self._aggregations.get(answer.query_hash)
+        if aggregation and aggregation.is_corrupt(name, answer):
+            self._report_corrupt_answer(name, aggregation.batch.query.index)
+            if aggregation.admit_repeat(name):
+                self._send_query(name, aggregation.pending[name].query)
+                return
+            answer = replace(answer, masked_words=b"")
         for job_id, stragglers in self._stragglers.items():
             is_open = aggregation is not None and aggregation.batch.job_id == job_id
             if aggregation and aggregation.batch.query.open_predecessor_index:
@@ -312,6 +334,18 @@ class RelayCore:
                 self._status_due_ms = 0
         if aggregation:
             self._report_if(aggregation.add_answer(name, answer), aggregation)
+
+    def _report_corrupt_answer(self, name: str, query_index: int) -> None:
+        """The node checked the answer too, so the fault is in either's memory since then.
+
+        A faulty relay would otherwise have its nodes quarantined one by one.
+        """
+        logger.warning("The answer of node %s to query %d is corrupt", name, query_index)
+        (last_name, last_ms), now_ms = self._last_corruption, self._clock.elapsed_ms
+        is_own_fault = name != last_name and now_ms < last_ms + _COMMON_CAUSE_WINDOW_MS
+        self._last_corruption = name, now_ms
+        node_name = "" if is_own_fault else name
+        self._send_to_leader(FaultReport(FaultKind.TRANSFER, query_index, node_name))
 
     def _set_session(self, name: str, session_index: int) -> None:
         node = self._nodes[name]

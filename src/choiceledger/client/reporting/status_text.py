@@ -4,6 +4,7 @@ from choiceledger.api.status import JobReport, NodeReport
 from choiceledger.api.times import format_time
 from choiceledger.client.reporting.formatting import format_table
 from choiceledger.client.status import ConsortiumStatus, OperatorProbe
+from choiceledger.ledger.faults import FaultSummary
 
 _MAX_NAME_LENGTH = 32
 _MAX_NODE_ROW_COUNT = 100
@@ -42,6 +43,10 @@ def format_status(status: ConsortiumStatus) -> str:
             list(map(_format_job, jobs)),
         ),
         (
+            ["FAULTY", "FAULTS", "LAST FAULT", "QUARANTINED UNTIL", "CAUSE"],
+            list(map(_format_fault, status.faults or [])),
+        ),
+        (
             ["NODE", "STATE", "RESIDENTS", "LAST HEARD"],
             list(map(_format_node, nodes[:_MAX_NODE_ROW_COUNT])),
         ),
@@ -77,6 +82,11 @@ def _format_job(job: JobReport) -> list[str]:
         format_time(job.updated_at_ms) if job.step else "",
         job.reason,
     ]
+
+
+def _format_fault(fault: FaultSummary) -> list[str]:
+    end = "" if fault.quarantine_end_ms is None else format_time(fault.quarantine_end_ms)
+    return [fault.name, str(fault.fault_count), format_time(fault.time_ms), end, fault.cause]
 
 
 def _format_node(node: NodeReport) -> list[str]:

@@ -15,8 +15,9 @@ from choiceledger.ledger.entries import (
     HistoriesMerged,
     JobCancelledByAdministrator,
     JobLimitsSet,
+    QuarantineEnded,
 )
-from choiceledger.ledger.outcomes import ErrorCode, require
+from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.http.admission import RequestClass
 from choiceledger.operator.http.job_requests import validate_label
@@ -81,6 +82,15 @@ async def revoke_credential(call: Call) -> api.RevocationResult:
         return api.RevocationResult(name, commit_index, True)
     similar_names = find_similar_names(name, known_names - state.revoked_names)
     return api.RevocationResult(name, commit_index, False, similar_names)
+
+
+async def reinstate_process(call: Call) -> api.ReinstatementResult:
+    service, name = call.service, call.decode_body(api.Reinstatement).name
+    if (history := service.state.faults.histories.get(name)) is None:
+        message = f"no fault is recorded for {name!r}; `choiceledger status` lists the faults"
+        raise RejectedError(ErrorCode.STALE, message)
+    entry = QuarantineEnded(name, history.fault_count, call.caller.name, service.get_time_ms())
+    return api.ReinstatementResult(name, entry.fault_count, await service.submit(entry))
 
 
 def find_similar_names(name: str, known_names: set[str]) -> tuple[str, ...]:
@@ -157,6 +167,7 @@ ROUTES = (
     Route("GET", api.MEMBERSHIP_PATH, get_membership, _ADMINISTRATORS, _CLASS),
     Route("POST", api.MEMBERSHIP_PATH, change_membership, _ADMINISTRATORS, _CLASS),
     Route("POST", api.REVOCATIONS_PATH, revoke_credential, _ADMINISTRATORS, _CLASS),
+    Route("POST", api.REINSTATEMENTS_PATH, reinstate_process, _ADMINISTRATORS, _CLASS),
     Route("GET", api.LIMITS_PATH, get_limits, _ADMINISTRATORS, _CLASS),
     Route("POST", api.LIMITS_PATH, change_limits, _ADMINISTRATORS, _CLASS),
     Route("POST", api.CANCELLATIONS_PATH, cancel_job, _ADMINISTRATORS, _CLASS),

@@ -37,6 +37,7 @@ def collect_operator_metrics(report: OperatorReport) -> Iterator[Metric]:
         ("registered_nodes", "Data nodes on the ledger.", report.registered_node_count),
         ("ready_nodes", "Data nodes that can answer a query.", report.ready_node_count),
         ("slow_nodes", "Ready data nodes that delay queries.", report.slow_node_count),
+        ("quarantined", "Quarantined nodes, relays and operators.", report.quarantined_count),
         ("enrolled_residents", "Residents on the ledger.", report.resident_count),
         ("ready_residents", "Residents of ready data nodes.", report.ready_resident_count),
         (

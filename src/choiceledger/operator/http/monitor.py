@@ -10,6 +10,7 @@ from aiohttp import web
 from choiceledger.api.health import OperatorState, assess_health
 from choiceledger.api.status import JobReport, NodeReport, NodeState, OperatorReport
 from choiceledger.consensus.replica import ReplicaRole
+from choiceledger.ledger.faults import FaultSummary
 from choiceledger.ledger.jobs import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.operator.http.service import HttpService
@@ -106,6 +107,9 @@ class Monitor:
             is_fleet_known=status.is_fleet_known,
             expected_relay_count=len(service.credentials.relay_addresses),
             has_clock_disagreement=status.has_clock_disagreement,
+            quarantined_count=len(
+                service.state.faults.quarantined_names - service.state.revoked_names
+            ),
         )
         expiry_times_ms = {report.name: report.certificate_expires_at_ms}
         observation = report.create_observation(report.time_ms, states, expiry_times_ms)
@@ -138,11 +142,19 @@ class Monitor:
         presences = await self._service.list_node_presences()
         if presences is None:
             return None
+        quarantined_names = self._service.state.faults.quarantined_names
         return [
             NodeReport(node.name, state, node.resident_count, node.last_heard_ms)
             for node in presences
-            if (state := _classify_node(node))
+            if (state := _classify_node(node, node.name in quarantined_names))
         ]
+
+    async def list_faults(self) -> list[FaultSummary]:
+        """Return the unrevoked processes that are quarantined, or that one more fault would be."""
+        await self._service.refresh_view()
+        state = self._service.state
+        summaries = state.faults.list_summaries(self._service.get_time_ms())
+        return [each for each in summaries if each.name not in state.revoked_names]
 
     def _record_waiting_jobs(self) -> None:
         time_ms = self._service.get_time_ms()
@@ -161,7 +173,9 @@ class Monitor:
         return not has_leader or self._service.get_time_ms() > deadline_ms
 
 
-def _classify_node(node: NodePresence) -> NodeState | None:
+def _classify_node(node: NodePresence, is_quarantined: bool) -> NodeState | None:
+    if is_quarantined:
+        return NodeState.QUARANTINED
     if node.is_outdated:
         return NodeState.OUTDATED
     if not node.is_ready:

@@ -3,6 +3,7 @@
 from aiohttp import web
 
 from choiceledger.api.status import MONITORING_ROLES, JobReport, NodeReport, OperatorReport
+from choiceledger.ledger.faults import FaultSummary
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.operator.http import metrics
 from choiceledger.operator.http.admission import RequestClass
@@ -28,6 +29,10 @@ async def list_nodes(call: Call) -> list[NodeReport]:
     if nodes is None:
         raise RejectedError(ErrorCode.REFUSED, "only the leader tracks the data nodes")
     return nodes
+
+
+async def list_faults(call: Call) -> list[FaultSummary]:
+    return await call.request.app[MONITOR].list_faults()
 
 
 async def get_operator_metrics(call: Call) -> web.Response:
@@ -60,6 +65,7 @@ ROUTES = tuple(
         ("/v1/status", get_report, PUBLIC),
         ("/v1/status/jobs", list_jobs, _ROLES),
         ("/v1/status/nodes", list_nodes, _ROLES),
+        ("/v1/status/faults", list_faults, _ROLES),
         ("/metrics", get_operator_metrics, PUBLIC),
         ("/metrics/jobs", get_job_metrics, _ROLES),
         ("/metrics/nodes", get_node_metrics, _ROLES),

@@ -32,6 +32,9 @@ _NODES_ASSIGNED_PER_MS = 100
 # A job may last only seconds, so its slow nodes are reported for this long afterwards.
 _SLOW_NODE_RETENTION_MS = 300_000
 
+# What assignments depend on: the sessions' revision, the residents' number, and who is left out.
+_Revision = tuple[int, int, frozenset[str]]
+
 
 @dataclass(frozen=True)
 class Assignment:
@@ -55,7 +58,7 @@ class _Relay:
     heard_ms: float
     status: RelayStatus
     assignment: Assignment | None = None
-    revision: tuple[int, int] = (0, 0)
+    revision: _Revision | None = None
     silence: SilenceTimeout = field(
         default_factory=lambda: SilenceTimeout(_MIN_RELAY_TIMEOUT_MS, _MAX_RELAY_TIMEOUT_MS)
     )
@@ -86,7 +89,8 @@ class Fleet:
         self._tally, self._tally_ms = PresenceTally(), ledger.now_ms
         self._relays: dict[str, _Relay] = {}
         self._assignments: dict[str, Assignment] = {}
-        self._assigned_revision: tuple[int, int] | None = None
+        self._assigned_revision: _Revision | None = None
+        self._excluded_relay_names = frozenset[str]()
         self._padded_rosters: dict[int, tuple[int, NDArray[np.intp]]] = {}
         # By node name: when a node that is not ready was last heard, and when one was last slow.
         self._heard_ms: dict[str, float] = {}
@@ -105,7 +109,8 @@ class Fleet:
 
     def _has_regained_nodes(self) -> bool:
         """Return whether only nodes that the previous view also lacked are missing."""
-        return self._connected_names - self._ledger.state.revoked_names <= {
+        names = self._connected_names - self._ledger.state.revoked_names
+        return names - self._excluded_relay_names <= {
             name for name, relay in self._relays.items() if relay.status.has_regained_nodes
         }
 
@@ -113,7 +118,7 @@ class Fleet:
         return relay_name in self._relays
 
     def record_status(self, relay_name: str, status: RelayStatus) -> None:
-        if status.view_id != self.view.view_id:
+        if status.view_id != self.view.view_id or relay_name in self._excluded_relay_names:
             return
         if status.query_version < QUERY_VERSION:
             names = tuple(name for name, _ in status.ready_nodes)
@@ -145,6 +150,7 @@ class Fleet:
         for name, relay in list(self._relays.items()):
             if now_ms > relay.heard_ms + relay.silence.timeout_ms:
                 self.remove_relay(name)
+        self._exclude_quarantined_relays()
         if now_ms >= self._view_sent_ms + _VIEW_INTERVAL_MS:
             self._broadcast_view()
             self._update_summary(self.summary.ready_node_count, self.summary.ready_resident_count)
@@ -170,9 +176,16 @@ class Fleet:
             self._broadcast_view()
 
     def get_assignments(self) -> dict[str, Assignment]:
-        """Return the nodes whose reported session is their current one, by relay name."""
+        """Return the nodes whose reported session is their current one, by relay name.
+
+        A quarantined node is in none, and so is absent like a node that has stopped.
+        """
         state = self._ledger.state
-        revision = (state.registry.session_revision, len(state.consent))
+        revision = (
+            state.registry.session_revision,
+            len(state.consent),
+            state.faults.quarantined_names,
+        )
         if revision != self._assigned_revision:
             self._assigned_revision, self._assigned_ms = revision, self._ledger.now_ms
             self._assignments = self._assign_nodes(revision)
@@ -281,12 +294,22 @@ class Fleet:
     def _record_heard_time(self, name: str, heard_ms: float) -> None:
         self._heard_ms[name] = max(heard_ms, self._heard_ms.get(name, heard_ms))
 
-    def _broadcast_view(self) -> None:
-        self._view_sent_ms = self._ledger.now_ms
-        for relay_name in sorted(self._connected_names - self._ledger.state.revoked_names):
-            self._send(relay_name, self.view)
+    def _exclude_quarantined_relays(self) -> None:
+        """They stay in use while there is no other relay. Their sums are checked all the same."""
+        names = self._ledger.state.faults.quarantined_names
+        self._excluded_relay_names = names if self._relays.keys() - names else frozenset()
+        for name in self._relays.keys() & self._excluded_relay_names:
+            self.remove_relay(name)
 
-    def _assign_nodes(self, revision: tuple[int, int]) -> dict[str, Assignment]:
+    def _broadcast_view(self) -> None:
+        """An excluded relay passes on that it is isolated, so its nodes move to other relays."""
+        self._view_sent_ms = self._ledger.now_ms
+        isolated_view = View(self.view.term, b"", (), QUERY_VERSION, is_isolated=True)
+        for relay_name in sorted(self._connected_names - self._ledger.state.revoked_names):
+            is_excluded = relay_name in self._excluded_relay_names
+            self._send(relay_name, isolated_view if is_excluded else self.view)
+
+    def _assign_nodes(self, revision: _Revision) -> dict[str, Assignment]:
         """Only a relay whose nodes have changed, or overlap with another's, costs time per node."""
         assignments = {}
         is_assigned = np.zeros(len(self._ledger.state.registry.nodes), np.bool_)
@@ -304,8 +327,9 @@ class Fleet:
     def _create_assignment(self, status: RelayStatus, taken_indices: Iterable[int]) -> Assignment:
         registry, consent = self._ledger.state.registry, self._ledger.state.consent
         nodes, node_indices, resident_count, assigned = [], [], 0, set(taken_indices)
+        excluded_names = self._ledger.state.faults.quarantined_names
         for name, session_index in status.ready_nodes:
-            node = registry.nodes_by_name.get(name)
+            node = None if name in excluded_names else registry.nodes_by_name.get(name)
             session = node and registry.sessions.get(node.index)
             if node and session and session.index == session_index and node.index not in assigned:
                 assigned.add(node.index)

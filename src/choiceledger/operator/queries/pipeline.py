@@ -15,16 +15,19 @@ from dataclasses import dataclass
 import numpy as np
 
 from choiceledger.ledger import entries
+from choiceledger.ledger.faults import FaultKind
 from choiceledger.ledger.jobs import Job, JobState, Query, Seal
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError
-from choiceledger.ledger.query_table import has_valid_check_words, validate_plan
+from choiceledger.ledger.query_table import validate_plan
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.messages import PeerMessage, ShareReply
 from choiceledger.operator.peers import PeerMonitor
+from choiceledger.operator.queries.faults import FaultRecorder
 from choiceledger.operator.queries.fleet import Fleet
 from choiceledger.operator.queries.outages import OutageGate, Silences
 from choiceledger.operator.queries.planners import PlannerCache
-from choiceledger.operator.queries.rounds import ShareCollection, SumCollection
+from choiceledger.operator.queries.rounds import SumCollection
+from choiceledger.operator.queries.unmasking import ShareCollection
 from choiceledger.protocol import OperatorToRelay, PartialSum, QueryProgress
 from choiceledger.queries.node_weights import add_offline_imbalance
 from choiceledger.queries.records import NodeImbalance, QueryPlan
@@ -53,6 +56,7 @@ class LeaderContext:
     send_to_peer: Callable[[str, PeerMessage], None]
     send_to_relay: Callable[[str, OperatorToRelay], None]
     recovered_index: int
+    faults: FaultRecorder
 
 
 @dataclass
@@ -137,6 +141,9 @@ class QueryPipeline:
             if outcome.error is ErrorCode.INVALID:
                 logger.error("Entry %d is invalid: %s", outcome.index, outcome.message)
                 self.invalid_message = outcome.message
+            elif outcome.error is ErrorCode.CORRUPT:
+                assert isinstance(entry, entries.CohortSealed | entries.StepCommitted)
+                self._context.faults.record_own_fault(entry.query_index)
 
         self.proposed_index = self._ledger.propose(entry, record_outcome)
         return self.proposed_index
@@ -155,10 +162,15 @@ class QueryPipeline:
                     count = self._outage.count_spare_residents(job, query.eligible_count, time_ms)
                     calibration = self._outage.compute_calibration(job, self._silent_indices)
                     run.sums = SumCollection(
-                        self._ledger, self._fleet, *arguments, count, calibration
+                        self._ledger, self._fleet, context.faults, *arguments, count, calibration
                     )
                 run.shares = run.shares or ShareCollection(
-                    self._ledger, context.send_to_peer, query, context.peers.list_reachable_peers()
+                    self._ledger,
+                    context.faults,
+                    context.send_to_peer,
+                    job,
+                    query,
+                    context.peers.list_reachable_peers(),
                 )
             if not query.seal:
                 predecessor_index = predecessor_index or query.index
@@ -297,6 +309,8 @@ class QueryPipeline:
             try:
                 state.validate_seal(job, query, seal)
             except RejectedError as error:
+                if error.code is ErrorCode.CORRUPT:
+                    self._record_corrupt_seal(query, sums)
                 self._abandon_queries(query, str(error))
                 self._back_off(_MIN_BACKOFF_MS)
                 return False
@@ -319,24 +333,29 @@ class QueryPipeline:
             self._back_off(_MIN_BACKOFF_MS * 2 ** min(self._undersized_query_count - 2, 16))
         return False
 
+    def _record_corrupt_seal(self, query: Query, sums: SumCollection) -> None:
+        """Each partial sum was intact on arrival, but its residents were not checked then."""
+        if relay_name := sums.find_wrong_cohort():
+            self._context.faults.record_fault(relay_name, FaultKind.PARTIAL_SUM, query.index)
+        else:
+            self._context.faults.record_own_fault(query.index)
+
     def _unmask_query(
         self, job: Job, query: Query, seal: Seal, time_ms: int
     ) -> entries.StepCommitted | None:
         """Propose and return the query's step, once its shares and its planner's result are in."""
         shares, planners = self._runs[query.index].shares, self._context.planners
         assert shares is not None
-        if not shares.is_complete:
-            if shares.has_failed:
-                self._void_query(job, query, "the mask keys are lost")
-            else:
-                shares.retry_requests()
-        elif not planners.is_computing(job):
-            sums = shares.unmask_sum(seal)
-            if not has_valid_check_words(job, sums):
-                self._void_query(job, query, "the check words do not match the cohort")
-            elif step := planners.create_step(job, sums, time_ms):
+        if shares.is_complete and planners.is_computing(job):
+            return None
+        if sums := shares.unmask_sum(job, seal):
+            if step := planners.create_step(job, sums, time_ms):
                 self.propose_entry(step)
-                return step
+            return step
+        if reason := shares.find_failure():
+            self._void_query(job, query, reason)
+        else:
+            shares.retry_requests()
         return None
 
     def _abandon_queries(self, oldest_query: Query, reason: str) -> None:

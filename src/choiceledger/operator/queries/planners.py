@@ -5,11 +5,11 @@ A job has one request at the worker at a time, so jobs take turns and the queue 
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
 
-from choiceledger.ledger.cohorts import CHECK_WORD_COUNT
 from choiceledger.ledger.entries import FORMAT_VERSION, QueryOpened, StepCommitted, decode_entry
 from choiceledger.ledger.jobs import Job, Query, Seal, Step
 from choiceledger.ledger.query_table import decide_job_step
@@ -22,6 +22,7 @@ from choiceledger.operator.workers.messages import (
     PlanRequest,
     PlanResult,
 )
+from choiceledger.privacy.masked_vectors import read_check_word
 from choiceledger.privacy.noise import compute_node_noise_scale
 from choiceledger.privacy.units import QUANTIZED_NORM
 from choiceledger.queries.records import (
@@ -50,8 +51,11 @@ class _Progress:
 
 
 class PlannerCache:
-    def __init__(self, ledger: LocalLedger, link: WorkerLink) -> None:
-        self._ledger = ledger
+    def __init__(
+        self, ledger: LocalLedger, link: WorkerLink, report_fault: Callable[[int], None]
+    ) -> None:
+        """report_fault is given the index of a query whose sums reached the worker corrupt."""
+        self._ledger, self._report_fault = ledger, report_fault
         self._worker = WorkerClient(link)
         self._progress: dict[str, _Progress] = {}
 
@@ -71,6 +75,10 @@ class PlannerCache:
         progress = self._progress.get(result.key.job_id)
         if progress and progress.key == result.key:
             progress.result = result
+            if result.is_corrupt:
+                self._report_fault(progress.last_query_index)
+                del self._progress[result.key.job_id]  # The next tick starts a replay.
+                return
             if job := self._ledger.state.jobs.active.get(result.key.job_id):
                 self._replay_steps(job)
 
@@ -117,7 +125,7 @@ class PlannerCache:
                 accepted_index,
                 job.remaining_rho_units,
             )
-            self._send_step(job, query.index, query.hash, step_result)
+            self._send_step(job, query.index, query.hash, step_result, sums)
             return None
         if result.estimate is None:
             raise PlannerError(result.failure)
@@ -151,21 +159,27 @@ class PlannerCache:
                 step.accepted_index,
                 remaining_rho_units,
             )
-            self._send_step(job, opening.index, opening.hash, result)
+            self._send_step(job, opening.index, opening.hash, result, committed.sums)
         return progress.result
 
-    def _send_step(self, job: Job, query_index: int, query_hash: bytes, result: StepResult) -> None:
+    def _send_step(
+        self, job: Job, query_index: int, query_hash: bytes, result: StepResult, sums: bytes
+    ) -> None:
         progress = self._progress[job.job_id]
         progress.step_count += 1
         progress.last_query_index = query_index
-        self._request_plan(job, query_hash, result)
+        self._request_plan(job, query_hash, result, read_check_word(sums, -1))
 
     def _request_plan(
-        self, job: Job, step_hash: bytes, update: PlannerStart | StepResult | None
+        self,
+        job: Job,
+        step_hash: bytes,
+        update: PlannerStart | StepResult | None,
+        checksum: int | None = None,
     ) -> None:
         progress = self._progress[job.job_id]
         key = PlanKey(job.job_id, step_hash, job.remaining_rho_units)
-        self._worker.send_request(PlanRequest(key, progress.key.step_hash, update))
+        self._worker.send_request(PlanRequest(key, progress.key.step_hash, update, checksum))
         progress.key, progress.result = key, None
 
 
@@ -195,7 +209,7 @@ def _create_result(
     return StepResult(
         plan,
         seal.cohort_size,
-        unit * np.frombuffer(sums, "<i8")[:-CHECK_WORD_COUNT],
+        unit * np.frombuffer(sums, "<i8", plan.word_count),
         unit * math.ceil(scale) * math.sqrt(node_count),
         accepted_index,
         remaining_rho_units,

@@ -2,6 +2,8 @@
 
 import math
 
+from msgspec.structs import astuple
+
 from choiceledger.ledger.entries import QueryOpened
 from choiceledger.protocol import AnswerCounts
 
@@ -44,7 +46,7 @@ class Quorum:
     def record_counts(
         self, relay_name: str, counts: AnswerCounts, now_ms: float, silent_count: int = 0
     ) -> None:
-        fields = zip(self._total, counts, self.counts[relay_name], strict=True)
+        fields = zip(*map(astuple, (self._total, counts, self.counts[relay_name])), strict=True)
         total = self._total = AnswerCounts(*(value + new - old for value, new, old in fields))
         self.counts[relay_name], self._silent_counts[relay_name] = counts, silent_count
         if (

@@ -1,34 +1,35 @@
-"""The two exchanges of a query: collecting the relays' sums, and collecting the mask's shares."""
+"""The first exchange of a query: collecting the relays' sums. `unmasking` has the second."""
 
-from collections import Counter
-from collections.abc import Callable, Collection
+import itertools
+from collections.abc import Callable
 
 import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.ledger.absences import Absences, classify_absences
 from choiceledger.ledger.cohorts import (
-    CHECK_WORD_COUNT,
+    compute_cohort_checksum,
+    compute_session_checksum,
     compute_session_digest,
-    decode_indices,
     encode_indices,
 )
 from choiceledger.ledger.consent import extend_column
 from choiceledger.ledger.entries import CohortSealed
+from choiceledger.ledger.faults import FaultKind
 from choiceledger.ledger.job_table import SEAL_GRACE_MS
-from choiceledger.ledger.jobs import Job, Query, Seal
+from choiceledger.ledger.jobs import Job, Query
 from choiceledger.operator.local_ledger import LocalLedger
-from choiceledger.operator.messages import PeerMessage, ShareReply, ShareRequest
+from choiceledger.operator.queries.faults import FaultRecorder
 from choiceledger.operator.queries.fleet import Fleet
 from choiceledger.operator.queries.quorum import Quorum
-from choiceledger.privacy.masks import list_key_holders
-from choiceledger.privacy.noise import compute_node_noise_scale
-from choiceledger.privacy.word_packing import (
-    WordFormat,
-    choose_word_format,
-    extend_signs,
-    sum_packed_words,
+from choiceledger.privacy.masked_vectors import (
+    CHECK_WORD_COUNT,
+    COHORT_INDEX,
+    is_intact,
+    read_check_word,
 )
+from choiceledger.privacy.noise import compute_node_noise_scale
+from choiceledger.privacy.word_packing import WordFormat, choose_word_format, sum_packed_words
 from choiceledger.protocol import (
     AnswerCounts,
     CommittedQuery,
@@ -43,10 +44,6 @@ from choiceledger.queries.node_weights import WeightCalibration
 from choiceledger.queries.records import NodeImbalance
 
 _BATCH_RETRY_INTERVAL_MS = 2000
-_SHARE_RETRY_INTERVAL_MS = 250
-_SESSIONS_UNMASKED_PER_MS = 20
-# 5 minutes without any holder of a key. Ticks do not count a pause of this operator.
-_SHARE_TIMEOUT_TICK_COUNT = 15_000
 
 
 def derive_word_format(query: Query) -> WordFormat:
@@ -61,13 +58,15 @@ def derive_word_format(query: Query) -> WordFormat:
 class SumCollection:
     """Sends a committed query to the relays and adds their partial sums.
 
-    Each node is in one relay's batch, and each relay's sum is added once.
+    Each node is in one relay's batch, and each relay's sum is added once. A relay whose sum is
+    corrupt is asked once more, and then counts as lost.
     """
 
     def __init__(
         self,
         ledger: LocalLedger,
         fleet: Fleet,
+        faults: FaultRecorder,
         send: Callable[[str, OperatorToRelay], None],
         job: Job,
         query: Query,
@@ -82,7 +81,9 @@ class SumCollection:
         self._is_late = np.zeros_like(self.has_answered)
         self._sent_cutoffs: dict[str, QueryCutoff] = {}
         self._ledger, self._fleet, self._send, self._query = ledger, fleet, send, query
-        self._assignments = fleet.get_assignments()
+        self._assignments, self._faults = fleet.get_assignments(), faults
+        self._repeated_names: set[str] = set()
+        self._cohort_checksums: dict[str, tuple[bytes, int]] = {}
         self._retry_ms = ledger.now_ms + _BATCH_RETRY_INTERVAL_MS
         self._deadline_ms = ledger.now_ms + job.submission.timeout_ms + SEAL_GRACE_MS / 2
         word_count = query.entry.plan.word_count + CHECK_WORD_COUNT
@@ -167,10 +168,7 @@ class SumCollection:
         now_ms = self._ledger.now_ms
         for relay_name in list(self._unanswered):
             if not self._fleet.is_relay_alive(relay_name) or now_ms >= self._deadline_ms:
-                batch = self._unanswered.pop(relay_name)
-                self._spare_node_count -= len(batch.nodes)
-                self._spare_resident_count -= count_residents(batch.eligibility)
-                self._quorum.record_counts(relay_name, AnswerCounts(0, 0, 0), now_ms)
+                self._drop_relay(relay_name)
         if now_ms >= self._retry_ms:
             self._retry_ms, self._sent_cutoffs = now_ms + _BATCH_RETRY_INTERVAL_MS, {}
             for relay_name, batch in self._unanswered.items():
@@ -190,7 +188,14 @@ class SumCollection:
         is_current = (reply.view_id, reply.query_hash) == (self.view_id, self._query.hash)
         if not is_current or relay_name not in self._unanswered:
             return
-        if isinstance(reply, PartialSum):
+        if isinstance(reply, PartialSum) and not self._is_intact(relay_name, reply):
+            self._faults.record_fault(relay_name, FaultKind.PARTIAL_SUM, self._query.index)
+            if relay_name in self._repeated_names:
+                self._drop_relay(relay_name)
+            else:
+                self._repeated_names.add(relay_name)
+                self._send(relay_name, self._unanswered[relay_name])
+        elif isinstance(reply, PartialSum):
             self._add_partial_sum(relay_name, reply)
             counts = AnswerCounts(sum(reply.has_answered), count_residents(reply.included), 0)
             self._quorum.record_counts(relay_name, counts, self._ledger.now_ms)
@@ -199,16 +204,38 @@ class SumCollection:
                 relay_name, reply.counts, self._ledger.now_ms, reply.silent_count
             )
 
+    def find_wrong_cohort(self) -> str:
+        """Return a relay whose residents do not match its nodes' checksums, or an empty string.
+
+        That takes time for each resident, so only a seal that has failed its check asks for it.
+        """
+        for relay_name, (included, checksum) in self._cohort_checksums.items():
+            is_included = np.unpackbits(np.frombuffer(included, np.uint8)).view(np.bool_)
+            indices = self._assignments[relay_name].resident_indices[is_included]
+            if compute_cohort_checksum(indices) != checksum:
+                return relay_name
+        return ""
+
+    def _drop_relay(self, relay_name: str) -> None:
+        batch = self._unanswered.pop(relay_name)
+        self._spare_node_count -= len(batch.nodes)
+        self._spare_resident_count -= count_residents(batch.eligibility)
+        self._quorum.record_counts(relay_name, AnswerCounts(0, 0, 0), self._ledger.now_ms)
+
+    def _is_intact(self, relay_name: str, partial: PartialSum) -> bool:
+        batch = self._unanswered[relay_name]
+        sizes = len(partial.has_answered), len(partial.included)
+        if sizes != (len(batch.nodes), len(batch.eligibility)):
+            return False
+        nodes = itertools.compress(batch.nodes, partial.has_answered)
+        checksum = compute_session_checksum([session_index for _, session_index, _ in nodes])
+        return is_intact(partial.masked_sum, checksum, batch.masked_word_count, self._word_format)
+
     def _add_partial_sum(self, relay_name: str, partial: PartialSum) -> None:
         batch, assignment = self._unanswered.pop(relay_name), self._assignments[relay_name]
-        sizes = len(partial.has_answered), len(partial.included), len(partial.masked_sum)
         word_count, word_format = batch.masked_word_count, self._word_format
-        if sizes != (
-            len(batch.nodes),
-            len(batch.eligibility),
-            word_format.compute_size(word_count),
-        ):
-            return
+        cohort_checksum = read_check_word(partial.masked_sum, COHORT_INDEX)
+        self._cohort_checksums[relay_name] = partial.included, cohort_checksum
         self._masked_sum += sum_packed_words([partial.masked_sum], word_count, word_format)
         self.represented_count += partial.represented_count
         included = np.unpackbits(np.frombuffer(partial.included, np.uint8))
@@ -232,105 +259,3 @@ class SumCollection:
             encode_indices(np.flatnonzero(self._is_late)) if self._is_late.any() else b"",
             imbalance,
         )
-
-
-class ShareCollection:
-    """Obtains one share of the cohort's mask per mask key.
-
-    Each key is first requested from one holder, before the seal, so that the holders divide the
-    work and do it while the nodes compute. Keys still missing after the seal are requested from
-    all their holders.
-    """
-
-    def __init__(
-        self,
-        ledger: LocalLedger,
-        send: Callable[[str, PeerMessage], None],
-        query: Query,
-        reachable_peers: Collection[str],
-    ) -> None:
-        self.query_hash = query.hash
-        self._ledger, self._send, self._query = ledger, send, query
-        self._shares: list[bytes] = []
-        self._retry_ms: float | None = None
-        self._unreachable_tick_count = 0
-        names = list(query.operator_keys)
-        # For each missing key, the operators that may still supply it.
-        self._holders = {
-            key_index: [names[index] for index in holders if query.operator_keys[names[index]]]
-            for key_index, holders in enumerate(list_key_holders(len(names)))
-        }
-        requests: dict[str, list[int]] = {name: [] for name in names}
-        reachable_names = {ledger.replica.name, *reachable_peers}
-        # A tie goes to the holder of the fewest unassigned keys, which evens out the work.
-        unassigned_counts = Counter(name for each in self._holders.values() for name in each)
-
-        def rank_holder(name: str) -> tuple[bool, int, int]:
-            return name not in reachable_names, len(requests[name]), unassigned_counts[name]
-
-        for key_index, holders in self._holders.items():
-            if holders:
-                requests[min(holders, key=rank_holder)].append(key_index)
-                unassigned_counts.subtract(holders)
-        self._first_requests = requests
-        self._send_requests(requests)
-
-    @property
-    def is_complete(self) -> bool:
-        return not self._holders
-
-    @property
-    def has_failed(self) -> bool:
-        has_timed_out = self._unreachable_tick_count >= _SHARE_TIMEOUT_TICK_COUNT
-        return has_timed_out or not all(self._holders.values())
-
-    def tick(self, list_reachable_peers: Callable[[], list[str]]) -> None:
-        """A void loses the query's charge, so a holder that is only slow never causes one."""
-        if self._retry_ms is not None:
-            names = {self._ledger.replica.name, *list_reachable_peers()}
-            self._unreachable_tick_count += any(map(names.isdisjoint, self._holders.values()))
-
-    def announce_seal(self, seal: CohortSealed) -> None:
-        """Have the holders subtract the absent nodes' masks while seal commits."""
-        is_sealed = np.zeros(len(self._query.session_indices), np.bool_)
-        is_sealed[decode_indices(seal.node_indices, len(is_sealed))] = True
-        self._send_requests(self._first_requests, np.packbits(is_sealed).tobytes())
-
-    def retry_requests(self) -> None:
-        """Call this repeatedly once the query is sealed."""
-        now_ms = self._ledger.now_ms
-        if self._retry_ms is not None:
-            if now_ms < self._retry_ms:
-                return
-            requests: dict[str, list[int]] = {}
-            for key_index, holders in self._holders.items():
-                for name in holders:
-                    requests.setdefault(name, []).append(key_index)
-            self._send_requests(requests)
-        # A retry triples every holder's work, so it waits for the time that the work may take.
-        work_ms = len(self._query.sessions) / _SESSIONS_UNMASKED_PER_MS
-        self._retry_ms = now_ms + _SHARE_RETRY_INTERVAL_MS + work_ms
-
-    def add_shares(self, sender_name: str, reply: ShareReply) -> None:
-        expected_size = 8 * (self._query.entry.plan.word_count + CHECK_WORD_COUNT)
-        for key_index, share in reply.shares.items():
-            if sender_name not in self._holders.get(key_index, ()):
-                continue
-            if len(share) == expected_size:
-                self._shares.append(share)
-                del self._holders[key_index]
-            else:
-                self._holders[key_index].remove(sender_name)
-
-    def unmask_sum(self, seal: Seal) -> bytes:
-        shares = np.frombuffer(b"".join(self._shares), "<u8").reshape(len(self._shares), -1)
-        sums = np.frombuffer(seal.masked_sum, "<u8") - shares.sum(axis=0)
-        return extend_signs(sums, derive_word_format(self._query)).tobytes()
-
-    def _send_requests(self, requests: dict[str, list[int]], proposed_nodes: bytes = b"") -> None:
-        index, query_hash = self._query.index, self.query_hash
-        for name, key_indices in requests.items():
-            if key_indices:
-                self._send(
-                    name, ShareRequest(index, query_hash, tuple(key_indices), proposed_nodes)
-                )

@@ -12,9 +12,9 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.ledger.cohorts import CHECK_WORD_COUNT
 from choiceledger.ledger.jobs import Query, Seal
 from choiceledger.ledger.nodes import Session
+from choiceledger.ledger.query_table import count_masked_words
 from choiceledger.operator.keys import EpochKey, KeyKeeper
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.messages import PeerMessage, ShareReply, ShareRequest
@@ -39,6 +39,7 @@ class _PendingQuery:
         requests: the key indices that each requester still awaits.
         shares: by seal hash, then by key index; None while the worker computes it.
         has_changed: whether a request or a result has arrived since the last advance.
+        recomputation_count: that of the latest request.
     """
 
     index: int
@@ -47,6 +48,7 @@ class _PendingQuery:
     proposed_nodes: bytes = b""
     is_sealed: bool = False
     has_changed: bool = True
+    recomputation_count: int = 0
 
 
 class ShareHolder:
@@ -72,6 +74,9 @@ class ShareHolder:
         pending = self._pending.setdefault(request.query_hash, _PendingQuery(request.query_index))
         pending.requests[requester_name], pending.has_changed = request.key_indices, True
         pending.proposed_nodes = request.proposed_nodes
+        if request.recomputation_count not in (0, pending.recomputation_count):
+            self._send_key()  # The fault may be in a cached share, or in a session's key.
+        pending.recomputation_count = request.recomputation_count
         if len(self._pending) > _MAX_PENDING_QUERY_COUNT:
             del self._pending[next(iter(self._pending))]
 
@@ -133,7 +138,8 @@ class ShareHolder:
                 del pending.requests[requester_name]
                 if requester_name in self._ledger.state.membership.names:
                     released = {key_index: shares[key_index] for key_index in key_indices}
-                    self._send(requester_name, ShareReply(query.hash, released))
+                    reply = ShareReply(query.hash, released, pending.recomputation_count)
+                    self._send(requester_name, reply)
 
     def _request_shares(
         self, query: Query, session_indices: NDArray[np.int64], pending: _PendingQuery
@@ -145,7 +151,8 @@ class ShareHolder:
             if self._sent_sessions is not query.sessions:
                 self._sent_sessions = query.sessions
                 self._send_sessions(query.sessions, query.operator_keys)
-            word_count = query.entry.plan.word_count + CHECK_WORD_COUNT
+            job = self._ledger.state.jobs.active[query.entry.job_id]
+            word_count = count_masked_words(job, query)
             request = MaskRequest(query.hash, session_indices, tuple(missing), word_count)
             self._worker.send_request(request)
         return {key_index: share for key_index, share in shares.items() if share is not None}

@@ -36,21 +36,29 @@ class PlannerStart:
 
 @dataclass(frozen=True)
 class PlanRequest:
-    """Asks for the next plans, after applying update to the planner at previous_step_hash."""
+    """Asks for the next plans, after applying update to the planner at previous_step_hash.
+
+    checksum is the released one of a StepResult's sums.
+    """
 
     key: PlanKey
     previous_step_hash: bytes
     update: PlannerStart | StepResult | None
+    checksum: int | None = None
 
 
 @dataclass(frozen=True)
 class PlanResult:
-    """The preceding step's estimate and the next steps' plans, or the failure of either."""
+    """The preceding step's estimate and the next steps' plans, or the failure of either.
+
+    is_corrupt says that the request's sums failed their checksum, so the planner lacks their step.
+    """
 
     key: PlanKey
     estimate: Estimate | None
     plans: tuple[QueryPlan, ...]
     failure: str
+    is_corrupt: bool = False
 
 
 @dataclass(frozen=True)

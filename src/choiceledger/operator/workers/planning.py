@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 
 from choiceledger.operator.workers.messages import (
     JobEnded,
@@ -15,12 +16,15 @@ from choiceledger.operator.workers.messages import (
     PlanRequest,
     PlanResult,
 )
+from choiceledger.privacy.checksums import compute_checksum
+from choiceledger.privacy.units import QUANTIZED_NORM
 from choiceledger.queries.records import (
     MAX_QUERIES_IN_FLIGHT,
     Estimate,
     JobContext,
     JobStoppedError,
     Planner,
+    StepResult,
     Task,
 )
 
@@ -46,6 +50,8 @@ class PlannerWorker:
         if isinstance(message, JobEnded):
             self._jobs.pop(message.job_id, None)
             return None
+        if not _has_intact_sums(message):
+            return PlanResult(message.key, None, (), "", is_corrupt=True)
         job, key = self._update_planner(message), message.key
         if job.planner is None or (job.estimate and job.estimate.progress >= 1):
             return PlanResult(key, job.estimate, (), job.failure or "the search has finished")
@@ -76,6 +82,15 @@ class PlannerWorker:
         except Exception as error:
             job.planner, job.estimate, job.failure = None, None, _report_failure(job_id, error)
         return job
+
+
+def _has_intact_sums(request: PlanRequest) -> bool:
+    """Released sums are far below 2**51, so rounding recovers their integers exactly."""
+    if not isinstance(result := request.update, StepResult) or request.checksum is None:
+        return True
+    with np.errstate(all="ignore"):
+        words = np.rint(result.sums / (result.plan.clip_norm / QUANTIZED_NORM)).astype(np.int64)
+    return compute_checksum(words, result.cohort_size) == request.checksum
 
 
 def _validate_record(record: _Record) -> _Record:

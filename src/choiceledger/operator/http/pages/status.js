@@ -119,6 +119,14 @@ const describeNode = (node, nowMs) => [
   node.resident_count,
 ];
 
+const describeFault = (fault, nowMs) => [
+  createClippedText(fault.name),
+  fault.fault_count,
+  createAge(fault.time_ms, nowMs),
+  fault.quarantine_end_ms === null ? "" : new Date(fault.quarantine_end_ms).toLocaleString(),
+  fault.cause,
+];
+
 // A follower names its leader until an election, even if it no longer hears that operator.
 const hasLeader = (source) => Boolean(source?.reachable_operators.includes(source.leader_name));
 
@@ -193,6 +201,7 @@ async function updatePage() {
   const [error] = await Promise.all([
     updateTable("jobs", describeJob, sourceProbe),
     updateTable("nodes", describeNode, isFleetKnown(sourceProbe?.report) ? sourceProbe : null),
+    updateTable("faults", describeFault, sourceProbe),
   ]);
   getElement("sign-in").hidden = !error;
   getElement("sign-in-error").textContent =
