@@ -132,7 +132,7 @@ class JobChecker:
             ]
             history = [
                 (job.job_id, charge, refusal and (refusal.index, refusal.needed_rho_units), counts)
-                for job, charge, refusal, *counts in filter(
+                for job, charge, refusal, *counts, _ in filter(
                     None, state.jobs.list_participations(row)
                 )
             ]

@@ -69,7 +69,7 @@ def test_coverage_is_weighted_by_budget_and_each_resident_has_a_cause(ledger):
     status = create_status(ledger.get_job(), b"")
     shares = status.coverage.included, status.coverage.offline, status.coverage.unreachable
     assert status.participation == 1 and shares == pytest.approx((0.76, 0.04, 0.2))
-    counts = [ledger.find_participation(row)[3:] for row in (0, 60, 900)]
+    counts = [ledger.find_participation(row)[3:6] for row in (0, 60, 900)]
     assert counts == [(1, 0, 0), (0, 0, 0), (0, 0, 1)]
 
 

@@ -246,7 +246,7 @@ def test_only_a_search_query_has_late_nodes_and_only_within_its_quorum(ledger):
 
     for _ in ("active", "archived"):
         participations = [ledger.find_participation(index) for index in (599, 600, 900)]
-        assert [each[1:] for each in participations] == [
+        assert [each[1:6] for each in participations] == [
             (10, None, 0, 0, 0),
             (0, None, 0, 1, 0),
             (0, None, 0, 0, 1),

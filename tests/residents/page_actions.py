@@ -2,6 +2,12 @@
 
 from playwright.sync_api import expect
 
+RECORD_TEXTS_SCRIPT = """() => {
+  window.texts = new Set();
+  const observer = new MutationObserver(() => window.texts.add(document.body.innerText));
+  observer.observe(document.body, { childList: true, subtree: true });
+}"""
+
 
 def expect_status(page, text):
     expect(page.get_by_role("status")).to_contain_text(text)

@@ -8,17 +8,16 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.cluster.test_node_faults import replace_node
-from tests.residents.page_actions import assert_no_horizontal_scroll, expect_status
+from tests.residents.page_actions import (
+    RECORD_TEXTS_SCRIPT,
+    assert_no_horizontal_scroll,
+    expect_status,
+)
 from tests.residents.public_site import PublicSite
 from tests.residents.support import MARKUP, get_address, pause_processes
 
 JOB_NAME = MARKUP + "x" * 140
 NODE_NAMES = [f"node-{index}" for index in range(4)]
-RECORD_TEXTS_SCRIPT = """() => {
-  window.texts = new Set();
-  const observer = new MutationObserver(() => window.texts.add(document.body.innerText));
-  observer.observe(document.body, { childList: true, subtree: true });
-}"""
 
 
 @pytest.fixture(scope="module")
@@ -78,6 +77,28 @@ def test_missing_nodes_are_named(site, page):
         site.cluster.start_processes(*NODE_NAMES)
     expect_health(page, "Healthy")
     expect(page.locator("#nodes tr")).to_have_count(0)
+
+
+def test_reason_of_a_paused_job_fits_a_phone_and_stays_selected(site, page):
+    cluster = site.cluster
+    open_status(site, page, site.token)
+    cluster.kill_processes(*NODE_NAMES)
+    job_id = cluster.submit_job()
+    try:
+        row = page.locator("#jobs tr", has_text=job_id)
+        expect(row).to_contain_text("paused")
+        reason = row.locator("td").last
+        box = reason.bounding_box()
+        assert box["x"] >= 0 and box["x"] + box["width"] <= page.viewport_size["width"]
+        reason.evaluate("(cell) => getSelection().selectAllChildren(cell)")
+        selection = page.evaluate("getSelection().toString()")
+        age = get_row(page, "node-0").locator("span[title]")
+        expect(age).not_to_have_text(age.inner_text())
+        assert page.evaluate("getSelection().toString()") == selection != ""
+    finally:
+        cluster.run_json("job", "cancel", job_id)
+        cluster.start_processes(*NODE_NAMES)
+    expect_health(page, "Healthy")
 
 
 def test_slow_node_and_the_job_that_it_stalls_are_named(site, page, tmp_path):

@@ -22,6 +22,7 @@ class MembershipDocument(msgspec.Struct, frozen=True):
     vouch_count: int
     operators: tuple[Member, ...]
     revoked_names: tuple[str, ...]
+    former_operator_names: tuple[str, ...] = ()
 
 
 class MembershipChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -94,7 +94,7 @@ class Confirmation(Statement, frozen=True, tag="confirmation"):
 
 
 class Study(msgspec.Struct, frozen=True):
-    """A job that charged or refused a resident, or one of whose queries lacked the resident.
+    """A job that charged, refused or reserved allowance of a resident, or whose query lacked them.
 
     Attributes:
         refused_index: the first query that the resident's allowance did not cover, if any.
@@ -104,6 +104,7 @@ class Study(msgspec.Struct, frozen=True):
             resident's node was late.
         offline_query_count, unreachable_query_count: the queries that omitted the resident, at no
             charge, because the resident was offline or the node was unreachable.
+        reserved_fraction: the share of the allowance that the job may still charge.
     """
 
     job_id: str
@@ -121,6 +122,7 @@ class Study(msgspec.Struct, frozen=True):
     late_query_count: int = 0
     offline_query_count: int = 0
     unreachable_query_count: int = 0
+    reserved_fraction: float = 0.0
 
 
 class Change(msgspec.Struct, frozen=True):

@@ -24,4 +24,5 @@ def create_study(participation: Participation, allowance: int, delta: float) -> 
         late_query_count=participation.late_query_count,
         offline_query_count=participation.offline_query_count,
         unreachable_query_count=participation.unreachable_query_count,
+        reserved_fraction=participation.reserved_rho_units / allowance if allowance else 0.0,
     )

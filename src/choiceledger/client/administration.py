@@ -255,8 +255,8 @@ def _exclude_operator(membership: api.MembershipDocument, name: str, commands: s
     names = [member.name for member in membership.operators]
     if name not in names:
         message = f"unknown operator {name!r}; the operators are {', '.join(names)}"
-        if name not in membership.revoked_names:
-            message += f"; if an earlier attempt removed it, finish with {commands}"
+        if name in membership.former_operator_names and name not in membership.revoked_names:
+            message += f"; an earlier attempt has removed it, so finish with {commands}"
         raise ConsortiumError(message)
     if len(names) == 1:
         raise ConsortiumError(f"{name!r} is the only operator; add another one first")

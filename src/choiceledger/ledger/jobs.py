@@ -116,6 +116,7 @@ class Participation(NamedTuple):
     offline_query_count: int = 0
     late_query_count: int = 0
     unreachable_query_count: int = 0
+    reserved_rho_units: int = 0
 
 
 @dataclass
@@ -336,9 +337,10 @@ class Job:
         charge = int(self.charged[resident_index])
         counts = [int(column[resident_index]) for column in self.absence_counts]
         refusal = next((each for each, refused in self.refusals if resident_index in refused), None)
-        if not (charge or refusal or any(counts)):
+        reserved = int(self.reserved[resident_index]) if resident_index < len(self.reserved) else 0
+        if not (charge or refusal or reserved or any(counts)):
             return None
-        return Participation(self.create_summary(), charge, refusal, *counts)
+        return Participation._make((self.create_summary(), charge, refusal, *counts, reserved))
 
     def create_summary(self) -> JobSummary:
         submission, estimate = self.submission, self.estimate or Estimate(progress=0.0)

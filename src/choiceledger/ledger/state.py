@@ -72,6 +72,7 @@ class LedgerState:
     registry: NodeRegistry = field(default_factory=NodeRegistry)
     jobs: JobTable = field(default_factory=JobTable)
     histories: HistoryTable = field(default_factory=HistoryTable)
+    former_operator_names: set[str] = field(default_factory=set)
     revoked_names: set[str] = field(default_factory=set)
     unenrolled_request_count: int = 0
     request_indices: dict[bytes, dict[tuple[str, str], int]] = field(default_factory=dict)
@@ -370,6 +371,8 @@ class LedgerState:
 
         After a vouch, it remains until the leader voids it.
         """
+        self.former_operator_names.update(self.membership.names)
+        self.former_operator_names.difference_update(membership.names)
         self.membership = membership
         self.registry.replace_operator_keys(
             {member.name: b"" for member in membership.members}, self.applied_index

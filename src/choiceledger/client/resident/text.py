@@ -71,6 +71,7 @@ def _format_study(study: Study) -> str:
     refusal = "" if study.refused_index is None else f", refused at index {study.refused_index}"
     if refusal and study.epsilon_needed is not None:
         refusal += f" (it needed epsilon {study.epsilon_needed:.4g})"
+    reserved = f", {study.reserved_fraction:.1%} set aside" if study.reserved_fraction else ""
     absences = "".join(
         template.format(count)
         for count, template in (
@@ -83,7 +84,7 @@ def _format_study(study: Study) -> str:
     return (
         f"  {format_time(study.submitted_at_ms)}  {study.name or study.job_id!r} by "
         f"{study.institution or study.researcher!r} for {study.purpose!r}: "
-        f"charged epsilon {study.epsilon_charged:.4g}{refusal}{absences}"
+        f"charged epsilon {study.epsilon_charged:.4g}{reserved}{refusal}{absences}"
     )
 
 

@@ -159,6 +159,7 @@ def _describe_membership(state: LedgerState) -> api.MembershipDocument:
         state.vouch_count,
         membership.members,
         tuple(sorted(state.revoked_names)),
+        tuple(sorted(state.former_operator_names)),
     )
 
 

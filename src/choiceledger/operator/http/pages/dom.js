@@ -14,6 +14,18 @@ export function createElement(tagName, properties, ...children) {
   return element;
 }
 
+// Replaces only the nodes that differ, so that a selection in the others remains.
+export function updateChildren(element, children) {
+  const nodes = [...createElement("div", {}, ...children).childNodes];
+  for (const [index, node] of nodes.entries()) {
+    const current = element.childNodes[index];
+    if (!current) element.append(node);
+    else if (!current.cloneNode().isEqualNode(node.cloneNode())) current.replaceWith(node);
+    else updateChildren(current, node.childNodes);
+  }
+  while (element.childNodes.length > nodes.length) element.lastChild.remove();
+}
+
 // Fills a notice that consists of a heading and a paragraph.
 export function fillNotice(id, { heading, text, kind = "" }) {
   const notice = getElement(id);

@@ -1,7 +1,16 @@
 // The resident's page: switches between its views, and grants or revokes consent.
+//
+// The overview and the result view state a consent only from a read that began after the latest
+// event that may have outdated it. A receipt is no such read: another change may have followed it.
 
 import { directory, fillNotice, getElement, operatorOrigins } from "./dom.js";
-import { RequestError, ResidentClient, extractSeed } from "./resident_client.js";
+import {
+  readPendingChanges,
+  resolvePendingChanges,
+  setPendingOwner,
+  updatePendingChanges,
+} from "./pending_changes.js";
+import { REQUEST_TIMEOUT_MS, RequestError, ResidentClient, extractSeed } from "./resident_client.js";
 import {
   downloadCertificate,
   downloadReceipt,
@@ -11,7 +20,7 @@ import {
   showContacts,
   showRecord,
 } from "./resident_overview.js";
-import { NOTICES, createRuleSummary, describeFailure } from "./resident_text.js";
+import { NOTICES, createRuleSummary, describeFailure, describeIncrease } from "./resident_text.js";
 import { fillEditor, readEditor } from "./rule_editor.js";
 
 // The second tap of a double tap must not reach a button that the first one revealed.
@@ -21,10 +30,12 @@ const RECENT_JOB_COUNT = 10;
 // Another device can change the consent, so a visible page reads it again after this delay.
 const REFRESH_INTERVAL_MS = 20_000;
 const MIN_REFRESH_DELAY_MS = 1000;
+// An older read states nothing, as after the device has slept.
+const MAX_READ_AGE_MS = 30_000;
 // The fields of a record that change with every entry of the ledger.
 const POSITION_FIELDS = { commit_index: null, entry_hash: null, time_ms: null };
 
-// Tells this browser's other tabs that the consent may have changed.
+// Tells this browser's other tabs that a change is being sent (true), or has ended (false).
 let changeChannel = null;
 
 let client;
@@ -32,11 +43,12 @@ let client;
 let snapshot = null;
 let editedSnapshot = null;
 let reviewedRule = null;
-// The rule version that an unconfirmed grant replaces. It may take effect until that version ends.
-let unconfirmedGrantVersion = null;
-let hasUnconfirmedRevocation = false;
-// The commit index of the change that the result view reports, if any.
-let resultIndex = null;
+// The notice of the result view, and the commit index of the change that it reports, if any.
+let result = null;
+// When the read behind the stated consent began, by the device's clock, or null if none is stated.
+let readTimeMs = null;
+// Until then, a change from another tab can take effect at any moment.
+let otherTabDeadlineMs = 0;
 let currentViewId = null;
 let isSending = false;
 let refreshTimer;
@@ -54,7 +66,7 @@ function showView(id) {
   view.querySelector("h2").focus({ preventScroll: true });
   scrollTo(0, 0);
   if (id === "overview") loadOverview();
-  else scheduleRefresh();
+  else invalidateView();
 }
 
 function navigateToView(id) {
@@ -75,7 +87,7 @@ async function readSnapshot() {
 }
 
 function loadOverview() {
-  editedSnapshot = displayedContent = null;
+  readTimeMs = displayedContent = null;
   hideRecord({ heading: "Loading your choices…", text: "" });
   getElement("reload").hidden = true;
   updateWithdrawal();
@@ -84,18 +96,19 @@ function loadOverview() {
 
 // Without a current record, the resident can always withdraw.
 function updateWithdrawal(record) {
-  if (record?.is_revoked) hasUnconfirmedRevocation = false;
-  if (record && record.version !== unconfirmedGrantVersion) unconfirmedGrantVersion = null;
-  const hasUnconfirmedGrant = unconfirmedGrantVersion !== null;
-  getElement("withdraw").hidden = Boolean(record?.is_revoked) && !hasUnconfirmedGrant;
-  getElement("pending").hidden = !hasUnconfirmedRevocation && !hasUnconfirmedGrant;
-  fillNotice("pending", hasUnconfirmedRevocation ? NOTICES.pending_revocation : NOTICES.pending_grant);
+  const { revocationTimeMs, grantVersion } = readPendingChanges();
+  const hasPendingRevocation = revocationTimeMs !== undefined && !record?.is_revoked;
+  const hasPendingGrant = grantVersion !== undefined;
+  getElement("withdraw").hidden = Boolean(record?.is_revoked) && !hasPendingGrant;
+  getElement("pending").hidden = !hasPendingRevocation && !hasPendingGrant;
+  fillNotice("pending", hasPendingRevocation ? NOTICES.pending_revocation : NOTICES.pending_grant);
 }
 
 function scheduleRefresh() {
   const { rule, is_expired } = snapshot?.record ?? {};
-  const awaitsExpiry = displayedContent && !is_expired && rule.expires_at_ms !== null;
-  const delayMs = awaitsExpiry ? rule.expires_at_ms - client.getTimeMs() : Infinity;
+  const awaitsExpiry = readTimeMs !== null && !is_expired && rule.expires_at_ms !== null;
+  const expiryDelayMs = awaitsExpiry ? rule.expires_at_ms - client.getTimeMs() : Infinity;
+  const delayMs = Date.now() < otherTabDeadlineMs ? 0 : expiryDelayMs;
   clearTimeout(refreshTimer);
   refreshTimer = setTimeout(
     () => document.hidden || refreshView(),
@@ -103,20 +116,30 @@ function scheduleRefresh() {
   );
 }
 
+const statesConsent = () => currentViewId === "overview" || (currentViewId === "result" && result.index);
+
 // Reads the record again if the current view states the resident's consent.
 async function refreshView() {
-  const viewId = currentViewId;
-  if (viewId !== "overview" && !(viewId === "result" && resultIndex)) return;
-  const read = (latestRead = readSnapshot());
+  if (!statesConsent()) return;
+  const [startMs, read] = [Date.now(), (latestRead = readSnapshot())];
   const [{ value, reason }] = await Promise.allSettled([read]);
-  if (read !== latestRead || viewId !== currentViewId) return;
-  if (viewId === "overview") showSnapshot(value, reason);
-  else if (value && isResultOutdated(value.record)) showView("overview");
+  if (read !== latestRead) return;
+  readTimeMs = value ? startMs : null;
+  if (value) {
+    snapshot = value;
+    resolvePendingChanges(value.record);
+    if (value.record.version !== editedSnapshot?.record.version) editedSnapshot = null;
+  }
+  document.body.classList.toggle("unconfirmed", !value);
   scheduleRefresh();
+  if (currentViewId === "overview") showSnapshot(value, reason);
+  else if (value && !isResultCurrent(value.record)) showView("overview");
+  else fillNotice("outcome", value ? result.notice : NOTICES.unchecked_result);
 }
 
-const isResultOutdated = (record) =>
-  record.changes[0]?.commit_index > resultIndex || (record.is_expired && !record.is_revoked);
+const isResultCurrent = (record) =>
+  record.changes[0]?.commit_index === result.index &&
+  (record.is_revoked || !(record.is_expired || record.is_erased));
 
 // Keeps the focus and the expanded list of studies unless the record has changed.
 function showSnapshot(value, error) {
@@ -128,21 +151,24 @@ function showSnapshot(value, error) {
     displayedContent = null;
     return;
   }
-  snapshot = value;
   const content = JSON.stringify([{ ...value.record, ...POSITION_FIELDS }, value.choices]);
   if (content === displayedContent) showConsent(value.record);
-  else showRecord(snapshot, client);
+  else showRecord(value, client);
   displayedContent = content;
 }
 
-// Stops presenting the displayed consent as current until it has been read again.
+// Stops stating the consent until it has been read again, and discards the read in progress.
 function invalidateView() {
-  if (document.hidden) return;
-  if (currentViewId === "overview") {
-    fillNotice("state", { heading: "Checking your choices…", text: "" });
-    updateWithdrawal();
-  }
-  refreshView();
+  readTimeMs = latestRead = null;
+  document.body.classList.add("unconfirmed");
+  if (!statesConsent()) return;
+  fillNotice(currentViewId === "overview" ? "state" : "outcome", NOTICES.checking);
+  updateWithdrawal();
+  if (!document.hidden) refreshView();
+}
+
+function discardOldRead() {
+  if (readTimeMs !== null && Math.abs(Date.now() - readTimeMs) > MAX_READ_AGE_MS) invalidateView();
 }
 
 async function saveRule(rule, { record, choices }) {
@@ -177,35 +203,56 @@ async function revokeConsent() {
 }
 
 // Shows the result of sendChange, or else its failure beside the button that repeats it.
-async function submitChange(viewId, sendChange) {
+// pendingField and pendingValue describe the change for as long as it is not confirmed.
+async function submitChange(viewId, sendChange, pendingField, pendingValue) {
   const progress = getElement(viewId).querySelector("[data-progress]");
   const showProgress = (textContent, kind) =>
     Object.assign(progress, { textContent, className: `notice ${kind}` }).focus();
   const setBusy = (isBusy) => {
     isSending = isBusy;
+    changeChannel?.postMessage(isBusy);
     for (const button of document.querySelectorAll("button")) button.disabled = isBusy;
   };
+  const earlierValue = readPendingChanges()[pendingField];
+  updatePendingChanges({ [pendingField]: pendingValue });
   setBusy(true);
   showProgress("Sending. This takes at most 10 seconds…", "");
   try {
     const { notice, receipt, summary = [] } = await sendChange();
-    unconfirmedGrantVersion = editedSnapshot = displayedContent = null;
-    if (viewId === "withdrawal") hasUnconfirmedRevocation = false;
-    resultIndex = receipt ? JSON.parse(receipt.statement).commit_index : null;
+    // A confirmed change supersedes all earlier ones.
+    updatePendingChanges({ [pendingField]: undefined });
+    if (receipt) updatePendingChanges({ revocationTimeMs: undefined, grantVersion: undefined });
+    editedSnapshot = displayedContent = null;
+    result = { notice, index: receipt && JSON.parse(receipt.statement).commit_index };
     fillNotice("outcome", notice);
     getElement("receipt-actions").hidden = !receipt;
     getElement("change-receipt").onclick = () => downloadReceipt(receipt);
     getElement("saved-rule").replaceChildren(...summary);
     showView("result");
   } catch (error) {
-    if (error.code === "unconfirmed") {
-      if (viewId === "withdrawal") hasUnconfirmedRevocation = true;
-      else unconfirmedGrantVersion = editedSnapshot.record.version;
-    }
+    if (error.code !== "unconfirmed") updatePendingChanges({ [pendingField]: earlierValue });
     showProgress(describeFailure(error), "error");
   }
   setBusy(false);
-  changeChannel?.postMessage(null);
+}
+
+// Returns false if the editor shows what must be corrected instead.
+function fillReview() {
+  const { record, choices } = editedSnapshot;
+  reviewedRule = readEditor(record.rule, client.getTimeMs());
+  if (!reviewedRule) return false;
+  const warning = describeIncrease(record.rule, reviewedRule);
+  getElement("increase").hidden = !warning;
+  if (warning) fillNotice("increase", warning);
+  getElement("reviewed-rule").replaceChildren(...createRuleSummary(reviewedRule, choices));
+  return true;
+}
+
+// The editor keeps its entries until they are saved, or until a read shows another rule version.
+function restoreView(id) {
+  if (id === "withdrawal" && currentViewId === "overview") showView(id);
+  else if (!editedSnapshot || !["editor", "review"].includes(id)) showView("overview");
+  else showView(id === "review" && fillReview() ? "review" : "editor");
 }
 
 function showLinkHelp(notice) {
@@ -224,24 +271,30 @@ function addHandlers() {
   addEventListener("popstate", ({ state }) => {
     // The outcome of a change appears in the view that sent it.
     if (isSending) history.pushState(currentViewId, "");
-    else showView(state === "editor" && editedSnapshot ? "editor" : "overview");
+    else restoreView(state);
   });
   document.onvisibilitychange = invalidateView;
   try {
     changeChannel = new BroadcastChannel("consent-changes");
-    changeChannel.onmessage = invalidateView;
+    changeChannel.onmessage = ({ data: isSendingElsewhere }) => {
+      otherTabDeadlineMs = isSendingElsewhere ? Date.now() + REQUEST_TIMEOUT_MS : 0;
+      invalidateView();
+    };
   } catch {
     // A browser that blocks storage has no channel, so its tabs rely on the other refreshes.
   }
   addEventListener("focus", refreshView);
   addEventListener("online", refreshView);
+  addEventListener("offline", invalidateView);
+  setInterval(discardOldRead, MIN_REFRESH_DELAY_MS);
   getElement("certificate").onclick = downloadCertificate;
   for (const button of document.querySelectorAll("[data-view]")) {
     button.onclick = () => navigateToView(button.dataset.view);
   }
   getElement("reload").onclick = () => showView("overview");
   getElement("withdraw").onclick = () => navigateToView("withdrawal");
-  getElement("revoke").onclick = () => submitChange("withdrawal", revokeConsent);
+  getElement("revoke").onclick = () =>
+    submitChange("withdrawal", revokeConsent, "revocationTimeMs", client.getTimeMs());
   getElement("edit").onclick = () => {
     editedSnapshot = snapshot;
     fillEditor(snapshot.record.rule, snapshot.choices, client.getTimeMs());
@@ -249,14 +302,12 @@ function addHandlers() {
   };
   getElement("editor").onsubmit = (event) => {
     event.preventDefault();
-    reviewedRule = readEditor(editedSnapshot.record.rule, client.getTimeMs());
-    if (!reviewedRule) return;
-    const summary = createRuleSummary(reviewedRule, editedSnapshot.choices);
-    getElement("reviewed-rule").replaceChildren(...summary);
-    navigateToView("review");
+    if (fillReview()) navigateToView("review");
   };
-  getElement("save").onclick = () =>
-    submitChange("review", () => saveRule(reviewedRule, editedSnapshot));
+  getElement("save").onclick = () => {
+    const sendChange = () => saveRule(reviewedRule, editedSnapshot);
+    submitChange("review", sendChange, "grantVersion", editedSnapshot.record.version);
+  };
 }
 
 async function startPage() {
@@ -278,6 +329,7 @@ async function startPage() {
     showLinkHelp(NOTICES.unsupported_browser);
     return;
   }
+  setPendingOwner(client.publicKey);
   addHandlers();
   showBackupLinks(encodedSeed);
   showView("overview");

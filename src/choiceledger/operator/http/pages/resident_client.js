@@ -53,6 +53,10 @@ export class ResidentClient {
     return client;
   }
 
+  get publicKey() {
+    return this.#publicKey;
+  }
+
   // The ledger's clock, once any read has succeeded. A phone's own may be wrong.
   getTimeMs() {
     return Date.now() + this.#clockOffsetMs;

@@ -9,6 +9,7 @@ import {
   formatExpiry,
   formatNumber,
   formatPercent,
+  formatShare,
 } from "./resident_text.js";
 
 const downloadBlob = (blob, download) =>
@@ -85,6 +86,10 @@ function showAllowance(record) {
   getElement("spent-bar").value = spent;
   getElement("reserved").textContent = reserved
     ? `Studies under way have set aside another ${formatPercent(reserved)}.`
+    : "";
+  getElement("restored").textContent = record.restored_fraction
+    ? `This includes ${formatShare(record.restored_fraction, "allowance")} for studies whose details ` +
+      "were lost when this service was restored from a backup."
     : "";
   getElement("spent-detail").textContent =
     `Your allowance is epsilon ${formatNumber(record.rule.epsilon_allowance)} of differential ` +

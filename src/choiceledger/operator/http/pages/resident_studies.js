@@ -15,6 +15,10 @@ function describeOutcome(study, changes) {
   const allowanceName = precedesGrant ? "present allowance" : "allowance";
   const charge = `Counted you, and spent ${formatShare(study.charged_fraction, allowanceName)}.`;
   if (study.refused_index === null) {
+    if (study.reserved_fraction && !study.epsilon_charged) {
+      const share = formatShare(study.reserved_fraction, "allowance");
+      return `Has not counted you yet, and has set aside ${share}.`;
+    }
     return study.epsilon_charged > 0 ? charge : "Has not counted you, and has cost you nothing.";
   }
   const cost = formatShare(study.needed_fraction, allowanceName);
@@ -81,11 +85,14 @@ export function showStudies(record, choices, client) {
     return items;
   }
 
-  // The earlier jobs are worth reading unasked only if they include one that charged the resident.
+  // The earlier jobs are worth reading unasked only if they include one that holds some allowance.
   function lacksFirstStudies() {
-    const loadedFraction = studies.reduce((sum, study) => sum + study.charged_fraction, 0);
-    const lacksCharge = loadedFraction < record.spent_fraction - ROUNDING_TOLERANCE;
-    return record.epsilon_spent > 0 && lacksCharge && studies.length < FIRST_STUDY_COUNT;
+    const lacksShare = (field, total) =>
+      studies.reduce((sum, study) => sum + study[field], 0) < total - ROUNDING_TOLERANCE;
+    const chargedFraction = record.spent_fraction - (record.restored_fraction ?? 0);
+    const lacksCharge = record.epsilon_spent > 0 && lacksShare("charged_fraction", chargedFraction);
+    const lacksReservation = lacksShare("reserved_fraction", record.reserved_fraction);
+    return (lacksCharge || lacksReservation) && studies.length < FIRST_STUDY_COUNT;
   }
 
   async function loadStudies(needsMore) {

@@ -36,6 +36,14 @@ export const NOTICES = {
       "returns. Try again in a few minutes. You can still try to withdraw.",
     kind: "error",
   },
+  checking: { heading: "Checking your choices…", text: "" },
+  unchecked_result: {
+    heading: "Your choices cannot be loaded just now",
+    text:
+      "Your request was recorded, and you can download its receipt. We cannot check whether a later " +
+      "change has replaced it. Check your connection, or try again in a minute.",
+    kind: "error",
+  },
   pending_revocation: {
     heading: "Your withdrawal was not confirmed",
     text: "It may still take effect. To be sure that it does, withdraw again.",
@@ -126,6 +134,21 @@ export function describeLevel({ study_count: count, spent_fraction: spent, epsil
   const size = count ? `Allows ${studies} in all` : "Too small for a typical study";
   const use = spent < 1 ? ` Already spent: ${formatPercent(spent)}.` : " Already spent in full.";
   return `${size} (epsilon ${formatNumber(epsilon_allowance)}).${spent ? use : ""}`;
+}
+
+export const INCREASE_TEXT = "Raises your allowance, so it is less private than your present choice";
+
+// Returns null unless rule has the larger allowance.
+export function describeIncrease(previousRule, rule) {
+  const [previous, next] = [previousRule.epsilon_allowance, rule.epsilon_allowance];
+  if (next <= previous) return null;
+  return {
+    heading: "This raises your privacy allowance",
+    text:
+      `It goes from epsilon ${formatNumber(previous)} to ${formatNumber(next)}, so studies can learn ` +
+      "more about you than they can now. To keep your present allowance, go back and change it.",
+    kind: "warning",
+  };
 }
 
 export const UNLISTED_TEXT = "Not on this service’s list, so it may match no study";

@@ -1,7 +1,7 @@
 // The form that edits a rule. A field that the resident leaves alone keeps its exact value.
 
 import { createElement, getElement } from "./dom.js";
-import { PAST_DAY_TEXT, UNLISTED_TEXT, describeLevel } from "./resident_text.js";
+import { INCREASE_TEXT, PAST_DAY_TEXT, UNLISTED_TEXT, describeLevel } from "./resident_text.js";
 
 const EMPTY_LIST_TEXTS = {
   purposes: "Tick at least one use. To allow none, cancel and withdraw your consent.",
@@ -73,7 +73,8 @@ export function fillEditor(rule, choices, nowMs) {
   const levels = choices.levels.map((level) => {
     const value = level.epsilon_allowance;
     const input = { type: "radio", name: "level", value, checked: value === rule.epsilon_allowance };
-    return createChoice(input, level.title, describeLevel(level));
+    const warning = value > rule.epsilon_allowance && INCREASE_TEXT;
+    return createChoice(input, level.title, describeLevel(level), warning);
   });
   getOptionList("levels").replaceChildren(...levels);
   setRestriction("institutions", rule.institutions);

@@ -1,6 +1,6 @@
 // The status page. It asks every operator directly, so it needs no majority.
 
-import { createElement, fillNotice, getElement, operatorOrigins } from "./dom.js";
+import { createElement, fillNotice, getElement, operatorOrigins, updateChildren } from "./dom.js";
 
 const POLL_INTERVAL_MS = 1000;
 const TIMEOUT_MS = 2000;
@@ -14,7 +14,6 @@ const NO_ANSWER_NOTICE = { ...NOTICES.down, text: "No operator answers this brow
 
 const namesByOrigin = new Map();
 const updateTimes = new Map();
-let shownHealth = "";
 
 // Moves a token from the fragment to the tab's storage, out of the address bar and of bookmarks.
 function storeToken() {
@@ -30,11 +29,18 @@ const fetchDocument = (url, headers) =>
     .catch(() => null);
 
 function showRows(id, rows) {
-  const createRow = (cells) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, ...[cell].flat())));
-  getElement(id).replaceChildren(...rows.map(createRow));
+  // A narrow screen has no columns, and shows each cell's label instead.
+  const headers = getElement(id).parentElement.querySelectorAll("th");
+  function createCell(content, index) {
+    const cell = createElement("td", {}, ...[content].flat().filter((each) => each !== ""));
+    cell.dataset.label = headers[index].textContent;
+    return cell;
+  }
+  updateChildren(getElement(id), rows.map((cells) => createElement("tr", {}, ...cells.map(createCell))));
   getElement(id).closest(".scroll").hidden = !rows.length;
 }
+
+const showText = (id, text) => updateChildren(getElement(id), text ? [text] : []);
 
 const createBadge = (state) =>
   createElement("span", { className: `badge ${state}` }, state.replaceAll("_", " "));
@@ -68,14 +74,12 @@ function showHealth(source, probes) {
   }
   const state = source?.health.state === "healthy" && problems.length ? "degraded" : source?.health.state;
   const notice = NOTICES[state] ?? NO_ANSWER_NOTICE;
-  // A screen reader announces every write to a live region.
-  if (shownHealth === (shownHealth = JSON.stringify([notice, problems]))) return;
   document.title = `${notice.heading}: choiceledger status`;
   fillNotice("health", notice);
   const items = problems.map(({ cause, action }) =>
     createElement("li", {}, createElement("strong", {}, cause), " ", ...createAction(action)),
   );
-  getElement("problems").replaceChildren(...items);
+  updateChildren(getElement("problems"), items);
 }
 
 // name is undefined for a public address that has never answered this page.
@@ -109,7 +113,7 @@ const describeJob = (job, nowMs) => [
   job.step ? createAge(job.updated_at_ms, nowMs) : "none",
   createClippedText(job.researcher),
   createClippedText(job.purpose),
-  job.reason,
+  job.reason && createAction(job.reason),
 ];
 
 const describeNode = (node, nowMs) => [
@@ -135,21 +139,23 @@ const isFleetKnown = (source) => hasLeader(source) && source.is_fleet_known !== 
 
 function showCounts(source) {
   const stoppable = hasLeader(source) && source.health.stoppable_operators.join(", ");
-  getElement("stoppable").textContent = stoppable
-    ? `Safe to stop now: any one of ${stoppable}.`
-    : "It is not safe to stop any operator now.";
-  getElement("node-counts").textContent = isFleetKnown(source)
+  showText(
+    "stoppable",
+    stoppable ? `Safe to stop now: any one of ${stoppable}.` : "It is not safe to stop any operator now.",
+  );
+  const nodeCounts = isFleetKnown(source)
     ? `${source.ready_node_count} of ${source.registered_node_count} nodes are online through ` +
       `${source.relay_count} relays. They hold ${source.ready_resident_count} of ` +
       `${source.resident_count} residents.`
     : "Unknown, until a leader reports which nodes are online.";
+  showText("node-counts", nodeCounts);
   const counts = Object.entries({
     stalled: source?.stalled_job_count,
     queued: source?.queued_job_count,
     ...source?.job_counts,
   });
   const texts = counts.filter(([, count]) => count).map(([state, count]) => `${count} ${state}`);
-  getElement("job-counts").textContent = source ? `${texts.join(", ") || "None"}.` : "Unknown.";
+  showText("job-counts", source ? `${texts.join(", ") || "None"}.` : "Unknown.");
 }
 
 // Keeps the previous rows, with their age, if no operator supplies new ones.
@@ -163,7 +169,7 @@ async function updateTable(id, describeItem, sourceProbe) {
     updateTimes.set(id, new Date().toLocaleTimeString());
   }
   const isStale = !Array.isArray(reply) && updateTimes.has(id);
-  getElement(`${id}-age`).textContent = isStale ? `Not updated since ${updateTimes.get(id)}.` : "";
+  showText(`${id}-age`, isStale && `Not updated since ${updateTimes.get(id)}.`);
   return SIGN_IN_CODES.includes(reply?.error?.code) ? reply.error : null;
 }
 
@@ -204,8 +210,7 @@ async function updatePage() {
     updateTable("faults", describeFault, sourceProbe),
   ]);
   getElement("sign-in").hidden = !error;
-  getElement("sign-in-error").textContent =
-    error && sessionStorage.token ? `Signing in failed: ${error.message}.` : "";
+  showText("sign-in-error", error && sessionStorage.token && `Signing in failed: ${error.message}.`);
   setTimeout(updatePage, POLL_INTERVAL_MS);
 }
 
