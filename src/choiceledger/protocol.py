@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from choiceledger.consensus.entries import Member
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.ledger.checkpoints import Checkpoint
+from choiceledger.ledger.diary_versions import RetainedVersion
 from choiceledger.ledger.entries import (
     PUBLIC_KEY_SIZE,
     NodeRegistered,
@@ -27,7 +28,7 @@ from choiceledger.ledger.entries import (
     encode_entry,
 )
 from choiceledger.ledger.faults import FaultKind
-from choiceledger.ledger.moves import ResidentLocation
+from choiceledger.ledger.moves import MoveOffer, ResidentLocation
 from choiceledger.ledger.outcomes import Outcome
 from choiceledger.privacy.word_packing import UNPACKED_FORMAT, WordFormat
 from choiceledger.queries.candidate_packing import pack_candidates, unpack_candidates
@@ -161,8 +162,17 @@ class ResidentLookup(msgspec.Struct, frozen=True, array_like=True):
 
 
 class LookupResult(msgspec.Struct, frozen=True, array_like=True):
+    """The answer to a ResidentLookup.
+
+    Attributes:
+        move_indices: for each location, the resident's declared move, or 0.
+        rename_offers: for each revoked node among the locations, its residents of no declared move.
+    """
+
     locations: tuple[ResidentLocation, ...]
     taken_ids: tuple[str, ...]
+    move_indices: tuple[int, ...] = ()
+    rename_offers: tuple[MoveOffer, ...] = ()
 
 
 class SyncRequest(WireMessage, frozen=True):
@@ -210,6 +220,8 @@ class NodeRecord(msgspec.Struct, frozen=True, array_like=True):
         erased_copies: (identifier, public key) of the other nodes' residents whose copies the node
             has erased; none if the request named their number.
         lookup_result: the answer to the request's lookup.
+        move_offers: the declared moves to the node.
+        retained_versions: the node's earlier stores that active jobs read.
     """
 
     genesis_hash: bytes
@@ -230,6 +242,8 @@ class NodeRecord(msgspec.Struct, frozen=True, array_like=True):
     location_revision: int | None = None
     erased_copies: tuple[tuple[str, bytes], ...] = ()
     lookup_result: LookupResult | None = None
+    move_offers: tuple[MoveOffer, ...] = ()
+    retained_versions: tuple[RetainedVersion, ...] = ()
 
 
 class SyncReply(WireMessage, frozen=True):
@@ -290,7 +304,7 @@ class CommittedQuery(msgspec.Struct, frozen=True, array_like=True):
 
     job_payload is empty for a node that holds the entry with job_hash. open_predecessor_index is
     that of the job's oldest open query if it precedes this one, and otherwise 0. Answers and
-    partial sums are packed in word_format.
+    partial sums are packed in word_format. version_index selects among a node's retained_versions.
     """
 
     view_id: bytes
@@ -302,6 +316,7 @@ class CommittedQuery(msgspec.Struct, frozen=True, array_like=True):
     open_predecessor_index: int = 0
     word_format: WordFormat = UNPACKED_FORMAT
     calibration: WeightCalibration = WeightCalibration()
+    version_index: int = 0
 
     @property
     def oldest_open_index(self) -> int:

@@ -5,6 +5,7 @@ import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
@@ -191,18 +192,27 @@ def test_identifier_on_two_nodes_needs_a_node_name(builder):
 
 
 @pytest.mark.parametrize("node_name", [None, "node-1", "node-2"])
-def test_either_name_of_a_moved_residents_node_finds_the_earlier_queries(tmp_path, node_name):
-    builder = LedgerBuilder(tmp_path, entries.FORMAT_VERSION)
+@pytest.mark.parametrize("format_version", [4, 5])
+def test_either_name_of_a_moved_residents_node_finds_the_earlier_queries(
+    tmp_path, node_name, format_version
+):
+    builder = LedgerBuilder(tmp_path, format_version)
     builder.commit_step(1)
     builder.append_entry(entries.CredentialRevoked("node-1", "administrator"))
     node = builder.factory.issue_credentials(Role.NODE, "node-2")
     builder.append_entry(entries.NodeRegistered(node.certificate_der))
     builder.append_node_statement(entries.DiariesImported(1, ("choice",)), node)
     keys = (builder.state.consent.public_keys[1],)
-    builder.append_node_statement(entries.ResidentsMoved(0, 1, keys), node)
+    statement = entries.ResidentsMoved(0, 1, keys)
+    if format_version == 5:
+        rows = BitMap([1]).serialize()
+        builder.append_entry(entries.MoveDeclared("node-1", "node-2", rows, "administrator"))
+        statement = entries.MoveAccepted(builder.state.applied_index, 0, 1, 1)
+    builder.append_node_statement(statement, node)
     assert builder.state.consent.get_roster(1) == {"r1": 1}
     [record] = list_queries(Replay(export_ledger(builder)), JOB_ID, "r1", node_name)
     assert record.included is True
+    assert bool(record.diary_version) == (format_version == 5)
 
 
 @pytest.mark.parametrize("format_version", [1, 2, 3, 4, 5])

@@ -88,6 +88,7 @@ def test_revoked_node_researcher_and_auditor_are_barred(start_cluster, tmp_path)
 
     revocation = cluster.run_json("consortium", "revoke", "node-0")
     assert revocation["is_known_name"]
+    cluster.run_json("consortium", "retire", "node-0")
     cluster.wait_for_job(job_id, lambda job: job["cohort_size"] == 600)
     cluster.run_json("consortium", "revoke", "researcher")
     assert "'researcher' is revoked" in get_error(cluster, "job", "show", job_id)

@@ -129,6 +129,7 @@ def test_missing_node_shows_in_plan_and_its_paused_job_yields(cluster, other_cli
 def test_revoked_node_stops_counting_toward_the_collusion_bound(cluster):
     job_ids = [cluster.fit_model()["job_id"]]
     cluster.run_json("consortium", "revoke", "node-4")
+    cluster.run_json("consortium", "retire", "node-4")
     job_ids.append(cluster.fit_model()["job_id"])
     with cluster.export_ledger().open("rb") as file:
         queries = [each for each in Replay(file).apply_entries() if isinstance(each, QueryOpened)]

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 
 from choiceledger.ledger import entries
+from tests.deterministic.scheduler import require
 
 
 @dataclass(slots=True)
@@ -28,6 +29,8 @@ class ConsentModel:
         self.residents: list[Resident] = []
         self.vouch_number = 0
         self.revoked_node_names: set[str] = set()
+        self.retired_rows: set[int] = set()
+        self.move_targets: dict[int, str] = {}
         self._residents_by_key: dict[bytes, Resident] = {}
         self._revoked_keys: set[bytes] = set()
         self._applied_messages: set[bytes] = set()
@@ -46,6 +49,25 @@ class ConsentModel:
                 )
                 self._residents_by_key[key] = resident
                 self.residents.append(resident)
+
+    def retire_node(self, node_name: str) -> None:
+        rows = (row for row, each in enumerate(self.residents) if each.node_name == node_name)
+        self.retired_rows.update(rows)
+
+    def move_residents(
+        self, rows: list[int], source_name: str, target_name: str, is_declared: bool
+    ) -> None:
+        require(source_name in self.revoked_node_names, "moves: the source is not revoked")
+        for row in rows:
+            declared_name = self.move_targets.pop(row, None)
+            require(
+                self.residents[row].node_name == source_name
+                and (declared_name == target_name or not is_declared)
+                and (declared_name in (None, *self.revoked_node_names) or is_declared),
+                "moves: a resident moved against the administrator's declaration",
+            )
+            self.residents[row].node_name = target_name
+        self.retired_rows.difference_update(rows)
 
     def apply_request(self, entry: entries.ResidentSigned) -> None:
         if entry.message in self._applied_messages:
@@ -88,5 +110,5 @@ class ConsentModel:
             if not resident.is_revoked
             and purpose in resident.rule.purposes
             and (resident.rule.expires_at_ms is None or time_ms < resident.rule.expires_at_ms)
-            and resident.node_name not in self.revoked_node_names
+            and index not in self.retired_rows
         }

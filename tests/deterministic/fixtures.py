@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from choiceledger.ledger import entries
 from choiceledger.node.store import StoredResident
+from choiceledger.node.store_file import Holdings
 from choiceledger.privacy.accounting import DEFAULT_DELTA
 from choiceledger.privacy.units import QUANTIZED_NORM
 from choiceledger.queries.records import Estimate, FitTask, JobContext, Move, QueryPlan, StepResult
@@ -117,14 +118,15 @@ class Store:
     residents: tuple[StoredResident, ...]
     column_names: tuple[str, ...] = COLUMN_NAMES
     diary_counter: int = 1
+    missing_rows: tuple[int, ...] = ()
 
     @functools.cached_property
-    def claim_counters(self) -> list[int]:
-        return [0] * len(self.residents)
+    def holdings(self) -> Holdings:
+        return Holdings([0] * len(self.residents))
 
     @functools.cached_property
-    def has_diary(self) -> list[bool]:
-        return [True] * len(self.residents)
+    def trip_counts(self) -> list[int]:
+        return [1] * len(self.residents)
 
     @property
     def lineage(self) -> tuple[tuple[int, int], ...]:

@@ -25,6 +25,7 @@ from tests.deterministic.job_checker import JobChecker
 from tests.deterministic.noise_checker import NoiseChecker
 from tests.deterministic.outage_checker import OutageChecker
 from tests.deterministic.scheduler import require
+from tests.deterministic.version_checker import VersionChecker
 
 _MINIMUM_COHORT_SIZE = 500
 _EXPECTED_FAILURE_REASONS = ("fewer than 500 residents", "void results used up", "expired")
@@ -47,6 +48,7 @@ class Contribution(NamedTuple):
     noised_sum: NDArray[np.int64]
     masked_sum: NDArray[np.int64]
     word_format: WordFormat
+    import_counter: int
 
 
 @dataclass
@@ -85,6 +87,7 @@ class PromiseChecker:
         self.counts: Counter[str] = Counter()
         self._job_checker = JobChecker(self.reference, self.model, self.counts, read_time_ms)
         self._outages = OutageChecker(self.reference, self.model, self.counts)
+        self._versions = VersionChecker(self.counts)
         self.request_indexes: dict[bytes, int] = {}
         # A directed test that corrupts a sum sets this.
         self.expects_wrong_check_words = False
@@ -129,8 +132,18 @@ class PromiseChecker:
                     require(self.predecessor, "P1: a node returned what an intact log lacks")
                     for history in statement.histories:
                         self.model.merge_history(history)
+                elif isinstance(statement, entries.MoveAccepted):
+                    self._check_move(entry.node_name, statement)
+                self._versions.record_statement(entry.node_name, statement)
             case entries.CredentialRevoked():
                 self.model.revoked_node_names.add(entry.name)
+                if self.reference.format_version < 5:
+                    self.model.retire_node(entry.name)
+            case entries.ResidentsRetired():
+                self.model.retired_rows.update(BitMap.deserialize(entry.resident_indices))
+            case entries.MoveDeclared():
+                rows = BitMap.deserialize(entry.resident_indices)
+                self.model.move_targets |= dict.fromkeys(rows, entry.target_name)
             case entries.QueryOpened():
                 self._check_opening(entry, log_entry)
             case entries.CohortSealed():
@@ -208,6 +221,13 @@ class PromiseChecker:
         rows = [row for row, position in enumerate(positions) if position < SIGNER_COUNT + 4]
         self._job_checker.check_histories(state, rows)
 
+    def _check_move(self, node_name: str, statement: entries.MoveAccepted) -> None:
+        source_name = self.reference.registry.nodes[statement.source_index].name
+        roster = self.reference.consent.get_roster(self.reference.get_node(node_name).index)
+        rows = [x for x in roster.values() if self.model.residents[x].node_name != node_name]
+        require(len(rows) == statement.resident_count, "moves: a move took other residents")
+        self.model.move_residents(rows, source_name, node_name, bool(statement.move_index))
+
     def _check_opening(self, entry: entries.QueryOpened, log_entry: LogEntry) -> None:
         job = self.reference.jobs.get_job(entry.job_id)
         consenting = self.model.find_consenting(job.submission.purpose, entry.time_ms)
@@ -216,6 +236,8 @@ class PromiseChecker:
         if job.format_version >= 4 and record.cohort:
             consenting = {row: each for row, each in consenting.items() if row in record.members}
         record.members = set(consenting)
+        if not record.cohort:
+            self._versions.record_unpaid_opening(entry.job_id)
         opened = self.reference.jobs.find_query(log_entry.index)
         eligible = set(np.flatnonzero(opened.eligible).tolist()) if opened else set()
         require(eligible <= consenting.keys(), "P3: a resident without consent is eligible")
@@ -251,6 +273,11 @@ class PromiseChecker:
             sorted(resident_ids) == sorted(each for part in parts for each in part.resident_ids),
             "P2: the recorded cohort is not the one that the nodes used",
         )
+        if self.reference.jobs.get_job(query.entry.job_id).format_version >= 5:
+            for index, part in zip(node_indices, parts, strict=True):
+                if part.resident_ids:
+                    name = self.reference.registry.nodes[index].name
+                    self._versions.check_answer(query.entry.job_id, name, part.import_counter)
         honest_count = max(1, len(parts) - query.node_count // 5)
         sessions = [query.session_indices[index] for index in node_indices]
         self.noise.check_total([query.noise_shares[each] for each in sessions], honest_count, plan)

@@ -106,13 +106,14 @@ def _create_summer(job, secrets):
 
 
 class NodeProcess(Process):
-    """store, checkpoint and history_file are the node's disk."""
+    """store, versions, checkpoint and history_file are the node's disk."""
 
     def __init__(self, node_index: int, system: "System") -> None:
         super().__init__(fixtures.get_node_name(node_index), system.scheduler)
         self.tick_interval_ms = node_core.TICK_INTERVAL_MS
         self.node_index = node_index
         self.store = fixtures.Store(1, fixtures.get_residents(node_index))
+        self.versions: dict[int, fixtures.Store] = {}
         self.checkpoint: Checkpoint | None = None
         self.history_file = b""
         self.relay: RelayProcess | None = None
@@ -139,6 +140,8 @@ class NodeProcess(Process):
             lambda count: self._generator.random(count) >= _OFFLINE_PROBABILITY,
             history_copy=self.history_file and decode_history_copy(self.history_file, genesis_hash),
         )
+        self.versions[self.store.import_counter] = self.store
+        self.core.sync.load_version = self.versions.get
 
     def tick(self) -> None:
         self.core.tick(self.now_ms)
@@ -146,6 +149,9 @@ class NodeProcess(Process):
         if self._saved_revision != self.core.histories.revision:
             self._saved_revision = self.core.histories.revision
             self.history_file = encode_history_copy(self.core.histories.copy)
+        if (needed := self.core.sync.needed_counters) is not None:
+            for counter in self.versions.keys() - needed - {self.store.import_counter}:
+                del self.versions[counter]
         if self.relay and self.relay.is_linked(self):
             if not self.core.should_change_relay:
                 return
@@ -165,7 +171,7 @@ class NodeProcess(Process):
             self.schedule_timer(delay_ms, functools.partial(self._finish_task, task))
 
     def import_store(self, store: fixtures.Store) -> None:
-        self.store = store
+        self.store = self.versions[store.import_counter] = store
         self.handle_event(lambda: self.core.set_store(store, self.now_ms))
 
     def receive_frame(self, sender: Process, frame: bytes) -> None:
@@ -188,7 +194,7 @@ class NodeProcess(Process):
         def record_words(words, mask, *arguments) -> NDArray[np.uint64]:
             masked_sum, word_format = (words + mask[:-1])[:-1], arguments[-1]
             self._contribution = Contribution(
-                resident_ids, noised_sum[:-1], masked_sum, word_format
+                resident_ids, noised_sum[:-1], masked_sum, word_format, task.store.import_counter
             )
             return mask_checked_sum(words, mask, *arguments)
 

@@ -4,6 +4,7 @@ import contextlib
 from random import Random
 
 import msgspec
+from pyroaring import BitMap
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.jobs import JobState
@@ -79,7 +80,7 @@ class SystemFaultInjector(FaultInjector):
     def restore_node(self) -> None:
         node = self._random.choice(self._founding_nodes)
         node.crash()
-        node.checkpoint = None
+        node.checkpoint, node.versions = None, {}
         old_residents = fixtures.get_residents(node.node_index)[_LATE_RESIDENT_COUNT:]
         node.store = self._random.choice([fixtures.Store(1, old_residents), fixtures.Store(0, ())])
         self._restart_process(node)
@@ -102,8 +103,10 @@ class SystemFaultInjector(FaultInjector):
     def _import_residents(self, node: NodeProcess) -> None:
         self._import_counter += 1
         residents = fixtures.get_residents(node.node_index)
+        counter, residents = self._import_counter, residents[:: self._random.choice([1, -1])]
+        # Every second import changes diaries, so that jobs keep the previous store.
         node.import_store(
-            fixtures.Store(self._import_counter, residents[:: self._random.choice([1, -1])])
+            fixtures.Store(counter, residents, diary_counter=1 if counter % 2 else counter)
         )
 
     def _start_process(self, process) -> None:
@@ -230,6 +233,16 @@ class Workload:
     def revoke_node_credential(self) -> None:
         name = self._random.choice(_REVOCABLE_NODE_NAMES)
         self._submit(entries.CredentialRevoked(name, "administrator"))
+        self._system.scheduler.schedule(2000, self._retire_residents, name)
+
+    def _retire_residents(self, node_name: str) -> None:
+        """Repeat this until it has committed, since jobs would wait for the node."""
+        reference, model = self._system.promises.reference, self._system.promises.model
+        rows = BitMap(x for x, each in enumerate(model.residents) if each.node_name == node_name)
+        if node_name in reference.revoked_names and not model.retired_rows.issuperset(rows):
+            self._submit(entries.ResidentsRetired(node_name, rows.serialize(), "administrator"))
+        if not model.retired_rows.issuperset(rows):
+            self._system.scheduler.schedule(2000, self._retire_residents, node_name)
 
     def save_snapshot(self) -> None:
         operator = self._choose_operator()

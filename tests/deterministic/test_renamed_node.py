@@ -2,6 +2,7 @@
 
 import msgspec
 import pytest
+from pyroaring import BitMap
 
 from choiceledger.ledger import entries
 from choiceledger.protocol import RelayStatus
@@ -16,9 +17,17 @@ def system():
     return start_system()
 
 
+def get_node_index(system, position):
+    return system.promises.reference.registry.nodes_by_name[system.nodes[position].name].index
+
+
 def revoke_earlier_name(system):
+    """Its residents are assigned to the new name."""
     system.nodes[4].crash()
     system.commit_command(entries.CredentialRevoked(system.nodes[4].name, "administrator"))
+    rows = BitMap(system.promises.reference.consent.get_roster(get_node_index(system, 4)).values())
+    names = (system.nodes[index].name for index in (4, 5))
+    system.commit_command(entries.MoveDeclared(*names, rows.serialize(), "administrator"))
 
 
 def count_moved_residents(system):

@@ -24,6 +24,10 @@ _FIELD_NAMES = {
     "DiariesErased": "resident_ids",
     "ResidentsEnrolled": "resident_ids public_keys rule_indices rules allowances",
     "ResidentsMoved": "source_index source_import_counter public_keys",
+    "MoveAccepted": "move_index source_index source_import_counter resident_count",
+    "DiaryVersionLost": "import_counter",
+    "MoveDeclared": "source_name target_name resident_indices administrator request_id",
+    "ResidentsRetired": "node_name resident_indices administrator request_id",
     "CopiesErased": "public_keys",
     "NodeSessionStarted": "replaces_index key_version sealed_keys",
     "JobSubmitted": "job_id researcher institution name purpose task parameter_names column_names "

@@ -3,9 +3,10 @@
 An entry that lost a race is ignored, as docs/auditors.md says. If the product applied such an
 entry, its answers to clients differ from this replay, and `observations` reports that.
 
-It models format version 3 under the default job limits, except what the recorded workload does not
+It models format 5 under the default job limits, except what the recorded workload does not
 use: jobs that do not queue, cancellation by an administrator, the limits of 16 jobs, changes of a
-job's outage limits, and nodes that have been absent for a week.
+job's outage limits, nodes that have been absent for a week, merges of nodes during a job, and
+erasures that bind a chain of renamed nodes.
 """
 
 import collections
@@ -111,6 +112,8 @@ class Job:
     sealed_word_counts: list[int] = field(default_factory=list)
     steps: list[Step] = field(default_factory=list)
     versions: list[JobVersion] = field(default_factory=list)
+    # By node name, the earlier store that the job reads.
+    import_counters: dict[str, int] = field(default_factory=dict)
 
 
 class Replay:
@@ -134,6 +137,10 @@ class Replay:
         self._import_counters: dict[str, int] = {}
         self._enrolled: dict[tuple[str, str], int] = {}
         self._erased_rows: list[int] = []
+        self._retired_rows: set[int] = set()
+        self._erased_copies: dict[str, set[int]] = {}
+        # By row, the index of the declared move and its target.
+        self._declared_moves: dict[int, tuple[int, str]] = {}
         self._scopes: dict[tuple, int] = {}
         self._tombstones: set[str] = set()
         self._revoked_names: set[str] = set()
@@ -177,12 +184,18 @@ class Replay:
                 self._apply_node_statement(payload.node_name, decode_payload(payload.message))
             case "CredentialRevoked":
                 self._revoked_names.add(payload.name)
+                moves = self._declared_moves.items()
+                self._declared_moves = {row: x for row, x in moves if x[1] != payload.name}
                 for job in jobs:
                     if job.entry.payload.researcher == payload.name:
                         self._end_job(job, "cancelled")
             case "FaultRecorded" | "QuarantineEnded":
                 # No history flips a bit, so this would blame a process that only crashed or paused.
                 self._require(False, "P2.false_fault", f"a fault is recorded for {payload.name}")
+            case "ResidentsRetired" if rows := self._select_rows(payload.node_name, payload):
+                self._retired_rows.update(rows)
+            case "MoveDeclared" if rows := self._select_rows(payload.source_name, payload):
+                self._declared_moves |= dict.fromkeys(rows, (entry.index, payload.target_name))
             case "ResidentSigned":
                 self._apply_resident_request(payload)
             case "JobSubmitted" if payload.job_id not in self.jobs:
@@ -228,12 +241,26 @@ class Replay:
 
     def _apply_node_statement(self, node_name: str, statement: SimpleNamespace) -> None:
         if statement.kind == "DiariesImported":
-            if statement.import_counter >= self._import_counters.get(node_name, 0):
+            if statement.import_counter >= (counter := self._import_counters.get(node_name, 0)):
+                if statement.import_counter > counter > 0 and not statement.keeps_diaries:
+                    for job in self._active.values():
+                        job.import_counters.setdefault(node_name, counter)
                 self._import_counters[node_name] = statement.import_counter
                 self._node_columns[node_name] = _fold_names(statement.column_names)
         elif statement.kind == "DiariesErased":
             keys = self._enrolled.keys() & {(node_name, each) for each in statement.resident_ids}
             self._erased_rows += [self._enrolled[key] for key in keys]
+        elif statement.kind == "CopiesErased":
+            keys = self.rows.keys() & {key.hex() for key in statement.public_keys}
+            self._erased_copies.setdefault(node_name, set()).update(map(self.rows.get, keys))
+        elif statement.kind == "MoveAccepted":
+            self._accept_move(node_name, statement)
+        elif statement.kind == "DiaryVersionLost":
+            node_rows = np.flatnonzero(self.columns["node"] == self._node_indices[node_name])
+            for job in self._active.values():
+                if job.import_counters.get(node_name) == statement.import_counter:
+                    del job.import_counters[node_name]
+                    self._end_unsealed_queries(job, node_rows)
         elif statement.kind == "ResidentsEnrolled":
             first_row, added = len(self.rows), []
             for resident_id, key, rule_index in zip(
@@ -249,6 +276,41 @@ class Replay:
             for row, (key, rule_index) in enumerate(added, first_row):
                 self._write_rule(row, statement.rules[rule_index], statement.allowances[rule_index])
                 self.columns["is_revoked"][row] = key in self._tombstones
+
+    def _select_rows(self, node_name: str, payload: SimpleNamespace) -> list[int]:
+        """Return an administrator's residents, if all are on the revoked node."""
+        rows = list(BitMap.deserialize(payload.resident_indices))
+        is_on_node = self.columns["node"][rows] == self._node_indices.get(node_name)
+        return rows if node_name in self._revoked_names and is_on_node.all() else []
+
+    def _accept_move(self, node_name: str, statement: SimpleNamespace) -> None:
+        source_name = list(self._node_indices)[statement.source_index]
+        expected = (statement.move_index, node_name) if statement.move_index else None
+        source_rows = np.flatnonzero(self.columns["node"] == statement.source_index).tolist()
+        assigned = {row for row in source_rows if self._declared_moves.get(row) == expected}
+        rows = sorted(assigned - {*self._erased_rows, *self._erased_copies.get(node_name, ())})
+        if source_name not in self._revoked_names or len(rows) != statement.resident_count:
+            return
+        for row in assigned if expected else ():
+            del self._declared_moves[row]
+            self._retired_rows.add(row)
+        self._retired_rows.difference_update(rows)
+        self.columns["node"][rows] = self._node_indices[node_name]
+        for resident_id in map(self.resident_ids.__getitem__, rows):
+            self._enrolled[node_name, resident_id] = self._enrolled.pop((source_name, resident_id))
+        for job in self._active.values():
+            job.import_counters.pop(node_name, None)
+            counter = job.import_counters.get(source_name, statement.source_import_counter)
+            if counter != self._import_counters[node_name]:
+                job.import_counters[node_name] = counter
+            self._end_unsealed_queries(job, np.array(rows, int))
+
+    def _end_unsealed_queries(self, job: Job, changed_rows: np.ndarray) -> None:
+        for query in _list_unsealed_queries(job)[:1]:
+            if query.is_eligible[changed_rows[changed_rows < len(query.is_eligible)]].any():
+                if query is job.queries[0]:
+                    self._end_queries(job)
+                job.queries = job.queries[:1]
 
     def _add_rows(self, row_count: int) -> None:
         self.rules += [{}] * row_count
@@ -321,16 +383,13 @@ class Replay:
             all(limit is None or names <= limit for names, limit in zip(use, scope, strict=True))
             for scope in self._scopes
         ]
-        is_usable = [
-            name not in self._revoked_names and bool(held) and column_names <= held
-            for name, held in self._node_columns.items()
-        ]
+        is_usable = [bool(held) and column_names <= held for held in self._node_columns.values()]
         is_held_out = arithmetic.compute_holdout(self._nonce, len(self.rows))
         return (
             np.array(is_permitted, bool)[self.columns["scope"]]
             & np.array(is_usable, bool)[self.columns["node"]]
             & (self.columns["is_revoked"] == 0)
-            & ~np.isin(np.arange(len(self.rows)), self._erased_rows)
+            & ~np.isin(np.arange(len(self.rows)), [*self._erased_rows, *self._retired_rows])
             & {"all": True, "estimation": ~is_held_out, "holdout": is_held_out}[submission.sample]
             & (time_ms < self.columns["expiry_ms"])
         )
@@ -468,6 +527,8 @@ class Replay:
             else:
                 self._end_job(job, "failed", "too few eligible residents")
             return
+        if not job.spent:
+            job.import_counters = {}
         is_revoked, allowances = self.columns["is_revoked"] != 0, self.columns["allowance"].copy()
         query = Query(job, self._index, opened, is_revoked, consents, is_eligible, allowances)
         self.counts["overlapping queries"] += bool(job.queries)

@@ -90,8 +90,13 @@ class Ledger:
         return outcome.index
 
     def apply_statement(self, node_index, statement):
-        message = entries.encode_entry(statement)
-        return self.apply_entry(entries.NodeSigned(f"node-{node_index}", message, b""))
+        """As a node does, it starts a new session if the statement has ended one."""
+        message, registry = entries.encode_entry(statement), self.state.registry
+        had_session = node_index in registry.sessions
+        outcome = self.apply_entry(entries.NodeSigned(f"node-{node_index}", message, b""))
+        if had_session and node_index not in registry.sessions:
+            self.start_session(node_index)
+        return outcome
 
     def enrol_residents(self, node_index, residents, key_offset=0, id_prefix="r"):
         batch = entries.ResidentsEnrolled(
@@ -102,6 +107,21 @@ class Ledger:
             (ALLOWANCE,),
         )
         return self.apply_statement(node_index, batch)
+
+    def _encode_residents(self, node_index, residents):
+        rows = (
+            self.state.consent.get_roster(node_index).values() if residents is None else residents
+        )
+        return encode_indices(np.array(list(rows)))
+
+    def retire_residents(self, node_index, residents=None):
+        rows = self._encode_residents(node_index, residents)
+        return self.apply_entry(entries.ResidentsRetired(f"node-{node_index}", rows, "admin"))
+
+    def declare_move(self, source_index, target_index, residents=None):
+        names = (f"node-{x}" for x in (source_index, target_index))
+        rows = self._encode_residents(source_index, residents)
+        return self.apply_entry(entries.MoveDeclared(*names, rows, "admin"))
 
     def create_session(self, node_index):
         registry = self.state.registry

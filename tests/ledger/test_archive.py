@@ -118,7 +118,12 @@ def test_every_public_attribute_of_the_state_is_stored_or_derived(ledger):
     for table in (state, state.consent, state.registry, state.jobs):
         public_names = {name for name in vars(table) if not name.startswith("_")}
         stored_names = {field.name for field in dataclasses.fields(table)}
-        assert public_names - stored_names <= {"nodes_by_name", "archive", "funding"}
+        assert public_names - stored_names <= {
+            "nodes_by_name",
+            "archive",
+            "funding",
+            "diary_versions",
+        }
 
 
 @pytest.mark.parametrize("version", [1, 2, 3])

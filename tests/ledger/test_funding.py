@@ -139,6 +139,7 @@ def test_sample_needs_500_residents_and_is_part_of_a_jobs_identity():
 def test_forecast_says_why_residents_are_unavailable():
     ledger = Ledger(node_count=5)
     ledger.commit_entry(entries.CredentialRevoked("node-4", "administrator"))
+    ledger.retire_residents(4)
     ledger.apply_statement(3, entries.DiariesImported(2, ("choice",)))
     ledger.revoke_consent(3 * NODE_SIZE)
     ledger.grant_consent(1, allowance=29)

@@ -20,7 +20,7 @@ def create_move(residents, source_index=0, import_counter=1):
 
 
 def test_charges_and_revocations_follow_the_residents():
-    ledger = Ledger()
+    ledger = Ledger(format_version=4)
     ledger.submit_job("first")
     ledger.run_step("first", progress=1.0)
     ledger.revoke_consent(7)
@@ -33,7 +33,7 @@ def test_charges_and_revocations_follow_the_residents():
 
 
 def test_snapshot_keeps_the_order_of_a_roster_with_moved_residents():
-    ledger = Ledger()
+    ledger = Ledger(format_version=4)
     replace_first_node(ledger)
     for batch in ([900], [5, 901, 3], [1], [902, 0]):
         ledger.apply_statement(2, create_move(batch))
@@ -45,7 +45,7 @@ def test_snapshot_keeps_the_order_of_a_roster_with_moved_residents():
 
 
 def test_only_a_revoked_nodes_resident_with_a_free_identifier_moves():
-    ledger = Ledger()
+    ledger = Ledger(format_version=4)
     replace_first_node(ledger)
     ledger.enrol_residents(2, [0], key_offset=1000)
     ledger.enrol_residents(2, [1, NODE_SIZE])
@@ -57,7 +57,7 @@ def test_only_a_revoked_nodes_resident_with_a_free_identifier_moves():
 @pytest.mark.parametrize("source_index", [-1, 0, 3])
 @pytest.mark.parametrize("import_counter", [1, 7])
 def test_move_needs_an_import_since_the_revoked_nodes_last(source_index, import_counter):
-    ledger = Ledger()
+    ledger = Ledger(format_version=4)
     ledger.apply_statement(0, entries.DiariesImported(7, ("choice", "cost")))
     replace_first_node(ledger)
     outcome = ledger.apply_statement(2, create_move([0], source_index, import_counter))
@@ -66,7 +66,7 @@ def test_move_needs_an_import_since_the_revoked_nodes_last(source_index, import_
 
 
 def test_erased_resident_never_moves():
-    ledger = Ledger()
+    ledger = Ledger(format_version=4)
     ledger.apply_statement(0, entries.DiariesErased(("r1",)))
     replace_first_node(ledger)
     ledger.apply_statement(2, entries.CopiesErased((get_key(2), get_key(1000))))
@@ -84,7 +84,7 @@ def test_earlier_format_has_no_moves(statement):
 
 
 def test_move_that_commits_after_the_revocation_takes_nobody_out_of_an_open_query():
-    ledger = Ledger()
+    ledger = Ledger(format_version=4)
     ledger.submit_job()
     ledger.open_query()
     replace_first_node(ledger)
@@ -93,7 +93,7 @@ def test_move_that_commits_after_the_revocation_takes_nobody_out_of_an_open_quer
 
 
 def test_move_waits_for_the_queries_that_may_include_the_resident():
-    ledger = Ledger()
+    ledger = Ledger(format_version=4)
     ledger.submit_job()
     index = ledger.open_query().index
     replace_first_node(ledger)
@@ -106,14 +106,14 @@ def test_move_waits_for_the_queries_that_may_include_the_resident():
 
 @pytest.mark.xfail(strict=True, reason="nothing on the ledger links two keys of one person")
 def test_resident_with_a_new_key_keeps_the_allowance():
-    ledger = Ledger()
+    ledger = Ledger(format_version=4)
     replace_first_node(ledger)
     ledger.enrol_residents(2, [0], key_offset=1000)
     assert len(ledger.state.consent) == 2 * NODE_SIZE
 
 
 def test_running_node_that_takes_over_more_residents_keeps_its_import_counter():
-    ledger = Ledger()
+    ledger = Ledger(format_version=4)
     ledger.apply_statement(0, entries.DiariesImported(7, ("choice", "cost")))
     replace_first_node(ledger)
     ledger.enrol_residents(2, [len(ledger.state.consent)])

@@ -56,6 +56,7 @@ def test_steps_count_every_departure_and_nobody_returns():
     assert run_next_step(ledger) == (1195, 4)
     ledger.grant_consent(1)
     ledger.commit_entry(entries.CredentialRevoked("node-3", "administrator"))
+    ledger.retire_residents(3)
     assert run_next_step(ledger) == (1195 - NODE_SIZE, 4 + NODE_SIZE)
     limits = entries.NO_OUTAGE_LIMITS
     ledger.commit_entry(
@@ -65,15 +66,15 @@ def test_steps_count_every_departure_and_nobody_returns():
 
 
 @pytest.mark.parametrize(("keeps_diaries", "expected_count"), [(True, 0), (False, NODE_SIZE)])
-def test_import_that_changes_diaries_counts_its_node_once(keeps_diaries, expected_count):
-    ledger = start_job()
+def test_import_of_format_4_counts_its_node_once(keeps_diaries, expected_count):
+    ledger = start_job(format_version=4)
     ledger.apply_statement(1, entries.DiariesImported(2, COLUMN_NAMES, keeps_diaries))
     assert run_next_step(ledger) == run_next_step(ledger) == (1199, expected_count)
 
 
 @pytest.mark.parametrize(("keeps_diaries", "own_count"), [(True, 0), (False, NODE_SIZE)])
-def test_move_between_two_queries_counts_its_residents_once(keeps_diaries, own_count):
-    ledger = start_job()
+def test_move_of_format_4_counts_its_residents_once(keeps_diaries, own_count):
+    ledger = start_job(format_version=4)
     ledger.apply_statement(1, entries.DiariesImported(2, COLUMN_NAMES, keeps_diaries))
     ledger.enrol_residents(0, [1200])
     ledger.commit_entry(entries.CredentialRevoked("node-0", "administrator"))

@@ -195,8 +195,9 @@ def test_unknown_column_is_named(ledger):
     assert "column 'speed':" in outcome.message
 
 
-def test_residents_of_revoked_node_or_node_without_column_are_ineligible(ledger):
+def test_retired_residents_and_those_of_node_without_column_are_ineligible(ledger):
     ledger.commit_entry(entries.CredentialRevoked("node-0", "administrator"))
+    ledger.retire_residents(0)
     ledger.apply_statement(1, entries.DiariesImported(2, ("choice",)))
     ledger.open_query()
     assert np.flatnonzero(ledger.get_job().query.eligible).tolist() == list(range(600, 1200))

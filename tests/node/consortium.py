@@ -8,6 +8,7 @@ from unittest import mock
 
 import msgspec
 from nacl.public import PrivateKey
+from pyroaring import BitMap
 
 from choiceledger.consensus.entries import GENESIS_PREVIOUS_HASH, Member, Membership, create_entry
 from choiceledger.ledger import entries
@@ -90,6 +91,13 @@ class Consortium:
 
     def revoke_node(self, name):
         self.propose(entries.CredentialRevoked(name, "administrator"))
+
+    def declare_move(self, source_name, target_name, resident_ids=None):
+        """resident_ids defaults to all of the source's. Those who have left it are skipped."""
+        roster = self.state.consent.get_roster(self.state.registry.nodes_by_name[source_name].index)
+        rows = BitMap(roster[each] for each in roster.keys() & set(resident_ids or roster))
+        entry = entries.MoveDeclared(source_name, target_name, rows.serialize(), "administrator")
+        return self._apply_payload(entries.encode_entry(entry))
 
     def start_node(self, name, directory):
         signer = fixtures.NodeSigner(name, self.state.genesis_hash)

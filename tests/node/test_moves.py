@@ -1,6 +1,5 @@
 """Residents keep their diaries, erasures and records through renames, splits and merges."""
 
-import contextlib
 import hashlib
 import itertools
 import random
@@ -10,8 +9,6 @@ import msgspec
 import pytest
 
 from choiceledger.ledger import entries
-from choiceledger.node import roster_plan
-from choiceledger.node.claims import UNDECLARED
 from choiceledger.node.exports import export_residents, format_records
 from choiceledger.node.importer import erase_diary
 from choiceledger.node.inputs.errors import InputError
@@ -34,14 +31,12 @@ class ModelledHosts:
         weeks: by resident, the weeks that an import has confirmed. Each has one trip.
         resident_ids: by node name, the residents of the host, including the erased ones.
         deleted_ids: by node name, other hosts' residents whose copies the host has erased.
-        unlisted_names: the nodes that have had a replacement without a residents file.
     """
 
     def __init__(self, directory, consortium, seed=0):
         self.directory, self.consortium, self.generator = directory, consortium, random.Random(seed)
         self.weeks, self.resident_ids, self.deleted_ids, self.backups = {}, {}, {}, {}
         self.erased_ids, self.unenrolled_ids = set(), set()
-        self.unlisted_names = set()
         self._numbers = itertools.count(1)
 
     def create_name(self, resident_ids=(), deleted_ids=()):
@@ -56,33 +51,26 @@ class ModelledHosts:
             "resident_id,trip_id,choice,week\n" + "".join(rows), f"{next(self._numbers)}.csv"
         )
         residents = [
-            ResidentRow(each, (), 1.0, public_key=None if each in new_key_ids else get_key(each))
-            for each in weeks
+            ResidentRow(each, (), 1.0) if each in new_key_ids else self.create_row(each, values)
+            for each, values in weeks.items()
         ]
         options.setdefault("residents", residents)
         mapping = 'verified = ["week"]\nglobal_trip_ids = true'
         Host(self.directory / name).import_files(path, mapping=mapping, **options)
 
+    def create_row(self, resident_id, first_weeks=()):
+        trip_count = len(self.weeks.get(resident_id, first_weeks))
+        return ResidentRow(
+            resident_id, (), 1.0, public_key=get_key(resident_id), trip_count=trip_count
+        )
+
+    def declare_move(self, earlier_name, name, resident_ids=None):
+        resident_ids = self.resident_ids[name] if resident_ids is None else resident_ids
+        assert self.consortium.declare_move(earlier_name, name, resident_ids).error is None
+
     def import_diaries(self, name, resident_ids=None, **options):
         resident_ids = self.resident_ids[name] if resident_ids is None else resident_ids
         self.import_weeks(name, {each: self.weeks[each] for each in resident_ids}, **options)
-
-    def import_own_diaries(self, name, resident_ids=None, **options):
-        """The host confirms empty diaries if the import asks, or if all of them are empty."""
-        resident_ids = self.resident_ids[name] if resident_ids is None else resident_ids
-        is_empty = not any(self.weeks[each] for each in set(resident_ids) - self.erased_ids)
-        try:
-            self.import_diaries(name, resident_ids, allow_empty_diaries=is_empty, **options)
-        except InputError as error:
-            empty_count = sum(not self.weeks[each] for each in resident_ids)
-            is_expected = empty_count > max(10, len(set(resident_ids) - self.erased_ids) / 3)
-            if "--allow-empty-diaries" not in str(error) or not is_expected:
-                raise
-            self.import_diaries(name, resident_ids, allow_empty_diaries=True, **options)
-
-    def list_residents(self, name):
-        """Import a residents file with exactly the host's residents, and no diaries."""
-        self.import_weeks(name, dict.fromkeys(self.resident_ids[name], ()))
 
     def save_residents(self, name):
         host = Host(self.directory / name)
@@ -149,26 +137,21 @@ class ModelledHosts:
             rows = [msgspec.structs.replace(each, is_omitted=False) for each in rows]
         own_ids = self.resident_ids[name]
         rows = [each for each in rows if origin != "own" and each.resident_id not in own_ids]
-        rows += [ResidentRow(each, (), 1.0, public_key=get_key(each)) for each in own_ids]
         try:
-            self.import_diaries(name, replace_trips=True, residents=rows)
+            own_rows = list(map(self.create_row, own_ids))
+            self.import_diaries(name, replace_trips=True, residents=rows + own_rows)
         except InputError as error:
-            listed_ids = {each.resident_id for each in rows if not each.is_omitted}
-            supplied_ids = set(filter(self.weeks.get, self.list_live_ids(name)))
-            empty_count = len(listed_ids - supplied_ids)
-            is_expected = not supplied_ids or empty_count > max(10, len(listed_ids) / 3)
-            if "remove other nodes' residents" not in str(error) or not is_expected:
+            if "remove other nodes' residents" not in str(error) or not rows:
                 raise
-            self.import_own_diaries(name, replace_trips=True)
+            self.import_diaries(name, replace_trips=True)
         self.start_node(name)
 
     def replace_diaries(self, name):
-        """Without a residents file, the host must list the residents before they can move."""
         if any(self.weeks[each] for each in self.list_live_ids(name)):
             self.import_diaries(name, replace_trips=True, residents=[])
-            self.unlisted_names.add(name)
 
     def rename_node(self, earlier_name):
+        """Only a node that keeps its directory needs no declared move."""
         draw = self.generator.random
         name = self.create_name(self.close_node(earlier_name), self.deleted_ids[earlier_name])
         origin = self.generator.choice(["directory", "rebuilt", "backup", "weekly"])
@@ -179,40 +162,43 @@ class ModelledHosts:
                 name, {each: self.weeks[each][-1:] for each in self.resident_ids[name]}
             )
         elif origin == "rebuilt":
-            self.import_own_diaries(name, replace_trips=True)
+            self.import_diaries(name, replace_trips=True)
         else:
+            origin = "directory"
             shutil.copytree(self.directory / earlier_name, self.directory / name)
         if draw() < 0.4:
             self.add_residents(name, self.generator.choice([1, 20]))
         if draw() < 0.4:
             self.erase_resident(name)
-        if is_revoked_first := draw() < 0.5:
-            self.consortium.revoke_node(earlier_name)
+        steps = [lambda: self.start_node(name), lambda: self.consortium.revoke_node(earlier_name)]
+        for step in self.generator.sample(steps, 2):
+            step()
             self.check_safety()
-        self.start_node(name)
-        if not is_revoked_first:
-            self.consortium.revoke_node(earlier_name)
+        if origin != "directory":
+            self.declare_move(earlier_name, name)
             self.check_safety()
         if origin in ("backup", "weekly"):
-            self.import_own_diaries(name, replace_trips=True)
-        elif origin == "directory" and earlier_name in self.unlisted_names:
-            self.list_residents(name)
+            self.import_diaries(name, replace_trips=True)
 
     def split_node(self, earlier_name):
         if len(live_ids := self.list_live_ids(earlier_name)) < 2:
             return
         east_ids = live_ids[: len(live_ids) // 2]
-        if is_replaced_first := self.generator.random() < 0.25:
+        if is_replaced_first := self.generator.random() < 0.25 and any(
+            map(self.weeks.get, east_ids)
+        ):
             options = self.draw_listing(east_ids)
-            self.import_own_diaries(earlier_name, east_ids, replace_trips=True, **options)
+            self.import_diaries(earlier_name, east_ids, replace_trips=True, **options)
             self.consortium.run_rounds()
         resident_ids = self.close_node(earlier_name)
         self.consortium.revoke_node(earlier_name)
         parts = [east_ids, [each for each in resident_ids if each not in east_ids]]
         names = [self.create_name(part, self.deleted_ids[earlier_name]) for part in parts]
         for name, other_ids in zip(names, parts[::-1], strict=True):
+            self.declare_move(earlier_name, name)
             origins = ["own files", "all files", "directory", "replaced", "replaced"]
-            origin = self.generator.choice(origins[:2] if is_replaced_first else origins)
+            has_trips = any(map(self.weeks.get, self.list_live_ids(name)))
+            origin = self.generator.choice(origins[: 2 if is_replaced_first else 3 + 2 * has_trips])
             if is_replaced_first and name == names[0]:
                 origin = "replaced first"
             if origin not in ("own files", "all files"):
@@ -220,18 +206,12 @@ class ModelledHosts:
             if origin not in ("directory", "replaced first"):
                 imported_ids = resident_ids if origin == "all files" else self.resident_ids[name]
                 options = self.draw_listing(imported_ids) if origin == "replaced" else {}
-                self.import_own_diaries(name, imported_ids, replace_trips=True, **options)
-            if origin == "all files" and not any(map(self.weeks.get, self.list_live_ids(name))):
-                self.import_own_diaries(name)
+                self.import_diaries(name, imported_ids, replace_trips=True, **options)
             for each in other_ids if origin in ("all files", "directory") else ():
                 erase_diary(self.directory / name, each)
                 self.deleted_ids[name].add(each)
         for name in self.generator.sample(names, 2):
             self.start_node(name)
-        for name in names:
-            claim_counters = Host(self.directory / name).store.load_snapshot().claim_counters
-            if UNDECLARED in claim_counters:
-                self.list_residents(name)
 
     def draw_listing(self, resident_ids):
         """Return the options of a replacement that may have no residents file."""
@@ -251,15 +231,17 @@ class ModelledHosts:
             other_ids = live_ids[: len(live_ids) // 2] if is_partial else []
             name, resident_ids = self.generator.choice(names), self.close_node(earlier_name)
             resident_ids = [each for each in resident_ids if each not in other_ids]
-            self.import_own_diaries(name, resident_ids)
+            self.import_diaries(name, resident_ids)
             self.resident_ids[name] += resident_ids
             if self.generator.random() < 0.5:
                 self.check_safety()
             self.consortium.revoke_node(earlier_name)
+            self.declare_move(earlier_name, name, resident_ids)
             if other_ids:
                 self.check_safety()
                 other_name = self.create_name(other_ids, self.deleted_ids[earlier_name])
-                self.import_own_diaries(other_name, replace_trips=True)
+                self.declare_move(earlier_name, other_name)
+                self.import_diaries(other_name, replace_trips=True)
                 self.start_node(other_name)
 
     def list_live_ids(self, name):
@@ -339,10 +321,13 @@ def list_rosters(hosts):
     return {each.name: set(state.consent.get_roster(each.index)) for each in state.registry.nodes}
 
 
-def replace_node(hosts, earlier_name):
+def replace_node(hosts, earlier_name, is_declared=True):
     """Return a new name for a revoked node's host. Its directory is empty."""
     hosts.consortium.revoke_node(earlier_name)
-    return hosts.create_name(hosts.close_node(earlier_name))
+    name = hosts.create_name(hosts.close_node(earlier_name))
+    if is_declared:
+        hosts.declare_move(earlier_name, name)
+    return name
 
 
 def test_running_node_takes_over_a_larger_one_by_a_plain_import(hosts):
@@ -357,13 +342,15 @@ def test_running_node_leaves_out_outdated_copies_and_keeps_its_own_residents(hos
     hosts.import_diaries(name, hosts.resident_ids[earlier_name])
     hosts.add_week(earlier_name)
     hosts.consortium.run_rounds()
-    successor = replace_node(hosts, earlier_name)
+    successor = replace_node(hosts, earlier_name, is_declared=False)
+    hosts.declare_move(earlier_name, name, hosts.resident_ids[successor])
     hosts.check_safety()
     hosts.add_week(name)
     hosts.consortium.run_rounds()
     assert hosts.consortium.read_used_diaries(name).keys() == set(hosts.resident_ids[name])
     host = Host(hosts.directory / name)
     assert ImportHistoryGuard(host.directory, host.store.load_snapshot()).has_outdated_diaries
+    hosts.declare_move(earlier_name, successor)
     hosts.import_diaries(successor, replace_trips=True)
     hosts.start_node(successor)
     assert list_rosters(hosts)[successor] == set(hosts.resident_ids[successor])
@@ -402,29 +389,53 @@ def test_replacement_takes_no_resident_whom_it_omits(hosts, is_in_service, has_r
     hosts.consortium.revoke_node(earlier_name)
     hosts.start_node(north)
     south = hosts.create_name(resident_ids[:2])
+    hosts.declare_move(earlier_name, north, resident_ids)
+    hosts.check_safety()
+    assert list_rosters(hosts)[north].isdisjoint(resident_ids)
+    hosts.declare_move(earlier_name, south)
     hosts.import_diaries(south, replace_trips=True)
     hosts.start_node(south)
     hosts.check_completeness()
 
 
-@pytest.mark.parametrize("has_recruits", [False, True])
-def test_resident_whose_trips_the_earlier_name_discarded_moves_like_any_other(
-    hosts, has_recruits, caplog
-):
+def test_rename_waits_for_the_hosts_word_on_trips_that_the_earlier_name_discarded(hosts, caplog):
     earlier_name = hosts.found_node(3)
     resident_ids = hosts.resident_ids[earlier_name]
-    recruits = [ResidentRow(resident_ids[2], (), 1.0)] * has_recruits
-    hosts.import_diaries(earlier_name, resident_ids[1:], replace_trips=True, residents=recruits)
-    hosts.consortium.run_rounds()
-    name = replace_node(hosts, earlier_name)
+    hosts.import_diaries(earlier_name, resident_ids[1:], replace_trips=True, residents=[])
+    hosts.weeks[resident_ids[0]] = []
+    hosts.check_completeness()
+    name = replace_node(hosts, earlier_name, is_declared=False)
     shutil.copytree(hosts.directory / earlier_name, hosts.directory / name)
-    hosts.consortium.start_node(name, hosts.directory / name)
+    hosts.start_node(name)
+    assert not list_rosters(hosts)[name]
+    assert f"lacks 1 of the diaries of the move from {earlier_name}" in caplog.messages[-1]
+    run_command("node", "import", hosts.directory / name, "--allow-empty-diaries")
+    hosts.check_completeness()
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_rename_needs_only_the_directory(hosts, is_replaced):
+    earlier_name = hosts.found_node(3)
+    hosts.add_residents(earlier_name, 0, 2)
+    if is_replaced:
+        hosts.replace_diaries(earlier_name)
     hosts.consortium.run_rounds()
-    assert list_rosters(hosts)[name] == {each.resident_id for each in recruits}
-    assert "a file of exactly this node's residents" in caplog.messages[-1]
-    hosts.list_residents(name)
-    hosts.consortium.run_rounds()
-    assert list_rosters(hosts)[name] == set(hosts.resident_ids[name])
+    name = replace_node(hosts, earlier_name, is_declared=False)
+    shutil.copytree(hosts.directory / earlier_name, hosts.directory / name)
+    hosts.add_week(name)
+    hosts.start_node(name)
+    hosts.check_completeness()
+
+
+def test_other_store_takes_nobody_until_the_move_is_declared(hosts, caplog):
+    earlier_name = hosts.found_node(3)
+    name = replace_node(hosts, earlier_name, is_declared=False)
+    hosts.import_diaries(name, replace_trips=True)
+    hosts.start_node(name)
+    assert not list_rosters(hosts)[name]
+    assert f"`choiceledger consortium move {earlier_name} {name}`" in caplog.messages[-1]
+    hosts.declare_move(earlier_name, name)
+    hosts.check_completeness()
 
 
 def start_split(hosts, south_has_trips=True, is_replaced_first=False, **options):
@@ -440,9 +451,9 @@ def start_split(hosts, south_has_trips=True, is_replaced_first=False, **options)
     hosts.close_node(earlier_name)
     hosts.consortium.revoke_node(earlier_name)
     shutil.copytree(hosts.directory / earlier_name, hosts.directory / north)
+    hosts.declare_move(earlier_name, south)
+    hosts.declare_move(earlier_name, north)
     hosts.start_node(north)
-    if options.get("residents") == []:
-        hosts.list_residents(north)
     hosts.weeks |= {each: [0] for each in resident_ids[2:]}
     return north, south
 
@@ -485,6 +496,7 @@ def test_recovered_node_takes_only_its_part_of_a_second_split(hosts, origin):
     hosts.lose_disk(north, origin)
     north_id, west_id = hosts.close_node(south)
     hosts.consortium.revoke_node(south)
+    hosts.declare_move(south, north, [north_id])
     hosts.import_diaries(north, [north_id])
     hosts.resident_ids[north].append(north_id)
     hosts.consortium.run_rounds()
@@ -504,61 +516,47 @@ def test_saved_residents_of_both_halves_can_be_concatenated(hosts):
         assert [each.is_omitted for each in read_residents(path)] == [False] * 4
 
 
-def test_rows_that_are_marked_as_omitted_take_no_trips(hosts):
+def test_saved_residents_mark_the_other_half_of_a_split(hosts):
     north, south = start_split(hosts)
     rows = hosts.save_residents(north)
     assert [each.resident_id for each in rows if each.is_omitted] == hosts.resident_ids[south]
-    with pytest.raises(InputError, match="marks 2 residents who have trips as omitted"):
-        hosts.import_diaries(south, replace_trips=True, residents=rows)
+    assert [each.trip_count for each in rows] == [1, 1, None, None]
 
 
-@pytest.mark.parametrize("origin", ["rebuilt", "directory", "in service", "trips only"])
-def test_residents_file_of_both_halves_is_refused_with_the_diaries_of_one(hosts, origin):
+@pytest.mark.parametrize("has_trip_counts", [False, True])
+@pytest.mark.parametrize("origin", ["rebuilt", "directory"])
+def test_replacement_is_refused_if_it_lacks_one_listed_diary(hosts, origin, has_trip_counts):
     earlier_name = hosts.found_node(24)
     rows, resident_ids = hosts.save_residents(earlier_name), hosts.resident_ids[earlier_name]
-    name = {"rebuilt": hosts.create_name(), "in service": hosts.found_node(1)}.get(
-        origin, earlier_name
-    )
-    if origin == "trips only":
-        hosts.import_diaries(name, resident_ids[:12], replace_trips=True, residents=[])
+    if not has_trip_counts:
+        rows = [msgspec.structs.replace(each, trip_count=None) for each in rows]
+    name = hosts.create_name() if origin == "rebuilt" else earlier_name
     store = Host(hosts.directory / name).store
     expected_counter = store.read_import_counter()
-    options = {"residents": rows, "replace_trips": origin in ("rebuilt", "directory")}
-    with pytest.raises(InputError, match="no trips of 12 of the 24 listed"):
-        hosts.import_diaries(name, resident_ids[:12], **options)
+    options = {"residents": rows, "replace_trips": True}
+    with pytest.raises(InputError, match=f"no trips of 1 listed .* such as '{resident_ids[0]}'"):
+        hosts.import_diaries(name, resident_ids[1:], **options)
     assert store.read_import_counter() == expected_counter
-    hosts.import_diaries(name, resident_ids[:12], allow_empty_diaries=True, **options)
+    hosts.import_diaries(name, resident_ids[1:], allow_empty_diaries=True, **options)
+    assert hosts.save_residents(name)[0].trip_count == 0
 
 
-@pytest.mark.parametrize("is_replaced_first", [False, True])
-def test_residents_whose_trips_were_discarded_are_not_listed_unconfirmed(hosts, is_replaced_first):
-    name = hosts.found_node(50)
-    north_ids = hosts.resident_ids[name][:39]
-    if is_replaced_first:
-        hosts.import_diaries(name, north_ids, replace_trips=True, residents=[])
-        hosts.import_diaries(name, north_ids, replace_trips=True, residents=[])
-    options = {"residents": hosts.save_residents(name), "replace_trips": not is_replaced_first}
-    with pytest.raises(InputError, match="no trips of 11 of the 50 listed"):
-        hosts.import_diaries(name, north_ids, **options)
-    hosts.import_diaries(name, north_ids, allow_empty_diaries=True, **options)
-    hosts.import_diaries(name, north_ids, **options)
-
-
-@pytest.mark.parametrize("is_in_service", [False, True])
-@pytest.mark.parametrize("has_residents_file", [False, True])
-def test_residents_who_precede_their_diaries_are_checked_with_them(
-    hosts, is_in_service, has_residents_file
-):
-    earlier_name = hosts.found_node(24)
-    rows, resident_ids = hosts.save_residents(earlier_name), hosts.resident_ids[earlier_name]
-    name = hosts.found_node(1) if is_in_service else hosts.create_name()
+def test_recovered_node_stays_out_until_it_has_the_diaries_that_its_residents_had(hosts, caplog):
+    name = hosts.found_node(3)
+    hosts.add_residents(name, 0, 1)
+    rows, resident_ids = hosts.save_residents(name), hosts.resident_ids[name]
+    hosts.consortium.stop_node(name)
+    shutil.rmtree(hosts.directory / name)
     hosts.import_diaries(name, [], residents=rows)
-    hosts.add_residents(name, 1)
-    options = {"residents": rows * has_residents_file}
-    with pytest.raises(InputError, match="no trips of 12 of the 24 listed"):
-        hosts.import_diaries(name, resident_ids[:12], **options)
-    hosts.import_diaries(name, resident_ids[:12], allow_empty_diaries=True, **options)
-    hosts.import_diaries(name, resident_ids[:12], **options)
+    hosts.import_diaries(name, resident_ids[1:], replace_trips=True, residents=[])
+    hosts.start_node(name)
+    assert hosts.consortium.get_readiness(name) is None
+    assert f"lacks the diaries of 1 residents, such as '{resident_ids[0]}'" in caplog.messages[-1]
+    assert (
+        "that there are no more): 1" in run_command("node", "status", hosts.directory / name).stdout
+    )
+    hosts.import_diaries(name, resident_ids[:1], residents=[])
+    hosts.check_completeness()
 
 
 def test_recovery_without_the_saved_keys_is_checked_for_enrolled_residents(hosts):
@@ -566,7 +564,7 @@ def test_recovery_without_the_saved_keys_is_checked_for_enrolled_residents(hosts
     resident_ids = hosts.resident_ids[name]
     rows = [ResidentRow(each, (), 1.0) for each in resident_ids]
     Host(hosts.directory / name).store.path.unlink()
-    with pytest.raises(InputError, match="no trips of 12 of the 24 listed"):
+    with pytest.raises(InputError, match="no trips of 12 listed"):
         hosts.import_diaries(name, resident_ids[:12], replace_trips=True, residents=rows)
 
 
@@ -592,42 +590,62 @@ def test_recovery_accepts_the_later_trips_of_recruits_whom_a_replacement_omitted
     hosts.check_completeness()
 
 
-@pytest.mark.xfail(strict=True, reason="it is the same input as a node with some empty diaries")
-@pytest.mark.parametrize("north_count, south_count", [(10, 10), (40, 20)])
+@pytest.mark.parametrize("is_in_service", [False, True])
+@pytest.mark.parametrize("north_count, south_count", [(10, 10), (40, 20), (40, 1)])
 def test_wrongly_listed_residents_do_not_move_without_their_diaries(
-    hosts, north_count, south_count
+    hosts, north_count, south_count, is_in_service
 ):
+    """The host lists the other half in a second file, and the administrator assigns it too."""
     earlier_name = hosts.found_node(north_count + south_count)
-    rows, name = hosts.save_residents(earlier_name), replace_node(hosts, earlier_name)
-    north_ids = hosts.resident_ids[name][:north_count]
-    with contextlib.suppress(InputError):
-        hosts.import_diaries(name, north_ids, replace_trips=True, residents=rows)
-    hosts.consortium.start_node(name, hosts.directory / name)
+    north = hosts.found_node(1) if is_in_service else hosts.create_name()
+    rows, south = hosts.save_residents(earlier_name), replace_node(hosts, earlier_name, False)
+    resident_ids = hosts.resident_ids[south]
+    hosts.resident_ids[north] += resident_ids[:north_count]
+    hosts.resident_ids[south] = resident_ids[north_count:]
+    hosts.import_diaries(north, resident_ids[:north_count], replace_trips=not is_in_service)
+    hosts.import_diaries(north, [], residents=rows[north_count:])
+    hosts.declare_move(earlier_name, north, resident_ids)
+    hosts.start_node(north)
+    assert list_rosters(hosts)[north].isdisjoint(resident_ids)
+    hosts.declare_move(earlier_name, south)
+    finish_split(hosts, south)
+
+
+def test_move_waits_for_every_week_of_the_diaries(hosts, caplog):
+    name, earlier_name = hosts.found_node(1), hosts.found_node(3)
+    hosts.add_week(earlier_name)
     hosts.consortium.run_rounds()
-    assert list_rosters(hosts)[name] <= set(north_ids)
+    rows, resident_ids = hosts.save_residents(earlier_name), hosts.close_node(earlier_name)
+    hosts.consortium.revoke_node(earlier_name)
+    hosts.declare_move(earlier_name, name, resident_ids)
+    hosts.import_weeks(name, {x: hosts.weeks[x][:1] for x in resident_ids}, residents=rows)
+    hosts.check_safety()
+    assert f"lacks 3 of the diaries of the move from {earlier_name}" in caplog.messages[-1]
+    hosts.import_weeks(name, {x: hosts.weeks[x][1:] for x in resident_ids}, residents=[])
+    hosts.resident_ids[name] += resident_ids
+    hosts.check_completeness()
 
 
-@pytest.mark.xfail(strict=True, reason="it is the same input as residents before their diaries")
 def test_move_by_a_plain_import_does_not_show_that_all_diaries_are_empty(hosts):
-    def count_moved_residents(trip_count):
+    def list_statements(trip_count):
         earlier_name = hosts.create_name()
         hosts.add_residents(earlier_name, trip_count, 3 - trip_count)
         hosts.start_node(earlier_name)
-        name = hosts.found_node(1)
-        hosts.import_diaries(name, hosts.close_node(earlier_name))
+        name, rows = hosts.found_node(1), hosts.save_residents(earlier_name)
+        resident_ids, start = hosts.close_node(earlier_name), len(hosts.consortium.payloads)
+        hosts.import_diaries(name, resident_ids, residents=rows)
         hosts.consortium.revoke_node(earlier_name)
+        hosts.declare_move(earlier_name, name, resident_ids)
         hosts.consortium.run_rounds()
         hosts.consortium.stop_node(name)
-        return len(list_rosters(hosts)[name]) - 1
+        assert list_rosters(hosts)[name] > set(resident_ids)
+        return [
+            type(entries.decode_node_statement(each.message))
+            for each in map(entries.decode_entry, hosts.consortium.payloads[start:])
+            if isinstance(each, entries.NodeSigned)
+        ]
 
-    assert count_moved_residents(0) == count_moved_residents(1)
-
-
-def test_replacement_without_a_residents_file_counts_the_unlisted_residents(tmp_path):
-    host, diary = Host(tmp_path), "resident_id,choice\nr001,bus\n"
-    assert host.import_files(diary, replace_trips=True).unlisted_resident_count == 0
-    assert host.import_files(diary, replace_trips=True, residents=[]).unlisted_resident_count == 3
-    assert "this node's residents): 3" in run_command("node", "status", tmp_path).stdout
+    assert list_statements(0) == list_statements(1)
 
 
 def test_new_residents_and_known_empty_diaries_need_no_confirmation(hosts):
@@ -635,29 +653,6 @@ def test_new_residents_and_known_empty_diaries_need_no_confirmation(hosts):
     for replace_trips in (False, False, True):
         hosts.import_weeks(name, weeks, new_key_ids=weeks, replace_trips=replace_trips)
     assert len(Host(hosts.directory / name).read_column("week")) == 2
-
-
-def test_interrupted_move_continues_with_the_residents_without_trips(hosts, monkeypatch):
-    monkeypatch.setattr(roster_plan, "ROSTER_PAGE_SIZE", 2)
-    earlier_name, consortium = hosts.create_name(), hosts.consortium
-    resident_ids = hosts.add_residents(earlier_name, 2, 3)
-    hosts.start_node(earlier_name)
-    name = replace_node(hosts, earlier_name)
-    hosts.import_diaries(name, replace_trips=True)
-
-    def propose_and_kill(entry, callback):
-        index = Consortium.propose(consortium, entry, callback)
-        if list_rosters(hosts)[name]:
-            consortium.drivers.pop(name, None)
-        return index
-
-    with monkeypatch.context() as patch:
-        patch.setattr(consortium, "propose", propose_and_kill)
-        consortium.start_node(name, hosts.directory / name)
-        consortium.run_rounds()
-    assert 2 <= len(list_rosters(hosts)[name]) < len(resident_ids)
-    hosts.start_node(name)
-    hosts.check_completeness()
 
 
 @pytest.mark.parametrize("is_revoked_first", [False, True])
@@ -672,10 +667,11 @@ def test_erasure_of_the_only_diary_with_trips_does_not_stop_a_move(hosts, is_rev
         hosts.start_node(name)
         hosts.consortium.stop_node(name)
     hosts.consortium.revoke_node(earlier_name)
+    hosts.declare_move(earlier_name, name)
     hosts.start_node(name)
     hosts.check_completeness()
     name = replace_node(hosts, name)
-    hosts.import_own_diaries(name, replace_trips=True)
+    hosts.import_diaries(name, replace_trips=True)
     hosts.start_node(name)
     hosts.check_completeness()
 
@@ -701,23 +697,6 @@ def test_node_takes_back_the_half_that_it_omitted_by_a_plain_import(hosts):
     hosts.check_completeness()
 
 
-def test_residents_of_a_node_without_trips_move_with_their_first_trip(hosts):
-    earlier_name = hosts.create_name()
-    resident_ids = hosts.add_residents(earlier_name, 0, 3)
-    hosts.start_node(earlier_name)
-    name = replace_node(hosts, earlier_name)
-    with pytest.raises(InputError, match="no trips of 3 of the 3 listed"):
-        hosts.import_diaries(name, replace_trips=True)
-    hosts.import_diaries(name)
-    hosts.start_node(name)
-    assert hosts.consortium.get_readiness(name)
-    assert not list_rosters(hosts)[name]
-    hosts.weeks[resident_ids[0]] = [1]
-    hosts.import_diaries(name, replace_trips=True)
-    hosts.check_safety()
-    assert list_rosters(hosts)[name] == set(resident_ids)
-
-
 @pytest.mark.parametrize("trip_count", [0, 2])
 @pytest.mark.parametrize("origin", ["directory", "rebuilt", "merged", "trips only"])
 def test_move_does_not_show_whose_diary_is_empty(hosts, origin, trip_count):
@@ -733,12 +712,8 @@ def test_move_does_not_show_whose_diary_is_empty(hosts, origin, trip_count):
             shutil.copytree(hosts.directory / earlier_name, hosts.directory / name)
         if origin != "directory":
             options = {"residents": []} if origin == "trips only" else {}
-            hosts.import_own_diaries(name, replace_trips=True, **options)
+            hosts.import_diaries(name, replace_trips=True, **options)
         hosts.start_node(name)
-        if origin == "trips only":
-            assert not list_rosters(hosts)[name]
-            assert hosts.consortium.get_readiness(name) is None
-            hosts.import_own_diaries(name)
     hosts.check_safety()
     assert list_rosters(hosts)[name] >= set(resident_ids)
 
@@ -760,7 +735,8 @@ def test_backup_takes_no_resident_whom_a_later_week_added(hosts):
 
 @pytest.mark.parametrize("is_revoked_first", [False, True])
 def test_erasure_under_one_new_name_binds_the_next(hosts, is_revoked_first):
-    second_name = replace_node(hosts, hosts.found_node(3))
+    first_name = hosts.found_node(3)
+    second_name = replace_node(hosts, first_name)
     hosts.import_diaries(second_name, replace_trips=True)
     hosts.erase_resident(second_name)
     hosts.start_node(second_name)
@@ -770,6 +746,8 @@ def test_erasure_under_one_new_name_binds_the_next(hosts, is_revoked_first):
         hosts.start_node(name)
         hosts.consortium.stop_node(name)
     hosts.consortium.revoke_node(second_name)
+    hosts.declare_move(first_name, name)
+    hosts.declare_move(second_name, name)
     hosts.start_node(name)
     hosts.check_completeness()
 
@@ -795,6 +773,7 @@ def test_mistaken_copy_that_was_erased_takes_nothing_from_a_renamed_node(hosts):
     name = replace_node(hosts, earlier_name)
     hosts.consortium.revoke_node(other_name)
     hosts.resident_ids[name] += hosts.close_node(other_name)
+    hosts.declare_move(other_name, name)
     hosts.import_diaries(name, replace_trips=True)
     hosts.start_node(name)
     hosts.check_completeness()
@@ -809,8 +788,9 @@ def test_resident_whom_the_saved_keys_lack_gets_no_second_record(hosts, is_revok
         hosts.consortium.revoke_node(earlier_name)
     hosts.start_node(name)
     hosts.consortium.revoke_node(earlier_name)
+    hosts.declare_move(earlier_name, name)
     hosts.check_safety()
-    assert len(hosts.consortium.read_used_diaries(name)) == 2
+    assert len(hosts.consortium.state.consent) == 3
     assert "has enrolled their identifiers with other keys" in caplog.messages[-1]
     hosts.import_diaries(name, replace_trips=True)
     hosts.check_completeness()
@@ -819,7 +799,7 @@ def test_resident_whom_the_saved_keys_lack_gets_no_second_record(hosts, is_revok
 @pytest.mark.parametrize("is_revocation_lost", [False, True])
 def test_move_is_repeated_after_a_vouch_has_lost_it(hosts, is_revocation_lost):
     earlier_name, consortium = hosts.found_node(5), hosts.consortium
-    entry_count = len(consortium.payloads) + (not is_revocation_lost)
+    entry_count = len(consortium.payloads) + 2 * (not is_revocation_lost)
     name = replace_node(hosts, earlier_name)
     hosts.import_diaries(name, replace_trips=True)
     hosts.erase_resident(name)
@@ -832,6 +812,7 @@ def test_move_is_repeated_after_a_vouch_has_lost_it(hosts, is_revocation_lost):
     consortium.run_rounds(70)
     assert len(consortium.read_used_diaries(name)) == (2 if is_revocation_lost else 5)
     consortium.revoke_node(earlier_name)
+    hosts.declare_move(earlier_name, name)
     hosts.check_completeness()
     hosts.lose_disk(name)
     hosts.check_completeness()
@@ -840,7 +821,7 @@ def test_move_is_repeated_after_a_vouch_has_lost_it(hosts, is_revocation_lost):
 def found_namesakes(hosts):
     """Return a node and its diaries. A revoked node has its identifiers, with other keys."""
     earlier_name = hosts.found_node(3)
-    name = replace_node(hosts, earlier_name)
+    name = replace_node(hosts, earlier_name, is_declared=False)
     weeks = {each: [7] for each in hosts.resident_ids[name]}
     hosts.import_weeks(name, weeks, new_key_ids=weeks)
     hosts.consortium.start_node(name, hosts.directory / name)
@@ -875,18 +856,20 @@ def test_unrelated_node_may_reuse_a_revoked_nodes_identifiers(hosts):
     assert hosts.consortium.read_used_diaries(name) == weeks
 
 
+@pytest.mark.parametrize("format_version", [3, 4])
 def test_waiting_node_appends_nothing_and_moves_its_residents_after_an_upgrade(
-    tmp_path, monkeypatch
+    tmp_path, monkeypatch, format_version
 ):
-    hosts = ModelledHosts(tmp_path, Consortium(monkeypatch, format_version=3))
-    name = replace_node(hosts, hosts.found_node(3))
-    hosts.import_diaries(name, replace_trips=True)
+    hosts = ModelledHosts(tmp_path, Consortium(monkeypatch, format_version=format_version))
+    earlier_name = hosts.found_node(3)
+    name = replace_node(hosts, earlier_name, is_declared=False)
+    shutil.copytree(hosts.directory / earlier_name, hosts.directory / name)
     hosts.add_residents(name, 1)
     hosts.start_node(name)
     entry_count = len(hosts.consortium.payloads)
     hosts.consortium.run_rounds(100)
     assert len(hosts.consortium.read_used_diaries(name)) == 1
     assert len(hosts.consortium.payloads) == entry_count
-    hosts.consortium.propose(entries.FormatUpgraded(4, 0))
+    hosts.consortium.propose(entries.FormatUpgraded(entries.FORMAT_VERSION, 0))
     hosts.consortium.run_rounds(100)
     hosts.check_completeness()

@@ -50,7 +50,9 @@ def counter_path(tmp_path):
 
 @pytest.fixture
 def pool(counter_path):
-    pool = ShardPool(create_summer, lambda: create_task([], int(counter_path.read_text())).store, 3)
+    pool = ShardPool(
+        create_summer, lambda _: create_task([], int(counter_path.read_text())).store, 3
+    )
     yield pool
     for connection in pool._connections:
         connection.close()
@@ -82,7 +84,7 @@ def test_node_computes_the_sums_of_killed_shards(pool):
     for process_id in pool.process_ids:
         os.kill(process_id, signal.SIGKILL)
         assert sum(pool.sum_slices(create_task(range(10)))) == compute_expected_sum(range(10))
-        pool.discard_jobs([str(process_id)], 1)
+        pool.discard_jobs([str(process_id)], [1])
 
 
 def test_shard_that_is_killed_between_slices_gives_no_sum(pool):
@@ -155,7 +157,7 @@ def test_directory_is_unlocked_once_shards_that_are_still_starting_have_been_kil
     monkeypatch.setattr(shards, "isolate_forked_child", lambda _: time.sleep(60))
     for _ in range(20):
         with lock_directory(tmp_path):
-            pool = ShardPool(create_summer, lambda: create_task([]).store, 2)
+            pool = ShardPool(create_summer, lambda _: create_task([]).store, 2)
             pool.kill_processes()
         states = [psutil.Process(process_id).status() for process_id in pool.process_ids]
         lock_directory(tmp_path).release()

@@ -146,7 +146,7 @@ def test_jobs_whose_queries_do_not_fit_together_run_one_after_another(limited_co
         summers._get_job(create_task([1], job_id=job_id))
     for _ in range(2):
         assert [is_answered(job_id) for job_id in "abc"] == [True, True, False]
-    summers.discard_jobs(["a", "c"], 1)
+    summers.discard_jobs(["a", "c"], [1])
     assert is_answered("c")
 
 
@@ -182,7 +182,7 @@ def test_older_job_evicts_a_newer_job_that_was_admitted_first(sized_summers, is_
     if is_in_query:
         with pytest.raises(MemoryLimitError):  # Ending normally would give a partial sum.
             list(slices)
-    sized_summers.discard_jobs(["a"], 1)
+    sized_summers.discard_jobs(["a"], [1])
     assert list(sized_summers.sum_slices(newer))
 
 

@@ -300,7 +300,8 @@ def test_recovery_keeps_the_keys_that_the_node_has_seen_on_the_ledger(host):
     StoreRecords(host.directory).save_enrolled_keys(expected := read_keys())
     host.store.path.unlink()
     host.store.links_path.unlink()
-    assert host.import_files(MARCH, replace_trips=True, **RANDOM_KEYS).links_path is None
+    options = RANDOM_KEYS | {"allow_empty_diaries": True}
+    assert host.import_files(MARCH, replace_trips=True, **options).links_path is None
     assert read_keys() == expected
     residents = [msgspec.structs.replace(RESIDENTS[0], public_key=bytes(32))]
     with pytest.raises(InputError, match="enrolled with another public_key"):

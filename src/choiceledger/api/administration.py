@@ -52,12 +52,14 @@ class RevocationResult(msgspec.Struct, frozen=True):
     """is_known_name is whether the ledger has a node or a job under the name.
 
     If not, similar_names are the unrevoked known names of which it may be a misspelling.
+    awaited_resident_count is that of a node's residents whom jobs now treat as an outage.
     """
 
     name: str
     commit_index: int
     is_known_name: bool
     similar_names: tuple[str, ...] = ()
+    awaited_resident_count: int = 0
 
 
 class Reinstatement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -184,6 +184,9 @@ class Coverage(msgspec.Struct, frozen=True):
             steps in proportion to their budget. They add up to 1.
         refused, not_expected: shares of the consenting residents, who were not eligible for lack
             of allowance, or because the job did not expect their node.
+        retired, erased, missing_column, joined_late: likewise, because an administrator retired
+            them, their diary is erased, their node lacks a column of the job, or they became
+            available after its first charge.
     """
 
     included: float
@@ -192,6 +195,10 @@ class Coverage(msgspec.Struct, frozen=True):
     unreachable: float
     refused: float
     not_expected: float
+    retired: float = 0.0
+    erased: float = 0.0
+    missing_column: float = 0.0
+    joined_late: float = 0.0
 
 
 class JobStatus(JobSummary, frozen=True):
@@ -207,6 +214,8 @@ class JobStatus(JobSummary, frozen=True):
         usable_resident_count: for a job that selects trips, the noised number of residents who
             have one.
         estimand: in a finished job, names the quantity that the intervals cover.
+        diary_version: jobs with the same number read the same diary of every resident whom they
+            share. None before the first step, or if a node had to change its diaries in mid-job.
     """
 
     commit_index: int
@@ -224,6 +233,7 @@ class JobStatus(JobSummary, frozen=True):
     tables: tuple[ResultTable, ...] = ()
     coverage: Coverage | None = None
     estimand: str = ""
+    diary_version: int | None = None
 
 
 class JobDetails(msgspec.Struct, frozen=True):

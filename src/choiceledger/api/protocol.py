@@ -21,8 +21,10 @@ REQUEST_HEADER = "Choiceledger-Request"
 REQUEST_ID_PATTERN = r"\A[A-Za-z0-9_-]{16,64}\Z"
 WITHDRAWALS_PATH = "/v1/withdrawals"
 # The POST routes that read REQUEST_HEADER, and those that change nothing.
-WITHDRAWABLE_PATHS = re.compile(r"/v1/jobs(/.*/outage)?|/v1/admin/(dictionary|consent-form|limits)")
-READ_ONLY_PATHS = re.compile(r"/v1/plan|/v1/resident/(record|choices|receipt).*")
+WITHDRAWABLE_PATHS = re.compile(
+    r"/v1/jobs(/.*/outage)?|/v1/admin/(dictionary|consent-form|limits|moves|retirements)"
+)
+READ_ONLY_PATHS = re.compile(r"/v1/plan(/tabulation)?|/v1/resident/(record|choices|receipt).*")
 
 LogIndex = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 import click
 
 from choiceledger.cli.consortium_jobs import JOB_COMMANDS
+from choiceledger.cli.consortium_moves import MOVE_COMMANDS
 from choiceledger.cli.operator_admin import format_operator, pass_administrator
 from choiceledger.cli.options import (
     combine_options,
@@ -50,7 +51,7 @@ _address_options = combine_options(
 )
 
 
-@click.group("consortium", commands=JOB_COMMANDS)
+@click.group("consortium", commands=[*JOB_COMMANDS, *MOVE_COMMANDS])
 def consortium_command() -> None:
     """Found a consortium, and manage its credentials and jobs."""
 
@@ -190,6 +191,12 @@ def revoke_command(administrator: "Administrator", name: str, as_json: bool) -> 
     text = f"Revoked the credential of {name} at entry {result.commit_index}."
     if not result.is_known_name:
         text += " The ledger has no node or job under this name, so check its spelling."
+    if result.awaited_resident_count:
+        text += (
+            f" Jobs wait for its {result.awaited_resident_count:,} residents until its host "
+            f"continues under a new name, or you run `choiceledger consortium move {name} TARGET` "
+            f"or `choiceledger consortium retire {name}`."
+        )
     print_result(result, text, as_json)
     if result.similar_names:
         names = ", ".join(map(repr, result.similar_names))

@@ -21,9 +21,9 @@ if TYPE_CHECKING:
     from choiceledger.node.residents import ResidentRow
     from choiceledger.node.store import StoreSnapshot
 
-_UNLISTED_LABEL = (
-    "Residents not listed (this matters only before a new name or a takeover: then import "
-    "--residents with exactly this node's residents)"
+_INCOMPLETE_LABEL = (
+    "Diaries with fewer trips than the saved residents state (import the rest, or confirm with "
+    "--allow-empty-diaries that there are no more)"
 )
 
 
@@ -74,7 +74,7 @@ _UNLISTED_LABEL = (
 @click.option(
     "--allow-empty-diaries",
     is_flag=True,
-    help="The listed residents who get no trips belong to this node, and have none.",
+    help="The listed residents, or without --residents all, have no other trips, if any.",
 )
 @click.option(
     "--link-address",
@@ -113,7 +113,8 @@ def import_command(
     from choiceledger.transport.credentials import Credentials
     from choiceledger.transport.identity import Role
 
-    if not (diary_paths or residents_path or mapping_paths["resident_attributes"]):
+    has_files = diary_paths or residents_path or mapping_paths["resident_attributes"]
+    if not (has_files or allow_empty_diaries):
         raise ChoiceLedgerError("name at least one diary file, or --residents")
     if append and merge:
         raise ChoiceLedgerError("--append cannot be combined with --merge")
@@ -217,7 +218,7 @@ def _format_summary(summary: "ImportSummary") -> str:
         "Trips of erased diaries left out": summary.erased_trip_count,
         "Changed rules (the ledger keeps the rule of anyone enrolled)": summary.changed_rule_count,
         "Stored keys replaced (only a resident's first link works)": summary.changed_key_count,
-        _UNLISTED_LABEL: summary.unlisted_resident_count,
+        _INCOMPLETE_LABEL: summary.incomplete_diary_count,
         "Text columns": ", ".join(summary.text_columns),
         "Columns absent (the node stays out of jobs that read them)": ", ".join(
             summary.absent_columns
@@ -262,7 +263,6 @@ def status_command(directory: Path, as_json: bool) -> None:
     import msgspec
 
     from choiceledger.dictionary.violations import describe_violations
-    from choiceledger.node.claims import UNDECLARED
     from choiceledger.node.dictionary_monitor import read_dictionary_copy
     from choiceledger.node.exports import inspect_store
     from choiceledger.node.recovery import ImportHistoryGuard
@@ -281,13 +281,14 @@ def status_command(directory: Path, as_json: bool) -> None:
         f"Columns: {', '.join(columns)}\n"
         f"Import counter: {status.import_counter}"
     ) + "".join(f"\nData dictionary: {violation}" for violation in violations)
-    if unlisted_count := snapshot.claim_counters.count(UNDECLARED):
-        text += f"\n{_UNLISTED_LABEL}: {unlisted_count}"
+    if snapshot.incomplete_rows:
+        text += f"\n{_INCOMPLETE_LABEL}: {len(snapshot.incomplete_rows)}"
     guard = ImportHistoryGuard(directory, snapshot)
     if is_outdated := guard.is_outdated or guard.has_outdated_diaries:
         extent = "" if guard.is_outdated else " for the residents of a revoked node"
         text += f"\nThe store is outdated{extent}; {OUTDATED_STORE_REMEDY}"
     problems = {"dictionary_violations": violations, "is_outdated": is_outdated}
+    problems["incomplete_diary_count"] = len(snapshot.incomplete_rows)
     print_result(msgspec.to_builtins(status) | problems, text, as_json)
 
 

@@ -8,6 +8,7 @@ from typing import TypeVar
 import msgspec
 
 from choiceledger.api import administration as api
+from choiceledger.api import moves
 from choiceledger.api.status import OperatorReport
 from choiceledger.api.times import read_wall_clock_ms
 from choiceledger.client.config import ClientConfig
@@ -53,6 +54,27 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         """End the quarantine of a node, relay or operator. Its next fault counts as its first."""
         request = api.Reinstatement(name)
         return self._request("POST", api.REINSTATEMENTS_PATH, api.ReinstatementResult, request)
+
+    def list_moves(self) -> moves.MovesDocument:
+        """Return the revoked nodes that still have residents, with their declared moves."""
+        return self._request("GET", moves.MOVES_PATH, moves.MovesDocument)
+
+    def move_residents(
+        self, source: str, target: str, resident_ids: Iterable[str] | None = None
+    ) -> moves.MovesDocument:
+        """Assign a revoked node's residents, by default all, to target.
+
+        They move once target holds their diaries. This replaces their earlier assignments.
+        """
+        request = moves.MoveRequest(source, target, _collect_ids(resident_ids))
+        return self._request("POST", moves.MOVES_PATH, moves.MovesDocument, request)
+
+    def retire_residents(
+        self, node: str, resident_ids: Iterable[str] | None = None
+    ) -> moves.MovesDocument:
+        """Let jobs stop waiting for a revoked node's residents, by default all, until they move."""
+        request = moves.RetirementRequest(node, _collect_ids(resident_ids))
+        return self._request("POST", moves.RETIREMENTS_PATH, moves.MovesDocument, request)
 
     def get_limits(self) -> api.LimitsDocument:
         return self._request("GET", api.LIMITS_PATH, api.LimitsDocument)
@@ -220,6 +242,12 @@ class Administrator(contextlib.AbstractContextManager["Administrator"]):
         return self._connection.request_document(
             method, path, document_type, body, retry_seconds=_RETRY_SECONDS
         )
+
+
+def _collect_ids(resident_ids: Iterable[str] | None) -> tuple[str, ...] | None:
+    if isinstance(resident_ids, str):
+        raise TypeError(f"resident_ids={resident_ids!r} must be a collection of identifiers")
+    return None if resident_ids is None else tuple(map(str, resident_ids))
 
 
 @contextlib.contextmanager

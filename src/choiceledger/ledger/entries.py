@@ -225,7 +225,7 @@ class ResidentsEnrolled(_Record, frozen=True):
 
 
 class ResidentsMoved(_Record, frozen=True):
-    """The node takes over residents of the revoked node with source_index, with their records.
+    """The node takes over residents of the revoked node with source_index. Only in format 4.
 
     Its diaries of them are no older than that node's last import, which has source_import_counter.
     """
@@ -233,6 +233,25 @@ class ResidentsMoved(_Record, frozen=True):
     source_index: int
     source_import_counter: int
     public_keys: tuple[bytes, ...]
+
+
+class MoveAccepted(_Record, frozen=True):
+    """The node holds the diaries of all resident_count residents of a move, and takes them over.
+
+    move_index is that of a MoveDeclared. With 0, the node is the source under a new name, and takes
+    the residents of no declared move. source_import_counter is as in ResidentsMoved.
+    """
+
+    move_index: int
+    source_index: int
+    source_import_counter: int
+    resident_count: int
+
+
+class DiaryVersionLost(_Record, frozen=True):
+    """The node lacks its store of import_counter, so the jobs that read it read the current one."""
+
+    import_counter: int
 
 
 class CopiesErased(_Record, frozen=True):
@@ -266,6 +285,8 @@ NodeStatement = (
     | ResidentsEnrolled
     | HistoriesReturned
     | ResidentsMoved
+    | MoveAccepted
+    | DiaryVersionLost
     | NodeSessionStarted
 )
 
@@ -276,6 +297,28 @@ class NodeSigned(_Record, frozen=True):
     node_name: str
     message: bytes
     signature: bytes
+
+
+class MoveDeclared(_Record, frozen=True):
+    """Assigns residents of a revoked node, a Roaring bitmap, to a node that may not exist yet.
+
+    It replaces any earlier assignment of those residents.
+    """
+
+    source_name: str
+    target_name: str
+    resident_indices: bytes
+    administrator: str
+    request_id: str = ""
+
+
+class ResidentsRetired(_Record, frozen=True):
+    """Jobs stop expecting these residents of a revoked node, a Roaring bitmap, until they move."""
+
+    node_name: str
+    resident_indices: bytes
+    administrator: str
+    request_id: str = ""
 
 
 class RollbackDetected(_Record, frozen=True):
@@ -545,6 +588,8 @@ Entry = (
     | ConsentFormPublished
     | NodeRegistered
     | NodeSigned
+    | MoveDeclared
+    | ResidentsRetired
     | RollbackDetected
     | AbsentNodesListed
     | FaultRecorded

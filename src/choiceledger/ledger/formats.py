@@ -47,6 +47,9 @@ class FormatRules:
         requires_diaries: erased residents, and those of a node without diaries, are ineligible.
         separates_unlisted_pairs: two random coefficients that list no correlation are independent.
         has_checksums: seals and steps carry checksums of their sums.
+        declares_moves: an administrator declares moves, and jobs expect a revoked node's residents
+            until they are retired.
+        retains_diary_versions: a job reads the diaries as of its first paid query.
     """
 
     has_job_limits: bool = True
@@ -76,10 +79,14 @@ class FormatRules:
     requires_diaries: bool = True
     separates_unlisted_pairs: bool = True
     has_checksums: bool = True
+    declares_moves: bool = True
+    retains_diary_versions: bool = True
 
 
 _FORMAT_5 = FormatRules()
-_FORMAT_4 = replace(_FORMAT_5, has_checksums=False)
+_FORMAT_4 = replace(
+    _FORMAT_5, has_checksums=False, declares_moves=False, retains_diary_versions=False
+)
 _FORMAT_3 = replace(
     _FORMAT_4,
     validates_proposals=False,

@@ -6,7 +6,7 @@ covers the unsealed queries for which the resident is eligible, whatever has cha
 """
 
 import functools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -17,7 +17,8 @@ from choiceledger.ledger.cohorts import create_bitmap
 from choiceledger.ledger.consent import ConsentTable, DataUse, extend_column
 from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE
 from choiceledger.ledger.jobs import Job, Refusal
-from choiceledger.ledger.nodes import NodeAvailability, NodeRegistry
+from choiceledger.ledger.nodes import NodeRegistry
+from choiceledger.ledger.populations import Exclusions, exclude_residents
 
 # A job starts although other jobs hold this share of its residents, which costs it 0.5% in standard
 # error. With no tolerance, one resident of a small allowance would make all jobs run in turn.
@@ -118,7 +119,7 @@ class Funding:
     ) -> CohortForecast:
         """Without is_node_ready, every node is taken to be ready."""
         excluded_nodes = self._registry.find_unexpected_nodes(time_ms)
-        consenting, missing_column_count, _ = self._compute_consent(use, time_ms, excluded_nodes)
+        consenting, exclusions = self._compute_consent(use, time_ms, excluded_nodes)
         funded = consenting & (balances.unspent >= rho_units)
         node_count, unreachable_count = self._registry.counted_node_count, 0
         if is_node_ready is not None:
@@ -129,7 +130,7 @@ class Funding:
             _count(funded),
             balances.count_reserved(funded, rho_units),
             unreachable_count,
-            missing_column_count,
+            exclusions.missing_column_count,
             max(1, node_count) / max(1, node_count - self._registry.collusion_bound),
             lambda: np.maximum(balances.compute_unreserved(np.flatnonzero(consenting)), 0),
         )
@@ -142,9 +143,9 @@ class Funding:
         Recomputing this at every query follows consent and other jobs' releases. A
         resident must fund the job's unsealed queries as well as query_rho_units.
         """
-        consenting, missing_column_count, unexpected_count = self._compute_consent(
-            job.use, time_ms, job.excluded_nodes
-        )
+        consenting, exclusions = self._compute_job_consent(job, time_ms)
+        total_count = _count(consenting) + sum(exclusions)
+        erased_count, retired_count, missing_column_count, unexpected_count = exclusions
         if job.is_population_fixed:
             consenting &= extend_column(job.population.members, len(consenting))
             # Residents whose node has since gained the columns, or returned, are still left out.
@@ -154,6 +155,10 @@ class Funding:
         if job.rules.fixes_population:
             job.population.members = consenting
         job.consenting_count = _count(consenting)
+        if job.rules.declares_moves:
+            job.population.erased_count, job.population.retired_count = erased_count, retired_count
+            total_count -= erased_count + retired_count + missing_column_count + unexpected_count
+            job.population.joined_count = max(0, total_count - job.consenting_count)
         job.extend_columns(len(consenting))
         funded = consenting.copy()
         if job.rules.funds_whole_job:
@@ -202,7 +207,7 @@ class Funding:
         time_ms defaults to that of the job's latest step.
         """
         time_ms = job.updated_at_ms if time_ms is None else time_ms
-        consenting, _, _ = self._compute_consent(job.use, time_ms, job.excluded_nodes)
+        consenting, _ = self._compute_job_consent(job, time_ms)
         is_funded = (job.reserved > 0) | (job.charged[: len(job.reserved)] > 0)
         eligible = consenting & extend_column(is_funded, len(consenting))
         is_member = extend_column(job.population.members, len(consenting))
@@ -215,28 +220,21 @@ class Funding:
         resident_nodes = self._consent["node_index"]
         return np.bincount(resident_nodes[eligible], minlength=len(self._registry.nodes))
 
-    def _compute_consent(
-        self, use: DataUse, time_ms: int, excluded_nodes: BitMap
-    ) -> tuple[NDArray[np.bool_], int, int]:
-        """Return who consents on an expected, usable node, and two counts of others who consent.
+    def _compute_job_consent(self, job: Job, time_ms: int) -> tuple[NDArray[np.bool_], Exclusions]:
+        retaining_nodes = job.population.retained_counters if job.is_population_fixed else ()
+        return self._compute_consent(job.use, time_ms, job.excluded_nodes, retaining_nodes)
 
-        The first is of those whose node lacks a column, and the second of those on excluded_nodes.
-        """
-        consenting = self._consent.compute_consent(use, time_ms)
-        consenting[self._registry.get_erased_rows()] = False
-        availability = self._registry.get_node_availability(use.column_names)
-        is_usable = availability == NodeAvailability.USABLE
-        if is_usable.all() and not excluded_nodes:
-            return consenting, 0, 0
-        is_excluded = np.zeros_like(is_usable)
-        is_excluded[list(excluded_nodes)] = True
-        availability = availability.copy()
-        availability[is_usable & is_excluded] = NodeAvailability.NOT_EXPECTED
-        availability = availability.take(self._consent["node_index"])
-        return (
-            consenting & (availability == NodeAvailability.USABLE.value),
-            _count(consenting & (availability == NodeAvailability.LACKS_COLUMN.value)),
-            _count(consenting & (availability == NodeAvailability.NOT_EXPECTED.value)),
+    def _compute_consent(
+        self,
+        use: DataUse,
+        time_ms: int,
+        excluded_nodes: BitMap,
+        retaining_nodes: Collection[int] = (),
+    ) -> tuple[NDArray[np.bool_], Exclusions]:
+        """Return who consents and can be asked, and counts of the others who consent."""
+        consenting, nodes = self._consent.compute_consent(use, time_ms), self._consent["node_index"]
+        return consenting, exclude_residents(
+            consenting, nodes, self._registry, use.column_names, excluded_nodes, retaining_nodes
         )
 
 

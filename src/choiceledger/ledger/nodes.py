@@ -40,7 +40,7 @@ class Node:
 
     Attributes:
         erased_indices: in ascending order, the residents whose diaries the node has erased.
-        diary_index: the log index of the latest import that may have changed a stored diary.
+        diary_index: the log index of the latest import or move that may have changed a diary.
         erased_copy_indices: in ascending order, other nodes' residents whose copies it has erased.
         source_indices: the nodes whose residents it has taken over, and their sources.
     """
@@ -58,9 +58,18 @@ class Node:
     source_indices: tuple[int, ...] = ()
 
 
+@dataclass(slots=True)
+class DeclaredMove:
+    """An assignment of the residents at rows, which the target has yet to accept."""
+
+    source_index: int
+    target_name: str
+    rows: BitMap
+
+
 class NodeAvailability(IntEnum):
     USABLE = 0
-    REVOKED = 1
+    REVOKED = 1  # Only before format 5, which treats a revoked node as an absent one.
     LACKS_COLUMN = 2
     NOT_EXPECTED = 3
 
@@ -78,7 +87,9 @@ class NodeRegistry:
         counts_revoked_nodes: whether revoked nodes raise the collusion bound, as in format 1.
         absence_times_ms: by node index, since when the ledger has listed a node as absent.
         location_revision: a counter that advances with each revocation, move and erased copy.
-        moves: the log index and the residents of each move, oldest first.
+        moves: the log index and the residents of each move of format 4, oldest first.
+        declared_moves: by the log index of the declaration. No resident is in two.
+        retired_rows: the residents of revoked nodes whom jobs do not expect.
     """
 
     nodes: list[Node] = field(default_factory=list)
@@ -90,6 +101,8 @@ class NodeRegistry:
     absence_times_ms: dict[int, int] = field(default_factory=dict)
     location_revision: int = 0
     moves: list[tuple[int, tuple[int, ...]]] = field(default_factory=list)
+    declared_moves: dict[int, DeclaredMove] = field(default_factory=dict)
+    retired_rows: BitMap = field(default_factory=BitMap)
 
     def __post_init__(self) -> None:
         self.nodes_by_name = {node.name: node for node in self.nodes}
@@ -101,7 +114,8 @@ class NodeRegistry:
         for node in self.nodes:
             node.column_names = self._schemas.setdefault(node.column_names, node.column_names)
         self._availability: dict[tuple[str, ...], NDArray[np.int8]] = {}
-        self._has_fixed_folding = self._requires_diaries = True
+        self._has_fixed_folding = self._requires_diaries = self._expects_revoked_nodes = True
+        self._retains_diary_versions = True
         self._erased_rows: NDArray[np.intp] | None = None
         self._max_diary_index = max((node.diary_index for node in self.nodes), default=0)
 
@@ -109,6 +123,13 @@ class NodeRegistry:
         self.counts_revoked_nodes = rules.counts_revoked_nodes
         self._has_fixed_folding, self._availability = rules.has_fixed_folding, {}
         self._requires_diaries = rules.requires_diaries
+        self._expects_revoked_nodes = rules.declares_moves
+        self._retains_diary_versions = rules.retains_diary_versions
+
+    @property
+    def diary_version(self) -> int:
+        """The log index of the latest import or move that may have changed an enrolled diary."""
+        return self._max_diary_index
 
     def get_erased_rows(self) -> NDArray[np.intp]:
         """Return the residents of all nodes whose diaries are erased."""
@@ -163,7 +184,7 @@ class NodeRegistry:
                 unusable.add(frozenset())
             availability = np.full(len(self.nodes), NodeAvailability.USABLE, np.int8)
             for node in self.nodes:
-                if node.is_revoked:
+                if node.is_revoked and not self._expects_revoked_nodes:
                     availability[node.index] = NodeAvailability.REVOKED
                 elif node.column_names in unusable:
                     availability[node.index] = NodeAvailability.LACKS_COLUMN
@@ -171,10 +192,17 @@ class NodeRegistry:
         return self._availability[column_names]
 
     def find_unexpected_nodes(self, time_ms: int) -> BitMap:
-        """Return the nodes that have been absent for too long for a new job to expect them."""
+        """Return the nodes that have been absent for too long for a new job to expect them.
+
+        The residents of a revoked node are expected until they are retired.
+        """
         oldest_ms = time_ms - _MAX_EXPECTED_ABSENCE_MS
-        times_ms = self.absence_times_ms.items()
-        return BitMap([index for index, absent_ms in times_ms if absent_ms < oldest_ms])
+        return BitMap(
+            index
+            for index, absent_ms in self.absence_times_ms.items()
+            if absent_ms < oldest_ms
+            and not (self._expects_revoked_nodes and self.nodes[index].is_revoked)
+        )
 
     def count_expected_nodes(self, excluded_nodes: BitMap) -> int:
         return sum(not (node.is_revoked or node.index in excluded_nodes) for node in self.nodes)
@@ -222,8 +250,25 @@ class NodeRegistry:
         node.erased_copy_indices = tuple(sorted({*node.erased_copy_indices, *rows}))
         self.location_revision += 1
 
+    def declare_move(self, move: DeclaredMove, index: int) -> None:
+        for earlier in self.declared_moves.values():
+            earlier.rows -= move.rows
+        moves = self.declared_moves | {index: move}
+        self.declared_moves = {key: each for key, each in moves.items() if each.rows}
+        self.location_revision += 1
+
+    def cancel_moves(self, target_name: str) -> None:
+        for index, move in list(self.declared_moves.items()):
+            if move.target_name == target_name:
+                del self.declared_moves[index]
+                self.location_revision += 1
+
     def record_move(self, node: Node, source: Node, rows: Iterable[int], index: int) -> None:
-        self.moves.append((index, tuple(rows)))
+        if self._expects_revoked_nodes:
+            self.retired_rows -= BitMap(rows)
+            node.diary_index = self._max_diary_index = index
+        else:
+            self.moves.append((index, tuple(rows)))
         indices = {source.index, *source.source_indices, *node.source_indices}
         node.source_indices = tuple(sorted(indices))
         self.location_revision += 1
@@ -237,6 +282,11 @@ class NodeRegistry:
         )
         if statement.import_counter > node.import_counter and not statement.keeps_diaries:
             node.diary_index = self._max_diary_index = index
+            if self._retains_diary_versions and node.last_session_index:
+                # A twin process may hold the session, and would answer from the previous store.
+                node.last_session_index = index
+                self.sessions.pop(node.index, None)
+                self.session_revision += 1
         node.import_counter = statement.import_counter
         schema = fold_names(statement.column_names, self._has_fixed_folding)
         node.column_names = self._schemas.setdefault(schema, schema)

@@ -3,12 +3,24 @@
 From the first charge on, a job's population only shrinks. See journal/bug-population-changes.md.
 """
 
+from collections.abc import Collection
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+from pyroaring import BitMap
 
-from choiceledger.ledger.nodes import NodeRegistry
+from choiceledger.ledger.nodes import NodeAvailability, NodeRegistry
+
+
+class Exclusions(NamedTuple):
+    """Counts of the consenting residents whom a job cannot ask. Each is in the first that fits."""
+
+    erased_count: int = 0
+    retired_count: int = 0
+    missing_column_count: int = 0
+    unexpected_count: int = 0
 
 
 @dataclass
@@ -20,12 +32,24 @@ class Population:
         eligible_count, opened_index: those of the job's latest query.
         changed_count: a running total of the residents who left or whose diaries may have changed.
             The difference between two queries bounds how many residents they disagree on.
+        erased_count, retired_count: those of Exclusions.
+        joined_count: the consenting residents who became available after the first charge.
+        version_index: the log index as of which the job reads the diaries, or 0.
+        diary_version: the registry's at version_index, or 0 once a node has had to read another.
+        retained_counters: by node index, the import counter of the store that the job reads, if
+            that is not the node's current one.
     """
 
     members: NDArray[np.bool_] = field(default_factory=lambda: np.zeros(0, np.bool_))
     eligible_count: int = 0
     opened_index: int = 0
     changed_count: int = 0
+    erased_count: int = 0
+    retired_count: int = 0
+    joined_count: int = 0
+    version_index: int = 0
+    diary_version: int = 0
+    retained_counters: dict[int, int] = field(default_factory=dict)
 
     def count_changes(
         self,
@@ -33,10 +57,41 @@ class Population:
         resident_nodes: NDArray[np.integer],
         registry: NodeRegistry,
     ) -> None:
-        """Add the changes since the latest query."""
+        """Add the departures since the latest query and, in format 4, the imports and moves."""
         self.changed_count += self.eligible_count - int(np.count_nonzero(eligible))
+        if self.version_index:
+            return
         has_changed = np.zeros(len(eligible), np.bool_)
         if (changed_nodes := registry.find_changed_nodes(self.opened_index)) is not None:
             has_changed = changed_nodes.take(resident_nodes)
         has_changed[registry.list_moved_rows(self.opened_index)] = True
         self.changed_count += int(np.count_nonzero(eligible & has_changed))
+
+
+def exclude_residents(
+    consenting: NDArray[np.bool_],
+    resident_nodes: NDArray[np.integer],
+    registry: NodeRegistry,
+    column_names: tuple[str, ...],
+    excluded_nodes: BitMap,
+    retaining_nodes: Collection[int] = (),
+) -> Exclusions:
+    """Clear the residents whom a job cannot ask in consenting, and count them.
+
+    The job reads earlier stores on retaining_nodes, which had its columns.
+    """
+    counts = []
+    for rows in (registry.get_erased_rows(), np.asarray(registry.retired_rows.to_array(), np.intp)):
+        counts.append(int(np.count_nonzero(consenting[rows])))
+        consenting[rows] = False
+    availability = registry.get_node_availability(column_names).copy()
+    availability[list(retaining_nodes)] = NodeAvailability.USABLE
+    indices = np.asarray(excluded_nodes.to_array(), np.intp)
+    indices = indices[availability[indices] == NodeAvailability.USABLE]
+    availability[indices] = NodeAvailability.NOT_EXPECTED
+    if availability.any():
+        availability = availability.take(resident_nodes)
+        for cause in (NodeAvailability.LACKS_COLUMN, NodeAvailability.NOT_EXPECTED):
+            counts.append(int(np.count_nonzero(consenting & (availability == cause.value))))
+        consenting &= availability == NodeAvailability.USABLE.value
+    return Exclusions(*counts)

@@ -21,6 +21,7 @@ class QueryRecord(msgspec.Struct):
         move_count: the candidates that the step rule may accept. The others are probes.
         accepted: whether a candidate replaced the incumbent.
         parameters: the incumbent after the step.
+        diary_version: as in the job's status, when the query was sealed.
         included: whether the cohort includes the resident, if one was named.
     """
 
@@ -42,6 +43,7 @@ class QueryRecord(msgspec.Struct):
     accepted: bool | None = None
     accepted_index: int | None = None
     parameters: dict[str, float] | None = None
+    diary_version: int | None = None
     included: bool | msgspec.UnsetType = msgspec.UNSET
 
 
@@ -141,4 +143,5 @@ def _describe_seal(job: Job, sealed_index: int) -> QueryRecord:
         candidate_count=len(plan.get_candidates()),
         move_count=len(plan.moves),
         temperature=plan.temperature,
+        diary_version=job.population.diary_version or None,
     )

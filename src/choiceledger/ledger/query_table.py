@@ -97,6 +97,9 @@ class QueryTable:
         population = job.population
         if job.is_population_fixed:
             population.count_changes(eligible, self._consent["node_index"], self._registry)
+        elif job.rules.retains_diary_versions:
+            population.version_index, population.retained_counters = index, {}
+            population.diary_version = self._registry.diary_version
         if job.rules.fixes_population:
             population.eligible_count, population.opened_index = eligible_count, index
         query = Query(

@@ -15,7 +15,11 @@ _MAX_MESSAGE_LENGTH = 500
 
 _ResearcherEntry = entries.JobSubmitted | entries.OutageLimitsSet
 _AdministratorEntry = (
-    entries.DictionaryPublished | entries.ConsentFormPublished | entries.JobLimitsSet
+    entries.DictionaryPublished
+    | entries.ConsentFormPublished
+    | entries.JobLimitsSet
+    | entries.MoveDeclared
+    | entries.ResidentsRetired
 )
 RequestEntry = _ResearcherEntry | _AdministratorEntry
 

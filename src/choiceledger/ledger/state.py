@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from typing import assert_never
 
 import numpy as np
+from pyroaring import BitMap
 
 from choiceledger.consensus.entries import LogEntry, Membership
 from choiceledger.consensus.vouching import is_restored_term
@@ -18,15 +19,15 @@ from choiceledger.dictionary.narrowing import find_narrowed_columns
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.dictionary.unit_history import UnitHistory
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.ledger import entries
+from choiceledger.ledger import entries, moves
 from choiceledger.ledger.case_folding import fold_name
 from choiceledger.ledger.consent import ConsentTable
+from choiceledger.ledger.diary_versions import DiaryVersions
 from choiceledger.ledger.faults import FaultTable
 from choiceledger.ledger.formats import get_format_rules
 from choiceledger.ledger.job_table import JobTable
 from choiceledger.ledger.jobs import Job, JobState, Query
-from choiceledger.ledger.moves import list_movable_rows
-from choiceledger.ledger.nodes import Node, NodeRegistry
+from choiceledger.ledger.nodes import DeclaredMove, Node, NodeRegistry
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.query_table import QueryTable
 from choiceledger.ledger.requests import RequestTable, identify_request
@@ -95,6 +96,7 @@ class LedgerState:
         self.jobs.attach_tables(self.consent, self.registry)
         self.histories.attach_tables(self.consent, self.request_indices)
         self._queries = QueryTable(self.jobs, self.consent, self.registry)
+        self.diary_versions = DiaryVersions(self.jobs, self.consent)
 
     @property
     def vouch_count(self) -> int:
@@ -168,7 +170,12 @@ class LedgerState:
     def validate_move(self, node: Node, statement: entries.ResidentsMoved) -> list[int]:
         """Return the residents that statement moves to node, or raise RejectedError."""
         self.require_moves()
-        rows = list_movable_rows(self.consent, self.registry, node, statement)
+        require(
+            not get_format_rules(self.format_version).declares_moves,
+            ErrorCode.FORBIDDEN,
+            f"node {node.name!r} must be upgraded before it takes over residents",
+        )
+        rows = moves.list_movable_rows(self.consent, self.registry, node, statement)
         # A seal must find its residents on the nodes that they had when its query opened.
         indices = np.array(rows, np.intp)
         queries = (query for job in self.jobs.active.values() for query in job.unsealed_queries)
@@ -178,6 +185,18 @@ class LedgerState:
             "a query from before the revocation of these residents' earlier node is still open",
         )
         return rows
+
+    def require_declared_moves(self) -> None:
+        require(
+            get_format_rules(self.format_version).declares_moves,
+            ErrorCode.INVALID,
+            f"format version {self.format_version} has no declared moves or diary versions",
+        )
+
+    def validate_acceptance(self, node: Node, statement: entries.MoveAccepted) -> BitMap:
+        """Return the residents that statement moves to node, or raise RejectedError."""
+        self.require_declared_moves()
+        return moves.list_accepted_rows(self.consent, self.registry, node, statement)
 
     def get_node(self, node_name: str) -> Node:
         """Return a registered node whose credential is not revoked."""
@@ -259,6 +278,10 @@ class LedgerState:
                 self.jobs.set_outage_limits(entry, change_index)
             case entries.AbsentNodesListed():
                 self.registry.record_absences(entry)
+            case entries.MoveDeclared():
+                self._declare_move(entry)
+            case entries.ResidentsRetired():
+                self.registry.retired_rows |= self._select_residents(entry, entry.node_name)
             case entries.RollbackDetected():
                 self._record_rollback()
             case entries.FaultRecorded():
@@ -306,7 +329,13 @@ class LedgerState:
             ErrorCode.STALE,
             f"the ledger has format version {self.format_version} already",
         )
+        had_declared_moves = get_format_rules(self.format_version).declares_moves
         self._set_format_version(entry.format_version)
+        if get_format_rules(self.format_version).declares_moves and not had_declared_moves:
+            # Until now, a node's revocation also retired its residents.
+            for node in filter(lambda node: node.is_revoked, self.registry.nodes):
+                self.registry.retired_rows.update(self.consent.get_roster(node.index).values())
+            self.registry.location_revision += 1
         for job in list(self.jobs.active.values()):
             reason = "the consortium was upgraded while the job was active; submit it again"
             self.jobs.end_job(job, JobState.FAILED, reason, entry.time_ms)
@@ -392,6 +421,7 @@ class LedgerState:
             f"{entry.name!r} is an operator; remove it from the membership first",
         )
         self.revoked_names.add(entry.name)
+        self.registry.cancel_moves(entry.name)
         if node := self.registry.nodes_by_name.get(entry.name):
             self.registry.revoke_node(node)
         for job in list(self.jobs.active.values()):
@@ -400,6 +430,36 @@ class LedgerState:
                 self.jobs.end_job(
                     job, JobState.CANCELLED, reason, entry.time_ms or job.updated_at_ms
                 )
+
+    def _select_residents(
+        self, entry: entries.MoveDeclared | entries.ResidentsRetired, node_name: str
+    ) -> BitMap:
+        self.require_declared_moves()
+        self.require_valid_credential(entry.administrator)
+        source = moves.get_revoked_node(self.registry, node_name)
+        return moves.decode_source_rows(self.consent, source, entry.resident_indices)
+
+    def _declare_move(self, entry: entries.MoveDeclared) -> None:
+        rows, nodes = self._select_residents(entry, entry.source_name), self.registry.nodes_by_name
+        self.require_valid_credential(entry.target_name)
+        if target := nodes.get(entry.target_name):
+            moves.require_free_ids(self.consent, target, rows)
+        move = DeclaredMove(nodes[entry.source_name].index, entry.target_name, rows)
+        self.registry.declare_move(move, self.applied_index)
+
+    def _accept_move(self, node: Node, statement: entries.MoveAccepted) -> None:
+        rows = self.validate_acceptance(node, statement)
+        source = self.registry.nodes[statement.source_index]
+        if move := self.registry.declared_moves.pop(statement.move_index, None):
+            # The target has erased the diaries of the others, so no job should wait for them.
+            self.registry.retired_rows |= move.rows - rows
+        self.diary_versions.record_move(node, source, rows)
+        self._move_residents(node, source, list(rows))
+
+    def _move_residents(self, node: Node, source: Node, rows: list[int]) -> None:
+        for row in rows:
+            self.consent.move_resident(row, node.index)
+        self.registry.record_move(node, source, rows, self.applied_index)
 
     def _apply_resident_request(self, entry: entries.ResidentSigned) -> int:
         request = entries.decode_resident_request(entry.message)
@@ -436,10 +496,12 @@ class LedgerState:
                     _record_names(self.known_institutions, rule.institutions or ())
             case entries.ResidentsMoved():
                 if rows := self.validate_move(node, statement):
-                    for row in rows:
-                        self.consent.move_resident(row, node.index)
-                    source = self.registry.nodes[statement.source_index]
-                    self.registry.record_move(node, source, rows, self.applied_index)
+                    self._move_residents(node, self.registry.nodes[statement.source_index], rows)
+            case entries.MoveAccepted():
+                self._accept_move(node, statement)
+            case entries.DiaryVersionLost():
+                self.require_declared_moves()
+                self.diary_versions.record_loss(node, statement.import_counter)
             case entries.CopiesErased():
                 self.require_moves()
                 copies = map(self.consent.find_resident, statement.public_keys)
@@ -451,6 +513,7 @@ class LedgerState:
                     ErrorCode.INVALID,
                     f"format version {self.format_version} has no keeps_diaries",
                 )
+                self.diary_versions.record_import(node, statement)
                 self.registry.record_import(node, statement, is_counted * self.applied_index)
             case entries.DiariesErased():
                 require(

@@ -34,6 +34,14 @@ def compute_state_digest(state: LedgerState) -> bytes:
         [job.incumbent for job in jobs.active.values()],
     )
     digest = hashlib.sha256(msgspec.msgpack.encode(parts))
+    if get_format_rules(state.format_version).declares_moves:
+        moves = state.registry.declared_moves.items()
+        move_parts = (
+            list(state.registry.retired_rows),
+            [(index, move.target_name, list(move.rows)) for index, move in moves],
+            [sorted(job.population.retained_counters.items()) for job in jobs.active.values()],
+        )
+        digest.update(msgspec.msgpack.encode(move_parts))
     digest.update(consent.public_keys.content)
     for name in _CONSENT_COLUMNS:
         digest.update(consent[name].astype("<i8").tobytes())

@@ -60,6 +60,10 @@ def validate_node_statement(state: LedgerState, entry: entries.NodeSigned) -> No
         state.validate_histories(statement.histories)
     elif isinstance(statement, entries.ResidentsMoved):
         state.validate_move(state.get_node(entry.node_name), statement)
+    elif isinstance(statement, entries.MoveAccepted):
+        state.validate_acceptance(state.get_node(entry.node_name), statement)
+    elif isinstance(statement, entries.DiaryVersionLost):
+        state.require_declared_moves()
     elif isinstance(statement, entries.CopiesErased):
         state.require_moves()
     elif isinstance(statement, entries.NodeSessionStarted):

@@ -47,7 +47,7 @@ from choiceledger.protocol import (
     View,
     count_residents,
 )
-from choiceledger.queries.absence import REPLICATE_COUNT
+from choiceledger.queries.absence import REPLICATE_COUNT, Weighting
 from choiceledger.transport.silence import SilenceTimeout
 
 logger = logging.getLogger(__name__)
@@ -184,6 +184,7 @@ class NodeCore:
                         message.term, message.presence, is_online, now_ms
                     )
                     self.active_job_ids = message.active_job_ids
+                    self.sync.set_active_jobs(self.active_job_ids, now_ms)
                     for job_id in self._queries.keys() - message.active_job_ids:
                         del self._queries[job_id]
         self._send_heartbeat_if_changed()
@@ -207,7 +208,8 @@ class NodeCore:
         bits = np.frombuffer(query.message.eligibility.ljust(len(readiness.rows), b"\0"), np.uint8)
         included = np.unpackbits(bits, count=len(readiness.rows)).view(np.bool_)
         eligible_count = int(included.sum())
-        included &= readiness.rows >= 0
+        version = readiness.get_version(query.message.query.version_index)
+        included &= (readiness.rows >= 0) & (version.rows >= 0)
         if included.any():
             included &= self._find_online_residents(readiness.store)[readiness.rows]
         query.included = included
@@ -216,7 +218,15 @@ class NodeCore:
         calibration = query.message.query.calibration
         weighting = self.presence_history.create_weighting(rows, eligible_count, calibration, signs)
         query.represented_count = self.presence_history.count_represented(rows)
-        query.task = ScoringTask(query.entry, job_payload, readiness.store, rows, weighting)
+        if version.store is not readiness.store:
+            # The presence history is by row of the current store.
+            weights = np.ones(len(version.store.residents))
+            weights[version.rows[included]] = weighting.weights[rows]
+            rows, weighting = (
+                version.rows[included],
+                Weighting(weights, weighting.replicate_factors),
+            )
+        query.task = ScoringTask(query.entry, job_payload, version.store, rows, weighting)
         return query.task
 
     def needs_result(self, task: ScoringTask) -> bool:

@@ -20,13 +20,22 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.node.store import DiaryStore
+from choiceledger.node.store import DiaryStore, StoreSnapshot
 from choiceledger.node.store_file import Header, RowGroup, StoredColumn, StoreFile
 from choiceledger.transport.files import lock_directory
 
 
 class IncompleteErasureError(ChoiceLedgerError):
     """The disk has no space even to overwrite a diary."""
+
+
+def find_undeleted_rows(store: StoreSnapshot) -> dict[str, int]:
+    """Return, by identifier, the rows whose values are in the file, even if partly overwritten."""
+    return {
+        each.resident_id: row
+        for row, each in enumerate(store.residents)
+        if not each.is_erased or row == store.erasing_row
+    }
 
 
 def erase_in_place(store: DiaryStore, row: int) -> int:

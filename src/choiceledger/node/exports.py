@@ -7,9 +7,9 @@ from collections.abc import Collection, Mapping
 import msgspec
 
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.node.claims import OMITTED
 from choiceledger.node.residents import MAX_TIME_SECONDS, format_csv
 from choiceledger.node.store import DEPARTURE_COLUMN, IMPORT_COLUMNS, StoredColumn, StoreSnapshot
+from choiceledger.node.store_file import OMITTED
 
 ExportedValue = str | int | float | None
 
@@ -73,6 +73,7 @@ def export_residents(
     erased_ids: Collection[str] = (),
 ) -> list[dict[str, ExportedValue]]:
     """Return the rows of a residents file that enrols the same people under the same keys."""
+    counters, expected_counts = snapshot.holdings
     return [
         {
             "resident_id": resident.resident_id,
@@ -87,9 +88,12 @@ def export_residents(
             .get(resident.resident_id, resident.public_key)
             .hex(),
             "erased": int(resident.is_erased or resident.resident_id in erased_ids),
-            "omitted": int(claim_counter == OMITTED),
+            "omitted": int(counters[row] == OMITTED),
+            "saved_trips": None
+            if counters[row] == OMITTED or resident.is_erased
+            else expected_counts.get(row, snapshot.trip_counts[row]),
         }
-        for resident, claim_counter in zip(snapshot.residents, snapshot.claim_counters, strict=True)
+        for row, resident in enumerate(snapshot.residents)
     ]
 
 

@@ -16,10 +16,10 @@ from choiceledger.node.capacity import (
     check_diary_lengths,
     load_fixed_capacity,
 )
-from choiceledger.node.claims import Claims, Declaration
 from choiceledger.node.enrolment import LinkFile, count_changed_rules, merge_residents
 from choiceledger.node.erasure import IncompleteErasureError, erase_in_place, erase_link
 from choiceledger.node.exports import find_resident_row
+from choiceledger.node.holdings import Declaration
 from choiceledger.node.inputs.batches import check_batch_name, compute_batch_key, derive_batch_names
 from choiceledger.node.inputs.diary_files import ERASED_ROW
 from choiceledger.node.inputs.errors import InputError, InputProblems
@@ -30,8 +30,9 @@ from choiceledger.node.inputs.settings import create_settings
 from choiceledger.node.recovery import ImportHistoryGuard
 from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import DiaryStore, StoredResident, StoreSnapshot, StoreWriter
-from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from
+from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, Holdings, descends_from
 from choiceledger.node.store_records import StoreRecords
+from choiceledger.node.versions import erase_retained_diaries
 
 _FULL_DISK_ERRORS = errno.ENOSPC, errno.EDQUOT
 
@@ -43,10 +44,10 @@ class ImportSummary(msgspec.Struct, frozen=True):
         changed_rule_count: stored residents whose rule differs in the residents file. The ledger
             keeps the rule of a resident who is enrolled already.
         changed_key_count: stored residents who got a saved key, or the one on the ledger.
-        unlisted_resident_count: stored residents whom a replacement has not listed.
         batches: by name, the trips of each batch of the new store.
         discarded_trip_count: the trips of the earlier batches that have the imported names.
         copied_trip_count: dated or uniquely identified trips that another batch has too.
+        incomplete_diary_count: diaries with fewer trips than the saved residents state.
         duplicate_trip_count: trips that the store or an earlier file already held.
         corrected_trip_count: rows that replaced other values of such a trip.
         updated_trip_count: stored trips that got new values from the residents' attributes.
@@ -64,7 +65,7 @@ class ImportSummary(msgspec.Struct, frozen=True):
     new_resident_count: int
     changed_rule_count: int
     changed_key_count: int
-    unlisted_resident_count: int
+    incomplete_diary_count: int
     trip_count: int
     new_trip_count: int
     batches: dict[str, int]
@@ -156,8 +157,10 @@ def import_diaries(
         if is_emptied and not (allow_empty_diaries and _has_no_stored_trips(previous, residents)):
             raise InputError("the files hold no trips, so --replace would discard every diary")
         trip_capacity = load_fixed_capacity(directory)
-        declaration = Declaration(residents, enrolled_keys, replace_trips, allow_empty_diaries)
-        trip_counts, claims = _write_store(writer, merger, merged, declaration, trip_capacity)
+        declaration = Declaration(
+            residents, enrolled_keys, replace_trips, allow_empty_diaries, batch_name is not None
+        )
+        trip_counts, holdings = _write_store(writer, merger, merged, declaration, trip_capacity)
         check_diary_lengths([resident.resident_id for resident in merged], trip_counts)
         trip_count = int(trip_counts.sum())
         # Only the saved output of `node residents` has keys.
@@ -178,7 +181,7 @@ def import_diaries(
         new_resident_count=len(merged) - len(previous.residents),
         changed_rule_count=count_changed_rules(previous.residents, merged),
         changed_key_count=len(rekeyed_ids),
-        unlisted_resident_count=sum(each < 0 for each in claims.counters) if replace_trips else 0,
+        incomplete_diary_count=len(holdings.expected_trip_counts),
         trip_count=trip_count,
         new_trip_count=report.new_trip_count,
         batches=merger.count_batch_trips(),
@@ -276,6 +279,7 @@ def erase_diary(directory: Path, resident_id: str) -> int:
     records = StoreRecords(directory)
     try:
         trip_count = _delete_diary(store, row)
+        erase_retained_diaries(directory, {resident_id})
     except OSError as error:
         if error.errno not in _FULL_DISK_ERRORS:
             raise
@@ -330,8 +334,8 @@ def _write_store(
     residents: Sequence[StoredResident],
     declaration: Declaration,
     trip_capacity: FixedCapacity | None = None,
-) -> tuple[NDArray[np.int64], Claims]:
-    """Return each resident's number of trips, and the store's claims."""
+) -> tuple[NDArray[np.int64], Holdings]:
+    """Return each resident's number of trips, and the store's holdings."""
     trip_counts = np.zeros(len(residents), np.int64)
     for group, superseded in merger.merge_groups():
         writer.write_row_group(len(group), group.columns.values())
@@ -340,8 +344,8 @@ def _write_store(
         trip_counts += np.bincount(group.resident_rows, minlength=len(residents))
     if trip_capacity:
         trip_capacity.check_diaries(np.cumulative_sum(trip_counts, include_initial=True))
-    claims = declaration.update_claims(
-        writer.previous, residents, trip_counts > 0, writer.import_counter
+    holdings = declaration.update_holdings(
+        writer.previous, residents, trip_counts.tolist(), writer.import_counter
     )
     writer.write_manifest(
         residents,
@@ -352,9 +356,9 @@ def _write_store(
         and _keeps_diaries(writer, merger, residents, trip_counts.tolist()),
         merger.batches,
         merger.get_utc_offsets(),
-        *claims,
+        holdings,
     )
-    return trip_counts, claims
+    return trip_counts, holdings
 
 
 def _keeps_diaries(

@@ -30,7 +30,7 @@ from choiceledger.node.capacity import (
 )
 from choiceledger.node.core import TICK_INTERVAL_MS, NodeCore, Presence
 from choiceledger.node.dictionary_monitor import DictionaryMonitor
-from choiceledger.node.erasure import erase_in_place
+from choiceledger.node.erasure import erase_in_place, find_undeleted_rows
 from choiceledger.node.history_file import HistoryFile
 from choiceledger.node.host import retain_freed_memory
 from choiceledger.node.known_answers import check_known_answers
@@ -41,6 +41,7 @@ from choiceledger.node.shards import ShardPool, compute_shard_count
 from choiceledger.node.store import DiaryStore, StoreError, StoreSnapshot
 from choiceledger.node.store_file import StoreChangedError
 from choiceledger.node.store_records import StoreRecords
+from choiceledger.node.versions import RetainedVersions, erase_retained_diaries, find_store
 from choiceledger.node.warm_up import preload_node, warm_up_thread
 from choiceledger.node.worker import ScoringWorker
 from choiceledger.privacy.noise import sample_checked_noise
@@ -84,7 +85,10 @@ class _NodeDriver:
     ) -> None:
         self._padding_context = PaddingContext(consumes_cpu=not is_simulated)
         self._presence_path = directory / PRESENCE_FILE_NAME
+        self._directory = directory
         self._store = DiaryStore(directory)
+        self._versions = RetainedVersions(directory, self._load_snapshot)
+        self._has_checked_versions = False
         self._records = StoreRecords(directory)
         self._saved_ledger_counter: tuple[int, bool] | None = None
         self._saved_erased_ids = frozenset[str]()
@@ -107,7 +111,7 @@ class _NodeDriver:
         self._core = NodeCore(
             credentials.identity.name,
             credentials,
-            self._load_snapshot(),
+            self._load_current_store(),
             self._saved_checkpoint,
             self._send_message,
             os.urandom,
@@ -117,14 +121,16 @@ class _NodeDriver:
         )
         self._saved_keys = self._records.read_enrolled_keys()
         self._core.sync.enrolled_keys = dict(self._saved_keys)
-        self._core.sync.started_move = self._saved_move = self._records.read_started_move()
+        self._core.sync.load_version = self._versions.load_version
         try:
             save_fixed_capacity(directory, self._fixed_capacity)
         except OSError as error:
             logger.error("Cannot record the trip capacity, so imports do not check it: %s", error)
         self._note_recorded_erasures()
         scorer = Scorer(self._create_summer, sample_checked_noise, shards)
-        self.worker = ScoringWorker(self._core, scorer, self._padding_context.cancellation)
+        self.worker = ScoringWorker(
+            self._core, scorer, self._padding_context.cancellation, self._list_import_counters
+        )
 
     def tick(self) -> None:
         now_ms = read_monotonic_ms()
@@ -140,6 +146,7 @@ class _NodeDriver:
             if self.shards:
                 self.shards.check_heartbeats()
             self._save_ledger_records()
+            self._delete_unused_versions()
             self._erase_pending_diaries(now_ms)
             self._refresh_store(now_ms)
             if readiness := self._core.sync.readiness:
@@ -191,8 +198,11 @@ class _NodeDriver:
         """Return whether the core has the current store. Otherwise the next call reads it."""
         with contextlib.suppress(StoreChangedError):
             if self._store.read_import_counter() != self._core.import_counter:
-                self._core.set_store(self._load_snapshot(), now_ms)
+                self._core.set_store(self._load_current_store(), now_ms)
                 self._note_recorded_erasures()
+                self.worker.notify_change()
+            elif self._has_changed_version():
+                self._core.set_store(self._core.sync.store, now_ms)
                 self.worker.notify_change()
             elif self._records.list_erasure_markers() != self._erasure_markers:
                 erased_ids = self._core.sync.erased_ids
@@ -203,13 +213,40 @@ class _NodeDriver:
             return True
         return False
 
+    def _has_changed_version(self) -> bool:
+        """Return whether a job's earlier store has changed on disk, as by an erasure."""
+        readiness = self._core.sync.readiness
+        if not (readiness and readiness.retained_versions):
+            return False
+        self._versions.discard_changed_snapshots()
+        snapshots = self._versions.list_snapshots()
+        return any(each.store not in snapshots for each in readiness.retained_versions.values())
+
+    def _list_import_counters(self) -> set[int]:
+        snapshots = self._core.sync.store, *self._versions.list_snapshots()
+        return {each.import_counter for each in snapshots}
+
+    def _delete_unused_versions(self) -> None:
+        sync = self._core.sync
+        if sync.needed_counters is None:
+            return
+        # A renamed node learns which stores the jobs read only once its residents have moved.
+        inherited = () if sync.has_residents else self._versions.initial_counters
+        counters = self._list_import_counters()
+        self._versions.delete_other_versions(
+            {sync.store.import_counter, *sync.needed_counters, *inherited}
+        )
+        if counters != self._list_import_counters():
+            self.worker.notify_change()
+
     def _note_recorded_erasures(self) -> None:
         """Exclude the erased diaries that a store still has, as after a backup or a full disk."""
         sync = self._core.sync
         self._erasure_markers = self._records.list_erasure_markers()
-        stored_ids = set(_find_undeleted_rows(sync.store))
+        stored_ids = set(find_undeleted_rows(sync.store))
         sync.erased_ids |= self._records.select_erased(stored_ids)
         self._pending_erasure_ids = stored_ids & sync.erased_ids
+        self._has_checked_versions = False
 
     def _save_ledger_records(self) -> None:
         """Tell imports what the ledger knows of the store."""
@@ -224,19 +261,26 @@ class _NodeDriver:
         if new_ids := sync.erased_ids - self._saved_erased_ids:
             self._saved_erased_ids = sync.erased_ids
             self._records.save_erasures(new_ids)
-            self._pending_erasure_ids |= new_ids.intersection(_find_undeleted_rows(sync.store))
+            self._has_checked_versions = False
+            self._pending_erasure_ids |= new_ids.intersection(find_undeleted_rows(sync.store))
 
     def _erase_pending_diaries(self, now_ms: float) -> None:
         """Erase one diary for each poll, since each erasure reads the whole store."""
-        if not self._pending_erasure_ids or now_ms < self._erasure_due_ms:
+        is_pending = self._pending_erasure_ids or not self._has_checked_versions
+        if not is_pending or now_ms < self._erasure_due_ms:
             return
         try:
-            for resident_id, row in _find_undeleted_rows(self._store.load_snapshot()).items():
+            store = self._store.load_snapshot()
+            for resident_id, row in find_undeleted_rows(store).items():
                 if resident_id in self._pending_erasure_ids:
                     erase_in_place(self._store, row)
                     logger.warning("Erased the diary of %s again", resident_id)
                     return
             self._pending_erasure_ids = set()
+            erased_ids = {each.resident_id for each in store.residents if each.is_erased}
+            if erased_ids := erased_ids | self._core.sync.erased_ids:
+                erase_retained_diaries(self._directory, erased_ids)
+            self._has_checked_versions = True
         except (OSError, DirectoryLockedError, StoreChangedError) as error:
             logger.error("Cannot delete an erased diary, which no query uses: %s", error)
             if isinstance(error, OSError):
@@ -244,9 +288,6 @@ class _NodeDriver:
 
     def _send_message(self, message: NodeToRelay) -> None:
         if self._link:
-            if (move := self._core.sync.started_move) is not self._saved_move:
-                self._records.save_started_move(move)
-                self._saved_move = move
             self._link.send(encode_message(message))
 
     def _start_shards(self, core_share: float) -> ShardPool | None:
@@ -275,10 +316,18 @@ class _NodeDriver:
         if shard_count == 1 and (not self._fixed_capacity or sys.platform != "linux"):
             return None
         create_summer = functools.partial(self._create_summer, shard_count=shard_count)
-        return ShardPool(create_summer, self._load_snapshot, shard_count, warm_up_thread)
+        return ShardPool(create_summer, self._find_snapshot, shard_count, warm_up_thread)
 
-    def _load_snapshot(self) -> StoreSnapshot:
-        snapshot = self._store.load_snapshot()
+    def _load_current_store(self) -> StoreSnapshot:
+        snapshot = self._load_snapshot(self._store)
+        self._versions.retain_store(snapshot)
+        return snapshot
+
+    def _find_snapshot(self, import_counter: int) -> StoreSnapshot:
+        return self._load_snapshot(find_store(self._directory, import_counter))
+
+    def _load_snapshot(self, store: DiaryStore) -> StoreSnapshot:
+        snapshot = store.load_snapshot()
         snapshot.verify_checksums()
         if self._fixed_capacity:
             self._fixed_capacity.check_diaries(snapshot.diaries.offsets)
@@ -308,15 +357,6 @@ class _NodeDriver:
         if self._fixed_capacity:
             return self._fixed_capacity.compute_shard_capacity(diaries.resident_count)
         return compute_trip_capacity(diaries.offsets, self._capacity_dither)
-
-
-def _find_undeleted_rows(store: StoreSnapshot) -> dict[str, int]:
-    """Return, by identifier, the rows whose values are in the file, even if partly overwritten."""
-    return {
-        each.resident_id: row
-        for row, each in enumerate(store.residents)
-        if not each.is_erased or row == store.erasing_row
-    }
 
 
 def _create_source(job: JobSubmitted, diaries: Diaries) -> VectorSource:

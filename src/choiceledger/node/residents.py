@@ -20,6 +20,7 @@ class ResidentRow(msgspec.Struct, frozen=True):
         public_key: the Ed25519 key of an earlier enrolment.
         is_erased: whether the resident's diary must not be stored.
         is_omitted: whether the row only preserves the key of another node's resident.
+        trip_count: the diary's number of trips when the row was saved.
     """
 
     resident_id: str
@@ -32,6 +33,7 @@ class ResidentRow(msgspec.Struct, frozen=True):
     public_key: bytes | None = None
     is_erased: bool = False
     is_omitted: bool = False
+    trip_count: int | None = None
 
 
 def format_csv(header: Sequence[str], rows: Iterable[Iterable[object]]) -> str:

@@ -4,18 +4,15 @@ The node first asks the leader where their keys are enrolled, which appends noth
 answers decide whether each resident is new, moves here, is erased or is left out.
 """
 
-import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.moves import ResidentLocation
-from choiceledger.node.claims import UNDECLARED
+from choiceledger.ledger.moves import UNDECLARED_INDEX, MoveOffer, ResidentLocation
 from choiceledger.node.store import StoredResident, StoreSnapshot
-from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from
-from choiceledger.node.store_records import StartedMove
+from choiceledger.node.store_file import OMITTED, OUTDATED_STORE_REMEDY, descends_from
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
 from choiceledger.protocol import (
     MAX_STATEMENT_BYTES,
@@ -26,7 +23,7 @@ from choiceledger.protocol import (
 )
 
 ON_OTHER_NODE = (
-    "their keys were enrolled before by another node; they move to this one once an administrator "
+    "their keys were enrolled before by another node; they can move here once an administrator "
     "revokes that node"
 )
 _HAS_OTHER_ID = "their keys were enrolled before with other identifiers, which cannot change"
@@ -42,14 +39,16 @@ _IS_NAMESAKE = (
     "the store has the keys of other enrolled people under their identifiers; import this node's "
     "own diaries and saved residents with --replace"
 )
-UNLISTED = (
-    "no residents file has listed them since the last --replace; to take them over, run "
-    "`choiceledger node import` with --residents and a file of exactly this node's residents"
+_UNDECLARED = (
+    "no move of them from {source} to this node is declared; if they belong here, ask an "
+    "administrator to run `choiceledger consortium move {source} {target}`"
 )
-_OMITTED = "the last --replace, or the list of residents that followed it, omitted them"
-_HAS_NO_TRIPS = (
-    "the store has no trip of any of them; they move to the node that imports their diaries, or "
-    "their rows of residents with --allow-empty-diaries"
+_DECLARED_ELSEWHERE = (
+    "an administrator has assigned them to another node, or the operators are not yet upgraded"
+)
+_LACKS_DIARIES = (
+    "the store lacks {count} of the diaries of the move from {source}{example}; import them with "
+    "the saved residents of {source}. If they have no further trips, add --allow-empty-diaries"
 )
 _OUTDATED = (
     "the diary store is behind the ledger's last import of their revoked node; "
@@ -69,7 +68,6 @@ class RosterPlan:
         left_out_counts: by reason, the stored residents whose diaries no query can use.
         namesake_ids: identifiers on the roster whose stored keys are other enrolled people's.
         missing_import_counter: that of a revoked node whose residents' diaries are outdated, or 0.
-        move: the residents whom additions take over, if any.
     """
 
     erasures: list[entries.NodeStatement] = field(default_factory=list)
@@ -77,14 +75,13 @@ class RosterPlan:
     left_out_counts: Counter[str] = field(default_factory=Counter)
     namesake_ids: set[str] = field(default_factory=set)
     missing_import_counter: int = 0
-    move: StartedMove | None = None
 
 
 class RosterPlanner:
     """Looks up residents, by their rows in store, as of one location_revision of the ledger.
 
     changed_keys are the stored keys, by identifier, that differ from the roster's. The ledger
-    already has the node's erasures of reported_ids. started_move may be unfinished.
+    already has the node's erasures of reported_ids.
 
     Attributes:
         lookup: what to ask next, or None once plan is complete.
@@ -92,20 +89,22 @@ class RosterPlanner:
 
     def __init__(
         self,
+        name: str,
         store: StoreSnapshot,
         residents: dict[int, StoredResident],
         changed_keys: dict[str, bytes],
         record: NodeRecord,
         reported_ids: Collection[str],
-        started_move: StartedMove,
     ) -> None:
         self.location_revision = record.location_revision
         self.plan = RosterPlan()
+        self._name = name
         self._store = store
         self._residents = residents
         self._changed_keys = changed_keys
         self._reported_ids = reported_ids
-        self._started_move = started_move
+        self._offers = {_identify_offer(each): each for each in record.move_offers}
+        self._move_indices: dict[bytes, int] = {}
         self._delta = record.delta
         self._has_roster = record.roster_size > 0
         self._locations: dict[bytes, ResidentLocation] = {}
@@ -116,6 +115,9 @@ class RosterPlanner:
     def record_result(self, result: LookupResult) -> None:
         self._locations.update((each.public_key, each) for each in result.locations)
         self._taken_ids.update(result.taken_ids)
+        keys = (each.public_key for each in result.locations)
+        self._move_indices.update(zip(keys, result.move_indices, strict=False))
+        self._offers.update((_identify_offer(each), each) for each in result.rename_offers)
         self.lookup = next(self._lookups, None)
 
     def _generate_lookups(self) -> Iterator[ResidentLookup]:
@@ -144,38 +146,43 @@ class RosterPlanner:
             if (location := self._locations.get(each.public_key))
             and location.resident_id == each.resident_id
             and not (each.is_erased or location.is_erased)
-            and (self._store.claim_counters[row] >= 0 or self._store.has_diary[row])
+            and self._store.holdings.arrival_counters[row] != OMITTED
+        }
+
+    def _find_possible_predecessors(self) -> set[int]:
+        """Return the nodes whose erasures would bind this one after a move."""
+        return {source_index for source_index, move_index in self._offers if move_index} | {
+            location.node_index
+            for row, each in self._residents.items()
+            if (location := self._locations.get(each.public_key))
+            and self._store.trip_counts[row]
+            and not (each.is_erased or location.is_erased)
         }
 
     def _create_plan(self) -> None:
-        plan, overlapping_indices = self.plan, self._find_overlapping_nodes().keys()
+        plan, predecessor_indices = self.plan, self._find_possible_predecessors()
         for resident_id, public_key in self._changed_keys.items():
             if public_key in self._locations:
                 plan.namesake_ids.add(resident_id)
                 plan.left_out_counts[_IS_NAMESAKE] += 1
         new_residents, erased_keys = [], []
-        rows_by_source = defaultdict[tuple[int, int], list[int]](list)
-        diary_claims_by_node = defaultdict[int, list[int]](list)
+        rows_by_offer = defaultdict[tuple[int, int], list[int]](list)
+        blocked_offers = set[tuple[int, int]]()
         for row, resident in self._residents.items():
             location = self._locations.get(resident.public_key)
             if location and location.resident_id == resident.resident_id:
-                claim_counter = self._store.claim_counters[row]
-                if claim_counter >= 0 and self._store.has_diary[row]:
-                    diary_claims_by_node[location.node_index].append(claim_counter)
+                move_index = self._move_indices.get(resident.public_key, UNDECLARED_INDEX)
                 if resident.resident_id in self._reported_ids:
                     continue
                 if resident.is_erased or location.is_erased:
                     erased_keys.append(resident.public_key)
-                elif claim_counter < 0:
-                    is_relevant = location.is_revoked or self._store.has_diary[row]
-                    reason = UNLISTED if claim_counter == UNDECLARED else _OMITTED
-                    plan.left_out_counts.update([reason] if is_relevant else [])
-                elif not location.is_revoked:
-                    plan.left_out_counts[ON_OTHER_NODE] += 1
-                elif not overlapping_indices.isdisjoint(location.erasing_node_indices):
-                    plan.left_out_counts[_ERASED_ON_OTHER_NODE] += 1
-                else:
-                    rows_by_source[location.node_index, location.import_counter].append(row)
+                elif (key := (location.node_index, move_index)) in self._offers:
+                    rows_by_offer[key].append(row)
+                    if not predecessor_indices.isdisjoint(location.erasing_node_indices):
+                        blocked_offers.add(key)
+                elif self._store.holdings.has_diary(row):
+                    reason = _DECLARED_ELSEWHERE if location.is_revoked else ON_OTHER_NODE
+                    plan.left_out_counts[reason] += 1
             elif resident.is_erased:
                 continue
             elif location or resident.resident_id in self._taken_ids:
@@ -183,41 +190,42 @@ class RosterPlanner:
             else:
                 new_residents.append(resident)
         plan.erasures += map(entries.CopiesErased, _split_pages(erased_keys))
-        moved_ids = set[str]()
-        for (index, counter), claimed_rows in rows_by_source.items():
-            rows = self._select_supplied_rows(claimed_rows, counter, diary_claims_by_node[index])
-            plan.left_out_counts.update([_HAS_NO_TRIPS] * (len(claimed_rows) - len(rows)))
-            if _has_current_diaries(self._store, rows, counter):
-                moved_ids.update(self._residents[row].resident_id for row in rows)
-                pages = _split_pages([self._residents[row].public_key for row in rows])
-                plan.additions += (entries.ResidentsMoved(index, counter, each) for each in pages)
-            else:
-                plan.left_out_counts[_OUTDATED] += len(rows)
-                plan.missing_import_counter = max(plan.missing_import_counter, counter)
-        if moved_ids:
-            plan.move = StartedMove(self._store.import_counter, frozenset(moved_ids))
+        for key, offer in self._offers.items():
+            self._plan_move(offer, rows_by_offer[key], key in blocked_offers)
         for page in _split_pages(new_residents):
             plan.additions += _create_enrolments(page, self._delta)
 
-    def _select_supplied_rows(
-        self, rows: list[int], import_counter: int, diary_claims: Sequence[int]
-    ) -> list[int]:
-        """Return those of a revoked node's rows whose claims came with or after a diary of it.
+    def _plan_move(self, offer: MoveOffer, rows: list[int], has_foreign_erasures: bool) -> None:
+        """Accept all residents of offer or none, so that the ledger learns nothing of any one."""
+        store, plan, statement = self._store, self.plan, offer.statement
+        held_rows = list(filter(store.holdings.has_diary, rows))
+        counter, is_declared = statement.source_import_counter, bool(statement.move_index)
+        is_rename = _continues_store(store, counter)
+        if not (is_declared or held_rows or (rows and is_rename)):
+            return
+        count = statement.resident_count if is_declared else len(rows)
+        if not _has_current_diaries(store, held_rows, counter):
+            plan.missing_import_counter = max(plan.missing_import_counter, counter)
+            reason = _OUTDATED
+        elif not (is_declared or is_rename):
+            reason = _UNDECLARED.format(source=offer.source_name, target=self._name)
+        elif lacking_count := statement.resident_count - len(held_rows):
+            lacking = (self._residents[row] for row in rows if not store.holdings.has_diary(row))
+            example = next((f", such as that of {each.resident_id!r}" for each in lacking), "")
+            reason = _LACKS_DIARIES.format(
+                count=lacking_count, source=offer.source_name, example=example
+            )
+        elif has_foreign_erasures:
+            reason = _ERASED_ON_OTHER_NODE
+        else:
+            # The ledger also requires an import of this node since the source's last.
+            plan.additions += [statement] * (store.import_counter >= counter)
+            return
+        plan.left_out_counts[reason] += count
 
-        A residents file alone takes nobody, but one diary suffices for all of the file's residents.
-        diary_claims are the claim counters of that node's residents whose diaries the store got.
-        """
-        store, move = self._store, self._started_move
-        if _continues_store(store, import_counter):
-            return rows
-        started_ids = move.resident_ids if _continues_store(store, move.import_counter) else ()
-        first_counter = min(diary_claims, default=math.inf)
-        return [
-            row
-            for row in rows
-            if store.claim_counters[row] >= first_counter
-            or self._residents[row].resident_id in started_ids
-        ]
+
+def _identify_offer(offer: MoveOffer) -> tuple[int, int]:
+    return offer.statement.source_index, offer.statement.move_index
 
 
 def _continues_store(store: StoreSnapshot, import_counter: int) -> bool:
@@ -228,11 +236,11 @@ def _continues_store(store: StoreSnapshot, import_counter: int) -> bool:
 def _has_current_diaries(store: StoreSnapshot, rows: Sequence[int], import_counter: int) -> bool:
     """Return whether the diaries at rows are no older than another node's import_counter.
 
-    They are if the store descends from that import, has replaced all trips since, or claimed them
-    all afterwards. One outdated diary shows a backup, whose later claims may be incomplete too.
+    They are if the store descends from that import, has replaced all trips since, or began them
+    all afterwards. One outdated diary shows a backup, whose later diaries may be incomplete too.
     """
     return descends_from(store.lineage, import_counter) or all(
-        store.claim_counters[row] > import_counter for row in rows
+        store.holdings.arrival_counters[row] > import_counter for row in rows
     )
 
 

@@ -43,7 +43,9 @@ class SliceSource(Protocol):
     def sum_slices(self, task: ScoringTask) -> Iterator[NDArray[np.int64]]:
         """Yield checked, clipped sums, without noise, that add up to that of task.rows."""
 
-    def discard_jobs(self, active_job_ids: Collection[str], import_counter: int) -> None:
+    def discard_jobs(
+        self, active_job_ids: Collection[str], import_counters: Collection[int]
+    ) -> None:
         """Free what belongs to an ended job, or to a store that may hold an erased diary."""
 
 
@@ -98,11 +100,13 @@ class JobSummers:
                 raise MemoryLimitError(f"an older job needs the memory of job {job_id!r}")
             return
 
-    def discard_jobs(self, active_job_ids: Collection[str], import_counter: int) -> None:
+    def discard_jobs(
+        self, active_job_ids: Collection[str], import_counters: Collection[int]
+    ) -> None:
         self._jobs = {
             job_id: job
             for job_id, job in self._jobs.items()
-            if job_id in active_job_ids and job.import_counter == import_counter
+            if job_id in active_job_ids and job.import_counter in import_counters
         }
         for job_id in self._blocking_job_ids.keys() - active_job_ids:
             del self._blocking_job_ids[job_id]
@@ -163,5 +167,7 @@ class Scorer:
             yield None
         yield total + self._sample_noise(scale, plan.word_count)
 
-    def discard_jobs(self, active_job_ids: Collection[str], import_counter: int) -> None:
-        self._source.discard_jobs(active_job_ids, import_counter)
+    def discard_jobs(
+        self, active_job_ids: Collection[str], import_counters: Collection[int]
+    ) -> None:
+        self._source.discard_jobs(active_job_ids, import_counters)

@@ -68,7 +68,7 @@ class _Discard(NamedTuple):
     """Has no reply."""
 
     active_job_ids: tuple[str, ...]
-    import_counter: int
+    import_counters: frozenset[int]
 
 
 # None follows the last slice.
@@ -89,7 +89,7 @@ class ShardPool:
     def __init__(
         self,
         create_summer: SliceSummerFactory,
-        load_snapshot: Callable[[], StoreSnapshot],
+        load_snapshot: Callable[[int], StoreSnapshot],
         shard_count: int,
         warm_up: Callable[[], None] = lambda: None,
     ) -> None:
@@ -158,8 +158,10 @@ class ShardPool:
                 yield np.sum(list(sums.values()), axis=0)
             requests = dict.fromkeys(sums, _Continue(task.entry.job_id))
 
-    def discard_jobs(self, active_job_ids: Collection[str], import_counter: int) -> None:
-        request = _Discard(tuple(active_job_ids), import_counter)
+    def discard_jobs(
+        self, active_job_ids: Collection[str], import_counters: Collection[int]
+    ) -> None:
+        request = _Discard(tuple(active_job_ids), frozenset(import_counters))
         if request != self._last_discard:
             self._last_discard = request
             self._send_requests(dict.fromkeys(range(len(self._shards)), request))
@@ -208,7 +210,7 @@ class _Shard:
     def __init__(
         self,
         create_summer: SliceSummerFactory,
-        load_snapshot: Callable[[], StoreSnapshot],
+        load_snapshot: Callable[[int], StoreSnapshot],
         index: int,
         shard_count: int,
     ) -> None:
@@ -221,16 +223,23 @@ class _Shard:
 
         self._summers = JobSummers(create_shard_summer)
         self._load_snapshot = load_snapshot
-        self._store: StoreSnapshot | None = None
-        self._slices: dict[str, Iterator[NDArray[np.int64]]] = {}
+        self._stores: dict[int, StoreSnapshot] = {}
+        # By job: the import counter of its query's store, and that query's remaining slices.
+        self._slices: dict[str, tuple[int, Iterator[NDArray[np.int64]]]] = {}
 
     def discard_jobs(self, request: _Discard) -> None:
         """Also load a changed store, so that no query waits for that."""
         self._summers.discard_jobs(*request)
-        for job_id in self._slices.keys() - request.active_job_ids:
-            del self._slices[job_id]
-        with contextlib.suppress(StoreChangedError, StoreError):  # The next query reports it.
-            self._get_store(request.import_counter)
+        self._slices = {
+            job_id: (counter, slices)
+            for job_id, (counter, slices) in self._slices.items()
+            if job_id in request.active_job_ids and counter in request.import_counters
+        }
+        for import_counter in self._stores.keys() - request.import_counters:
+            del self._stores[import_counter]
+        for import_counter in request.import_counters:
+            with contextlib.suppress(StoreChangedError, StoreError):  # The next query reports it.
+                self._get_store(import_counter)
 
     def create_reply(self, request: _Start | _Continue) -> _Reply:
         try:
@@ -243,19 +252,20 @@ class _Shard:
         if isinstance(request, _Continue):
             if request.job_id not in self._slices:
                 raise ShardExitedError("a shard's process has exited during the query")
-            return next(self._slices[request.job_id], None)
+            return next(self._slices[request.job_id][1], None)
         entry, job_payload, import_counter, rows, weighting = request
         task = ScoringTask(entry, job_payload, self._get_store(import_counter), rows, weighting)
-        self._slices[entry.job_id] = self._summers.sum_slices(task)
-        return next(self._slices[entry.job_id], None)
+        slices = self._summers.sum_slices(task)
+        self._slices[entry.job_id] = import_counter, slices
+        return next(slices, None)
 
     def _get_store(self, import_counter: int) -> StoreSnapshot:
-        if self._store is None or self._store.import_counter != import_counter:
-            self._store, self._slices = None, {}
-            self._store = self._load_snapshot()
-        if self._store.import_counter != import_counter:
-            raise StoreChangedError(f"the store has changed since {import_counter=}")
-        return self._store
+        if import_counter not in self._stores:
+            store = self._load_snapshot(import_counter)
+            if store.import_counter != import_counter:
+                raise StoreChangedError(f"the store has changed since {import_counter=}")
+            self._stores[import_counter] = store
+        return self._stores[import_counter]
 
 
 def _run_shard(

@@ -19,6 +19,7 @@ from choiceledger.node.store_file import (
     HEADER_SIZE,
     BatchTable,
     Header,
+    Holdings,
     Lineage,
     Manifest,
     RowGroup,
@@ -144,12 +145,7 @@ class StoreSnapshot:
         self.residents = manifest.residents
         self.columns = manifest.columns
         self.resident_id_parts = manifest.resident_id_parts or ()
-        self.claim_counters = manifest.claim_counters or [0] * len(manifest.residents)
-        # Whether the store was given each row's diary, even if that is empty or erased by now.
-        self.has_diary = np.array(manifest.trip_counts, np.int64) > 0
-        self.has_diary[list(manifest.empty_diary_rows or ())] = True
-        self.discarded_diary_rows = manifest.discarded_diary_rows or ()
-        self.unchecked_rows = manifest.unchecked_rows or ()
+        self.holdings = manifest.read_holdings()
         table = manifest.read_batch_table()
         self.batches, self.utc_offsets = table.batches, table.utc_offsets
         self.diaries = Diaries(np.zeros(1, np.int64), {})
@@ -159,6 +155,22 @@ class StoreSnapshot:
             self.lineage = (*earlier, (first, self.import_counter))
             self.diaries = _open_diaries(file, manifest, self._is_retained)
         self.column_names = tuple(self.diaries.columns)
+
+    @functools.cached_property
+    def trip_counts(self) -> list[int]:
+        counts: list[int] = np.diff(self.diaries.offsets).tolist()
+        return counts
+
+    @functools.cached_property
+    def incomplete_rows(self) -> list[int]:
+        """The diaries that have fewer trips than the saved residents stated."""
+        rows = self.holdings.expected_trip_counts
+        return [row for row in rows if not self.residents[row].is_erased]
+
+    @functools.cached_property
+    def missing_rows(self) -> list[int]:
+        """Those of incomplete_rows that have no trips at all."""
+        return [row for row in self.incomplete_rows if not self.trip_counts[row]]
 
     def verify_checksums(self) -> None:
         """Read every value, and raise StoreError if one is damaged."""
@@ -234,17 +246,13 @@ class StoreWriter:
         keeps_diaries: bool = False,
         batches: Sequence[StoredBatch] = (StoredBatch(DEFAULT_BATCH),),
         utc_offsets: Mapping[str, tuple[int, int]] | None = None,
-        claim_counters: Sequence[int] = (),
-        empty_diary_rows: Sequence[int] = (),
-        discarded_diary_rows: Sequence[int] = (),
-        unchecked_rows: Sequence[int] = (),
+        holdings: Holdings | None = None,
     ) -> None:
         assert len(residents) == len(trip_counts)
         assert sum(trip_counts) == sum(group.trip_count for group in self._row_groups)
         lineage = (*self._earlier_lineage, (self.import_counter, self.import_counter))
         diary_counter = self.previous.diary_counter if keeps_diaries else self.import_counter
         fields = residents, trip_counts, columns, self._row_groups, lineage, resident_id_parts
-        claims = claim_counters, empty_diary_rows, discarded_diary_rows, unchecked_rows
         counts = self._superseded_counts
         table = BatchTable(
             batches,
@@ -252,9 +260,15 @@ class StoreWriter:
             [counts[row] for row in range(max(counts, default=-1) + 1)],
             self._superseded_groups,
         )
-        data = msgspec.msgpack.encode(
-            Manifest(*fields, diary_counter, msgspec.UNSET, *claims, table)
+        counters, expected_counts = holdings or Holdings()
+        manifest = Manifest(
+            *fields,
+            diary_counter,
+            claim_counters=counters,
+            batch_table=table,
+            expected_trip_counts=dict(expected_counts),
         )
+        data = msgspec.msgpack.encode(manifest)
         header = Header(self.import_counter, self._file.tell(), zlib.crc32(data))
         self._file.write(data)
         self._file.seek(0)

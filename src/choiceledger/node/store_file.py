@@ -13,7 +13,7 @@ import struct
 import time
 import weakref
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -31,6 +31,8 @@ OUTDATED_STORE_REMEDY = (
     "run `choiceledger node import` on all current diary files, with --replace and the saved "
     "output of `choiceledger node residents`"
 )
+
+OMITTED = -1
 
 _MAGIC = b"CLDIARY\n"
 # Marks an unfinished erasure in place, whose row then replaces the manifest checksum.
@@ -111,6 +113,22 @@ class BatchTable(msgspec.Struct, frozen=True):
     superseded_groups: Sequence[RowGroup] = ()
 
 
+class Holdings(NamedTuple):
+    """Whose diaries a store has in full. holdings.py maintains it.
+
+    Attributes:
+        arrival_counters: by row, the import that began the diary on a node in service, 0 for any
+            other diary, or OMITTED if the store has only the resident's key.
+        expected_trip_counts: by row, the trips of a diary of which the store has fewer so far.
+    """
+
+    arrival_counters: Sequence[int] = ()
+    expected_trip_counts: Mapping[int, int] = {}
+
+    def has_diary(self, row: int) -> bool:
+        return self.arrival_counters[row] != OMITTED and row not in self.expected_trip_counts
+
+
 class Header(NamedTuple):
     """manifest_checksum has no meaning while erasing_row is set."""
 
@@ -136,8 +154,8 @@ class Manifest(msgspec.Struct, frozen=True):
     lineage is as of the file's creation. resident_id_parts has the composite identifiers that
     other parts could spell too. diary_counter is that of the latest import that changed the diary
     of an earlier resident. file_fingerprints are the default batch's, if batch_table is unset.
-    claims.py defines claim_counters and the fields after it. Older files lack these fields, and
-    must keep their layout.
+    claim_counters and expected_trip_counts are the Holdings, and the three lists of rows are no
+    longer written. Older files lack some fields, and must keep their layout.
     """
 
     residents: Sequence[StoredResident] = ()
@@ -153,6 +171,15 @@ class Manifest(msgspec.Struct, frozen=True):
     discarded_diary_rows: Sequence[int] | msgspec.UnsetType = msgspec.UNSET
     unchecked_rows: Sequence[int] | msgspec.UnsetType = msgspec.UNSET
     batch_table: BatchTable | msgspec.UnsetType = msgspec.UNSET
+    expected_trip_counts: dict[int, int] | msgspec.UnsetType = msgspec.UNSET
+
+    def read_holdings(self) -> Holdings:
+        """Earlier releases wrote -2 for a resident whom a replacement had not listed."""
+        counters = self.claim_counters or [0] * len(self.residents)
+        counters = [0 if each < OMITTED else each for each in counters]
+        for row in (*(self.discarded_diary_rows or ()), *(self.unchecked_rows or ())):
+            counters[row] = OMITTED
+        return Holdings(counters, self.expected_trip_counts or {})
 
     def read_batch_table(self) -> BatchTable:
         """All trips of a store without batches are in the default batch."""

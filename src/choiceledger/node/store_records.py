@@ -48,14 +48,6 @@ class LedgerCounter(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
-class StartedMove(msgspec.Struct, frozen=True):
-    """The residents whom the node began to take over with the store of import_counter."""
-
-    import_counter: int = 0
-    resident_ids: frozenset[str] = frozenset()
-    format_version: Literal[1] = 1
-
-
 class _EnrolledKeys(msgspec.Struct, frozen=True):
     public_keys: dict[str, bytes] = {}
     format_version: Literal[1] = 1
@@ -68,7 +60,6 @@ class StoreRecords:
         self._history_path = directory / "import-history.json"
         self._counter_path = directory / "ledger-import-counter.json"
         self._keys_path = directory / "enrolled-keys.json"
-        self._move_path = directory / "started-move.json"
         # It holds an empty file for each resident, so that writers need neither space nor a lock.
         self._erasure_directory = directory / "erased"
 
@@ -89,13 +80,6 @@ class StoreRecords:
                 write_file_atomically(self._counter_path, msgspec.json.encode(record))
             else:
                 self._counter_path.unlink()
-
-    def read_started_move(self) -> StartedMove:
-        return _read_record(self._move_path, StartedMove())
-
-    def save_started_move(self, move: StartedMove) -> None:
-        with contextlib.suppress(OSError):
-            write_file_atomically(self._move_path, msgspec.json.encode(move))
 
     def read_enrolled_keys(self) -> dict[str, bytes]:
         """Return, by identifier, the public keys that the node has seen on the ledger."""

@@ -2,11 +2,11 @@
 
 Each reply from the leader shows the record, and the node sends the first statement that is still
 missing: its certificate, what a vouch may have lost, its erasures, its import counter, moved and
-new residents, then a session. With none missing, the node is ready for that view.
+new residents, lost stores, then a session. With none missing, the node is ready for that view.
 """
 
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -18,12 +18,12 @@ from pyroaring import BitMap
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.ledger import entries
 from choiceledger.ledger.checkpoints import Checkpoint
+from choiceledger.ledger.diary_versions import RetainedVersion
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.node.history_keeper import HistoryKeeper
-from choiceledger.node.roster_plan import ON_OTHER_NODE, UNLISTED, RosterPlan, RosterPlanner
+from choiceledger.node.roster_plan import ON_OTHER_NODE, RosterPlan, RosterPlanner
 from choiceledger.node.store import StoreSnapshot
 from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from
-from choiceledger.node.store_records import StartedMove
 from choiceledger.privacy.masks import MaskKey, create_session_keys
 from choiceledger.protocol import (
     ROSTER_PAGE_SIZE,
@@ -76,12 +76,21 @@ class NodeSession:
 
 
 @dataclass(frozen=True)
+class DiaryVersion:
+    """rows has the row of each enrolled resident in store, or -1 if that has no diary to use."""
+
+    store: StoreSnapshot
+    rows: NDArray[np.int64]
+
+
+@dataclass(frozen=True)
 class Readiness:
     """What a node needs to answer queries.
 
     Attributes:
         resident_indices: the ledger's index of each enrolled resident, in enrolment order.
         rows: the row of each of them in store, or -1 if the store has no diary to use.
+        retained_versions: by version_index, what the queries of earlier jobs read instead.
     """
 
     view_id: bytes
@@ -90,6 +99,10 @@ class Readiness:
     store: StoreSnapshot
     resident_indices: NDArray[np.int64]
     rows: NDArray[np.int64]
+    retained_versions: Mapping[int, DiaryVersion] = field(default_factory=dict)
+
+    def get_version(self, version_index: int) -> DiaryVersion:
+        return self.retained_versions.get(version_index) or DiaryVersion(self.store, self.rows)
 
 
 class _BlockedError(Exception):
@@ -108,7 +121,8 @@ class LedgerSync:
         missing_import_counter: the ledger's counter if store does not descend from that import,
             and otherwise 0; None before the first reply. It may be that of a revoked node.
         has_current_diaries: whether the node has residents to answer for despite that counter.
-        started_move: the latest takeover. The caller saves it before it sends a request.
+        load_version: returns the earlier store with an import counter, or None if it is lost.
+        needed_counters: those of the stores that a job reads or may read; None before a reply.
     """
 
     def __init__(
@@ -128,7 +142,9 @@ class LedgerSync:
         self.enrolled_keys: dict[str, bytes] = {}
         self.missing_import_counter: int | None = None
         self.has_current_diaries = False
-        self.started_move = StartedMove()
+        self.load_version: Callable[[int], StoreSnapshot | None] = lambda _: None
+        self.needed_counters: frozenset[int] | None = None
+        self._retained_versions: tuple[RetainedVersion, ...] = ()
         self._dictionary_version = 0
         self._histories = histories
         self._return_entry: entries.NodeSigned | None = None
@@ -156,6 +172,15 @@ class LedgerSync:
     def set_store(self, store: StoreSnapshot, now_ms: float) -> None:
         self.store, self.readiness, self._planner = store, None, None
         self._start_request(None, now_ms)
+
+    @property
+    def has_residents(self) -> bool:
+        return bool(self._roster)
+
+    def set_active_jobs(self, job_ids: Collection[str], now_ms: float) -> None:
+        """Ask at once whether an earlier store can be deleted, if its job seems to have ended."""
+        if self._request is None and any(x.job_id not in job_ids for x in self._retained_versions):
+            self._due_ms = now_ms
 
     def record_commit(self, index: int, entry_hash: bytes) -> None:
         """Advance the checkpoint to an entry of the view in which the node is ready."""
@@ -237,6 +262,9 @@ class LedgerSync:
         self._roster[record.roster_start :] = record.roster
         self._erased_copies.update(record.erased_copies)
         self.enrolled_keys.update(record.erased_copies)
+        self._retained_versions = record.retained_versions
+        counters = (each.import_counter for each in record.retained_versions)
+        self.needed_counters = frozenset({record.import_counter, *counters})
         self._advance_plan(record, is_committed=outcome.error is None)
         return record
 
@@ -307,7 +335,7 @@ class LedgerSync:
             if each.resident_id not in roster_keys
         }
         return RosterPlanner(
-            self.store, residents, changed_keys, record, set(self._erased_copies), self.started_move
+            self._name, self.store, residents, changed_keys, record, set(self._erased_copies)
         )
 
     def _create_statement(
@@ -316,22 +344,28 @@ class LedgerSync:
         store = self.store
         if not plan.erasures:
             self._require_current_store(record, plan)
-            # As a node that is not ready, it shows in the consortium's status.
-            if plan.left_out_counts[UNLISTED] and not (self._roster or plan.additions):
-                raise _BlockedError(f"it has no residents, because {UNLISTED}")
+            self._require_own_diaries()
             if store.import_counter > record.import_counter:
                 # A ledger that records no erasures predates keeps_diaries too.
                 keeps_diaries = (
                     record.erased_indices is not None
                     and store.diary_counter <= record.import_counter
                 )
+                self.needed_counters = frozenset(
+                    {store.import_counter, *(self.needed_counters or ())}
+                )
                 return entries.DiariesImported(
                     store.import_counter, tuple(store.column_names), keeps_diaries
                 )
-        self.started_move = plan.move or self.started_move
         if statements := plan.erasures or plan.additions:
             self._sent_statements = statements
             return statements[0]
+        for version in record.retained_versions:
+            if self.load_version(version.import_counter) is None:
+                logger.warning(
+                    "Job %r now reads the current diaries: its own are lost", version.job_id
+                )
+                return entries.DiaryVersionLost(version.import_counter)
         return self._create_session(record)
 
     def _require_current_store(self, record: NodeRecord, plan: RosterPlan) -> None:
@@ -344,6 +378,17 @@ class LedgerSync:
             raise _BlockedError(
                 f"the diary store (import {self.store.import_counter}) is behind the ledger "
                 f"(import {counter}); {OUTDATED_STORE_REMEDY}"
+            )
+
+    def _require_own_diaries(self) -> None:
+        """A recovery that lacks a file must not pass those diaries off as empty."""
+        resident_ids = {self.store.residents[row].resident_id for row in self.store.missing_rows}
+        resident_ids -= self.erased_ids
+        if resident_ids and (missing := [x for x, _, _ in self._roster if x in resident_ids]):
+            raise _BlockedError(
+                f"the store lacks the diaries of {len(missing)} residents, such as {missing[0]!r}; "
+                "import them. If they have no trips, run `choiceledger node import` with "
+                "--allow-empty-diaries"
             )
 
     def _create_erasure(self, retained_ids: Iterable[str]) -> entries.DiariesErased | None:
@@ -369,17 +414,15 @@ class LedgerSync:
     def _create_readiness(self, session_index: int, session: NodeSession) -> Readiness:
         residents = self.store.residents
         excluded_ids = self.erased_ids | self._get_plan().namesake_ids
-        rows_by_id = {
-            resident.resident_id: row
-            for row, resident in enumerate(residents)
-            if not resident.is_erased and resident.resident_id not in excluded_ids
-        }
-        rows = [rows_by_id.get(resident_id, -1) for resident_id, _, _ in self._roster]
+        excluded_ids |= {each.resident_id for each in residents if each.is_erased}
+        current = self._create_version(self.store, excluded_ids)
+        rows = current.rows.tolist()
         rekeyed_count = sum(
             row >= 0 and residents[row].public_key != public_key
             for row, (_, _, public_key) in zip(rows, self._roster, strict=True)
         )
-        skipped_count = len(rows_by_id) - sum(row >= 0 for row in rows)
+        skipped_count = sum(each.resident_id not in excluded_ids for each in residents)
+        skipped_count -= sum(row >= 0 for row in rows)
         counts = dict(self._get_plan().left_out_counts)
         if self._planner and self._planner.location_revision is None:
             counts[ON_OTHER_NODE] = skipped_count  # Only the ledger knows why it skipped them.
@@ -401,8 +444,22 @@ class LedgerSync:
             session,
             self.store,
             np.array([index for _, index, _ in self._roster], np.int64),
-            np.array(rows, np.int64),
+            current.rows,
+            {
+                version.version_index: self._create_version(store, excluded_ids)
+                for version in self._retained_versions
+                if (store := self.load_version(version.import_counter))
+            },
         )
+
+    def _create_version(self, store: StoreSnapshot, excluded_ids: Collection[str]) -> DiaryVersion:
+        rows_by_id = {
+            resident.resident_id: row
+            for row, resident in enumerate(store.residents)
+            if not resident.is_erased and resident.resident_id not in excluded_ids
+        }
+        rows = [rows_by_id.get(resident_id, -1) for resident_id, _, _ in self._roster]
+        return DiaryVersion(store, np.array(rows, np.int64))
 
     def _warn(self, message: str) -> None:
         if message != self._last_warning:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple, NoReturn, TypeVar
 
@@ -41,8 +41,14 @@ class ScoringWorker:
     """Computes one step at a time. Between two, it drops superseded queries and selects a job."""
 
     def __init__(
-        self, core: NodeCore, scorer: Scorer, cancellation: Cancellation | None = None
+        self,
+        core: NodeCore,
+        scorer: Scorer,
+        cancellation: Cancellation | None = None,
+        list_import_counters: Callable[[], Collection[int]] | None = None,
     ) -> None:
+        """list_import_counters returns those of the stores that queries may read."""
+        self._list_import_counters = list_import_counters or (lambda: [core.import_counter])
         self._cancellation = cancellation or Cancellation()
         self._running_task: ScoringTask | None = None
         self._core = core
@@ -82,7 +88,7 @@ class ScoringWorker:
 
     def _update_computations(self) -> None:
         core = self._core
-        self._scorer.discard_jobs(core.active_job_ids, core.import_counter)
+        self._scorer.discard_jobs(core.active_job_ids, self._list_import_counters())
         self._computations = {
             job_id: computation
             for job_id, computation in self._computations.items()

@@ -91,6 +91,8 @@ Command = (
     | entries.ConsentFormPublished
     | entries.RequestWithdrawn
     | entries.HistoriesMerged
+    | entries.MoveDeclared
+    | entries.ResidentsRetired
 )
 
 

@@ -51,7 +51,8 @@ def describe_coverage(coverage: Coverage) -> str:
     text = f"{coverage.included:.1%} of those eligible, by budget"
     if absences := format_shares("offline", "late", "unreachable"):
         text += f" ({absences})"
-    if exclusions := format_shares("refused", "not_expected"):
+    names = "refused", "not_expected", "retired", "erased", "missing_column", "joined_late"
+    if exclusions := format_shares(*names):
         text += f"; of those who consent, {exclusions}"
     return text
 

@@ -52,6 +52,7 @@ def read_residents(path: Path, ignored_names: Iterable[str] = ()) -> list[Reside
         "public_key": ("public_key", _parse_public_key),
         "erased": ("is_erased", lambda text: bool(text) and parser.parse_flag(text)),
         "omitted": ("is_omitted", lambda text: bool(text) and parser.parse_flag(text)),
+        "saved_trips": ("trip_count", lambda text: _parse_trip_count(text, parser)),
     }
     problems = InputProblems()
     known_keys = {*fields, *map(compute_column_key, ignored_names)}
@@ -81,7 +82,8 @@ def read_residents(path: Path, ignored_names: Iterable[str] = ()) -> list[Reside
             identity = resident.node, resident.resident_id
             first_row, first = first_rows.setdefault(identity, (row_number, resident))
             # The saved residents of two parts of a split mark each other's as omitted.
-            if first != msgspec.structs.replace(resident, is_omitted=first.is_omitted):
+            holding = {"is_omitted": first.is_omitted, "trip_count": first.trip_count}
+            if first != msgspec.structs.replace(resident, **holding):
                 location = format_location(path, row_number, "resident_id")
                 raise InputError(
                     f"{location}: {resident.resident_id!r} is also in row {first_row}, "
@@ -90,6 +92,22 @@ def read_residents(path: Path, ignored_names: Iterable[str] = ()) -> list[Reside
             if first.is_omitted:
                 first_rows[identity] = first_row, resident
     return [resident for _, resident in first_rows.values()]
+
+
+def read_resident_ids(path: Path) -> list[str]:
+    """Return the column resident_id of any table, without the rows that are marked as omitted."""
+    table, resident_ids = TableFile(path, "resident_id", allows_one_column=True), []
+    table.require_columns(["resident_id"])
+    parser = ValueParser(table.delimiter)
+    parse_mark = functools.partial(_parse_optional_cell, lambda x: bool(x) and parser.parse_flag(x))
+    for batch in table.read_batches():
+        (cells := batch.get_cells("resident_id")).check_exact_integers()
+        values = cells.parse_values(_parse_resident_id)
+        if "omitted" in table.column_names:
+            marks = batch.get_cells("omitted").parse_values(parse_mark)
+            values = [each for each, mark in zip(values, marks, strict=True) if not mark]
+        resident_ids += values
+    return resident_ids
 
 
 def _parse_optional_cell(parse: Callable[[str], _Value], text: str) -> _Value:
@@ -144,6 +162,14 @@ def _parse_allowance(text: str, parser: ValueParser) -> float:
     if (allowance := parser.parse_number(text)) is None:
         raise ValueError(f"expected a number; got {text!r}")
     return _check_rule_field("epsilon_allowance", allowance)
+
+
+def _parse_trip_count(text: str, parser: ValueParser) -> int | None:
+    if not text:
+        return None
+    if (count := parser.parse_number(text)) is None or not 0 <= count < 2**31 or count % 1:
+        raise ValueError(f"expected a number of trips; got {text!r}")
+    return int(count)
 
 
 def _parse_expiry(text: str) -> int | None:

@@ -225,8 +225,15 @@ class TableFile:
         delimiter: None for Parquet.
     """
 
-    def __init__(self, path: Path, identifier_column: str, encoding: str = "utf-8-sig") -> None:
+    def __init__(
+        self,
+        path: Path,
+        identifier_column: str,
+        encoding: str = "utf-8-sig",
+        allows_one_column: bool = False,
+    ) -> None:
         self.path = path
+        self._min_column_count = 1 if allows_one_column else 2
         self.delimiter: str | None = None
         self._identifier_key = compute_column_key(identifier_column)
         self._encoding = encoding
@@ -329,7 +336,8 @@ class TableFile:
                 is_blank = is_blank and not line.strip()
                 for delimiter in _DELIMITERS:
                     fields, break_count = _parse_record(line, copy.copy(lines), delimiter)
-                    if len(fields) > 1 and self._identifier_key in map(compute_column_key, fields):
+                    is_wide = len(fields) >= self._min_column_count
+                    if is_wide and self._identifier_key in map(compute_column_key, fields):
                         self.delimiter, self._header_row = delimiter, row_number
                         self._header_break_count = break_count
                         later_lines = itertools.islice(lines, break_count, None)

@@ -21,6 +21,7 @@ from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.http.admission import RequestClass
 from choiceledger.operator.http.job_requests import validate_label
+from choiceledger.operator.http.move_routes import describe_revoked_node
 from choiceledger.operator.http.request_routes import submit_request
 from choiceledger.operator.http.routing import Call, Route
 from choiceledger.transport.identity import Role, validate_name
@@ -79,7 +80,9 @@ async def revoke_credential(call: Call) -> api.RevocationResult:
     known_names = {*state.registry.nodes_by_name}
     known_names.update(job.researcher for job in state.jobs.list_summaries())
     if name in known_names:
-        return api.RevocationResult(name, commit_index, True)
+        node = state.registry.nodes_by_name.get(name)
+        count = describe_revoked_node(state, node).awaited_count if node else 0
+        return api.RevocationResult(name, commit_index, True, (), count)
     similar_names = find_similar_names(name, known_names - state.revoked_names)
     return api.RevocationResult(name, commit_index, False, similar_names)
 

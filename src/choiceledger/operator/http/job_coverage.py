@@ -12,14 +12,22 @@ def create_coverage(job: Job) -> api.Coverage | None:
         return None
     totals = job.coverage
     offline, late, unreachable = (each / totals.rho_units for each in totals.weighted_shares)
-    consenting_count = max(1, job.consenting_count + job.unexpected_count)
+    population = job.population
+    counts = {
+        "not_expected": job.unexpected_count,
+        "retired": population.retired_count,
+        "erased": population.erased_count,
+        "missing_column": job.missing_column_count * job.rules.declares_moves,
+        "joined_late": population.joined_count,
+    }
+    consenting_count = max(1, job.consenting_count + sum(counts.values()))
     return api.Coverage(
         included=1 - offline - late - unreachable,
         offline=offline,
         late=late,
         unreachable=unreachable,
         refused=min(1.0, len(job.refused) / consenting_count),
-        not_expected=job.unexpected_count / consenting_count,
+        **{name: count / consenting_count for name, count in counts.items()},
     )
 
 
@@ -38,8 +46,13 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
             "convergence, so repeat the fit on a stable cohort before raising epsilon"
         )
     if (changed_count := job.steps[-1].changed_count) > math.sqrt(most_count):
+        cause = "left"
+        if not job.population.diary_version:
+            cause += ", or their node had to read other diaries,"
+        if not job.rules.retains_diary_versions:
+            cause = "left, or their node imported trips,"
         warnings.append(
-            f"{changed_count:,} residents left, or their node imported trips, while the job ran. "
+            f"{changed_count:,} residents {cause} while the job ran. "
             "The result describes the residents and diaries of its last step, and the intervals "
             "allow for earlier measurements. Repeat the job if they are too wide"
         )
@@ -61,6 +74,12 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
             f"the result omits {coverage.not_expected:.1%} of the consenting residents, because "
             "their nodes had been absent for a week or were removed by `job continue`. "
             f"The intervals may not cover {_describe_bias(coverage.not_expected, most_count)}"
+        )
+    if coverage.retired > tolerance:
+        warnings.append(
+            f"the result omits {coverage.retired:.1%} of the consenting residents, whose nodes are "
+            "revoked and whom an administrator has retired. "
+            f"The intervals may not cover {_describe_bias(coverage.retired, most_count)}"
         )
     return warnings
 

@@ -106,6 +106,7 @@ def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
         tables=estimate.tables,
         coverage=coverage,
         estimand=estimate.estimand,
+        diary_version=(step and job.population.diary_version) or None,
     )
 
 

@@ -11,9 +11,9 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
+from choiceledger.ledger import moves
 from choiceledger.ledger.entries import NodeRegistered, NodeSigned
 from choiceledger.ledger.formats import get_format_rules
-from choiceledger.ledger.moves import locate_residents, select_taken_ids
 from choiceledger.ledger.nodes import Node
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
 from choiceledger.ledger.state import LedgerState
@@ -192,6 +192,8 @@ class NodeSyncServer:
             registry.location_revision if rules.moves_residents else None,
             tuple((consent.resident_ids[row], consent.public_keys[row]) for row in copy_rows),
             _answer_lookup(state, node, request.lookup) if node.certificates else None,
+            move_offers=moves.list_declared_offers(consent, registry, node),
+            retained_versions=state.diary_versions.list_retained_versions(node),
         )
         self._send_reply(queued, outcome, record)
 
@@ -207,11 +209,20 @@ def _answer_lookup(
 ) -> LookupResult | None:
     if lookup is None:
         return None
-    locations = locate_residents(state.consent, state.registry, node, lookup.public_keys).values()
-    node_indices = {node.index, *(each.node_index for each in locations)}
+    consent, registry = state.consent, state.registry
+    locations = moves.locate_residents(consent, registry, node, lookup.public_keys)
+    holder_indices = {each.node_index for each in locations.values()}
     resident_ids = set(lookup.resident_ids)
-    taken_ids = select_taken_ids(state.consent, state.registry, node_indices, resident_ids)
-    return LookupResult(tuple(locations), taken_ids)
+    return LookupResult(
+        tuple(locations.values()),
+        moves.select_taken_ids(consent, registry, {node.index, *holder_indices}, resident_ids),
+        tuple(moves.find_move_index(registry, row) for row in locations),
+        tuple(
+            moves.create_offer(consent, registry, node, source, moves.UNDECLARED_INDEX)
+            for source in map(registry.nodes.__getitem__, sorted(holder_indices))
+            if source.is_revoked and get_format_rules(state.format_version).declares_moves
+        ),
+    )
 
 
 def _list_roster_page(roster: dict[str, int], start: int) -> list[tuple[str, int]]:

@@ -104,6 +104,7 @@ class SumCollection:
             open_predecessor_index,
             self._word_format,
             calibration,
+            version_index=job.population.version_index,
         )
         self._unanswered: dict[str, QueryBatch] = {}
         for relay_name, assignment in self._assignments.items():
