@@ -1,5 +1,6 @@
 """Renames, splits and retirements, and imports during a job, on a running cluster."""
 
+import re
 import shutil
 import subprocess
 
@@ -67,7 +68,8 @@ def test_split_moves_each_half_only_with_its_diaries(cluster, tmp_path):
         "wait for its 200 residents" in cluster.run_command("consortium", "revoke", "node-0").stdout
     )
     job_id = submit_count(cluster)
-    assert "25.0%" in wait_for_outage(cluster, job_id)["reason"]
+    assert re.match("outage: 25.0%.* move or retire", wait_for_outage(cluster, job_id)["reason"])
+    assert "Jobs treat 200 residents of revoked nodes" in cluster.run_command("status").stdout
     for name, residents in (("east", saved[:100]), ("west", saved[100:])):
         residents.to_csv(residents_path := tmp_path / f"{name}.csv", index=False)
         path = tmp_path / f"{name}-trips.csv"

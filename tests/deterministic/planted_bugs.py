@@ -17,6 +17,7 @@ from choiceledger.ledger.consent import ConsentTable
 from choiceledger.ledger.entries import CohortSealed, decode_entry
 from choiceledger.ledger.jobs import Job, JobState, Query, Seal
 from choiceledger.ledger.query_table import QueryTable
+from choiceledger.node.sync import DiaryVersion, Readiness
 from choiceledger.operator.commands import CommandRouter
 from choiceledger.operator.peers import PeerMonitor
 from choiceledger.operator.queries import shares
@@ -209,6 +210,10 @@ def ignore_expired_leases(patch: MonkeyPatch) -> None:
 
 def outgrow_leased_membership(patch: MonkeyPatch) -> None:
     patch.setattr("choiceledger.consensus.leases.Lease.require_overlap", lambda *_: None)
+
+
+def answer_from_the_newest_store(patch: MonkeyPatch) -> None:
+    patch.setattr(Readiness, "get_version", lambda ready, _: DiaryVersion(ready.store, ready.rows))
 
 
 def omit_minimum_charge(patch: MonkeyPatch) -> None:

@@ -41,6 +41,7 @@ def run_seed_unless_plan_is_refused(operator_count, seed):
         (bugs.charge_partly_funded_resident, run_system_seed, "cannot fund the whole job"),
         (bugs.fund_each_query_in_flight_alone, run_system_seed, "P4: .* is over the allowance"),
         (bugs.keep_queries_after_rejected_move, run_system_seed, "not start at the incumbent"),
+        (bugs.answer_from_the_newest_store, run_system_seed, "P2: .* read version"),
         (bugs.omit_minimum_charge, run_system_seed, "P4: the charges are not"),
         (bugs.displace_job_that_has_spent, run_system_seed, "has spent was displaced"),
         (bugs.append_job_before_upgrade, run_system_seed, "precedes the upgrade"),

@@ -7,7 +7,7 @@ from pyroaring import BitMap
 from choiceledger.ledger import entries
 from choiceledger.protocol import RelayStatus
 from tests.deterministic import fixtures
-from tests.deterministic.test_scenarios import start_system
+from tests.deterministic.test_scenarios import start_system, wait_until_finished
 
 RESIDENTS = fixtures.get_residents(4)
 
@@ -25,6 +25,10 @@ def revoke_earlier_name(system):
     """Its residents are assigned to the new name."""
     system.nodes[4].crash()
     system.commit_command(entries.CredentialRevoked(system.nodes[4].name, "administrator"))
+    declare_move(system)
+
+
+def declare_move(system):
     rows = BitMap(system.promises.reference.consent.get_roster(get_node_index(system, 4)).values())
     names = (system.nodes[index].name for index in (4, 5))
     system.commit_command(entries.MoveDeclared(*names, rows.serialize(), "administrator"))
@@ -130,3 +134,24 @@ def test_node_that_erased_its_copy_leaves_the_resident_to_the_node_with_the_diar
     system.run_for(12_000)
     system.nodes[5].import_store(fixtures.Store(2, RESIDENTS))
     assert count_moved_residents(system) == len(RESIDENTS)
+
+
+@pytest.mark.parametrize("delay_ms", range(0, 400, 50))
+def test_residents_move_in_mid_job_and_are_in_its_last_cohort(system, delay_ms):
+    """The checkers judge every seal before, during and after the move."""
+    submission = system.create_job(step_count=40, is_pipelined=True)
+    system.commit_command(
+        msgspec.structs.replace(submission, outage_limits=entries.OutageLimits(1, 1))
+    )
+    job = system.get_job(submission.job_id)
+    system.wait_until(lambda: job.steps, "first step")
+    system.run_for(delay_ms)
+    system.nodes[5].import_store(fixtures.Store(2, RESIDENTS, diary_counter=2))
+    system.nodes[4].crash()
+    system.commit_command(entries.CredentialRevoked(system.nodes[4].name, "administrator"))
+    rows = BitMap(system.promises.reference.consent.get_roster(get_node_index(system, 4)).values())
+    assert job.job_id in system.promises.reference.jobs.active
+    declare_move(system)
+    wait_until_finished(system, job)
+    assert job.steps[-1].unreachable_count == 0 < job.cohort[list(rows)].sum()
+    assert (system.promises.counts["moves"], job.population.diary_version) == (1, 0)

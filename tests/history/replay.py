@@ -301,7 +301,7 @@ class Replay:
         for job in self._active.values():
             job.import_counters.pop(node_name, None)
             counter = job.import_counters.get(source_name, statement.source_import_counter)
-            if counter != self._import_counters[node_name]:
+            if not expected and counter != self._import_counters[node_name]:
                 job.import_counters[node_name] = counter
             self._end_unsealed_queries(job, np.array(rows, int))
 

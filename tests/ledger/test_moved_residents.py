@@ -1,4 +1,4 @@
-"""A revoked node's residents keep their record when its host enrols them under a new name."""
+"""The moves of format 4, which its ledgers replay. test_declared_moves.py has the current ones."""
 
 import pytest
 
@@ -102,14 +102,6 @@ def test_move_waits_for_the_queries_that_may_include_the_resident():
         validate_node_statement(ledger.state, entry)
     ledger.commit_entry(entries.QueryAbandoned(index, ""))
     validate_node_statement(ledger.state, entry)
-
-
-@pytest.mark.xfail(strict=True, reason="nothing on the ledger links two keys of one person")
-def test_resident_with_a_new_key_keeps_the_allowance():
-    ledger = Ledger(format_version=4)
-    replace_first_node(ledger)
-    ledger.enrol_residents(2, [0], key_offset=1000)
-    assert len(ledger.state.consent) == 2 * NODE_SIZE
 
 
 def test_running_node_that_takes_over_more_residents_keeps_its_import_counter():

@@ -142,16 +142,17 @@ class Consortium:
     def get_readiness(self, name):
         return self.drivers[name]._core.sync.readiness
 
-    def read_used_diaries(self, name, column_name="week"):
+    def read_used_diaries(self, name, column_name="week", version_index=0):
         """Return the column's values for each resident whom a query to the node would include."""
         readiness = self.get_readiness(name)
         if readiness is None or name in self.state.revoked_names:
             return {}
-        diaries, residents = readiness.store.diaries, readiness.store.residents
+        version = readiness.get_version(version_index)
+        diaries, residents = version.store.diaries, version.store.residents
         return {
             residents[row].resident_id: sorted(
                 diaries.columns[column_name][slice(*diaries.offsets[row : row + 2])].tolist()
             )
-            for row in readiness.rows.tolist()
+            for row in version.rows.tolist()
             if row >= 0
         }

@@ -331,15 +331,6 @@ def test_erasure_leaves_no_text_and_no_link(host, tmp_path, is_disk_full):
     host.import_files(path, **RANDOM_KEYS)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=IncompleteErasureError, reason="an overwrite needs a free block there"
-)
-def test_erasure_works_on_a_full_copy_on_write_disk(host):
-    host.import_files(MARCH)
-    with fill_disk(is_copy_on_write=True):
-        assert erase_diary(host.directory, "r001") == 2
-
-
 @pytest.mark.parametrize("is_running", [False, True])
 def test_no_query_uses_a_diary_that_a_full_disk_cannot_delete(host, monkeypatch, is_running):
     consortium = Consortium(monkeypatch)

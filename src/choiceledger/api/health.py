@@ -86,6 +86,7 @@ class Observation:
     is_fleet_known: bool = True
     expected_relay_count: int = 0
     has_clock_disagreement: bool = False
+    awaited_resident_count: int = 0
     quarantined_count: int = 0
 
     @property
@@ -114,6 +115,7 @@ def assess_health(observation: Observation) -> Health:
         *_find_outdated_processes(observation),
         *_find_quarantines(observation),
         *_find_node_problems(observation),
+        *_find_awaited_residents(observation),
         *_find_job_problems(observation),
         *_find_expiring_certificates(observation),
     )
@@ -309,6 +311,15 @@ def _find_node_problems(observation: Observation) -> Iterator[Problem]:
             "nodes_slow",
             f"Jobs are waiting for {_format_count(observation.slow_node_count, 'slow data node')}.",
             "Ask the hosts of the slow nodes to check their load and their links.",
+        )
+
+
+def _find_awaited_residents(observation: Observation) -> Iterator[Problem]:
+    if count := observation.awaited_resident_count:
+        yield Problem(
+            "residents_await_move",
+            f"Jobs treat {_format_count(count, 'resident')} of revoked nodes as an outage.",
+            "List them with `choiceledger consortium moves`, and move or retire them.",
         )
 
 

@@ -32,6 +32,7 @@ class OperatorReport(msgspec.Struct, frozen=True):
         is_fleet_known: false while no leader has reported the relays and the ready nodes.
         expected_relay_count: the relay addresses in this operator's credentials.
         has_clock_disagreement: the clocks that this operator hears do not determine the time.
+        awaited_resident_count: the residents of revoked nodes who are neither moved nor retired.
         quarantined_count: the nodes, relays and operators that repeated faults have excluded.
     """
 
@@ -64,6 +65,7 @@ class OperatorReport(msgspec.Struct, frozen=True):
     is_fleet_known: bool = True
     expected_relay_count: int = 0
     has_clock_disagreement: bool = False
+    awaited_resident_count: int = 0
     quarantined_count: int = 0
 
     def count_jobs(self) -> dict[str, int]:
@@ -98,6 +100,7 @@ class OperatorReport(msgspec.Struct, frozen=True):
             is_fleet_known=self.is_fleet_known,
             expected_relay_count=self.expected_relay_count,
             has_clock_disagreement=self.has_clock_disagreement,
+            awaited_resident_count=self.awaited_resident_count,
             quarantined_count=self.quarantined_count,
         )
 

@@ -4,7 +4,7 @@ A job reads the stores as of its first paid query. When a node reports a later i
 that node's previous import counter, and the node keeps that store until no job names it.
 
 A node reads its current store instead only if it has lost the job's, or has taken over residents
-whom the job's store lacks. Its residents then count as changed, and the job has no one version.
+by a declared move. Its residents then count as changed, and the job has no one version.
 """
 
 from collections.abc import Iterable, Iterator
@@ -56,17 +56,18 @@ class DiaryVersions:
             if job.population.retained_counters.get(node.index) == import_counter:
                 self._read_current_store(job, node, _count_members(job, roster.values()))
 
-    def record_move(self, node: Node, source: Node, rows: BitMap) -> None:
+    def record_move(self, node: Node, source: Node, rows: BitMap, is_rename: bool) -> None:
         """Call this before the residents at rows join the roster of node."""
         for job in self._iterate_readers():
             if not (moved_count := _count_members(job, rows)):
                 continue
             counters = job.population.retained_counters
-            if own_count := _count_members(job, self.consent.get_roster(node.index).values()):
+            own_count = _count_members(job, self.consent.get_roster(node.index).values())
+            if own_count or not is_rename:
                 changed_count = moved_count + own_count * (node.index in counters)
                 self._read_current_store(job, node, changed_count)
                 continue
-            # A renamed node has its source's stores. Any other reports this one as lost.
+            # A renamed node has its source's stores.
             counters[node.index] = counters.get(source.index, source.import_counter)
             if counters[node.index] == node.import_counter:
                 del counters[node.index]

@@ -12,7 +12,6 @@ no diary from another.
 """
 
 from collections.abc import Iterable
-from typing import NamedTuple
 
 import msgspec
 from pyroaring import BitMap
@@ -34,7 +33,7 @@ class MoveOffer(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     statement: MoveAccepted
 
 
-class ResidentLocation(NamedTuple):
+class ResidentLocation(msgspec.Struct, frozen=True, array_like=True):
     """Where a key is enrolled, as one node sees it.
 
     Attributes:

@@ -128,8 +128,11 @@ class NodeRegistry:
 
     @property
     def diary_version(self) -> int:
-        """The log index of the latest import or move that may have changed an enrolled diary."""
-        return self._max_diary_index
+        """The log index of the latest import or move that may have changed an enrolled diary.
+
+        It is that of the genesis entry while imports have only added or erased residents.
+        """
+        return max(self._max_diary_index, 1)
 
     def get_erased_rows(self) -> NDArray[np.intp]:
         """Return the residents of all nodes whose diaries are erased."""

@@ -453,7 +453,7 @@ class LedgerState:
         if move := self.registry.declared_moves.pop(statement.move_index, None):
             # The target has erased the diaries of the others, so no job should wait for them.
             self.registry.retired_rows |= move.rows - rows
-        self.diary_versions.record_move(node, source, rows)
+        self.diary_versions.record_move(node, source, rows, is_rename=move is None)
         self._move_residents(node, source, list(rows))
 
     def _move_residents(self, node: Node, source: Node, rows: list[int]) -> None:

@@ -13,6 +13,7 @@ from choiceledger.consensus.replica import ReplicaRole
 from choiceledger.ledger.faults import FaultSummary
 from choiceledger.ledger.jobs import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
+from choiceledger.operator.http.move_routes import list_revoked_nodes
 from choiceledger.operator.http.service import HttpService
 from choiceledger.operator.queries.node_presence import NodePresence
 
@@ -107,6 +108,7 @@ class Monitor:
             is_fleet_known=status.is_fleet_known,
             expected_relay_count=len(service.credentials.relay_addresses),
             has_clock_disagreement=status.has_clock_disagreement,
+            awaited_resident_count=sum(x.awaited_count for x in list_revoked_nodes(service.state)),
             quarantined_count=len(
                 service.state.faults.quarantined_names - service.state.revoked_names
             ),

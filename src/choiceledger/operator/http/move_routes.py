@@ -15,11 +15,7 @@ from choiceledger.transport.identity import Role, validate_name
 
 
 async def list_moves(call: Call) -> api.MovesDocument:
-    state = call.service.state
-    nodes = (describe_revoked_node(state, each) for each in state.registry.nodes if each.is_revoked)
-    return api.MovesDocument(
-        tuple(node for node in nodes if node.awaited_count or node.retired_count)
-    )
+    return api.MovesDocument(list_revoked_nodes(call.service.state))
 
 
 async def declare_move(call: Call) -> api.MovesDocument:
@@ -44,6 +40,12 @@ async def retire_residents(call: Call) -> api.MovesDocument:
                 call, ResidentsRetired(node.name, rows.serialize(), call.caller.name)
             )
     return await list_moves(call)
+
+
+def list_revoked_nodes(state: LedgerState) -> tuple[api.RevokedNode, ...]:
+    """Return those that still have residents."""
+    nodes = (describe_revoked_node(state, each) for each in state.registry.nodes if each.is_revoked)
+    return tuple(node for node in nodes if node.awaited_count or node.retired_count)
 
 
 def describe_revoked_node(state: LedgerState, node: Node) -> api.RevokedNode:

@@ -169,6 +169,8 @@ class OutageGate:
         is_reported = job.missing_nodes and job.reason.startswith("outage")
         if not is_reported or changed_count >= _MIN_REPORTED_SHARE * eligible_count:
             reason = _describe_outage(job, missing_counts, eligible_count)
+            if any(self._ledger.state.registry.nodes[index].is_revoked for index in missing_nodes):
+                reason += ". An administrator must move or retire the residents of a revoked node"
             entry = entries.JobPaused(job.job_id, reason, time_ms, missing_nodes.serialize())
             self._propose_entry(entry)
 
