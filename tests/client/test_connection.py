@@ -344,9 +344,9 @@ def test_bad_configuration_names_its_cause(tmp_path, content, message):
         load_config(path).get_directory(Role.RESEARCHER)
 
 
-@pytest.mark.xfail(strict=True, reason="a lost request and a lost response look the same")
-def test_revocation_is_either_committed_or_refused(operators):
+def test_revocation_without_a_reply_is_unconfirmed_and_never_called_refused(operators):
+    """A lost request and a lost response look the same."""
     server = operators.start_server("hang")
     with operators.connect(server) as connection, pytest.raises(UnavailableError) as caught:
         connection.request_bytes("POST", "/v1/resident/revoke", timeout_seconds=2)
-    assert caught.value.code == "refused"
+    assert caught.value.code == "unconfirmed"

@@ -15,7 +15,6 @@ from tests.consensus.test_restored_disks import (
 )
 from tests.deterministic.cluster import create_member
 from tests.deterministic.disk import EMPTY_IMAGE, DiskImage
-from tests.deterministic.scheduler import InvariantError
 
 HOUR_MS = 3_600_000
 
@@ -116,14 +115,16 @@ def test_disk_rebuilt_after_an_upgrade_does_not_start_a_wait_for_leases():
 
 
 def test_memberships_that_ended_under_an_earlier_release_are_not_waited_for():
+    """The disks keep a lease, as `store_initial_lease` derives one from a recent log."""
     cluster = start_leased_cluster(3)
+    cluster.skipped_ms += MINORITY_DELAY_MS  # The simulated clocks start at 0.
     replace_operator(cluster, cluster.members[2])
     cluster.run_for(1000)
     for operator in cluster.members:
         state, entries = operator.disk.image
-        state = msgspec.structs.replace(state, lease_time_ms=None, epoch_times_ms=None)
+        state = msgspec.structs.replace(state, epoch_times_ms=None)
         operator.restore_disk(DiskImage(state, entries))
-    cut_power(cluster, MINORITY_DELAY_MS)
+    cut_power(cluster, 0)
     assert propose_names(cluster, "AD", successor_name="E")
 
 
@@ -189,9 +190,8 @@ def test_one_expired_lease_does_not_block_the_recovery_from_a_power_cut(count, h
     cluster.commit_payload(b"without a vouch")
 
 
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="that release reports no lease")
 def test_images_without_a_lease_do_not_recover_from_one_another():
-    """They are started with an earlier release, which derives no lease from the log."""
+    """They report as an earlier release does, which derives no lease from the log."""
     cluster = start_leased_cluster(3)
     founders, (state, entries) = cluster.members, cluster.members[0].disk.image
     grow_cluster(cluster, 7, is_vouched=False)

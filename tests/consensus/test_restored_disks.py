@@ -13,7 +13,6 @@ from tests.consensus.helpers import (
     start_cluster,
 )
 from tests.deterministic.restore_run import create_backup
-from tests.deterministic.scheduler import InvariantError
 
 
 def grow_cluster(cluster, operator_count, is_vouched=True):
@@ -203,13 +202,16 @@ def test_vouch_number_that_overflows_the_term_is_refused():
         leader.replica.vouch(cluster.log.memberships[-1].names, MAX_VOUCH_NUMBER + 1)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=InvariantError,
-    reason="a restarted disk may be an old image, and the absent operator the only other holder",
-)
-def test_intact_majority_recovers_from_a_power_cut_without_a_vouch():
-    cluster, _, followers = start_cluster(3)
+@pytest.mark.parametrize("is_vouched", [False, True])
+def test_intact_majority_waits_after_a_power_cut_for_the_last_operator_or_a_vouch(is_vouched):
+    """A restarted disk may be an old image, and the absent operator the only other holder."""
+    cluster, leader, followers = start_cluster(3)
+    entry = cluster.commit_payload(b"revocation")
     cluster.crash(cluster.members)
     cluster.start(followers)
-    cluster.wait_for_leader()
+    cluster.run_for(30_000)
+    assert not any(operator.replica.is_recovered for operator in followers)
+    vouch_for(followers, 1) if is_vouched else leader.start()
+    cluster.commit_payload(b"after the power cut")
+    cluster.wait_for_convergence(followers)
+    assert all(entry in operator.disk.image.entries for operator in followers)

@@ -32,6 +32,7 @@ class ConsentModel:
         self.retired_rows: set[int] = set()
         self.move_targets: dict[int, str] = {}
         self._residents_by_key: dict[bytes, Resident] = {}
+        self._unenrolled_histories: dict[bytes, entries.ResidentHistory] = {}
         self._revoked_keys: set[bytes] = set()
         self._applied_messages: set[bytes] = set()
 
@@ -49,6 +50,8 @@ class ConsentModel:
                 )
                 self._residents_by_key[key] = resident
                 self.residents.append(resident)
+                if history := self._unenrolled_histories.pop(key, None):
+                    self.merge_history(history)
 
     def retire_node(self, node_name: str) -> None:
         rows = (row for row, each in enumerate(self.residents) if each.node_name == node_name)
@@ -87,14 +90,25 @@ class ConsentModel:
             resident.version += 1
 
     def merge_history(self, history: entries.ResidentHistory) -> None:
-        """It models the first copy of a resident after a vouch, before any new change."""
-        resident = self._residents_by_key[history.public_key]
+        """It models a complete copy of a resident, before any change of the new log."""
+        resident = self._residents_by_key.get(history.public_key)
+        if resident is None:
+            self._unenrolled_histories[history.public_key] = history
+            return
         for vouch_number, total in history.charges.items():
             known = resident.earlier_charges.get(vouch_number, 0)
             resident.earlier_charges[vouch_number] = max(known, total)
             resident.spent += max(0, total - known)
-        for change in filter(None, (history.grant, history.revocation)):
-            self.apply_request(change.request)
+        grant, revocation = (
+            change and change.request.message not in self._applied_messages and change.request
+            for change in (history.grant, history.revocation)
+        )
+        if grant:
+            resident.rule = entries.decode_resident_request(grant.message).rule
+            resident.allowances.append(grant.allowance_rho_units)
+        if grant or revocation:
+            resident.is_revoked, resident.version = bool(history.revocation), history.version
+            self._applied_messages.update(each.message for each in (grant, revocation) if each)
 
     def record_vouch(self, vouch_number: int) -> None:
         for resident in self.residents:

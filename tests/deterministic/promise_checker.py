@@ -82,10 +82,15 @@ def _wrap_words(words: NDArray[np.int64], word_format: WordFormat) -> NDArray[np
 class PromiseChecker:
     def __init__(self, read_time_ms: Callable[[], float]) -> None:
         self.reference = LedgerState()
+        self._read_time_ms = read_time_ms
+        # By hash. A restored entry keeps the time of its first commit.
+        self.commit_times_ms: dict[bytes, float] = {}
         self.model = ConsentModel()
         self.noise = NoiseChecker()
         self.counts: Counter[str] = Counter()
-        self._job_checker = JobChecker(self.reference, self.model, self.counts, read_time_ms)
+        self._job_checker = JobChecker(
+            self.reference, self.model, self.counts, lambda: self._time_ms
+        )
         self._outages = OutageChecker(self.reference, self.model, self.counts)
         self._versions = VersionChecker(self.counts)
         self.request_indexes: dict[bytes, int] = {}
@@ -102,6 +107,7 @@ class PromiseChecker:
         self.sums_by_mask: dict[bytes, bytes] = {}
 
     def check_entry(self, log_entry: LogEntry) -> None:
+        self._time_ms = self.commit_times_ms.setdefault(log_entry.hash, self._read_time_ms())
         outcome = self.reference.apply_entry(log_entry)
         require(outcome.error is not ErrorCode.INVALID, f"P2: replay fails: {outcome.message}")
         entry = entries.decode_entry(log_entry.payload) if log_entry.payload else None

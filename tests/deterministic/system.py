@@ -55,6 +55,7 @@ class System(Cluster):
         self._attach_checker()
         self.promises.sums_by_mask, self.promises.noise = previous.sums_by_mask, previous.noise
         self.promises.predecessor = previous
+        self.promises.commit_times_ms = previous.commit_times_ms
 
     def send_message(self, sender: Process, recipient: Process, message: object) -> None:
         match message:

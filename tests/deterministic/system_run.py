@@ -117,7 +117,7 @@ class SystemFaultInjector(FaultInjector):
 class Workload:
     """Researchers, residents and an administrator, who contact operators at random."""
 
-    def __init__(self, system: System) -> None:
+    def __init__(self, system: System, revokes_nodes: bool = True) -> None:
         self.is_enabled = True
         self._system = system
         self._random = system.scheduler.random
@@ -136,7 +136,7 @@ class Workload:
             self.set_limits: 1.5 * self._has_contention,
             self.set_search_quorum: 1,
             self.set_outage_limits: 1,
-            self.revoke_node_credential: 0.05,
+            self.revoke_node_credential: 0.05 * revokes_nodes,
         }
 
     def send_requests(self) -> None:

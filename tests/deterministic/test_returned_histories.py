@@ -6,7 +6,15 @@ from choiceledger.ledger import entries
 from choiceledger.operator.queries import history_server
 from choiceledger.protocol import HistoryPage, HistoryRequest, View
 from tests.deterministic import fixtures
+from tests.deterministic.network import NetworkConditions
 from tests.deterministic.restore_run import create_backup
+from tests.deterministic.system import System
+from tests.deterministic.system_run import (
+    SystemFaultInjector,
+    Workload,
+    are_all_nodes_ready,
+    check_progress,
+)
 from tests.deterministic.test_scenarios import (
     RESIDENT_ID,
     get_row,
@@ -22,9 +30,13 @@ def system():
 
 
 def restore_operators(system, backup, vouch_number=1):
-    system.crash(system.members)
+    """Restore the smallest majority of the operators that backup names."""
+    names = [entry.membership for entry in backup.entries if entry.membership][-1].names
+    system.crash(system.operators.values())
     system.forget_commits()
-    for operator in (survivors := system.members[:2]):
+    for operator in (
+        survivors := [system.operators[each] for each in names[: len(names) // 2 + 1]]
+    ):
         operator.restore_disk(backup)
         operator.start()
         operator.replica.vouch([each.name for each in survivors], vouch_number)
@@ -37,6 +49,14 @@ def run_job(system):
     wait_until_finished(system, submit_job(system))
     system.run_for(1000)
     return system.promises.reference.consent["spent"] - spent
+
+
+def read_consent(system):
+    consent = system.promises.reference.consent
+    return {
+        resident_id: (consent.get_rule(row), consent["is_revoked"][row], consent["spent"][row])
+        for row, resident_id in enumerate(consent.resident_ids)
+    }
 
 
 def list_returns(system):
@@ -155,6 +175,38 @@ def test_histories_arrive_in_pages_although_some_are_lost(system, monkeypatch):
     consent = system.promises.reference.consent
     assert consent["spent"].tolist() == charges.tolist()
     assert consent["is_revoked"].sum() == len(fixtures.SIGNER_IDS)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_restores_under_faults_keep_every_revocation_and_charge(seed):
+    """The backup is taken amid faults, and the nodes restart and lose frames while they return."""
+    system = System(3, seed)
+    generator = system.scheduler.random
+    system.start()
+    system.wait_for_nodes(len(system.nodes))
+    backups, workload = [], Workload(system, revokes_nodes=False)
+    workload.send_requests()
+
+    def take_backup():
+        operator = max(system.members, key=lambda each: len(each.disk.image.entries))
+        backups.append(create_backup(operator))
+
+    system.scheduler.schedule(generator.uniform(0, 5000), take_backup)
+    SystemFaultInjector(system).run_for(6000)
+    workload.stop_requests()
+    check_progress(system)
+    system.run_for(30_000)
+    expected = read_consent(system)
+
+    system.network.conditions = NetworkConditions(1, 0.05, 0.05, 0.05, 1000)
+    for _ in range(6):
+        node, delay_ms = generator.choice(system.nodes), generator.uniform(0, 3000)
+        system.scheduler.schedule(delay_ms, node.crash)
+        system.scheduler.schedule(delay_ms + generator.uniform(0, 2000), node.start)
+    restore_operators(system, backups[0], 1000)
+    system.run_for(5000)
+    system.wait_until(lambda: are_all_nodes_ready(system), "ready nodes", 60_000, 100)
+    assert read_consent(system) == expected
 
 
 def test_long_job_costs_one_page_for_each_node_in_five_seconds(system):

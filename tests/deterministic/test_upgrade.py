@@ -24,6 +24,7 @@ FORMAT_1_JOB_ENTRY = (
     | entries.StepCommitted
     | entries.JobPaused
     | entries.JobFailed
+    | entries.JobCancelled
 )
 
 
@@ -133,12 +134,15 @@ def restore_operators(system):
     system.run_for(20_000)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing could end the hold")
 @pytest.mark.parametrize("earlier_version", [1, 2])
 def test_release_without_job_continue_cannot_resume_its_restored_job(system):
     """An earlier release ignores the hold, and queries any node that has a session."""
     restore_operators(system)
     assert not system.promises.reference.registry.accepts_sessions
+    assert f"job cancel {system.job.job_id}" in system.job.reason
+    system.commit_command(entries.JobCancelled(system.job.job_id, "researcher", 0))
+    system.wait_for_nodes(len(system.nodes))
+    wait_until_finished(system, submit_job(system))
 
 
 @pytest.mark.parametrize("earlier_version", [3])

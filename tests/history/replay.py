@@ -167,6 +167,13 @@ class Replay:
         )
         if payload.kind == "QueryOpened" and job and self._is_rate_limited(job, payload.time_ms):
             self._rate_limited_indices.add(entry.index)
+        # No recorded run vouches for old disks, so no other disk can hold more than the ledger.
+        statement = decode_payload(payload.message) if payload.kind == "NodeSigned" else payload
+        self._require(
+            statement.kind not in ("HistoriesReturned", "HistoriesMerged"),
+            "P1.lost",
+            "a disk held a rule change or a charge that the ledger had lost",
+        )
         match payload.kind:
             case "Genesis":
                 self.delta, self._nonce = payload.delta, payload.nonce
@@ -181,7 +188,7 @@ class Replay:
                 self._node_indices.setdefault(name, len(self._node_indices))
                 self._node_columns.setdefault(name, frozenset())
             case "NodeSigned" if payload.node_name not in self._revoked_names:
-                self._apply_node_statement(payload.node_name, decode_payload(payload.message))
+                self._apply_node_statement(payload.node_name, statement)
             case "CredentialRevoked":
                 self._revoked_names.add(payload.name)
                 moves = self._declared_moves.items()

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec import msgpack
 from pyroaring import BitMap
 
 from tests.history.checker import check_history
@@ -122,6 +123,12 @@ def lose_committed_entries(history, replay):
 @expect_violation("P1.lost")
 def read_uncommitted_step(history, replay):
     get_first_read(history).body["step_hash"] = "00" * 32
+
+
+@expect_violation("P1.lost")
+def return_lost_charges(history, replay):
+    message = msgpack.encode(["HistoriesReturned", [[bytes(32), {0: 5}, 1, None, None]]])
+    select_entries(history, "NodeSigned")[-1].payload.message = message
 
 
 @expect_violation("P1.fork")

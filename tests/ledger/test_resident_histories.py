@@ -226,3 +226,15 @@ def test_random_restores_keep_every_charge_and_the_last_revocation(seed):
         ledger.return_histories(history)
     assert ledger.spent[0] == spent
     assert ledger.describe_consent()[0] or last_action == "grant"
+
+
+def test_allowance_and_revocation_belong_to_a_key_and_not_to_a_person(lost):
+    """Nothing on the ledger links two keys of one person, so hosts must keep the first one."""
+    lost.charge_everyone(7)
+    lost.revoke_consent(0)
+    lost.enrol_residents(0, [0], key_offset=1000)
+    lost.enrol_residents(1, [0], id_prefix="other")
+    assert len(lost.state.consent) == 2 * NODE_SIZE, "a known identifier or key gets no new row"
+    lost.enrol_residents(1, [0], key_offset=1000)
+    assert (lost.describe_consent(0), lost.spent[0]) == ((True, ALLOWANCE), 7)
+    assert (lost.describe_consent(-1), lost.spent[-1]) == ((False, ALLOWANCE), 0)

@@ -9,7 +9,7 @@ import pytest
 
 import choiceledger
 from choiceledger.simulation.workspace import open_workspace
-from tests.cluster.harness import RunningCluster, run_command
+from tests.cluster.harness import RunningCluster, wait_until
 from tests.cluster.population import PURPOSE, write_small_population
 
 RELEASE_COMMIT = "840798c"
@@ -26,8 +26,7 @@ def extract_release(directory):
     return directory / "src"
 
 
-@pytest.mark.xfail(reason="the running release cannot start a planner from the new package")
-def test_job_runs_after_the_package_of_a_running_operator_is_replaced(tmp_path):
+def test_planner_refuses_a_running_operator_of_another_release_and_nothing_is_charged(tmp_path):
     node_source, operator_source = (extract_release(tmp_path / name) for name in ("a", "b"))
     population = write_small_population(tmp_path / "population", node_count=2)
     with open_workspace() as workspace:
@@ -43,6 +42,11 @@ def test_job_runs_after_the_package_of_a_running_operator_is_replaced(tmp_path):
         operator = psutil.Process(cluster.layout.get_pid_file("operator-0").find_process().pid)
         [planner] = (child for child in operator.children() if child.cmdline()[-1] == "planner")
         planner.kill()
-        arguments = "tabulate", "share choice", "--purpose", PURPOSE, "--epsilon", 5
-        result = run_command(*arguments, environment=cluster.environment, timeout_seconds=30)
-        assert result.returncode == 0, result.stderr
+        arguments = "tabulate", "share choice", "--purpose", PURPOSE, "--epsilon", 5, "--detach"
+        job_id = cluster.run_json(*arguments)["job_id"]
+        wait_until(lambda: "Another release is installed" in cluster.read_log("operator-0"))
+        assert cluster.run_json("consent", "show", "r0")["epsilon_spent"] == 0
+
+        cluster.kill_processes("operator-0")
+        cluster.start_processes("operator-0")
+        assert cluster.run_json("job", "wait", job_id)["state"] == "finished"

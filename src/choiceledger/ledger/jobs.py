@@ -261,8 +261,8 @@ class Job:
 
     @property
     def has_unenforced_hold(self) -> bool:
-        """A job of a format without outage limits is exempt, because nothing could end its hold."""
-        return self.is_held and self.rules.has_outage_limits and not self.rules.records_rollbacks
+        """Whether the job is held, and a leader of its own release would ignore that."""
+        return self.is_held and not self.rules.records_rollbacks
 
     @property
     def remaining_rho_units(self) -> int:

@@ -21,7 +21,7 @@ _RETRY_INTERVAL_MS, _URGENT_RETRY_INTERVAL_MS = 15_000, 3000
 
 
 class HistoryKeeper:
-    """revision advances whenever copy changes. The caller then saves it."""
+    """revision advances whenever the caller must save copy."""
 
     def __init__(
         self,
@@ -93,7 +93,7 @@ class HistoryKeeper:
             column[positions] = np.maximum(column[positions], np.frombuffer(content, "<i8"))
         # The ledger has merged this node's changes, so its own supersede them.
         copy.changes.update((each.public_key, each) for each in page.changes)
-        self.revision += 1
+        self.revision += bool(page.is_last or page.changes)
         index = min(page.applied_index, self._partial_index or page.applied_index)
         if page.is_last:
             copy.known_index = index

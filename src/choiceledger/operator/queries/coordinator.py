@@ -114,10 +114,11 @@ class Coordinator:
     def _pause_held_job(self, job: Job, run: _JobRun, time_ms: int) -> None:
         """A held job does not expire, because its researcher may not know of the restore."""
         run.unpaused_ms = self._ledger.now_ms
+        action = "continue" if job.rules.has_outage_limits else "cancel"
         reason = (
             "the ledger was restored from a backup or an old disk, which may lack later "
             "revocations and charges; once the administrator has checked that, run "
-            f"`choiceledger job continue {get_chosen_id(job.job_id)}`"
+            f"`choiceledger job {action} {get_chosen_id(job.job_id)}`"
         )
         if not job.is_queued and job.reason != reason:
             run.pipeline.propose_entry(entries.JobPaused(job.job_id, reason, time_ms))
