@@ -14,5 +14,5 @@ backups does not cover images or lost writes. Committing on all operators would 
 would then stop the ledger. A counter outside the disk, such as a TPM's, would tell the runs apart, but operators are
 not required to have one.
 
-**Test.** `test_intact_majority_recovers_from_a_power_cut_without_a_vouch` in `tests/consensus/test_restored_disks.py`
-is an expected failure.
+**Test.** `test_intact_majority_waits_after_a_power_cut_for_the_last_operator_or_a_vouch` checks what is promised: the majority
+waits, and then loses nothing, whether the last operator returns or the administrator vouches.

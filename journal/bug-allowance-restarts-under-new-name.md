@@ -27,5 +27,5 @@ declaration that one name continues another.
 Replacing a lost or leaked link needs one too. A leaked key signs as well as its owner, and a lost one signs nothing, so only a third party could
 authorize a new key. An import's keys cannot serve, since a recovery with the original residents file would then replace every link.
 
-**Tests.** `tests/ledger/test_moved_residents.py`, `test_resident_whom_the_saved_keys_lack_gets_no_second_record`, `test_store_with_new_keys_enrols_nobody_twice` and
+**Tests.** `test_allowance_and_revocation_belong_to_a_key_and_not_to_a_person` states the limit. `tests/ledger/test_moved_residents.py`, `test_resident_whom_the_saved_keys_lack_gets_no_second_record`, `test_store_with_new_keys_enrols_nobody_twice` and
 `test_recovery_keeps_the_keys_that_the_node_has_seen_on_the_ledger`.

@@ -24,4 +24,4 @@ finishes such an erasure too, and the link is blanked before the header is clear
 
 **Cost.** One directory listing for each query.
 
-**Tests.** `test_no_query_uses_a_diary_that_a_full_disk_cannot_delete`, and `test_erasure_works_on_a_full_copy_on_write_disk`, which is expected to fail.
+**Tests.** `test_no_query_uses_a_diary_that_a_full_disk_cannot_delete` checks what is promised: no query uses the diary, and it is deleted once there is space.

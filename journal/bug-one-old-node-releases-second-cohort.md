@@ -28,3 +28,5 @@ Deleting that file would lose the node's guard against a rollback. Both have a t
 **Test.** `test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_query`, with a delay of 90 s,
 `test_vouch_voids_nothing_if_only_nodes_without_the_jobs_residents_return` and `tests/operator/test_witnesses.py`.
 `test_query_that_waits_for_nodes_after_a_vouch_blocks_no_other_job` is expected to fail.
+
+**Since then,** a vouch [voids every sealed query](forced-recovery.md#a-sealed-query), and the witnesses and their tests are gone.

@@ -39,3 +39,5 @@ without a seal either: a fit's step can share its batch with the next seal.
 **Cost.** One more write on each node per election. Other jobs wait for the decision.
 
 **Tests.** `tests/deterministic/test_voids.py`.
+
+**Since then,** a vouch [voids every sealed query](forced-recovery.md#a-sealed-query). A change of operators still waits for it.

@@ -44,3 +44,5 @@ They stay paused for as long as no operator of their release runs, and the upgra
 
 **Test.** `test_restored_job_waits_for_its_researcher` in `tests/deterministic/test_restores_and_revocations.py`, and
 `tests/cluster/test_backup.py`.
+
+**Since then,** [nodes return revocations and charges](forced-recovery.md), and restored jobs of formats 1 and 2 withhold the keys too, until they are cancelled.

@@ -13,4 +13,4 @@ error errs toward privacy, and repeating it settles the matter.
 **Overload is one cause.** With [every hostile load at once](bug-new-jobs-starve-running-job.md) and all processes on 4 cores, 1 of 800 revocations reached the client's
 timeout. No order of service helps a process that gets no CPU time, and a longer timeout would break the bound of 10 s. The promise allows that error.
 
-**Test.** `test_write_is_refused_only_if_no_attempt_can_take_effect` checks that `refused` is never claimed wrongly. `test_revocation_is_either_committed_or_refused` is expected to fail.
+**Test.** `test_write_is_refused_only_if_no_attempt_can_take_effect` checks that `refused` is never claimed wrongly. `test_revocation_without_a_reply_is_unconfirmed_and_never_called_refused` checks the case above.

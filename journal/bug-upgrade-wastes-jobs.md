@@ -24,7 +24,7 @@ keeps leading, and jobs wait at no charge until it is restarted. The guide now i
 A second attempt found no fix for that. The only new code that runs is the child, which has neither the old planner nor a message
 that makes its parent step down. If it answered with a failure, jobs that have spent would end. If it stopped its parent, an operator
 would restart without `status --can-stop`. If it paused its parent for an election, its own death would leave the parent paused.
-`test_job_runs_after_the_package_of_a_running_operator_is_replaced` runs 840798c from the repository's history, and is expected to fail. It passes without the replacement.
+`test_planner_refuses_a_running_operator_of_another_release_and_nothing_is_charged` runs 840798c from the repository's history. That code cannot change, so the job waits for a restart, and the manual makes a new environment an upgrade step.
 
 **Cost.** A handover takes up to 4 s, at most once in 30 s per operator. Researchers can delay the last step of an upgrade with new jobs.
 

@@ -15,6 +15,11 @@ from tests.deterministic.system_run import (
     are_all_nodes_ready,
     check_progress,
 )
+from tests.deterministic.test_renamed_node import (
+    RESIDENTS,
+    count_moved_residents,
+    revoke_earlier_name,
+)
 from tests.deterministic.test_scenarios import (
     RESIDENT_ID,
     get_row,
@@ -29,7 +34,7 @@ def system():
     return start_system()
 
 
-def restore_operators(system, backup, vouch_number=1):
+def restore_operators(system, backup, vouch_number=1, ready_count=None):
     """Restore the smallest majority of the operators that backup names."""
     names = [entry.membership for entry in backup.entries if entry.membership][-1].names
     system.crash(system.operators.values())
@@ -40,7 +45,7 @@ def restore_operators(system, backup, vouch_number=1):
         operator.restore_disk(backup)
         operator.start()
         operator.replica.vouch([each.name for each in survivors], vouch_number)
-    system.wait_for_nodes(sum(node.is_running for node in system.nodes))
+    system.wait_for_nodes(ready_count or sum(node.is_running for node in system.nodes))
 
 
 def run_job(system):
@@ -146,6 +151,26 @@ def test_rebuilt_node_gets_the_charges_of_every_log(system):
     system.run_for(3000)
     restore_operators(system, backup, 2)
     assert system.promises.reference.consent["spent"].tolist() == charges.tolist()
+
+
+@pytest.mark.parametrize("is_move_lost", [False, True])
+def test_new_node_of_moved_residents_returns_their_histories(system, is_move_lost):
+    """The earlier node never starts again, so only the new one holds anything."""
+    backup, resident_id = create_backup(system.find_leader()), RESIDENTS[0].resident_id
+    charges = run_job(system)
+    revoke_earlier_name(system)
+    system.nodes[5].import_store(fixtures.Store(2, RESIDENTS))
+    assert count_moved_residents(system) == len(RESIDENTS)
+    if not is_move_lost:
+        backup = create_backup(system.find_leader())
+    charges += run_job(system)
+    system.commit_command(system.create_revocation(resident_id))
+    system.run_for(600)
+    restore_operators(system, backup, ready_count=4)
+    system.run_for(3000)
+    consent = system.promises.reference.consent
+    assert consent["spent"].tolist() == charges.tolist()
+    assert consent["is_revoked"][get_row(system, resident_id)]
 
 
 def test_vouch_for_intact_disks_appends_no_history(system):
