@@ -19,6 +19,7 @@ from choiceledger.transport.identity import Role
 
 class Step(NamedTuple):
     opening: entries.QueryOpened
+    seal: entries.CohortSealed
     commit: entries.StepCommitted
 
     @property
@@ -29,23 +30,29 @@ class Step(NamedTuple):
         return f"{'quorum' if plan.is_search else 'everyone'} {name}/{statistic.draw_count}"
 
 
-def read_steps(config_path):
+def read_exported_steps(export_path):
     """Return the steps of each job, in the order of the jobs' first steps."""
-    openings, steps = {}, defaultdict(list)
+    openings, seals, steps = {}, {}, defaultdict(list)
+    with export_path.open("rb") as file:
+        for record in ExportReader(file).read_entries():
+            match entry := record.payload and entries.decode_entry(record.payload):
+                case entries.QueryOpened():
+                    openings[record.index] = entry
+                case entries.CohortSealed():
+                    seals[entry.query_index] = entry
+                case entries.StepCommitted():
+                    opening, seal = openings.pop(entry.query_index), seals.pop(entry.query_index)
+                    steps[opening.job_id].append(Step(opening, seal, entry))
+    return list(steps.values())
+
+
+def read_steps(config_path):
     with (
         tempfile.TemporaryDirectory() as directory,
         Connection.from_config(load_config(config_path), Role.AUDITOR) as connection,
     ):
         export_ledger(connection, path := Path(directory) / "export")
-        with path.open("rb") as file:
-            for record in ExportReader(file).read_entries():
-                match entry := record.payload and entries.decode_entry(record.payload):
-                    case entries.QueryOpened():
-                        openings[record.index] = entry
-                    case entries.StepCommitted():
-                        opening = openings.pop(entry.query_index)
-                        steps[opening.job_id].append(Step(opening, entry))
-    return list(steps.values())
+        return read_exported_steps(path)
 
 
 def describe_fit(steps):

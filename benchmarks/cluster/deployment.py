@@ -13,6 +13,7 @@ from pathlib import Path
 
 import click
 
+from benchmarks.cluster.tracing import start_traced_processes
 from choiceledger.client.client import Client
 from choiceledger.consensus.entries import Member
 from choiceledger.simulation.cluster import Cluster, Workload, create_cluster
@@ -28,6 +29,9 @@ cluster_argument = click.argument("directory", type=click.Path(path_type=Path))
 preset_option = click.option("--preset", type=click.Choice(list(PRESETS)), default="metro")
 residents_option = click.option("--residents", "resident_count", type=int)
 nodes_option = click.option("--nodes", "node_count", type=int)
+trace_option = click.option(
+    "--trace", "is_traced", is_flag=True, help="Run production nodes, and trace every query."
+)
 
 
 @click.group(help=__doc__)
@@ -78,7 +82,8 @@ def create_deployment(
 @main.command("start-servers")
 @cluster_argument
 @click.argument("host")
-def start_servers(directory, host):
+@trace_option
+def start_servers(directory, host, is_traced):
     """Start the operators and relays whose address is on HOST."""
     cluster = Cluster.load(directory)
     names = [
@@ -86,6 +91,11 @@ def start_servers(directory, host):
         for process in cluster.processes.values()
         if process.address and parse_address(process.address)[0] == host
     ]
+    if is_traced:
+        relay_names = [name for name in names if cluster.processes[name].role == Role.RELAY]
+        for name in relay_names:
+            cluster.restore_credentials(name)
+        start_traced_processes(cluster, relay_names)
     start_processes(cluster, names, click.echo)
 
 
@@ -99,8 +109,13 @@ def start_servers(directory, host):
 @click.option("--seed", default=1)
 @click.option("--allowance-factor", default=1.0, help="Scales allowances, to fund many fits.")
 @click.option("--largest-node-ratio", type=float)
-def start_nodes(directory, machine_index, machine_count, preset, seed, allowance_factor, **sizes):
+@trace_option
+def start_nodes(
+    directory, machine_index, machine_count, preset, seed, allowance_factor, is_traced, **sizes
+):
     """Generate, import and start this machine's share of the nodes."""
+    from choiceledger.node.warm_up import preload_node
+    from choiceledger.simulation.population_files import import_nodes, read_population
     from choiceledger.simulation.synth import write_population
 
     cluster = Cluster.load(directory)
@@ -110,7 +125,15 @@ def start_nodes(directory, machine_index, machine_count, preset, seed, allowance
     if not (population_directory / "residents.csv").exists():
         spec = dataclasses.replace(spec, epsilon=spec.epsilon * allowance_factor)
         write_population(spec, seed, population_directory, range(start, stop))
-    start_processes(cluster, [format_node_name(index) for index in range(start, stop)], click.echo)
+    names = [format_node_name(index) for index in range(start, stop)]
+    if is_traced:
+        for name in names:
+            cluster.restore_credentials(name)
+        import_nodes(cluster, read_population(population_directory), names)
+        preload_node()  # Otherwise every node would compile the kernels.
+        start_traced_processes(cluster, names)
+    else:
+        start_processes(cluster, names, click.echo)
     if machine_index == 0:
         publish_first_dictionary(cluster)
 
