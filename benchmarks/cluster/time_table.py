@@ -4,18 +4,20 @@
 directory of its own, and an export of the ledger. A *round* is a query with those that overlap it.
 """
 
-import itertools
 from collections import defaultdict
 from pathlib import Path
 
 import click
 import numpy as np
 import pandas as pd
+from pyroaring import BitMap
 
 from benchmarks.cluster.critical_path import read_exported_steps
 from benchmarks.cluster.tracing import MACHINE_NAME, get_trace_directory
+from choiceledger.ledger import entries
+from choiceledger.ledger.export import ExportReader
 from choiceledger.simulation.cluster import Cluster
-from choiceledger.transport.identity import Role
+from choiceledger.transport.identity import Role, read_identity
 
 CPU_KINDS = ["work", "calibration", "padded_work"]
 EVENT_COLUMNS = ["kind", "time", "query", "value", "node"]
@@ -85,6 +87,16 @@ def read_answers(directory):
     return rows
 
 
+def read_node_indices(export_path):
+    indices = {}
+    with export_path.open("rb") as file:
+        for record in ExportReader(file).read_entries():
+            entry = record.payload and entries.decode_entry(record.payload)
+            if isinstance(entry, entries.NodeRegistered):
+                indices.setdefault(read_identity(entry.certificate).name, len(indices))
+    return indices
+
+
 def split_rounds(steps):
     rounds = []
     for step in steps:
@@ -98,9 +110,10 @@ def split_rounds(steps):
 def measure_round(steps, start_seconds, answers):
     """Return the round's milestones, the mean node's time until 90%, and the last tenth's."""
     end_seconds = steps[-1].commit.time_ms / 1000
-    seal_seconds = {step.commit.query_index: step.seal.time_ms / 1000 for step in steps}
-    rows = answers[answers["query"].isin(seal_seconds) & answers.received.notna()].copy()
-    rows["counted"] = rows.answered.where(rows.answered <= rows["query"].map(seal_seconds))
+    sealed = {step.commit.query_index: BitMap.deserialize(step.seal.node_indices) for step in steps}
+    rows = answers[answers["query"].isin(sealed) & answers.received.notna()].sort_values("sent")
+    pairs = zip(rows["query"], rows.node_index, strict=True)
+    rows["counted"] = rows.answered.where([index in sealed[query] for query, index in pairs])
     nodes = rows.groupby("node")
     finishes = nodes.counted.max()
     half, ninety, last = finishes.quantile([0.5, 0.9, 1.0])
@@ -112,7 +125,10 @@ def measure_round(steps, start_seconds, answers):
     fractions = (busy / (rows.stopped - rows.started)).clip(0, 1)
     cpu = rows[CPU_KINDS].mul(fractions, axis=0).sum() / len(finishes)
     busy_seconds = busy.sum() / len(finishes)
-    before = (clip_time(nodes.sent.min()) - start_seconds).mean()
+    # A node waits for the leader while its relay has sent it no query that it has yet to answer.
+    answered = rows.answered.fillna(rows.stopped).groupby(rows.node).cummax()
+    previous = answered.groupby(rows.node).ffill().groupby(rows.node).shift().fillna(start_seconds)
+    before = (clip_time(rows.sent) - clip_time(previous)).clip(0).sum() / len(finishes)
     after = (ninety - clip_time(nodes.answered.max().fillna(np.inf))).mean()
     tail = rows[rows.node.isin(finishes.index[finishes > ninety])]
     return {
@@ -141,6 +157,7 @@ def describe_nodes(rows):
         "elapsed / CPU": ((rows.finished - rows.started) / cpu).median(),
         "queued, s": (rows.started - rows.received).median(),
         "link, s": rows.link.median(),
+        "answer, bytes": rows.answer_bytes.median(),
     }
 
 
@@ -163,7 +180,7 @@ def describe_fit(steps, answers, samples, roles):
     measured = [measure_round(*pair, answers) for pair in zip(rounds, ends, strict=False)]
     phases = pd.DataFrame([each for each, _ in measured])
     kinds = [" + ".join(dict.fromkeys(step.kind for step in each)) for each in rounds]
-    numbers = itertools.accumulate(a != b for a, b in zip(kinds, [None, *kinds], strict=False))
+    numbers = np.cumsum([a != b for a, b in zip(kinds, [None, *kinds], strict=False)])
     labels = [f"{number}. {kind}" for number, kind in zip(numbers, kinds, strict=True)]
     sums = dict.fromkeys(phases, "sum") | {"late nodes": "mean"}
     table = phases.groupby(np.array(labels), sort=False).agg(sums)
@@ -199,6 +216,7 @@ def describe_fit(steps, answers, samples, roles):
 def report_times(directory, export_path):
     """Print the tables of every fit."""
     answers, samples = read_answers(directory), read_tables(directory, MACHINE_NAME)
+    answers["node_index"] = answers.node.map(read_node_indices(export_path))
     roles = {
         path.parent.name: role
         for role in ("relays", "nodes")
