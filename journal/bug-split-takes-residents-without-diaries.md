@@ -14,7 +14,7 @@ residents, and a mean was 10 for 55.
 3. A replacement without a residents file did not omit residents who had no trips before.
 4. A plain import of the omitted half counted as outdated, since its rows were old.
 
-**Fix.** Each stored resident has one claim counter (`node/claims.py`), which replaces the lists of omitted rows and of additions. A replacement resets all
+**Fix** (since replaced by [declared moves](declared-moves.md)). Each stored resident has one claim counter, which replaces the lists of omitted rows and of additions. A replacement resets all
 claims, and an import claims whom its residents file lists, as of that import (4). Trips claim nobody (2, 3): without a residents file, the other half of a split
 and residents with empty diaries are the same input, so taking them was a wrong answer and leaving them a leak. Now nobody moves until the host lists them.
 A store that does not continue the revoked node's takes its residents only if it got the diary of at least one (1), which may have been erased since.

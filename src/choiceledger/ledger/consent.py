@@ -208,13 +208,17 @@ class ConsentTable:
         for row, rule_index in enumerate(rule_indices.values(), first_row):
             self._write_rule(row, batch.rules[rule_index], batch.allowances[rule_index])
 
-    def move_resident(self, row: int, node_index: int) -> None:
-        """Append row to the roster of a node that lacks its identifier. All else is kept."""
-        roster, resident_id = self._rows_by_node.setdefault(node_index, {}), self.resident_ids[row]
-        roster[resident_id] = self._rows_by_node[int(self["node_index"][row])].pop(resident_id)
-        self["node_index"][row] = node_index
-        self.moved_rows.pop(row, None)
-        self.moved_rows[row] = len(self)
+    def move_residents(self, rows: list[int], source_index: int, target_index: int) -> None:
+        """Append rows to the roster of a node that lacks their identifiers. All else is kept."""
+        source, target = (
+            self.get_roster(source_index),
+            self._rows_by_node.setdefault(target_index, {}),
+        )
+        for row in rows:
+            target[self.resident_ids[row]] = source.pop(self.resident_ids[row])
+            self.moved_rows.pop(row, None)
+        self["node_index"][rows] = target_index
+        self.moved_rows.update(dict.fromkeys(rows, len(self)))
 
     def revoke_consent(self, public_key: bytes) -> None:
         """Revoke unconditionally. An unknown key is remembered, in case it is enrolled later."""

@@ -457,8 +457,7 @@ class LedgerState:
         self._move_residents(node, source, list(rows))
 
     def _move_residents(self, node: Node, source: Node, rows: list[int]) -> None:
-        for row in rows:
-            self.consent.move_resident(row, node.index)
+        self.consent.move_residents(rows, source.index, node.index)
         self.registry.record_move(node, source, rows, self.applied_index)
 
     def _apply_resident_request(self, entry: entries.ResidentSigned) -> int:
