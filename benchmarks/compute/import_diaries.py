@@ -2,8 +2,8 @@
 
     python -m benchmarks.compute.import_diaries [--trips 30000 1000000] [--presets town city]
 
---baseline SRC alternates each import with one by the package in the directory SRC, which gets no
-dictionary. --phone-trips sizes the import of an OpenPATH table with zones and skims.
+--baseline SRC alternates each import with one by the package in the directory SRC, except
+those with --batch. --phone-trips sizes the import of an OpenPATH table with zones and skims.
 """
 
 import argparse
@@ -160,6 +160,7 @@ def measure_imports(
             write_phone_inputs if is_phone else write_inputs, directory, trip_count
         ).result()
     common = ["--residents", directory / "residents.csv", "--link-address", "localhost:8443"]
+    common += ["--dictionary", directory / "dictionary.toml"]
     network = ["--zones", directory / "zones.geojson", "--skims", directory / "skims.toml"]
     # Name -> (whether it starts from an empty node, arguments).
     cases: dict[str, tuple[bool, list[object]]] = {
@@ -168,23 +169,27 @@ def measure_imports(
         "float32 Parquet": (True, [directory / "float32.parquet"]),
         "wide Parquet": (True, [directory / "wide.parquet"]),
         "the same Parquet file again": (False, [directory / "wide.parquet"]),
+        "that file in place of its batch": (False, [directory / "wide.parquet", "--batch=default"]),
+        "that file as a second batch": (False, [directory / "wide.parquet", "--batch=second"]),
     }
     if is_phone:
         arguments = [directory / "openpath.csv", "--mapping", "openpath", *network]
-        cases, baseline = {"OpenPATH CSV with skims": (True, arguments)}, None
+        cases = {
+            "OpenPATH CSV with skims": (True, arguments),
+            "the same OpenPATH file again": (False, arguments),
+            "that OpenPATH file in place of its batch": (False, [*arguments, "--batch=default"]),
+        }
     runs: dict[str, list[tuple[float, float]]] = {}
     for _, (name, (starts_empty, arguments)) in itertools.product(
         range(repeat_count), cases.items()
     ):
-        for source in dict.fromkeys([None, baseline]):
+        has_batch = any(str(each).startswith("--batch") for each in arguments)
+        for source in dict.fromkeys([None, None if has_batch else baseline]):
             node = directory / ("baseline-node" if source else "node")
-            options = [] if source else ["--dictionary", directory / "dictionary.toml"]
             if starts_empty:
                 shutil.rmtree(node, ignore_errors=True)
             runs.setdefault(f"{name} (baseline)" if source else name, []).append(
-                measure_command(
-                    "node", "import", node, *arguments, *common, *options, source=source
-                )
+                measure_command("node", "import", node, *arguments, *common, source=source)
             )
     for name, results in runs.items():
         print_row(f"import {trip_count:,} trips, {name}", results)
