@@ -60,6 +60,7 @@ _MAX_MODE_DEVIATION = 3
 # The words of a column name that announce a date, and a spreadsheet's numbers for 1954 to 2091.
 _DATE_NAME = re.compile(r"(?:.*[\W_])?(?:date|datetime|timestamp)|date[\W_](?:of[\W_].*|time)")
 _SERIAL_DATE_RANGE = (20_000, 70_000)
+_DIGITS = r"^[\s\p{Z}\"]*\p{Nd}[\p{Nd}.,e+]*[\s\p{Z}\"]*$"
 _UNSIGNED_INTEGER = re.compile(r"\d+(?:\.0+)?")
 
 _Value = TypeVar("_Value")
@@ -177,6 +178,7 @@ class DiaryFile:
         self.incomplete_mode_counts = collections.Counter[str]()
         self.problems = InputProblems()
         self._incomplete_examples: dict[str, str] = {}
+        self._resident_rows: dict[str, int] = {}
         resident_names = list_names(mapping.resident_id)
         self.table = TableFile(path, resident_names[0], mapping.encoding)
         self.parser = self.create_parser()
@@ -304,7 +306,8 @@ class DiaryFile:
     ) -> dict[str, NDArray[np.float64]]:
         """Return TRIP_ID_COLUMN, and TRIP_TIME_COLUMN if an identifier has a date and a time."""
         columns = [batch.get_cells(key) for key in self.trip_id_keys]
-        if self.context.stored_hashes:
+        is_compared = bool(self.context.stored_hashes)
+        if is_compared and any(cells.has_match(_DIGITS) for cells in columns):
             self._record_former_paddings(columns, resident_rows)
         # Nearly every cell is distinct, so a Python call for each would dominate the import.
         if len(columns) == 1 and (numbers := columns[0].cast_matching(SERIAL_NUMBER)) is not None:
@@ -321,7 +324,8 @@ class DiaryFile:
             seconds = dates[0] + sum(clocks[:1]) if dates else math.nan
             is_caseless = self.has_verbatim_ids or len(dates) == len(parts)
             variants = map(encode_trip_id, [] if is_caseless else list_case_variants(texts))
-            return encode_trip_id(spellings), encode_trip_id(texts), seconds, *variants
+            former = encode_trip_id(spellings) if is_compared else math.nan
+            return former, encode_trip_id(texts), seconds, *variants
 
         codes = list(
             map(encode_parts, *(each.parse_values(parse_trip_id_part) for each in columns))
@@ -334,7 +338,7 @@ class DiaryFile:
             for variant in each[3:]
         ]
         self.case_variant_ids.append(np.array(variant_rows, np.float64).reshape(-1, 3).T)
-        if self.context.stored_hashes:
+        if is_compared:
             self.former_trip_ids.append(table[:, table[1] != table[2]])
         encoded = {TRIP_ID_COLUMN: np.array(table[2], np.float64)}
         if self.has_timed_ids and not np.isnan(times).all():
@@ -546,9 +550,11 @@ class DiaryFile:
                     f"{trip_count:,} that choose {mode} are too many to skip)",
                 )
 
-    def _find_resident_row(self, resident_id: str) -> int:
-        row = self.context.find_resident_row(resident_id)
-        self.resident_ids[row] = resident_id
+    def _find_resident_row(self, text: str) -> int:
+        if (row := self._resident_rows.get(text)) is None:
+            resident_id = parse_identifier(text)
+            row = self._resident_rows[text] = self.context.find_resident_row(resident_id)
+            self.resident_ids[row] = resident_id
         return row
 
     def _index_by_key(self, table: Mapping[str, _Value]) -> dict[str, _Value]:
@@ -576,5 +582,5 @@ class DiaryFile:
                         f"{resident_id!r}; give the residents identifiers in one column"
                     )
             cells = cells.replace_values(resident_ids)
-        rows = cells.parse_numbers(lambda text: self._find_resident_row(parse_identifier(text)))
+        rows = cells.parse_numbers(self._find_resident_row)
         return rows.astype(np.int64)

@@ -2,7 +2,6 @@
 
 import dataclasses
 import datetime
-import functools
 import math
 from collections.abc import Iterator
 from pathlib import Path
@@ -36,7 +35,6 @@ _PAIR_PATTERN = (
 )
 # Seconds since 1970 for the years 1973 to 2286; milliseconds and serial dates lie outside.
 _TIMESTAMP_RANGE = (1e8, 1e10)
-_CACHED_TIME_COUNT = 2**17
 _EPOCH_ORDINAL = datetime.date(1970, 1, 1).toordinal()
 _TIME_ERROR = "{!r} is not a time such as 2027-12-31T08:15:00, or seconds since 1970"
 
@@ -76,8 +74,6 @@ class PhoneDiaryFile(WideDiaryFile):
         self.has_timed_ids = self.has_timed_ids or self._departure_key in self.trip_id_keys
         self._stores_trip_times = bool(self.trip_id_keys) and not (is_stored or is_ignored)
         self._stores_trip_times &= self._departure_key in self.table.column_names
-        # A departure is parsed for its date and for its period, and is new in every row.
-        self._parse_time = functools.lru_cache(_CACHED_TIME_COUNT)(self._parse_local_time)
 
     def add_trip_times(self, batch: Batch, block: TripBlock) -> None:
         if DEPARTURE_COLUMN in self.column_names:
@@ -169,7 +165,7 @@ class PhoneDiaryFile(WideDiaryFile):
         def parse_cell(text: str) -> float:
             if self.parser.is_missing(text):
                 return math.nan
-            seconds, offset = self._parse_time(text)
+            seconds, offset = self._parse_local_time(text)
             if key == DEPARTURE_COLUMN:
                 offsets.add(offset)
             else:
@@ -258,7 +254,7 @@ class PhoneDiaryFile(WideDiaryFile):
             return math.nan
         if ":" not in text and parser.parse_number(text) is None:
             raise ValueError(_TIME_ERROR.format(text))
-        return self._parse_time(text)[0] % DAY_SECONDS
+        return self._parse_local_time(text)[0] % DAY_SECONDS
 
     def _parse_local_time(self, text: str) -> tuple[int, int]:
         """Return the network's local time as seconds since 1970, and an offset as in TripDates."""

@@ -47,6 +47,7 @@ _READ_ERRORS = (
     zlib.error,
 )
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
+_PLAIN_TEXT = re.compile(f"[!-~]{{1,{MAX_TEXT_LENGTH}}}")
 _LINE_BREAK = re.compile("[\r\n]+")
 _MAX_HEADER_ROW = 100
 _IDENTIFIER_REMEDY = '; for a diary, name another with resident_id = "COLUMN" in the mapping file'
@@ -97,6 +98,12 @@ class Cells:
                     f"type {self.values.type} has rounded; export the original column as text"
                 )
 
+    def has_match(self, pattern: str) -> bool:
+        """Return False only if the cells are texts, and none matches the RE2 pattern."""
+        if not pa.types.is_string(self.values.type):
+            return True
+        return bool(pc.match_substring_regex(self.values, pattern).true_count)
+
     def cast_matching(self, pattern: re.Pattern[str]) -> NDArray[np.float64] | None:
         """Return the cells as numbers if every one matches pattern, and otherwise None."""
         if not pa.types.is_string(self.values.type) and not pa.types.is_integer(self.values.type):
@@ -126,9 +133,13 @@ class Cells:
             ) from None
         indices = encoded.indices.to_numpy()
         results = []
-        for position, value in enumerate(encoded.dictionary):
+        # Converting texts together is far faster. Other types can fail, and need the cell's row.
+        is_text = pa.types.is_string(self.values.type)
+        for position, value in enumerate(
+            encoded.dictionary.to_pylist() if is_text else encoded.dictionary
+        ):
             try:
-                results.append(parse(_format_cell(value.as_py())))
+                results.append(parse(_format_cell(value if is_text else value.as_py())))
             except (ValueError, OverflowError) as error:
                 if fallback is None:
                     location = self.locate_cell(np.argmax(indices == position))
@@ -150,6 +161,8 @@ class Cells:
 def _format_cell(value: object) -> str:
     if value is None:
         return ""
+    if isinstance(value, str) and _PLAIN_TEXT.fullmatch(value):
+        return value
     if isinstance(value, float) and value.is_integer():
         value = int(value)
     text = value.decode(errors="backslashreplace") if isinstance(value, bytes) else str(value)
