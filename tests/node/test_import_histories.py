@@ -1,4 +1,4 @@
-"""After any history of imports, a store holds exactly what its host has declared."""
+"""After any imports, removals, erasures and moves, a store holds what its host has declared."""
 
 import collections
 import itertools
@@ -6,13 +6,16 @@ import random
 from typing import NamedTuple
 
 import pytest
+from msgspec.structs import replace
 
 from choiceledger.node.erasure import erase_in_place
-from choiceledger.node.exports import inspect_store
+from choiceledger.node.exports import export_residents, format_records, inspect_store
 from choiceledger.node.importer import erase_diary, remove_batch
 from choiceledger.node.inputs import sorter
 from choiceledger.node.inputs.errors import AmbiguousTripsError, InputError
+from choiceledger.node.inputs.resident_files import read_residents
 from choiceledger.node.residents import ResidentRow
+from tests.node.consortium import Consortium
 from tests.node.hosts import APPEND, GLOBAL, MERGE, Host
 
 MAPPING = 'unknown_modes = "skip"\nmodes = {car = [], bus = []}\n'
@@ -62,13 +65,18 @@ class DeclaredStore:
 class History:
     """Applies random operations to a node and to its DeclaredStore."""
 
-    def __init__(self, directory, seed, id_pattern):
+    def __init__(self, directory, consortium, seed, id_pattern):
         self.host, self.model = Host(directory / "node"), DeclaredStore()
+        self.consortium = consortium
         self.generator, self.id_pattern = random.Random(seed), id_pattern
-        self.residents = [ResidentRow(name, ("planning",), 1.0) for name in RESIDENT_IDS]
         self.file_directory, self.file_numbers = directory, itertools.count()
         self.counts = collections.Counter()
-        self.host.import_files(residents=self.residents)
+        self.host.import_files(residents=[ResidentRow(each, (), 1.0) for each in RESIDENT_IDS])
+        self.start_node()
+
+    def start_node(self):
+        self.consortium.start_node(self.host.directory.name, self.host.directory)
+        self.consortium.run_rounds()
 
     def draw_trips(self, earlier=()):
         """Few numbers and values, so that different trips often look the same."""
@@ -154,6 +162,34 @@ class History:
             erase_diary(self.host.directory, RESIDENT_IDS[row])
         self.model.erased_ids.add(RESIDENT_IDS[row])
 
+    def move_residents(self):
+        """Another host imports the saved residents, and each batch as it is now declared."""
+        if not self.model.list_trips():
+            return
+        source, source_name = self.host, self.host.directory.name
+        self.consortium.run_rounds()
+        saved = format_records(export_residents(source.store.load_snapshot()))
+        rows = read_residents(source.write_file(saved, "saved.csv"))
+        trip_counts = collections.Counter(key[1] for key in self.model.list_trips())
+        # A resident who lost every trip to a correction is still this host's.
+        rows = [
+            replace(row, is_omitted=False, trip_count=trip_counts[row.resident_id]) for row in rows
+        ]
+        self.host = Host(self.file_directory / f"node-{next(self.file_numbers)}")
+        self.host.import_files(residents=rows)
+        for index, (name, batch) in enumerate(self.model.batches.items()):
+            options = {"batch_name": name, "replace_trips": not index}
+            self.import_trips(batch.trips, GLOBAL * batch.is_global, **options)
+        self.consortium.revoke_node(source_name)
+        self.consortium.stop_node(source_name)
+        self.consortium.declare_move(source_name, self.host.directory.name)
+        self.start_node()
+        expected = {each: [] for each in RESIDENT_IDS if each not in self.model.erased_ids}
+        for (_, name, _), (_, time) in self.model.list_trips().items():
+            expected[name] = sorted([*expected[name], time])
+        assert self.consortium.read_used_diaries(self.host.directory.name, "time") == expected
+        self.counts["move"] += 1
+
     def check_store(self):
         expected = self.model.list_trips()
         assert sorted((key[1], *values) for key, values in expected.items()) == sorted(
@@ -171,14 +207,17 @@ class History:
 @pytest.mark.parametrize("seed", range(4))
 def test_store_equals_what_the_host_has_declared(tmp_path, monkeypatch, id_pattern, seed):
     monkeypatch.setattr(sorter, "BUFFER_BYTES", [500, 2**20][seed % 2])
-    history = History(tmp_path, seed, id_pattern)
+    history = History(tmp_path, Consortium(monkeypatch), seed, id_pattern)
     operations = {
         history.import_batch: 12,
         history.import_without_batch: 6,
         history.remove_batch: 4,
         history.erase_diary: 1,
+        history.move_residents: 2,
     }
     for _ in range(40):
         history.generator.choices(list(operations), list(operations.values()))[0]()
         history.check_store()
-    assert history.counts["refusal"]
+    history.move_residents()
+    history.check_store()
+    assert history.counts["refusal"] and history.counts["move"]
