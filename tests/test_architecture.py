@@ -9,7 +9,7 @@ import pytest
 ROOT = Path(__file__).parents[1]
 SOURCE = ROOT / "src" / "choiceledger"
 ESTIMATION = {"errors", "fixed_costs", "model", "privacy", "queries", "transactions"}
-ESTIMATION.add("bounded_memory")
+ESTIMATION |= {"bounded_memory", "names"}
 LIBRARIES = ESTIMATION | {"dictionary", "fit", "analysis", "consensus", "transport", "ledger"}
 SERVERS = LIBRARIES | {"protocol", "peer_links", "runtime"}
 CLIENTS = LIBRARIES | {"api", "consortium"}
@@ -17,8 +17,9 @@ ALLOWED_IMPORTS = {
     "errors": set(),
     "bounded_memory": set(),
     "fixed_costs": set(),
+    "names": set(),
     "transactions": set(),
-    "model": {"errors", "fixed_costs", "transactions"},
+    "model": {"errors", "fixed_costs", "names", "transactions"},
     "privacy": {"errors"},
     "consensus": {"errors"},
     "queries": {"errors", "fixed_costs", "privacy"},

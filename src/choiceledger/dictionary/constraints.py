@@ -8,7 +8,7 @@ work is the same whether a column is stored as text or as numbers.
 import dataclasses
 import functools
 import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 import numpy as np
@@ -19,6 +19,7 @@ from choiceledger.model.diaries import BOOLEAN_LABELS, Diaries
 from choiceledger.model.labels import LabelTable, get_label_table
 from choiceledger.model.structure import normalize_label
 from choiceledger.model.weights import WEIGHT_SUFFIX
+from choiceledger.names import NameMap, compute_name_key
 
 # Added to a value that is invalid or missing, valid, or a code for an unavailable mode.
 _OFFSETS = np.array([np.nan, 0.0, np.inf])
@@ -32,15 +33,22 @@ def apply_constraints(
     Each of weight_names also gets a copy without the maximum, which `compute_trip_weights` reads
     and caps. Every other reader sees the column's range.
     """
-    definitions = {column.name.casefold(): column for column in constraints}
+    definitions = {compute_name_key(column.name): column for column in constraints}
     if not definitions:
         return diaries
-    weight_keys = definitions.keys() & map(str.casefold, weight_names)
-    for key in weight_keys:
-        definitions[key + WEIGHT_SUFFIX] = msgspec.structs.replace(definitions[key], maximum=None)
-    sources = {name: name for name in diaries.columns}
-    sources |= {name + WEIGHT_SUFFIX: name for name in sources if name.casefold() in weight_keys}
-    return dataclasses.replace(diaries, columns=_ConstrainedColumns(diaries, definitions, sources))
+    weight_keys = definitions.keys() & map(compute_name_key, weight_names)
+    copies = [x + WEIGHT_SUFFIX for x in diaries.columns if compute_name_key(x) in weight_keys]
+
+    def load_column(name: str) -> NDArray[np.float64]:
+        stored_name = name.removesuffix(WEIGHT_SUFFIX)
+        values = diaries.columns[stored_name]
+        if (column := definitions.get(compute_name_key(stored_name))) is None:
+            return values
+        if name != stored_name:
+            column = msgspec.structs.replace(column, maximum=None)
+        return _constrain_values(column, values, diaries.labels.get(stored_name, ()))
+
+    return dataclasses.replace(diaries, columns=NameMap([*diaries.columns, *copies], load_column))
 
 
 def compute_label_key(label: str) -> str | float:
@@ -90,36 +98,12 @@ def _find_valid_cells(
     return find_valid_values(column, numbers) | is_permitted
 
 
-class _ConstrainedColumns(Mapping[str, NDArray[np.float64]]):
-    """sources maps each name to the column of diaries that holds its values."""
-
-    def __init__(
-        self,
-        diaries: Diaries,
-        definitions: Mapping[str, ColumnDefinition],
-        sources: Mapping[str, str],
-    ) -> None:
-        self._sources = sources
-        self._diaries = diaries
-        self._definitions = definitions
-
-    def __getitem__(self, name: str) -> NDArray[np.float64]:
-        values = self._diaries.columns[self._sources[name]]
-        column = self._definitions.get(name.casefold())
-        if column is None:
-            return values
-        table = get_label_table(self._diaries.labels.get(self._sources[name], ()))
-        numbers = table.decode_values(values, table.stored_numbers)
-        is_unavailable = match_codes(numbers, column.unavailable_values)
-        states = _find_valid_cells(column, values, table) + 2 * is_unavailable
-        constrained: NDArray[np.float64] = values + _OFFSETS.take(states)
-        return constrained
-
-    def __contains__(self, name: object) -> bool:
-        return name in self._sources
-
-    def __iter__(self) -> Iterator[str]:
-        return iter(self._sources)
-
-    def __len__(self) -> int:
-        return len(self._sources)
+def _constrain_values(
+    column: ColumnDefinition, values: NDArray[np.float64], labels: Sequence[str]
+) -> NDArray[np.float64]:
+    table = get_label_table(labels)
+    numbers = table.decode_values(values, table.stored_numbers)
+    is_unavailable = match_codes(numbers, column.unavailable_values)
+    states = _find_valid_cells(column, values, table) + 2 * is_unavailable
+    constrained: NDArray[np.float64] = values + _OFFSETS.take(states)
+    return constrained

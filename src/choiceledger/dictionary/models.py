@@ -30,7 +30,7 @@ from choiceledger.model.expressions import (
     match_service_test,
 )
 from choiceledger.model.labels import get_label_table
-from choiceledger.model.specification import parse_model
+from choiceledger.model.specification import check_choice_is_unread, parse_model
 from choiceledger.model.structure import Alternative, Model
 
 _MIN_DATE_SECONDS = 1e8
@@ -42,9 +42,10 @@ def resolve_model(model_text: str, dictionary: Dictionary | None) -> str:
 
     A job records the result, so its meaning does not change with a later dictionary.
     """
+    model = parse_model(model_text)
+    check_choice_is_unread(model)
     if dictionary is None:
         return model_text
-    model = parse_model(model_text)
     _check_model(model, dictionary)
     table = tomllib.loads(model_text.removeprefix("\ufeff"))
     original_text = tomli_w.dumps(table)

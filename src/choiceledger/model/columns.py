@@ -33,6 +33,7 @@ from choiceledger.model.expressions import (
 from choiceledger.model.interruptions import allow_interruption
 from choiceledger.model.labels import LabelTable, get_label_table
 from choiceledger.model.structure import normalize_label
+from choiceledger.names import create_name_map
 
 _DAY = re.compile(r"\d{4}-\d\d-\d\d")
 _DAY_SECONDS = 86_400
@@ -60,7 +61,8 @@ class ColumnReader:
         self._keeps_codes = keeps_codes
         self._diaries = diaries
         self._condition_reader = condition_reader
-        self._names = {name.casefold(): name for name in diaries.columns}
+        self._columns = create_name_map(diaries.columns)
+        self._labels = create_name_map(diaries.labels)
         self._label_tables: dict[str, LabelTable] = {}
 
     def evaluate_expression(self, expression: Expression) -> NDArray[np.float64]:
@@ -83,15 +85,14 @@ class ColumnReader:
         return result
 
     def _get_label_table(self, name: str) -> LabelTable:
-        name = self._names.get(name.casefold(), name)
         if name not in self._label_tables:
-            self._label_tables[name] = get_label_table(self._diaries.labels.get(name, ()))
+            self._label_tables[name] = get_label_table(self._labels.get(name, ()))
         return self._label_tables[name]
 
     def _read_cells(self, name: str) -> NDArray[np.float64]:
-        if name.casefold() not in self._names:
+        if name not in self._columns:
             return np.full(self._diaries.trip_count, np.nan)
-        return limit_magnitudes(self._diaries.columns[self._names[name.casefold()]])
+        return limit_magnitudes(self._columns[name])
 
     @np.errstate(invalid="ignore")
     def _read_column(self, name: str, label_values: NDArray[np.float64]) -> NDArray[np.float64]:

@@ -8,10 +8,11 @@ import ast
 import re
 import warnings
 from collections.abc import Collection, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 from choiceledger.model.errors import ModelError
+from choiceledger.names import NameKey, compute_name_key
 
 MAX_EXPRESSION_LENGTH = 8192
 MAX_NESTING_DEPTH = 64
@@ -26,15 +27,26 @@ class Number:
 
 @dataclass(frozen=True)
 class Column:
-    name: str
+    """Two are equal if their names differ only in spelling."""
+
+    name: str = field(compare=False)
+    key: NameKey = field(init=False, repr=False)
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "key", compute_name_key(self.name))
 
 
 @dataclass(frozen=True)
 class LabelMatch:
-    """1 where the column holds label, ignoring letter case, and 0 elsewhere."""
+    """1 where the column holds label, and 0 elsewhere. Equality ignores both spellings."""
 
-    name: str
-    label: str
+    name: str = field(compare=False)
+    label: str = field(compare=False)
+    keys: tuple[NameKey, NameKey] = field(init=False, repr=False)
+
+    def __post_init__(self) -> None:
+        keys = compute_name_key(self.name), compute_name_key(self.label)
+        object.__setattr__(self, "keys", keys)
 
 
 @dataclass(frozen=True)

@@ -16,7 +16,6 @@ from numpy.typing import NDArray
 from choiceledger.model.costs import measure_size
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import (
-    Column,
     Expression,
     Number,
     Operation,
@@ -156,8 +155,6 @@ def expand_expression(expression: Expression) -> _Polynomial:
     match expression:
         case Number(value):
             return {frozenset(): value}
-        case Column(name):
-            expression = Column(name.casefold())
         case Operation("add", operands):
             total: _Polynomial = {}
             for operand in operands:

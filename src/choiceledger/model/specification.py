@@ -15,7 +15,11 @@ from choiceledger.fixed_costs import count_as_fixed_cost
 from choiceledger.model.costs import check_model_size
 from choiceledger.model.defaults import CORRELATION_DEFAULTS, Defaults, find_defaults
 from choiceledger.model.errors import ModelError
-from choiceledger.model.expressions import parse_data_expression, parse_utility
+from choiceledger.model.expressions import (
+    iterate_column_names,
+    parse_data_expression,
+    parse_utility,
+)
 from choiceledger.model.identification import check_identification
 from choiceledger.model.nests import NestTable, resolve_nests
 from choiceledger.model.structure import (
@@ -26,6 +30,7 @@ from choiceledger.model.structure import (
     ParameterKind,
     normalize_label,
 )
+from choiceledger.names import compute_name_key
 
 __all__ = ["Model", "ModelError", "parse_model", "read_model_text"]
 
@@ -133,6 +138,20 @@ def parse_model(text: str, *, limits_size: bool = False) -> Model:
     _check_names(model)
     check_identification(model)
     return model
+
+
+def check_choice_is_unread(model: Model) -> None:
+    """Raise ModelError if a utility reads the choice, which it would then predict perfectly.
+
+    It is no part of parse_model, because a model on a ledger may predate this rule.
+    """
+    for alternative in model.alternatives:
+        names = (name for x in alternative.utility.values() for name in iterate_column_names(x))
+        if compute_name_key(model.choice_column) in map(compute_name_key, names):
+            raise ModelError(
+                f"the utility of {alternative.name!r} reads the choice column "
+                f"{model.choice_column!r}, which is what the model predicts; remove that term"
+            )
 
 
 @contextmanager

@@ -1,5 +1,7 @@
 """Reads survey weights. The work depends only on the diaries' lengths."""
 
+import dataclasses
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -7,6 +9,7 @@ from choiceledger.model.arithmetic import clip_values, flush_to_zero
 from choiceledger.model.columns import ColumnReader
 from choiceledger.model.diaries import Diaries, reduce_by_resident
 from choiceledger.model.expressions import Column
+from choiceledger.names import create_name_map
 
 _MIN_WEIGHT, _MAX_WEIGHT = float(np.finfo(np.float32).smallest_normal), 1e15
 # A smaller relative difference between two weights of one resident is rounding.
@@ -25,13 +28,10 @@ def compute_trip_weights(
     """
     if weight_column is None:
         return np.ones(diaries.trip_count)
-    copies = {
-        name.removesuffix(WEIGHT_SUFFIX): diaries.columns[name]
-        for name in diaries.columns
-        if name.casefold() == weight_column.casefold() + WEIGHT_SUFFIX
-    }
-    reader = ColumnReader(Diaries(diaries.offsets, copies or diaries.columns, diaries.labels))
-    values = reader.evaluate_expression(Column(weight_column))
+    copy_name, columns = weight_column + WEIGHT_SUFFIX, create_name_map(diaries.columns)
+    if copy_name in columns:
+        diaries = dataclasses.replace(diaries, columns={weight_column: columns[copy_name]})
+    values = ColumnReader(diaries).evaluate_expression(Column(weight_column))
     clipped = clip_values(values, 0, _MAX_WEIGHT)
     is_valid = clipped == values
     trip_counts = np.diff(diaries.offsets)

@@ -6,7 +6,7 @@ import functools
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import BinaryIO, TypeVar
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.labels import LabelTable
+from choiceledger.names import NameMap
 from choiceledger.node.store_file import DEFAULT_BATCH as DEFAULT_BATCH
 from choiceledger.node.store_file import (
     HEADER_SIZE,
@@ -45,28 +46,6 @@ TRIP_TIME_COLUMN = "trip time"
 BATCH_COLUMN = "batch index"
 IMPORT_COLUMNS = TRIP_ID_COLUMN, TRIP_TIME_COLUMN, BATCH_COLUMN
 
-_Value = TypeVar("_Value")
-
-
-class _ColumnLookup(Mapping[str, _Value]):
-    """Loads a value on each access, by a column name in any letter case."""
-
-    def __init__(self, loaders: Mapping[str, Callable[[], _Value]]) -> None:
-        self._names = tuple(loaders)
-        self._loaders = {name.casefold(): loader for name, loader in loaders.items()}
-
-    def __getitem__(self, name: str) -> _Value:
-        return self._loaders[name.casefold()]()
-
-    def __contains__(self, name: object) -> bool:
-        return isinstance(name, str) and name.casefold() in self._loaders
-
-    def __iter__(self) -> Iterator[str]:
-        return iter(self._names)
-
-    def __len__(self) -> int:
-        return len(self._names)
-
 
 def create_diaries(
     trip_counts: Sequence[int],
@@ -74,22 +53,16 @@ def create_diaries(
     load_column: Callable[[int], NDArray[np.float64]],
 ) -> Diaries:
     """Return diaries that get the values of columns[index] from load_column(index)."""
+    indices = {
+        column.name: index
+        for index, column in enumerate(columns)
+        if column.name not in (*IMPORT_COLUMNS, DEPARTURE_COLUMN)
+    }
+    labels = {column.name: column.labels for column in columns if column.kind == "text"}
     return Diaries(
         offsets=np.cumulative_sum(np.array(trip_counts, np.int64), include_initial=True),
-        columns=_ColumnLookup(
-            {
-                column.name: functools.partial(load_column, index)
-                for index, column in enumerate(columns)
-                if column.name not in (*IMPORT_COLUMNS, DEPARTURE_COLUMN)
-            }
-        ),
-        labels=_ColumnLookup(
-            {
-                column.name: functools.cache(functools.partial(LabelTable, column.labels))
-                for column in columns
-                if column.kind == "text"
-            }
-        ),
+        columns=NameMap(indices, lambda name: load_column(indices[name])),
+        labels=NameMap(labels, functools.cache(lambda name: LabelTable(labels[name]))),
     )
 
 
@@ -107,8 +80,7 @@ def select_trips(diaries: Diaries, starts: NDArray[np.int64], stops: NDArray[np.
     def load_column(name: str) -> NDArray[np.float64]:
         return diaries.columns[name][list_trip_indices()]
 
-    loaders = {name: functools.partial(load_column, name) for name in diaries.columns}
-    return Diaries(offsets, _ColumnLookup(loaders), diaries.labels)
+    return Diaries(offsets, NameMap(diaries.columns, load_column), diaries.labels)
 
 
 def _read_values(
