@@ -222,6 +222,8 @@ def test_commands_list_and_remove_batches(host):
     output = run_command("node", "import", host.directory, path, "--batch-per-file").stdout
     for text in (output, run_command("node", "status", host.directory).stdout):
         assert "Batches: default (1 trips), week (2 trips)" in text
+    result = run_command("node", "import", host.directory, path, "--batch", "week", "--append")
+    assert "cannot add to it" in result.stderr
     result = run_command("node", "remove-batch", host.directory, "default", "--json")
     assert json.loads(result.stdout)["trip_count"] == 2
     status = json.loads(run_command("node", "status", host.directory, "--json").stdout)
@@ -292,6 +294,14 @@ def test_date_and_time_in_two_identifier_columns_place_a_trip(host, is_long):
     assert import_trips("2,08:00") == 3
     with pytest.raises(AmbiguousTripsError, match="recomputed departure"):
         import_trips("1,08:00", "1,17:05")
+
+
+@pytest.mark.parametrize("suffixes", [("T00:00+01:00", ""), ("", "T00:00+01:00")])
+def test_date_in_an_identifier_may_not_gain_or_lose_an_offset(host, suffixes):
+    first, second = (f"resident_id,day,n,choice\nr001,2026-03-02{x},1,bus\n" for x in suffixes)
+    host.import_files(first, mapping='trip_id = ["day", "n"]')
+    with pytest.raises(AmbiguousTripsError):
+        host.import_files(second, mapping='trip_id = ["day", "n"]')
 
 
 def test_numbered_phone_trips_are_told_apart_by_their_dates(phone_host):

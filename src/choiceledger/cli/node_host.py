@@ -133,6 +133,11 @@ def import_command(
         mapping = msgspec.structs.replace(mapping, append=append, merge=merge)
     if batch_per_file:
         mapping = msgspec.structs.replace(mapping, batch_per_file=True)
+    if (append or merge) and batch_name and len(diary_paths) == 1 and not mapping.global_trip_ids:
+        raise ChoiceLedgerError(
+            f"--batch replaces the batch {batch_name!r}, so --append and --merge cannot add to it; "
+            "name all of its files, or another batch"
+        )
     try:
         summary = import_diaries(
             directory,

@@ -313,6 +313,10 @@ class DiaryFile:
         if len(columns) == 1 and (numbers := columns[0].cast_matching(SERIAL_NUMBER)) is not None:
             return {TRIP_ID_COLUMN: numbers}
 
+        # A plain date may replace an earlier identifier's time. A phone file has times either way.
+        follows_timed_ids = self.context.encoders[TRIP_TIME_COLUMN].kind is not None
+        follows_timed_ids &= self.context.settings.network is None
+
         @functools.cache
         def encode_parts(*parts: IdentifierPart) -> tuple[float, ...]:
             """Return the hash as spelled, the stored hash, the time, and the case variants."""
@@ -320,7 +324,7 @@ class DiaryFile:
             self.has_reusable_ids = self.has_reusable_ids or not any(are_unique)
             dates = [part.date_seconds for part in parts if part.date_seconds is not None]
             clocks = [part.clock_seconds for part in parts if part.clock_seconds is not None]
-            self.has_timed_ids = self.has_timed_ids or bool(clocks)
+            self.has_timed_ids = self.has_timed_ids or bool(clocks or (dates and follows_timed_ids))
             seconds = dates[0] + sum(clocks[:1]) if dates else math.nan
             is_caseless = self.has_verbatim_ids or len(dates) == len(parts)
             variants = map(encode_trip_id, [] if is_caseless else list_case_variants(texts))

@@ -122,9 +122,11 @@ def parse_trip_id_part(text: str) -> IdentifierPart:
     normalized = normalize_trip_id_part(spelling)
     if _ISO_DATE.match(normalized):  # Any other part's hyphens are escaped.
         with contextlib.suppress(ValueError):
-            local_time = parse_time(spelling).replace(tzinfo=datetime.UTC)
-            days, seconds = divmod(local_time.timestamp(), DAY_SECONDS)
-            return IdentifierPart(spelling, normalized, days * DAY_SECONDS, seconds or None, True)
+            instant = parse_time(spelling)
+            days, seconds = divmod(instant.replace(tzinfo=datetime.UTC).timestamp(), DAY_SECONDS)
+            # A midnight with an offset is hashed as an instant, so it is no stable date.
+            clock_seconds = seconds if seconds or instant.utcoffset() else None
+            return IdentifierPart(spelling, normalized, days * DAY_SECONDS, clock_seconds, True)
     if ":" in spelling:
         with contextlib.suppress(ValueError):
             time = parse_time_of_day(spelling)
