@@ -216,6 +216,20 @@ def test_error_prints_a_command_for_each_meaning_of_a_reused_identifier(host, in
     assert read_times(host) == expected
 
 
+def test_wildcard_gives_no_imported_file_a_second_batch(host):
+    paths = [host.write_file(format_trips({1: week}), f"week-{week}.csv") for week in (1, 2)]
+    host.import_files(paths[0])
+    for options in ({"mapping": "batch_per_file = true"}, {"batch_name": "a"}):
+        with pytest.raises(InputError, match=r"week-1\.csv is already in the batch 'default'"):
+            host.import_files(*paths, **options)
+    lines = run_command("node", "import", host.directory, *paths).stderr.splitlines()
+    command = next(shlex.split(line) for line in lines if line.startswith("  choiceledger "))
+    assert run_command(*command[1:]).returncode == 0
+    assert read_batches(host) == {"default": 1, "week-2": 1}
+    assert host.import_files(*paths).trip_count == 2
+    assert host.import_files(paths[0], batch_name="copy").copied_trip_count == 1
+
+
 def test_commands_list_and_remove_batches(host):
     host.import_files(format_trips({1: 5}))
     path = host.write_file(format_trips({1: 10, 2: 11}), "week.csv")

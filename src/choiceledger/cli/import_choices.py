@@ -5,7 +5,11 @@ import shlex
 from collections.abc import Sequence
 from pathlib import Path
 
-from choiceledger.node.inputs.batches import compute_batch_key, derive_batch_name
+from choiceledger.node.inputs.batches import (
+    compute_batch_key,
+    derive_batch_name,
+    find_batch_of_file,
+)
 from choiceledger.node.inputs.errors import AmbiguousTripsError
 from choiceledger.node.store_file import DEFAULT_BATCH, StoredBatch
 
@@ -27,13 +31,16 @@ def format_ambiguity(
     head, tail = arguments[:start], arguments[start:]
     used_keys = {compute_batch_key(batch.name) for batch in batches}
     commands = {}
+    # A file that a batch already has must not become another batch.
+    new_paths = [path for path in paths if not find_batch_of_file(path, batches)]
+    new_tail = [each for each in tail if Path(each) in new_paths or Path(each) not in paths]
     for key, meaning in error.meanings.items():
         if key != "batch_per_file":
             commands[meaning] = [f"--{key}", *tail]
-        elif len(paths) == 1 and not is_batched:
-            commands[meaning] = ["--batch", _create_batch_name(paths[0], used_keys), *tail]
-        elif not is_batched and used_keys.isdisjoint(_list_batch_keys(paths)):
-            commands[meaning] = ["--batch-per-file", *tail]
+        elif len(new_paths) == 1 and not is_batched:
+            commands[meaning] = ["--batch", _create_batch_name(new_paths[0], used_keys), *new_tail]
+        elif new_paths and not is_batched and used_keys.isdisjoint(_list_batch_keys(new_paths)):
+            commands[meaning] = ["--batch-per-file", *new_tail]
     if error.batch_name not in (None, DEFAULT_BATCH) and not is_batched:
         meaning = f"the files that you name hold all current trips of the batch {error.batch_name}"
         commands[meaning] = ["--batch", str(error.batch_name), *tail]
@@ -46,7 +53,7 @@ def format_ambiguity(
     lines = [error.finding, "Nothing was changed."]
     if len(paths) > 1:
         lines.append(
-            f"Each command below applies to all {len(paths)} files. If their meanings differ, "
+            "Each command below applies to all of its files. If their meanings differ, "
             "import them one at a time. Leave out a file that another one replaces, and give "
             "each file that numbers its trips anew its own batch."
         )

@@ -20,7 +20,12 @@ from choiceledger.node.enrolment import LinkFile, count_changed_rules, merge_res
 from choiceledger.node.erasure import IncompleteErasureError, erase_in_place, erase_link
 from choiceledger.node.exports import find_resident_row
 from choiceledger.node.holdings import Declaration
-from choiceledger.node.inputs.batches import check_batch_name, compute_batch_key, derive_batch_names
+from choiceledger.node.inputs.batches import (
+    check_batch_name,
+    compute_batch_key,
+    derive_batch_names,
+    find_batch_of_file,
+)
 from choiceledger.node.inputs.diary_files import ERASED_ROW
 from choiceledger.node.inputs.errors import InputError, InputProblems
 from choiceledger.node.inputs.mapping import DiaryMapping
@@ -29,7 +34,13 @@ from choiceledger.node.inputs.plausibility import check_plausibility
 from choiceledger.node.inputs.settings import create_settings
 from choiceledger.node.recovery import ImportHistoryGuard
 from choiceledger.node.residents import ResidentRow
-from choiceledger.node.store import DiaryStore, StoredResident, StoreSnapshot, StoreWriter
+from choiceledger.node.store import (
+    DiaryStore,
+    StoredBatch,
+    StoredResident,
+    StoreSnapshot,
+    StoreWriter,
+)
 from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, Holdings, descends_from
 from choiceledger.node.store_records import StoreRecords
 from choiceledger.node.versions import erase_retained_diaries
@@ -46,7 +57,7 @@ class ImportSummary(msgspec.Struct, frozen=True):
         changed_key_count: stored residents who got a saved key, or the one on the ledger.
         batches: by name, the trips of each batch of the new store.
         discarded_trip_count: the trips of the earlier batches that have the imported names.
-        copied_trip_count: dated or uniquely identified trips that another batch has too.
+        copied_trip_count: trips that another batch certainly has too.
         incomplete_diary_count: diaries with fewer trips than the saved residents state.
         duplicate_trip_count: trips that the store or an earlier file already held.
         corrected_trip_count: rows that replaced other values of such a trip.
@@ -146,6 +157,8 @@ def import_diaries(
         if not replace_trips:
             is_compared = bool(paths) and (settings.mapping.global_trip_ids or not batch_names)
             merger.add_snapshot(previous, _list_erased_rows(merged), batch_names, is_compared)
+        is_copy = bool(batch_names) and not settings.mapping.global_trip_ids
+        is_copy = is_copy and _check_known_files(paths, batch_name, merger.batches)
         problems = InputProblems()
         for path, name in itertools.zip_longest(paths, batch_names):
             with problems.collect_error(str(path)):
@@ -186,7 +199,7 @@ def import_diaries(
         new_trip_count=report.new_trip_count,
         batches=merger.count_batch_trips(),
         discarded_trip_count=stored.discarded_trip_count if stored else 0,
-        copied_trip_count=report.copied_trip_count,
+        copied_trip_count=report.new_trip_count if is_copy else report.copied_trip_count,
         duplicate_trip_count=sum(merger.file_trip_counts.values())
         - report.new_trip_count
         - report.corrected_trip_count,
@@ -214,6 +227,24 @@ def _name_batches(paths: Sequence[Path], name: str | None, mapping: DiaryMapping
     if not paths:
         raise InputError(f"name the diary files of the batch {name!r}")
     return [check_batch_name(name)] * len(paths)
+
+
+def _check_known_files(
+    paths: Sequence[Path], batch_name: str | None, other_batches: Sequence[StoredBatch]
+) -> bool:
+    """Return whether the host gives one imported file a second batch, or raise InputError.
+
+    Among other files, or without a name of its own, such a file may be there by a wildcard.
+    """
+    for path in paths:
+        if other_name := find_batch_of_file(path, other_batches):
+            if batch_name and len(paths) == 1:
+                return True
+            raise InputError(
+                f"{path} is already in the batch {other_name!r}, so its trips would count twice; "
+                "leave the file out, or first run `choiceledger node remove-batch`"
+            )
+    return False
 
 
 def _check_emptied_batches(store: StoreSnapshot, names: Sequence[str], merger: TripMerger) -> None:

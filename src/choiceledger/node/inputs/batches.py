@@ -6,6 +6,7 @@ store, so that it returns when the later batch is removed, or replaced by one wi
 """
 
 import collections
+import hashlib
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -53,6 +54,23 @@ def derive_batch_names(paths: Sequence[Path]) -> list[str]:
                 "rename one, or import each with --batch NAME"
             )
     return names
+
+
+def compute_fingerprint(path: Path) -> bytes:
+    """Return bytes that change when the file is written or copied, but not when it is renamed.
+
+    The content cannot tell an equal week from a repeat, and its digest would let an erased diary
+    be guessed from the others.
+    """
+    status = path.stat()
+    fields = status.st_ino or path.resolve(), status.st_size, status.st_mtime_ns
+    return hashlib.blake2b(repr(fields).encode(), digest_size=16).digest()
+
+
+def find_batch_of_file(path: Path, batches: Sequence[StoredBatch]) -> str | None:
+    """Return the batch into which the file was imported, if it is unmodified."""
+    fingerprint = compute_fingerprint(path)
+    return next((each.name for each in batches if fingerprint in each.file_fingerprints), None)
 
 
 def select_versions(

@@ -7,7 +7,6 @@ make that comparison, and stop where the result would rest on a guess.
 
 import collections
 import functools
-import hashlib
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from dataclasses import replace
 from pathlib import Path
@@ -19,7 +18,13 @@ import numpy as np
 from choiceledger.dictionary.constraints import match_codes
 from choiceledger.dictionary.naming import compute_column_key
 from choiceledger.model.weights import find_varying_diaries
-from choiceledger.node.inputs.batches import compute_batch_key, inherit_batches, select_versions
+from choiceledger.names import compute_name_key
+from choiceledger.node.inputs.batches import (
+    compute_batch_key,
+    compute_fingerprint,
+    inherit_batches,
+    select_versions,
+)
 from choiceledger.node.inputs.comparison import RowComparer
 from choiceledger.node.inputs.diary_files import DiaryFile, ImportContext
 from choiceledger.node.inputs.errors import InputError
@@ -220,7 +225,7 @@ class TripMerger:
             self._settings.mapping.global_trip_ids,
         )
         self._case_variant_ids = []
-        keys = [column.name.casefold() for column in self.describe_columns()]
+        keys = [compute_name_key(column.name) for column in self.describe_columns()]
         for block in self._sorter.read_groups():
             codes = block.columns[BATCH_COLUMN].astype(np.intp)
             group = SourcedRows(block, self._sources, np.maximum(codes, ~codes), codes < 0)
@@ -292,7 +297,7 @@ class TripMerger:
                 StoredBatch(batch_name, self._is_batched and mapping.global_trip_ids)
             )
         batch = self.batches[index := keys.index(key)]
-        fingerprint = _compute_fingerprint(path)
+        fingerprint = compute_fingerprint(path)
         scope = [batch] if self._is_batched else self.batches
         is_known = any(fingerprint in each.file_fingerprints for each in scope)
         if not is_known:
@@ -474,14 +479,3 @@ def _encode_superseded_rows(group: SourcedRows, batch_indices: Rows, selection: 
     indices = batch_indices[selection]
     block.columns[BATCH_COLUMN] = np.where(is_skipped, ~indices, indices) + 0.0
     return block
-
-
-def _compute_fingerprint(path: Path) -> bytes:
-    """Return bytes that change when the file is written or copied, but not when it is renamed.
-
-    The content cannot tell an equal week from a repeat, and its digest would let an erased diary
-    be guessed from the others.
-    """
-    status = path.stat()
-    fields = status.st_ino or path.resolve(), status.st_size, status.st_mtime_ns
-    return hashlib.blake2b(repr(fields).encode(), digest_size=16).digest()

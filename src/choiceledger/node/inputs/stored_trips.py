@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from choiceledger.dictionary.constraints import compute_label_key
 from choiceledger.dictionary.naming import format_label
 from choiceledger.dictionary.records import ColumnDefinition
+from choiceledger.names import compute_name_key
 from choiceledger.node.inputs.batches import compute_batch_key
 from choiceledger.node.inputs.resident_attributes import AttributeTable
 from choiceledger.node.inputs.settings import holds_text
@@ -54,7 +55,7 @@ class StoredTrips:
         self.batches = [each for each, flag in zip(snapshot.batches, is_kept, strict=True) if flag]
         self.has_discarded_batches = not all(is_kept)
         self._new_indices = np.where(is_kept, np.cumsum(is_kept, dtype=np.intp) - 1, -1)
-        self._keys = [column.name.casefold() for column in snapshot.columns]
+        self._keys: list[str] = [compute_name_key(column.name) for column in snapshot.columns]
         self.column_names = {
             key: column.name
             for key, column in zip(self._keys, snapshot.columns, strict=True)
@@ -114,7 +115,7 @@ class StoredTrips:
         self, column: StoredColumn, values: NDArray[np.float64]
     ) -> NDArray[np.float64]:
         """Numbers become labels once the dictionary gives their column a text label."""
-        key, kind, labels = column.name.casefold(), column.kind, column.labels
+        key, kind, labels = compute_name_key(column.name), column.kind, column.labels
         definition = self._definitions.get(key)
         if kind == "number" and definition and holds_text(definition):
             is_present = ~np.isnan(values)
