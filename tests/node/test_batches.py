@@ -226,7 +226,8 @@ def test_wildcard_gives_no_imported_file_a_second_batch(host):
     command = next(shlex.split(line) for line in lines if line.startswith("  choiceledger "))
     assert run_command(*command[1:]).returncode == 0
     assert read_batches(host) == {"default": 1, "week-2": 1}
-    assert host.import_files(*paths).trip_count == 2
+    with pytest.raises(InputError):
+        host.import_files(*paths)
     assert host.import_files(paths[0], batch_name="copy").copied_trip_count == 1
 
 
