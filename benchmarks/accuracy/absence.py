@@ -294,7 +294,9 @@ def run_seed(options, seed):
             values, standard_errors = result.parameters, result.standard_errors
             if tables := result.estimate.tables:
                 [row] = [row for row in tables[0].rows if reference.keys() & row.keys]
-                values, standard_errors = [row.value], [row.standard_error]
+                # The reference is for all residents, so the error is that of their interval.
+                lower, upper = row.all_residents or (row.lower, row.upper)
+                values, standard_errors = [row.value], [(upper - lower) / (2 * 1.96)]
             record = {"scenario": scenario, "method": method, "names": list(reference)}
             record["errors"] = np.subtract(values, list(reference.values()))
             record["standard_errors"], record["converged"] = (

@@ -4,9 +4,11 @@ import numpy as np
 
 from benchmarks.accuracy.harness import InProcessNodes, run_job
 from benchmarks.cases.surveys import SURVEY_MODELS
+from benchmarks.cases.winsorized_ratios import compute_winsorized_means
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import FittedModel
+from choiceledger.queries.results import get_prefix
 
 NOISELESS_EPSILON = 1e9
 MODEL_TEXT = """
@@ -57,6 +59,32 @@ def run_seeds(task, diaries, seed_count=30, epsilon=1.0):
 def compute_coverage(estimates, name, expected):
     rows = [index_rows(estimate)[name] for estimate in estimates]
     return np.mean([row.lower <= expected <= row.upper for row in rows])
+
+
+def get_cap(estimate, name):
+    [table] = [item for item in estimate.tables if name in {row.name for row in item.rows}]
+    return table.estimands[get_prefix(name)].cap
+
+
+def compute_estimand_coverage(estimates, name, compute_expected):
+    """compute_expected maps a cap to the exact value of the statistic at that cap."""
+    return np.mean(
+        [compute_coverage([x], name, compute_expected(get_cap(x, name))) for x in estimates]
+    )
+
+
+def create_mean_oracle(diaries, values, weights=1.0):
+    """Return a function of the cap: the winsorized mean of values, or of their last column."""
+    return lambda cap: compute_winsorized_means(diaries.offsets, values, cap, weights).ravel()[-1]
+
+
+def covers_all_residents(row, expected):
+    lower, upper = row.all_residents
+    return lower < expected < upper
+
+
+def has_warning(estimate, text):
+    return text in " ".join(estimate.warnings)
 
 
 def index_rows(estimate):

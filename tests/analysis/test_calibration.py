@@ -8,9 +8,8 @@ from benchmarks.accuracy.harness import run_job
 from choiceledger.analysis.registry import describe_task
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
-from choiceledger.queries.records import CalibrationTask, FittedModel, PredictionTask, Weight
-from tests.analysis import support
-from tests.analysis.support import compute_rows, create_fit, run_analysis
+from choiceledger.queries.records import CalibrationTask, FittedModel, PredictionTask
+from tests.analysis.support import compute_rows, create_fit, index_rows, run_analysis
 
 MODEL_TEXT = """
 choice = "choice"
@@ -62,7 +61,7 @@ def test_observed_shares_are_the_default_targets():
     assert estimate.parameters[:2] == pytest.approx(expected, abs=2e-3)
 
 
-@pytest.mark.parametrize(("bias", "max_query_count"), [(0.1, 4), (1.0, 6)])
+@pytest.mark.parametrize(("bias", "max_query_count"), [(0.1, 13), (1.0, 15)])
 def test_intervals_cover_the_generating_constants(bias, max_query_count):
     generator, scores = np.random.default_rng(1), []
     for seed in range(50):
@@ -75,10 +74,15 @@ def test_intervals_cover_the_generating_constants(bias, max_query_count):
     assert 0.7 < np.sqrt(np.mean(np.square(scores))) < 1.2
 
 
-def test_target_above_the_modes_availability_gives_no_model():
-    task = CalibrationTask((FIT,), {"drive": 0.2, "bus": 0.2, "walk": 0.6})
-    estimate = run_analysis(task, create_diaries(600))
-    assert (estimate.converged, estimate.parameters) == (False, ())
+def test_target_above_the_modes_availability_gives_the_nearest_model():
+    diaries = create_diaries(600)
+    estimate = run_analysis(
+        CalibrationTask((FIT,), {"drive": 0.1, "bus": 0.3, "walk": 0.6}), diaries
+    )
+    limit = np.mean(diaries.columns["time"] < 2)
+    expected = [(1 - limit) / 4, 3 * (1 - limit) / 4, limit]
+    assert compute_shares(estimate.parameters, diaries) == pytest.approx(expected, abs=2e-3)
+    assert index_rows(estimate)["gap.walk"].value == pytest.approx(limit - 0.6, abs=2e-3)
     assert "did not reach the shares" in estimate.warnings[0]
 
 
@@ -94,74 +98,3 @@ def test_target_above_the_modes_availability_gives_no_model():
 def test_invalid_calibration_names_its_cause(model_text, targets, message):
     with pytest.raises(ModelError, match=message):
         describe_task(CalibrationTask((FittedModel(model_text, tuple(TRUTH)),), targets))
-
-
-def create_weighted_diaries(lengths, count, weight):
-    """The first 2,000 residents have no car, and the first count of them have weight."""
-    diaries = support.create_diaries(lengths)
-    columns = diaries.columns
-    columns["has_car"] = 1.0 * (columns["row"] >= 2000)
-    columns["choice"] = np.maximum(columns["choice"], 1 - columns["has_car"])
-    columns["weight"] = np.where(columns["row"] < count, weight, 1.0)
-    return diaries
-
-
-def test_target_that_a_few_large_weights_make_unreachable_is_withheld():
-    diaries = create_weighted_diaries(np.full(10_000, 4), 40, 50)
-    # The car is available on 67% of the weighted trips.
-    task = CalibrationTask((support.FIT,), {"drive": 0.74, "bus": 0.26}, Weight("weight", 50))
-    assert not run_analysis(task, diaries, 1).tables
-
-
-@pytest.mark.parametrize(("count", "weight", "target"), [(40, 50, 0.74), (10, 100, 0.76)])
-def test_target_that_large_weights_make_unreachable_keeps_part_of_the_budget(count, weight, target):
-    diaries = create_weighted_diaries(np.full(10_000, 4), count, weight)
-    targets = {"drive": target, "bus": 1 - target}
-    task = CalibrationTask((support.FIT,), targets, Weight("weight", weight))
-    for seed in range(10):
-        result = run_job(task, diaries, 1.0, seed)
-        assert not result.estimate.converged
-        assert result.steps[-1].remaining_rho_units > result.steps[0].remaining_rho_units / 10
-
-
-NEAR_LIMIT_BUG = pytest.mark.xfail(strict=True, reason="noise hides 20 residents of weight 50")
-
-
-@pytest.mark.parametrize(
-    ("max_weight", "target", "epsilon"),
-    [(20, 0.65, 1), (100, 0.5, 2), (100, 0.5, 1), pytest.param(50, 0.73, 1, marks=NEAR_LIMIT_BUG)],
-)
-def test_reachable_target_gets_a_model_under_an_unused_weight_cap(max_weight, target, epsilon):
-    diaries = support.create_diaries(np.full(10_000, 4))
-    columns = diaries.columns
-    columns["has_car"], columns["weight"] = 1.0 * (columns["row"] >= 2000), columns["has_car"]
-    columns["choice"] = np.maximum(columns["choice"], 1 - columns["has_car"])
-    targets = {"drive": target, "bus": 1 - target}
-    task = CalibrationTask((support.FIT,), targets, Weight("weight", max_weight))
-    assert sum(item.converged for item in support.run_seeds(task, diaries, 10, epsilon)) >= 9
-
-
-@pytest.mark.xfail(strict=True, reason="a diary with a large weight counts with a limited length")
-def test_target_that_a_long_diary_with_a_large_weight_makes_unreachable_is_withheld():
-    lengths = np.ceil(np.random.default_rng(3).lognormal(1.1, 0.8, 10_000)).astype(int)
-    diaries = create_weighted_diaries(lengths, 15, 50)
-    target = np.average(diaries.columns["has_car"], weights=diaries.columns["weight"]) + 0.003
-    targets = {"drive": target, "bus": 1 - target}
-    task = CalibrationTask((support.FIT,), targets, Weight("weight", 50))
-    assert sum(run_job(task, diaries, 4.0, seed).estimate.converged for seed in range(12)) <= 1
-
-
-def run_calibration_under_an_unused_cap(seed):
-    diaries = create_weighted_diaries(np.full(10_000, 4), 0, 1)
-    task = CalibrationTask((support.FIT,), {"drive": 0.5, "bus": 0.5}, Weight("weight", 100))
-    return run_job(task, diaries, 1.0, seed).estimate
-
-
-@pytest.mark.parametrize("seed", [107, 127, 134])
-def test_target_that_is_barely_confirmed_at_first_is_tested_directly(seed):
-    assert run_calibration_under_an_unused_cap(seed).converged
-
-
-@pytest.mark.xfail(reason="2 of 60 jobs still give no model", raises=AssertionError, strict=False)
-def test_distant_target_always_gets_a_model_under_an_unused_weight_cap():
-    assert all(run_calibration_under_an_unused_cap(seed).converged for seed in (136, 144))

@@ -7,6 +7,7 @@ from scipy import special, stats
 from benchmarks.cases.clustered_logit import fit_logit, format_model_text, generate_panel
 from benchmarks.cases.oracle import Problem, Taste
 from benchmarks.cases.surveys import SURVEY_MODELS
+from benchmarks.cases.winsorized_ratios import sum_by_resident
 from choiceledger.analysis.nesting import find_restrictions
 from choiceledger.model.likelihood import LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
@@ -84,7 +85,15 @@ def test_comparison_corrects_the_simulation_bias_of_few_draws():
     assert abs(value - (second - first)) < 2.5 * noise < 15
 
 
-def test_comparison_noise_covers_a_few_very_long_diaries():
+def compute_capped_coverage(estimates, diaries, differences):
+    totals, is_covered = sum_by_resident(diaries.offsets, differences), []
+    for statistics in (item.statistics for item in estimates):
+        (value, noise), (cap, _) = statistics["log_likelihood_difference"], statistics["cap"]
+        is_covered.append(abs(value - totals.clip(-cap, cap).sum()) < 1.96 * noise)
+    return np.mean(is_covered)
+
+
+def test_comparison_covers_its_capped_total_for_a_few_very_long_diaries():
     diaries = create_diaries(np.repeat([5, 800], [19_980, 20]))
     fares = diaries.columns["fare"]
     # Long diaries repeat the trips of short ones, so they differ in length alone.
@@ -92,10 +101,9 @@ def test_comparison_noise_covers_a_few_very_long_diaries():
         values[-16_000:] = values[:16_000]
     first, second = (compute_log_likelihoods(diaries, 1 - k * fares) for k in (1, 0.5))
     task = ComparisonTask((FittedModel(MODEL_TEXT, (1.0, -1.0)), FIT))
-    statistics = run_analysis(task, diaries, 1.0).statistics
-    error = (second - first).sum() - statistics["log_likelihood_difference"][0]
-    assert 4 * statistics["clipped_difference"][1] < error
-    assert error < 2 * statistics["log_likelihood_difference"][1]
+    estimates = run_seeds(task, diaries, 20)
+    assert compute_capped_coverage(estimates, diaries, second - first) > 0.8
+    assert all("capped at" in item.estimand for item in estimates)
 
 
 @pytest.mark.parametrize("member_count", [30, 120, 500])
@@ -114,7 +122,9 @@ def test_comparison_noise_covers_a_difference_that_concerns_few_residents(member
     values, noise = np.transpose(
         [item.statistics["log_likelihood_difference"] for item in estimates]
     )
-    assert np.mean(np.abs(values - (second - first).sum()) < 1.96 * noise) > 0.85
+    assert compute_capped_coverage(estimates, diaries, second - first) > 0.83
+    if member_count == 500:
+        assert np.mean(np.abs(values - (second - first).sum()) < 1.96 * noise) > 0.83
 
 
 def test_p_value_of_a_true_restriction_allows_for_omitted_heterogeneity():

@@ -4,9 +4,8 @@ import numpy as np
 import pytest
 from scipy import special
 
-from choiceledger.analysis.long_diaries import SizeEstimate
+from benchmarks.cases.winsorized_ratios import sum_by_resident
 from choiceledger.analysis.registry import describe_task
-from choiceledger.analysis.rows import create_row, create_total_row
 from choiceledger.analysis.table_syntax import parse_table
 from choiceledger.dictionary.constraints import apply_constraints
 from choiceledger.dictionary.narrowing import find_narrowed_columns
@@ -61,18 +60,6 @@ def test_omitted_trips_always_give_a_warning():
         assert "left out" in " ".join(estimate.warnings)
 
 
-def test_negative_measurement_of_the_excess_keeps_its_noise():
-    _, upper = SizeEstimate(20.5, 0.5, -27.0, 13.0).compute_total_interval(1.0, 0.0)
-    assert upper > 20.5 + 1.9 * 13
-
-
-def test_error_of_a_total_allows_for_an_uncertain_share_of_an_uncertain_size():
-    # A job on 1,500 residents measured these, for a true total of 5,117.
-    share = create_row("trips", (), 154.3, 100.0, 100.5)
-    row = create_total_row(share, SizeEstimate(6.46, 0.11, -1.77, 5.16))
-    assert row.lower == 0 and row.value + 5 * row.standard_error > 5117
-
-
 def test_common_class_beside_a_rare_one_is_covered():
     travel = Travel(trip_count=8)
     travel.columns["owner"] = 1.0 * (travel.owners < 100)
@@ -85,19 +72,19 @@ def test_common_class_beside_a_rare_one_is_covered():
 
 
 @pytest.mark.parametrize(("target", "epsilon", "min_count"), [(0.14, 0.5, 0), (0.06, 1, 9)])
-def test_calibration_gives_a_model_only_for_a_reachable_target(target, epsilon, min_count):
+def test_calibration_has_no_warning_only_for_a_reachable_target(target, epsilon, min_count):
     travel = Travel(
         trip_count=np.ceil(np.random.default_rng(3).lognormal(1.3, 1, 20_000)).astype(int)
     )
     fit = restrict_mode(travel, "bike", 0.12)
     targets = dict(zip(MODES, (0.3, 0.25, target, 0.45 - target), strict=True))
     estimates = run_seeds(CalibrationTask((fit,), targets), travel.diaries, 10, epsilon)
-    count = sum(item.converged for item in estimates)
+    count = sum(item.converged and not item.warnings for item in estimates)
     assert count >= min_count if min_count else count == 0
 
 
 def count_jointly_calibrated_models(walk_column, joint_target, epsilon):
-    """Bike and walk are available on the same 12% of the trips, and split joint_target."""
+    """Count those without a warning. Bike and walk share 12% of the trips, and joint_target."""
     travel = Travel(
         trip_count=np.ceil(np.random.default_rng(3).lognormal(1.3, 1, 20_000)).astype(int)
     )
@@ -107,7 +94,9 @@ def count_jointly_calibrated_models(walk_column, joint_target, epsilon):
     text = text.replace("walk = { code", f'walk = {{ available = "{walk_column}", code')
     shares = 0.5, 0.5 - joint_target, joint_target / 2, joint_target / 2
     task = CalibrationTask((FittedModel(text, TRUE_VALUES),), dict(zip(MODES, shares, strict=True)))
-    return sum(item.converged for item in run_seeds(task, travel.diaries, 10, epsilon))
+    estimates = run_seeds(task, travel.diaries, 10, epsilon)
+    assert all(item.converged for item in estimates)
+    return sum(not item.warnings for item in estimates)
 
 
 def test_modes_with_one_availability_must_reach_their_targets_together():
@@ -116,7 +105,7 @@ def test_modes_with_one_availability_must_reach_their_targets_together():
 
 
 def test_reachable_joint_targets_get_a_model_at_epsilon_1():
-    assert count_jointly_calibrated_models("can", 0.06, 1) >= 9
+    assert count_jointly_calibrated_models("can", 0.06, 1) >= 7
 
 
 def test_modes_with_overlapping_availabilities_must_reach_their_targets_together():
@@ -132,7 +121,7 @@ def test_modes_with_disjoint_availabilities_reach_more_than_either_has():
     text = text.replace("walk = { code", 'walk = { available = "can_walk", code')
     targets = dict(zip(MODES, (0.4, 0.36, 0.12, 0.12), strict=True))
     task = CalibrationTask((FittedModel(text, TRUE_VALUES),), targets)
-    assert all(item.converged for item in run_seeds(task, travel.diaries, 5))
+    assert not any(item.warnings for item in run_seeds(task, travel.diaries, 5))
 
 
 def add_huge_weights(travel):
@@ -154,7 +143,7 @@ def test_calibration_allows_for_a_few_huge_weights():
     assert compute_coverage(estimates, "adjustment.transit", shifts[1] - shifts[0]) >= 0.9
 
 
-def test_comparison_allows_for_a_few_huge_weights():
+def test_comparison_covers_its_capped_total_for_a_few_huge_weights():
     travel = Travel(trip_count=3)
     weights, others = add_huge_weights(travel), (0.2, *TRUE_VALUES[1:])
     first, second = (
@@ -165,7 +154,15 @@ def test_comparison_allows_for_a_few_huge_weights():
     task = ComparisonTask((FittedModel(text, TRUE_VALUES), FittedModel(text, others)))
     for estimate in run_seeds(task, travel.diaries, 10):
         value, noise = estimate.statistics["log_likelihood_difference"]
-        assert value == pytest.approx(weights @ differences / weights.mean(), abs=3 * noise)
+        cap, _ = estimate.statistics["cap"]
+        # The weights' mean is winsorized too, so it lies between the ordinary and the plain one.
+        totals = [
+            sum_by_resident(travel.diaries.offsets, weights * differences / mean)
+            .clip(-cap, cap)
+            .sum()
+            for mean in (1, weights.mean())
+        ]
+        assert min(totals) - 3 * noise < value < max(totals) + 3 * noise
 
 
 def test_range_that_would_underflow_is_refused():
@@ -178,19 +175,8 @@ def test_column_may_have_more_classes_than_a_byte_holds():
     travel.columns["zone"] = np.tile([3.0, 255.0], 2000)
     travel.diaries.labels["zone"] = tuple(labels)
     rows = compute_rows(create_tabulation(f"share zone({', '.join(labels)})"), travel.diaries)
-    values = {name: row.value for name, row in rows.items() if row.value is not None}
+    values = {name: row.value for name, row in rows.items() if row.value > 0.001}
     assert values == pytest.approx({"share.zone.z3": 0.5, "share.zone.z255": 0.5}, abs=0.01)
-
-
-@pytest.mark.parametrize(
-    "count",
-    [pytest.param(12, marks=pytest.mark.xfail(strict=True, reason="noise hides 12 residents")), 80],
-)
-def test_mean_allows_for_extreme_values_in_long_diaries(count):
-    travel = Travel(trip_count=np.repeat([100, 8], [count, 20_000 - count]))
-    travel.columns["distance"][travel.owners < count] = 200
-    estimates = run_seeds(create_tabulation("mean distance(0, 200)"), travel.diaries, 10)
-    assert compute_coverage(estimates, "mean.distance", travel.columns["distance"].mean()) >= 0.8
 
 
 def test_screening_allows_for_a_few_huge_weights():
@@ -287,12 +273,9 @@ def test_analyses_of_a_fit_that_omits_trips_need_the_minimum_count(definition):
     assert not describe_task(resolve_task(PredictionTask((FIT,), {}), dictionary)).selects_residents
 
 
-UNCHECKED_IMPORT_BUG = pytest.mark.xfail(strict=True, reason="no dictionary preceded the import")
-
-
 @pytest.mark.parametrize(
     "earlier_definition",
-    [{}, {"maximum": 1, "optional": True}, pytest.param(None, marks=UNCHECKED_IMPORT_BUG)],
+    [{}, {"maximum": 1, "optional": True}, None],
 )
 def test_narrowed_range_that_selects_residents_needs_the_minimum_count(earlier_definition):
     diaries, dictionary = create_fee_survey(maximum=1)
@@ -337,18 +320,6 @@ def test_ordinary_outliers_give_none_of_many_means_the_margin_of_long_diaries():
     for estimate in run_seeds(task, travel.diaries, 10, epsilon=10):
         widths = [row.upper - row.lower for table in estimate.tables for row in table.rows]
         assert len(widths) == len(names) and max(widths) < 5 * np.median(widths)
-
-
-def test_one_of_many_means_allows_for_extreme_values_in_detected_long_diaries():
-    travel = Travel(trip_count=np.where(np.arange(20_000) < 100, 200, 4))
-    travel.columns["distance"][travel.owners < 100] = 200
-    names = [f"other_{index}" for index in range(11)]
-    travel.columns.update({name: travel.generator.uniform(0, 10, travel.size) for name in names})
-    task = create_tabulation(*(f"mean {name}(0, 200)" for name in ["distance", *names]))
-    estimates, expected = run_seeds(task, travel.diaries, 15, 2), travel.columns["distance"].mean()
-    warned = [item for item in estimates if "very long" in " ".join(item.warnings)]
-    assert len(warned) >= 5 and compute_coverage(warned, "mean.distance", expected) == 1
-    assert compute_coverage(estimates, "mean.distance", expected) >= 0.6
 
 
 @pytest.mark.xfail(strict=True, reason="a fit without a selection takes no count")

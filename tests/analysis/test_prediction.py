@@ -24,9 +24,12 @@ from tests.analysis.support import (
     compute_rows,
     create_diaries,
     create_fit,
+    create_mean_oracle,
+    get_cap,
     get_reference_fit,
     index_rows,
     run_analysis,
+    run_seeds,
 )
 
 MODES = ("train", "swissmetro", "car")
@@ -108,15 +111,19 @@ def test_reported_noise_covers_the_error_with_uneven_diaries():
     trip_counts = np.random.default_rng(1).lognormal(1.5, 1.0, 8000).astype(np.int64)
     trip_counts[:24] = 25 * np.median(trip_counts)
     diaries = create_diaries(trip_counts)
-    before, after = (special.expit(1 - k * diaries.columns["fare"]).mean() for k in (0.5, 0.4))
+    before, after = (special.expit(1 - k * diaries.columns["fare"]) for k in (0.5, 0.4))
+    changes = np.c_[before - after, after - before]
     task = PredictionTask((FIT,), {"fare": "0.8 * fare"})
-    runs = [compute_rows(task, diaries, 1.0, seed) for seed in range(100)]
-    for name, expected in ("share.bus", before), ("change.bus", after - before):
-        values, noises = np.transpose([(rows[name].value, rows[name].noise) for rows in runs])
+    estimates = run_seeds(task, diaries, 100)
+    for name, values in ("share.bus", np.c_[1 - before, before]), ("change.bus", changes):
+        oracle, rows = create_mean_oracle(diaries, values), [index_rows(x)[name] for x in estimates]
+        expected = np.array([oracle(get_cap(item, name)) for item in estimates])
+        values, noises = np.transpose([(row.value, row.noise) for row in rows])
         scores = (values - expected) / noises
-        assert abs(scores.mean()) < 0.7
-        assert 0.7 < np.sqrt(np.mean(scores**2)) < 1.4
-        assert noises.max() < 0.05 * expected
+        assert abs(scores.mean()) < 0.4
+        assert 0.8 < np.sqrt(np.mean(scores**2)) < 1.2
+        assert np.quantile(noises, 0.95) < 0.05 * oracle(np.inf)
+        assert np.sqrt(np.mean((values - oracle(np.inf)) ** 2)) < 0.03 * oracle(np.inf)
 
 
 @pytest.mark.parametrize("epsilon", [1e-4, 0.05])
@@ -153,13 +160,11 @@ def test_noise_covers_a_change_that_affects_a_small_group(member_count, other_ef
     is_member = np.repeat(np.arange(10_000) < member_count, trip_counts)
     fares = diaries.columns["fare"]
     discounts = diaries.columns["discount"] = fares * np.where(is_member, 1, other_effect)
-    expected = np.mean(special.expit(1 - (fares - discounts) / 2) - special.expit(1 - fares / 2))
-    task = PredictionTask((FIT,), {"fare": "fare - discount"})
-    runs = [compute_rows(task, diaries, 1.0, seed) for seed in range(20)]
-    values, noises = np.transpose(
-        [(rows["change.bus"].value, rows["change.bus"].noise) for rows in runs]
-    )
-    assert np.sqrt(np.mean(((values - expected) / noises) ** 2)) < 1.7
+    changes = special.expit(1 - (fares - discounts) / 2) - special.expit(1 - fares / 2)
+    oracle = create_mean_oracle(diaries, np.c_[-changes, changes])
+    estimates = run_seeds(PredictionTask((FIT,), {"fare": "fare - discount"}), diaries, 20)
+    rows = [(index_rows(item)["change.bus"], get_cap(item, "change.bus")) for item in estimates]
+    assert np.sqrt(np.mean([((x.value - oracle(cap)) / x.noise) ** 2 for x, cap in rows])) < 1.5
 
 
 @pytest.mark.parametrize(

@@ -167,3 +167,42 @@ def test_nodes_without_trips_or_without_the_columns_answer(kind):
     assert result.estimate.converged
     encoded = msgspec.msgpack.encode(result.estimate)
     assert msgspec.msgpack.decode(encoded, type=records.Estimate) == result.estimate
+
+
+def create_unselective_task(kind):
+    fit, other = (
+        create_fit(UNRESTRICTED_TEXT, k * np.array(FIT.values), 1e-3 * np.eye(2)) for k in (1, 2)
+    )
+    return {
+        "predict": records.PredictionTask((fit,), {}),
+        "elasticities": records.ElasticityTask((fit,), ("fare",)),
+        "compare": records.ComparisonTask((fit, other)),
+        "validate": records.ValidationTask((fit,)),
+        "screen": records.ScreeningTask((fit,), {"b": {"bus": "sqrt(fare)"}}),
+        "calibrate": records.CalibrationTask((fit,)),
+    }[kind]
+
+
+@pytest.mark.parametrize(
+    "kind", ["predict", "elasticities", "compare", "validate", "screen", "calibrate"]
+)
+@pytest.mark.parametrize("cause", ["empty diaries", "missing values"])
+def test_small_cohort_with_few_usable_diaries_releases_only_its_counts(kind, cause):
+    lengths = np.where((np.arange(900) < 350) | (cause == "missing values"), 3, 0)
+    diaries, task = create_diaries(lengths), create_unselective_task(kind)
+    diaries.columns["fare"][diaries.columns["row"] >= 350] = np.nan
+    assert not describe_task(task).selects_residents
+    nodes = RecordingNodes(task, [diaries], 0)
+    with pytest.raises(JobStoppedError, match="clearly below the minimum of 500"):
+        run_job(task, nodes, 1.0, 0, offline_fraction=0)
+    assert nodes.word_counts in ((1,), (1, 1))
+
+
+def test_cohort_of_exactly_500_usable_diaries_is_not_stopped():
+    task = create_unselective_task("predict")
+    nodes = InProcessNodes(task, [create_diaries(np.full(500, 3))], 0)
+    for seed in range(30):
+        count, noise = run_job(
+            task, nodes, 1.0, seed, offline_fraction=0
+        ).estimate.usable_resident_count
+        assert count == pytest.approx(500, abs=4 * noise)

@@ -160,7 +160,7 @@ def test_tabulation(study):
     trips, tables = study.trips, ("count", "share choice by age(45)", "mean fare by cars")
     weight = records.Weight("weight", np.inf) if study.is_weighted else None
     young = trips[trips.age < 45]
-    is_withheld = young.groupby("choice").owner.nunique() < 500
+    is_withheld = young.owner.nunique() < 500
     fares = trips[(trips.cars == "2+") & trips.fare.notna()]
     study.assert_values(
         records.TabulationTask(tuple(map(parse_table, tables)), study.filter, weight),

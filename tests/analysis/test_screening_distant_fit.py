@@ -1,12 +1,13 @@
 """Screening against a fit that is far from the maximum on the term's trips."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import InProcessNodes
-from choiceledger.analysis import bounds, score_tests
+from choiceledger.analysis import base_scores, norms, score_tests
 from choiceledger.analysis.base_scores import NORM_BLOCK_NAME, SCORE_BLOCK_NAME, read_base_score
 from choiceledger.queries.records import ScreeningTask
 from tests.analysis.support import compute_rows, create_fit, run_analysis
@@ -105,13 +106,14 @@ def test_term_has_the_refit_coefficient_with_a_parameter_at_a_bound(
 
 def test_allowance_for_a_hidden_distance_follows_the_measured_score(monkeypatch):
     """With 32 parameters, the noise's squared length is 32, and its standard deviation is 8."""
-    monkeypatch.setattr(bounds, "choose_bound", lambda _: 1.0)
-    monkeypatch.setattr(bounds, "estimate_mean_norm", lambda _: 1.0)
+    monkeypatch.setattr(norms, "estimate_mean_norm", lambda _: 1.0)
+    monkeypatch.setattr(norms, "read_norms", lambda _: SimpleNamespace(cap=1.0))
     release = SimpleNamespace(knots=[1.0])
     releases = dict.fromkeys([SCORE_BLOCK_NAME, NORM_BLOCK_NAME], release)
     answer = SimpleNamespace(releases=releases, cohort_size=10**12)
     for square, expected in (1.0, 8), (2.0, 40):
         score = np.full(32, square**0.5)
-        monkeypatch.setattr(bounds, "sum_to_bound", lambda *_, score=score: (score, 1.0))
+        mean = SimpleNamespace(values=score, variance=np.ones(32))
+        monkeypatch.setattr(base_scores, "estimate_clipped_mean", Mock(return_value=mean))
         base = read_base_score(answer, np.eye(32), np.eye(32))
         assert (base.distance, base.noise**2) == pytest.approx((0, expected))

@@ -7,15 +7,16 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import run_job
-from choiceledger.analysis.ratios import RatioSurvey
-from choiceledger.analysis.registry import create_planner, describe_task
+from choiceledger.analysis.ratio_queries import create_scale_blocks
+from choiceledger.analysis.ratios import RatioEstimator
+from choiceledger.analysis.registry import describe_task
 from choiceledger.analysis.table_syntax import parse_segmentation, parse_table
 from choiceledger.ledger.entries import MAX_ENTRY_BYTES
 from choiceledger.model.errors import ModelError
+from choiceledger.queries.blocks import count_words
 from choiceledger.queries.records import (
     MAX_WORD_COUNT,
     FittedModel,
-    JobContext,
     PredictionTask,
     TabulationTask,
     ValidationTask,
@@ -59,22 +60,25 @@ def test_job_may_have_three_tables_of_the_largest_size():
 
 
 @pytest.mark.parametrize(
-    "template", ["share {} by {}", "count by {}, {}", "mean y(0, 9) by {}, {}"]
+    ("template", "table_count"),
+    [("share {} by {}", 32), ("count by {}, {}", 28), ("mean y(0, 9) by {}, {}", 32)],
 )
-def test_result_of_the_most_tables_of_the_largest_size_fits_into_an_entry(template):
-    handler = describe_task(create_large_tabulation(template, 32))
+def test_result_of_the_most_tables_of_the_largest_size_fits_into_an_entry(template, table_count):
+    handler = describe_task(create_large_tabulation(template, table_count))
     for table in handler._tables[-2:]:
-        survey = RatioSurvey(table.ratios)
-        survey.eligible_count = 1000
-        for estimate in survey.estimates.values():
+        estimator = RatioEstimator(table.ratios)
+        for estimate in estimator.estimates.values():
             estimate.values += 0.001
             estimate.noise_variances += 1
-        assert len(msgspec.msgpack.encode(table.create_result(survey))) <= table.result_bytes
-    assert 32 * table.result_bytes < MAX_ENTRY_BYTES
+            estimate.has_absence = np.True_
+        assert (
+            len(msgspec.msgpack.encode(table.create_result(estimator, 1000))) <= table.result_bytes
+        )
+    assert table_count * table.result_bytes < MAX_ENTRY_BYTES
 
 
 def test_result_that_exceeds_an_entry_is_refused():
-    with pytest.raises(ModelError, match="the limit is 13,000,000; ask for fewer cells"):
+    with pytest.raises(ModelError, match="the limit is 14,000,000; ask for fewer cells"):
         describe_task(create_large_tabulation(f"share {'x' * 300}{{}} by {{}}", 32))
 
 
@@ -84,9 +88,9 @@ def test_long_alternative_name_is_refused():
         describe_task(ValidationTask((fit,)))
 
 
-def test_first_query_of_every_accepted_forecast_fits():
+def test_query_of_scales_of_every_accepted_forecast_fits():
     word_counts = []
-    for scenario_count, segmentation_count in itertools.product((4, 8, 16), range(12)):
+    for scenario_count, segmentation_count in itertools.product((4, 8, 16), range(0, 12, 2)):
         task = PredictionTask(
             (UNRESTRICTED_FIT,),
             {},
@@ -99,9 +103,9 @@ def test_first_query_of_every_accepted_forecast_fits():
             distance={"drive": "distance"},
         )
         try:
-            planner = create_planner(task, JobContext(0, 10**9, 10_000, 1.0))
+            handler = describe_task(task)
         except ModelError as error:
             assert "ask for fewer cells" in str(error)
         else:
-            word_counts.append(planner.propose_query(10**9).word_count)
+            word_counts.append(count_words(create_scale_blocks(dict.fromkeys(handler._ratios, 1))))
     assert MAX_WORD_COUNT / 2 < max(word_counts) <= MAX_WORD_COUNT

@@ -5,11 +5,10 @@ import functools
 import numpy as np
 import pytest
 
-from benchmarks.accuracy.harness import run_job
 from choiceledger.analysis.table_syntax import parse_table
 from choiceledger.queries.records import TabulationTask
 from tests.analysis.support import create_diaries, index_rows
-from tests.fit.test_population_changes import DepartingNodes
+from tests.fit.test_population_changes import run_with_departure
 
 RESIDENT_COUNT, TRIP_COUNT = 6000, 4
 EDGES = ", ".join(map(str, range(1, 32)))
@@ -19,7 +18,7 @@ TABLE_TEXTS = (
     "count by choice(0.5)",
     "share choice(0.5)",
     "mean distance(0, 200)",
-    *(f"share x{index}({EDGES}) by row({EDGES[:-4]})" for index in range(3)),
+    *(f"share x{index}({EDGES}) by y{index}({EDGES[:-4]})" for index in range(4)),
 )
 
 
@@ -31,13 +30,11 @@ def run_tabulation(departed_count, departed_length=TRIP_COUNT, is_last_group_wit
     columns, is_departed = diaries.columns, diaries.columns["row"] < departed_count
     columns["choice"][is_departed] = 1
     columns["distance"] = np.where(is_departed, 200, columns["fare"])
-    columns.update({f"x{index}": columns["fare"] for index in range(3)})
-    if is_last_group_withheld:  # No cell has 500 residents.
-        columns["x2"] = 1.0 * (columns["row"] % 32)
+    columns.update({f"{x}{index}": columns["fare"] for x in "xy" for index in range(4)})
+    if is_last_group_withheld:  # No segment has 500 residents.
+        columns["y3"] = 1.0 * (columns["row"] % 32)
     task = TabulationTask(tuple(map(parse_table, TABLE_TEXTS)))
-    nodes = DepartingNodes(task, diaries, departed_count, 3 if is_last_group_withheld else 5)
-    result = run_job(task, nodes, 50.0, 0, offline_fraction=0)
-    assert len(result.steps) == 6 + is_last_group_withheld
+    result = run_with_departure(task, diaries, departed_count, 1, 50.0)
     choices = columns["choice"][~is_departed]
     return index_rows(result.estimate), {
         "residents": RESIDENT_COUNT - departed_count,
@@ -60,14 +57,14 @@ def test_earlier_group_of_tables_allows_for_the_length_of_departed_diaries(depar
     assert [x for x, value in expected.items() if not rows[x].lower <= value <= rows[x].upper] == []
 
 
-def test_sizes_are_measured_again_if_the_last_group_is_withheld():
+def test_earlier_group_allows_for_long_diaries_if_the_last_group_is_withheld():
     rows, expected = run_tabulation(600, 28, is_last_group_withheld=True)
     assert [x for x, value in expected.items() if not rows[x].lower <= value <= rows[x].upper] == []
 
 
-def test_departure_widens_an_overall_share_by_the_departed_fraction_alone():
+def test_departure_widens_an_overall_share_by_the_departed_fraction_times_the_cap():
     before, after = (run_tabulation(count)[0]["share.choice.0.5 or more"] for count in (0, 60))
-    assert after.upper - after.lower < before.upper - before.lower + 2 * 0.011
+    assert after.upper - after.lower < before.upper - before.lower + 2 * 0.011 * 2
 
 
 def test_count_of_an_earlier_group_is_that_of_the_last_population():

@@ -21,6 +21,7 @@ from choiceledger.queries.records import (
     Weight,
 )
 from tests.analysis.support import (
+    compute_coverage,
     compute_rows,
     create_diaries,
     create_fit,
@@ -107,19 +108,72 @@ def test_labels_must_name_every_interval_between_the_cut_points():
         describe_task(TabulationTask((table,)))
 
 
-def test_cells_of_499_residents_are_withheld_and_never_summed():
+def test_segments_of_499_residents_are_withheld_and_never_summed():
     diaries, _ = create_survey(2000)
     task = create_task("count by purpose", "share purpose", "mean time by purpose")
     result = run_job(task, diaries, 1e9, 0, offline_fraction=0)
     rows = index_rows(result.estimate)
     assert {name for name, row in rows.items() if row.value is None} == {
-        name for name in rows if "school" in name
+        name for name in rows if "=school" in name
     }
-    assert "4 of 12 results are withheld" in result.estimate.warnings[0]
+    assert "3 of 12 results are withheld" in result.estimate.warnings[0]
     diaries.columns["purpose"][diaries.offsets[499]] = 2
     enlarged = run_job(task, diaries, 1e9, 0, offline_fraction=0)
     assert enlarged.estimate.warnings == ()
-    assert result.steps[2].plan.word_count < enlarged.steps[2].plan.word_count
+    assert result.steps[-1].plan.word_count < enlarged.steps[-1].plan.word_count
+
+
+@pytest.mark.parametrize("user_count", [0, 40, 350])
+def test_share_of_a_large_segment_is_reported_however_few_residents_have_the_class(user_count):
+    diaries = create_diaries(np.tile([2, 5, 9, 20], 1500))
+    columns = diaries.columns
+    columns["rain"], columns["owner"] = (
+        columns["row"] // 4 % 4 // 3,
+        1.0 * (columns["row"] < user_count),
+    )
+    tables = "share owner", "share owner by rain", "share choice by rain", "mean weight by owner"
+    columns["weight"] = np.ones(diaries.trip_count)
+    estimates = run_seeds(create_task(*tables), diaries, epsilon=0.7)
+    for name, trips in ("share.owner.1", ...), ("share.owner.1[rain=1]", columns["rain"] == 1):
+        assert compute_coverage(estimates, name, columns["owner"][trips].mean()) > 0.83
+    assert {index_rows(item)["mean.weight[owner=1]"].note for item in estimates} == {"withheld"}
+
+
+@pytest.mark.parametrize("sigma", [0, 1])
+def test_noise_is_within_the_forecast_range(sigma):
+    lengths = np.ceil(np.random.default_rng(0).lognormal(1.5, sigma, 20_000)).astype(int)
+    diaries, task = (
+        create_diaries(lengths),
+        create_task("count by rain", "share choice by rain", "mean time"),
+    )
+    diaries.columns["rain"], diaries.columns["time"] = (
+        diaries.columns["row"] % 2,
+        diaries.columns["fare"],
+    )
+    results = [run_job(task, diaries, 1.0, seed) for seed in range(5)]
+    forecasts = describe_task(task).forecast_noise(results[0].context)
+    units = {"residents[rain=1]": 1, "trips[rain=1]": lengths.mean(), "share.choice.1[rain=1]": 1}
+    units["mean.time"] = diaries.columns["time"].std()
+    for (name, unit), forecast in zip(units.items(), forecasts, strict=True):
+        noise = np.median([index_rows(item.estimate)[name].noise for item in results]) / unit
+        assert 0.9 * forecast.low_noise < noise < forecast.high_noise, name
+
+
+def test_segment_of_the_forecast_size_is_not_withheld():
+    task = create_task("share choice by rain", "share choice by area", "count")
+    context = run_job(task, create_diaries(np.full(6000, 2)), 1.0, 0).context
+    size, diaries = (
+        describe_task(task).forecast_noise(context)[0].min_segment_size,
+        create_diaries(np.full(6000, 2)),
+    )
+    diaries.columns["rain"], diaries.columns["area"] = (
+        1.0 * (diaries.columns["row"] < size),
+        diaries.columns["row"] % 4,
+    )
+    notes = [
+        index_rows(item)["share.choice.1[rain=1]"].note for item in run_seeds(task, diaries, 20)
+    ]
+    assert size < 1000 and notes.count("withheld") <= 1
 
 
 def test_intervals_cover_the_generating_values_at_epsilon_one():
@@ -135,7 +189,7 @@ def test_intervals_cover_the_generating_values_at_epsilon_one():
 
 @pytest.mark.parametrize("rare_count", [400, 2500])
 def test_shares_of_a_segment_never_add_up_to_more_than_one(rare_count):
-    """The rare class is withheld, or has so few trips that noise makes its share negative."""
+    """The rare class has so few trips that noise makes its share negative."""
     trip_counts = np.tile([3, 3, 3, 3, 300], 1000)
     diaries = create_diaries(trip_counts)
     diaries.columns["area"] = diaries.columns["row"] % 2

@@ -50,11 +50,10 @@ def test_job_list_names_a_partly_converged_fit(shared_cluster):
 
 def test_calibration_without_estimates_is_rejected_as_a_start(shared_cluster):
     client = shared_cluster.client
-    # No constant gives transit 90% of the trips if it is available on half of them.
-    model_text = f'{MODEL_TEXT}available = "cost_transit < 1.5"\n'
-    fit = client.fit(model_text, **OPTIONS)
+    fit = client.fit(MODEL_TEXT, **OPTIONS)
     task = CalibrationRequest(fit.job_id, {"drive": 0.1, "transit": 0.9})
-    calibration = client.submit_task(task, **OPTIONS)
+    # At this epsilon, noise hides even the lengths of the diaries.
+    calibration = client.submit_task(task, **OPTIONS | {"epsilon": 0.05})
     assert not client.wait(calibration.job_id).parameters
     with pytest.raises(ApiError, match="has no estimates") as caught:
         client.submit_fit(shared_cluster.model_path, start_from=calibration.job_id, **OPTIONS)

@@ -82,6 +82,35 @@ def test_tabulation_takes_its_classes_from_the_dictionary(cluster, trips, tmp_pa
     assert "time_drive &lt; 2" in (tmp_path / "report.html").read_text()
 
 
+def test_results_name_their_estimands_in_the_table_in_json_and_in_python(cluster):
+    result = cluster.client.tabulate("mean time_drive", **BUDGET)
+    statistic = cluster.run_json("job", "show", result.job_id)["statistics"]["mean.time_drive"]
+    assert statistic["estimand"].startswith("the winsorized mean over trips")
+    assert statistic["estimand"].endswith(f"capped at {statistic['cap']:.4g}")
+    assert statistic["all_residents"] is None and "the 1,400 eligible residents" in result.estimand
+    assert result.statistics["mean.time_drive"].estimand == statistic["estimand"]
+    assert result.tables["Mean of time_drive"].attrs["estimands"] == {"mean": statistic["estimand"]}
+    assert statistic["estimand"] in " ".join(result.summary().split())
+
+
+def test_dry_run_forecasts_the_noise_and_starts_no_job(cluster):
+    job_count, arguments = len(cluster.client.list_jobs()), ("--purpose", PURPOSE, "--epsilon", 2)
+    tables = "share choice", "count by zone"
+    plan = cluster.client.tabulate(tables, purpose=PURPOSE, epsilon=2, dry_run=True)
+    document = cluster.run_json("tabulate", *tables, "--dry-run", *arguments)
+    assert [item["noise"] for item in document["tables"]] == [item.noise for item in plan.tables]
+    assert [item.statistic for item in plan.tables] == ["share", "residents", "trips"]
+    assert "'Counts by zone' needs about" in plan.warnings[-1]
+    assert (
+        "Residents needed"
+        in cluster.run_command("tabulate", *tables, "--dry-run", *arguments).stdout
+    )
+    error = get_error_line(cluster.run_command("tabulate", "share choise", "--dry-run", *arguments))
+    assert "did you mean 'choice'" in error and len(cluster.client.list_jobs()) == job_count
+    result = cluster.client.tabulate(tables, purpose=PURPOSE, epsilon=2)
+    assert result.statistics["share.choice.drive"].noise < 2 * plan.tables[0].high_noise
+
+
 def test_screening_finds_the_omitted_term(cluster, fit):
     terms = "b = drive: cost_drive; transit: cost_transit", "b_east = drive: zone == 'east'"
     options = [item for term in terms for item in ("--term", term)]

@@ -31,6 +31,6 @@ def test_analysis_needs_500_residents_with_trips(cluster):
 
 
 @pytest.mark.parametrize(("resident_count", "expected"), [(520, False), (700, False), (1500, True)])
-def test_cohort_that_noise_could_fail_takes_no_count(resident_count, expected):
+def test_cohort_that_noise_could_fail_needs_no_margin(resident_count, expected):
     rho_units = convert_epsilon_to_rho_units(1, 1e-7)
     assert can_confirm_cohort(JobContext(0, rho_units, resident_count, 1.25)) == expected

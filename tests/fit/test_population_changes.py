@@ -18,7 +18,7 @@ from choiceledger.queries.records import (
     TableDefinition,
     TabulationTask,
 )
-from tests.analysis.support import create_fit
+from tests.analysis.support import covers_all_residents, create_fit
 
 MODEL_TEXT = """choice = "choice"
 [parameters]
@@ -229,7 +229,7 @@ def test_table_covers_a_district_that_has_lost_half_of_its_residents(
     choices = diaries.columns["choice"][: 1300 * TRIP_COUNT]
     expected = [1 - choices.mean(), choices.mean()] if variable else [1300, len(choices)]
     for row, value in zip(result.estimate.tables[0].rows[-2:], expected, strict=True):
-        assert row.lower < value < row.upper
+        assert covers_all_residents(row, value)
 
 
 @with_either_absence
@@ -238,7 +238,7 @@ def test_share_covers_a_rare_class_that_the_outage_has_taken_half_of(create_node
     task = TabulationTask((TableDefinition("share", variable),))
     nodes = create_nodes(task, create_diaries(600, district_count=1300), 600)
     row = run_job(task, nodes, 10.0, 0, offline_fraction=0).estimate.tables[0].rows[-1]
-    assert row.lower < 1300 / RESIDENT_COUNT < row.upper
+    assert covers_all_residents(row, 1300 / RESIDENT_COUNT)
 
 
 def test_mean_covers_a_region_that_is_far_from_all_other_residents():
@@ -247,4 +247,4 @@ def test_mean_covers_a_region_that_is_far_from_all_other_residents():
     task = TabulationTask((TableDefinition("mean", Classification("time", edges=(-10, 10))),))
     result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
     [row] = result.estimate.tables[0].rows
-    assert row.lower < diaries.columns["time"].mean() < row.upper
+    assert covers_all_residents(row, diaries.columns["time"].mean())

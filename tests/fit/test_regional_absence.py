@@ -15,7 +15,7 @@ from choiceledger.queries.records import (
     TabulationTask,
     Weight,
 )
-from tests.analysis.support import compute_rows, create_fit
+from tests.analysis.support import compute_coverage, compute_rows, covers_all_residents, create_fit
 from tests.fit.test_population_changes import (
     MODEL_TEXT,
     RESIDENT_COUNT,
@@ -91,7 +91,7 @@ def test_screened_term_covers_a_district_with_a_tenth_of_the_residents(term, cre
     [expected] = compute_rows(task, diaries).values()
     result = run_job(task, create_nodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
     [row] = result.estimate.tables[0].rows
-    assert row.lower < expected.value < row.upper
+    assert covers_all_residents(row, expected.value)
 
 
 @with_either_absence
@@ -102,7 +102,7 @@ def test_weighted_share_covers_a_region_that_holds_all_of_the_large_weights(crea
     result = run_job(task, create_nodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
     row = result.estimate.tables[0].rows[1]
     expected = np.average(diaries.columns["choice"], weights=diaries.columns["weight"])
-    assert row.lower < expected < row.upper
+    assert covers_all_residents(row, expected)
 
 
 @pytest.mark.parametrize("segmentation", [(), (Classification("time", edges=(0,)),)])
@@ -117,12 +117,10 @@ def test_weighted_count_covers_a_region_that_holds_all_of_the_large_weights(
     result = run_job(task, create_nodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
     residents, trips = result.estimate.tables[0].rows[:2]
     weights = diaries.columns["weight"]
-    assert residents.lower < weights.sum() / TRIP_COUNT < residents.upper
-    assert (
-        trips.lower
-        < weights[diaries.columns["time"] < (0 if segmentation else 99)].sum()
-        < trips.upper
-    )
+    is_selected = diaries.columns["time"] < (0 if segmentation else 99)
+    is_member = is_selected.reshape(-1, TRIP_COUNT).any(axis=1)
+    assert covers_all_residents(residents, weights[::TRIP_COUNT] @ is_member)
+    assert covers_all_residents(trips, weights[is_selected].sum())
 
 
 @pytest.mark.xfail(strict=True, reason="nothing bounds how far missing diaries move an optimum")
@@ -144,26 +142,36 @@ def test_mean_covers_a_distant_node_whose_trips_all_pass_the_filter(text, create
     task = TabulationTask((table,), text)
     result = run_job(task, create_nodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
     [row] = result.estimate.tables[0].rows
-    assert row.lower < columns["time"][columns["ferry"] >= bool(text)].mean() < row.upper
+    assert covers_all_residents(row, columns["time"][columns["ferry"] >= bool(text)].mean())
 
 
-@pytest.mark.xfail(strict=True, reason="only one node in ordinary absence may have any values")
-def test_mean_covers_several_distant_nodes_in_ordinary_absence():
+def run_tables(task, nodes, epsilon):
+    estimates = [run_job(task, nodes, epsilon, x, offline_fraction=0).estimate for x in range(20)]
+    assert all(row.all_residents for item in estimates for row in item.tables[0].rows)
+    return estimates
+
+
+def test_mean_covers_the_nodes_that_answered_beside_several_distant_absent_ones():
     diaries = create_diaries(0, district_count=600)
-    diaries.columns["time"] += 8 * diaries.columns["district"]
+    times = diaries.columns["time"] = diaries.columns["time"] + 8 * diaries.columns["district"]
     task = TabulationTask((TableDefinition("mean", Classification("time", edges=(-12, 12))),))
-    result = run_job(task, OrdinaryAbsenceNodes(task, diaries, 600, 3), 10.0, 0, offline_fraction=0)
-    [row] = result.estimate.tables[0].rows
-    assert row.lower < diaries.columns["time"].mean() < row.upper
+    estimates = run_tables(task, OrdinaryAbsenceNodes(task, diaries, 600, 3), 10.0)
+    assert "29,400 of 30,000 eligible residents whose nodes answered" in estimates[0].estimand
+    assert compute_coverage(estimates, "mean.time", times[600 * TRIP_COUNT :].mean()) > 0.8
+    assert estimates[0].tables[0].rows[0].standard_error < 1.2 / np.sqrt(len(times))
 
 
-@pytest.mark.xfail(strict=True, reason="missing diaries are assumed to have the mean length")
-def test_share_covers_a_missing_region_with_longer_diaries():
+def test_share_and_count_cover_the_nodes_that_answered_if_absent_diaries_are_longer():
     lengths = np.where(np.arange(RESIDENT_COUNT) < 900, 21, 3)
     probabilities = np.where(lengths > 3, 0.55, 0.2).repeat(lengths)
     choices = 1.0 * (np.random.default_rng(0).random(lengths.sum()) < probabilities)
     diaries = Diaries(np.cumulative_sum(lengths, include_initial=True), {"choice": choices})
-    task = TabulationTask((TableDefinition("share", Classification("choice", edges=(0.5,))),))
-    result = run_job(task, OutageNodes(task, diaries, 900), 2.0, 0, offline_fraction=0)
-    row = result.estimate.tables[0].rows[1]
-    assert row.lower < choices.mean() < row.upper
+    share = TableDefinition("share", Classification("choice", edges=(0.5,)))
+    task = TabulationTask((share, TableDefinition("count")))
+    estimates, answered = (
+        run_tables(task, OutageNodes(task, diaries, 900), 2.0),
+        choices[900 * 21 :],
+    )
+    assert "29,100 of 30,000 eligible residents whose nodes answered" in estimates[0].estimand
+    assert compute_coverage(estimates, "share.choice.0.5 or more", answered.mean()) > 0.8
+    assert compute_coverage(estimates, "trips", len(answered)) > 0.8

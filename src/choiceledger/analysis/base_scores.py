@@ -10,15 +10,14 @@ from typing import NamedTuple
 import numpy as np
 import scipy
 
-from choiceledger.analysis import bounds
+from choiceledger.analysis import norms
 from choiceledger.analysis.handlers import Answer
+from choiceledger.queries.clipped_mean import estimate_clipped_mean
 from choiceledger.queries.radial_code import FloatArray
 
 SCORE_BLOCK_NAME, NORM_BLOCK_NAME = "base_scores", "base_norms"
 
 _MAX_P_VALUE = 1e-4
-# Scores are skewed, so clipping them at the last detected norm gives a mean even at the maximum.
-_BOUND_FACTOR = 4
 # In standard deviations. A step along a direction that is all noise could be arbitrarily long.
 _MIN_COMPONENT = 2.5
 # Of Levenberg's damping, per length of the score. Far from the maximum, a plain step along a flat
@@ -54,12 +53,15 @@ class BaseScore(NamedTuple):
 
 def read_base_score(answer: Answer, hessian: FloatArray, basis: FloatArray) -> BaseScore:
     """hessian is the query's, and positive definite. The step is within the orthonormal basis."""
-    release, norms = answer.releases[SCORE_BLOCK_NAME], answer.releases[NORM_BLOCK_NAME]
+    magnitudes = answer.releases[NORM_BLOCK_NAME]
     no_step, size = np.zeros(len(hessian)), basis.shape[1]
-    if not (bound := bounds.choose_bound(norms)):
+    if not (mean_norm := norms.estimate_mean_norm(magnitudes)):
         return BaseScore(no_step, is_hidden=True)
-    score, noise = bounds.sum_to_bound(release, max(_BOUND_FACTOR * bound, release.knots[0]))
-    scale = bounds.estimate_mean_norm(norms) / math.sqrt(len(hessian))
+    # Scores are skewed, so clipping them within their tail gives a mean even at the maximum.
+    min_cap = norms.read_norms(magnitudes).cap
+    mean = estimate_clipped_mean(answer.releases[SCORE_BLOCK_NAME], min_cap=min_cap)
+    score, noise = mean.values, math.sqrt(mean.variance.mean())
+    scale = mean_norm / math.sqrt(len(hessian))
     # The test itself allows for an offset of the size of the sampling error.
     deviation = math.hypot(noise, scale / math.sqrt(answer.cohort_size))
     eigenvalues, eigenvectors = np.linalg.eigh(basis.T @ hessian @ basis)

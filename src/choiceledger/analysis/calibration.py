@@ -1,80 +1,81 @@
 """The task `calibrate`: adjusts a fit's constants until it predicts target or observed shares.
 
-The queries are those of `ratios`, for the predicted shares and their derivatives in the constants.
-The cheap second query is repeated at new constants while it shows a large gap. The main query then
-gives the last step, and the errors from which the new constants' covariance follows.
+The queries are those of `ratios`, for the predicted shares and their derivatives in the constants,
+so the targets apply to trips with capped weights. The cheap query of centres is repeated at new
+constants while a step still moves the shares. The main query then gives the last step, and the
+errors from which the new constants' covariance follows.
 
-If availabilities limit given targets, a long last step may be far off. A part of the main query
-then comes first, and also measures the availabilities. If it cannot exclude that a few large
-weights or overlapping availabilities make a target unreachable, the queries of `target_slack`
-follow it.
+A target may be out of reach. The job then returns the nearest model, and every job reports the gap
+that remains. If availabilities limit given targets, a part of the main query comes first, so that
+the last step is short.
 """
 
 import copy
 import dataclasses
+import itertools
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 import msgspec
 import numpy as np
 
-from choiceledger.analysis import bounds, rows, target_slack
+from choiceledger.analysis import rows
+from choiceledger.analysis.cap_search import DEFAULT_EFFORT, HIGH_EFFORT
 from choiceledger.analysis.handlers import (
     TOO_NOISY_ESTIMATE,
     BlockSource,
+    Flags,
     Query,
     QuerySequence,
     Rows,
 )
-from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME, SizeMeasurement
 from choiceledger.analysis.models import (
     PREDICTED_SHARE_COST,
     ModelAnalysis,
     resolve_modes,
     select_columns,
 )
-from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
 from choiceledger.analysis.predicted_sums import PredictionSummer
-from choiceledger.analysis.ratio_blocks import validate_size
-from choiceledger.analysis.ratio_sums import SHARE_LIMITS, Ratio, RatioSource, ResidentSums
-from choiceledger.analysis.ratios import RatioEstimate, RatioSurvey
+from choiceledger.analysis.ratio_estimates import RatioEstimate
+from choiceledger.analysis.ratio_queries import validate_size
+from choiceledger.analysis.ratio_sums import (
+    LENGTH_NAME,
+    SHARE_DIFFERENCE_LIMITS,
+    SHARE_LIMITS,
+    SIZE_NAME,
+    Ratio,
+    RatioSource,
+    ResidentSums,
+)
+from choiceledger.analysis.ratios import RatioEstimator
 from choiceledger.analysis.segments import Segmentation
 from choiceledger.analysis.share_equations import ShareEquations
-from choiceledger.analysis.target_reachability import Reachability
 from choiceledger.model.columns import evaluate_constant
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
 from choiceledger.model.prediction import ChoicePredictor
 from choiceledger.model.structure import Model
+from choiceledger.queries.intervals import INTERVAL_Z, replace_intervals
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CalibrationTask, Estimate, JobContext
-from choiceledger.queries.results import ResultTable
+from choiceledger.queries.results import Estimand, ResultRow, ResultTable
 
 _MAX_ROUND_COUNT, _MAX_EXTRA_ROUND_COUNT = 9, 2
-# In units of utility. A step below the minimum is left to the main query.
-_MIN_STEP, _MAX_STEP, _MAX_EXTRA_STEP = 0.1, 2.0, 0.7
-_SUBSTITUTION_COST = 0.2
-# The share of the trips on which each mode is available, which no target can reach.
-_AVAILABILITY_NAME, _AVAILABILITY_COST = "availability", 0.6
-# Of the first part of the main query, in a job that measures availabilities.
-_FIRST_PART_SHARE = 0.35
+# In units of utility. A step below the minimum is left to the main query. If the last step must be
+# damped, it is short, so that the remaining gap is nearly the measured one.
+_MIN_STEP, _MAX_STEP, _MAX_EXTRA_STEP, _MAX_DAMPED_LAST_STEP = 0.1, 2.0, 0.7, 0.5
+_SUBSTITUTION_COST = 0.25
+# The share of the trips on which each group of modes is available, which no target can reach.
+_AVAILABILITY_NAME, _AVAILABILITY_COST = "availability", 0.5
+# In standard deviations of the noise, the room that confirms a target.
+_CONFIRMATION_THRESHOLD = 2.5
+# Noise seldom confirms the room that rare modes leave to all others. If their joint target is below
+# this, a job needs proportionally less evidence to omit its warning.
+_MAX_RARE_TARGET = 0.15
+# Of the first part of the main query, if availabilities limit the targets.
+_FIRST_PART_FRACTION = 0.3
 # Targets may miss their total by this fraction, as rounded percentages do.
 _TOTAL_TOLERANCE = 0.025
-_UNREACHED_ESTIMATE = Estimate(
-    1.0,
-    warnings=(
-        "the constants did not reach the shares: a target may exceed the share of the trips on "
-        "which its mode is available",
-    ),
-)
-_UNCONFIRMED_ESTIMATE = Estimate(
-    1.0,
-    warnings=(
-        "too noisy to confirm that the constants reach the shares: raise epsilon, lower the "
-        "maximum of any weight, and check that no target is near or above the share of the trips "
-        "on which its mode is available",
-    ),
-)
 
 
 class Calibration(ModelAnalysis):
@@ -90,70 +91,74 @@ class Calibration(ModelAnalysis):
                 "calibration needs a constant that is not fixed in every alternative but one; "
                 f"{', '.join(missing_modes)} have none"
             )
-        share = self.create_ratio("share", SIZE_BLOCK_NAME, total=1.0)
-        pair_shape = 1, math.comb(len(modes), 2)
-        self._ratios = [Ratio("substitution", SIZE_BLOCK_NAME, pair_shape, cost=_SUBSTITUTION_COST)]
-        self._restricted_indexes = np.zeros(0, np.int64)
+        share = self.create_ratio("share", SIZE_NAME, total=1.0)
+        share = dataclasses.replace(share, limits=SHARE_LIMITS)
+        shape = 1, math.comb(len(modes), 2)
+        self._ratios = [
+            Ratio("substitution", SIZE_NAME, shape, cost=_SUBSTITUTION_COST, is_reported=False)
+        ]
+        # Observed shares are always reachable.
+        self._groups = _group_modes(self.model)[: 0 if self._targets is None else None]
+        if count := len(self._groups):
+            ratio = Ratio(_AVAILABILITY_NAME, SIZE_NAME, (1, count), cost=_AVAILABILITY_COST)
+            self._ratios.append(dataclasses.replace(ratio, is_reported=False))
         if self._targets is not None:
             self._ratios.append(share)
-            self._restricted_indexes = Reachability(self.model, self._targets).mode_indexes
-            if count := len(self._restricted_indexes):
-                ratio = Ratio(_AVAILABILITY_NAME, SIZE_BLOCK_NAME, (1, count))
-                # With limits, it gets margins for a few residents with large weights.
-                limits = SHARE_LIMITS if self.max_weight else None
-                self._ratios.append(
-                    dataclasses.replace(ratio, cost=_AVAILABILITY_COST, limits=limits)
-                )
         else:
             self._ratios += [
-                dataclasses.replace(share, cost=PREDICTED_SHARE_COST),
+                dataclasses.replace(share, cost=PREDICTED_SHARE_COST, is_reported=False),
                 Ratio(
-                    "difference", SIZE_BLOCK_NAME, share.shape, total=0.0, has_sampling_error=True
+                    "difference",
+                    SIZE_NAME,
+                    share.shape,
+                    total=0.0,
+                    has_sampling_error=True,
+                    limits=SHARE_DIFFERENCE_LIMITS,
                 ),
             ]
         validate_size(self._ratios)
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
-        survey, shifts = (
-            RatioSurvey(self._ratios, self.max_weight),
-            np.zeros(len(self.alternative_names)),
-        )
-        if not (sizes := (yield from survey.measure_norms())):
+        estimator = RatioEstimator(self._ratios, self.model.max_weight)
+        shifts = np.zeros(len(self.alternative_names))
+        if not (yield from estimator.measure_scales()):
             return TOO_NOISY_ESTIMATE
         extra_count = 0
         for _ in range(_MAX_ROUND_COUNT):
-            equations = self._create_equations((yield from survey.measure_centres()))
-            length, max_step = np.ptp(equations.step), _MAX_STEP
-            if not (equations.has_significant_gap and length > _MIN_STEP):
+            yield from estimator.measure_centres()
+            equations = self._create_equations(estimator.estimates, _MAX_STEP)
+            if not (equations.has_significant_step and np.ptp(equations.step) > _MIN_STEP):
                 # Near a share's limit, the last step is right only if it is short.
                 if not equations.has_probable_gap or extra_count == _MAX_EXTRA_ROUND_COUNT:
                     break
                 extra_count += 1
-                max_step = _MAX_EXTRA_STEP
-            shifts += equations.step * max_step / max(length, max_step)
-            survey.arguments = {"shifts": shifts.tolist()}
-        else:
-            return _UNREACHED_ESTIMATE
-        reachability = None
-        if self._targets is not None and len(self._restricted_indexes):
-            reachability = Reachability(self.model, self._targets)
-            if failure := (yield from self._approach_targets(survey, sizes, shifts, reachability)):
-                return failure
-        yield from survey.measure_sums(sizes)
-        if np.isnan(survey.estimates["share"].values).any():
+                equations = self._create_equations(estimator.estimates, _MAX_EXTRA_STEP)
+            shifts += equations.step
+            estimator.arguments = {"shifts": shifts.tolist()}
+        # A few large weights that the cap omits would bias every later forecast.
+        yield from estimator.choose_caps(
+            HIGH_EFFORT if self.model.weight_column else DEFAULT_EFFORT
+        )
+        if len(self._groups):
+            yield from estimator.measure_sums(_FIRST_PART_FRACTION)
+            if _has_undefined_value(estimator.estimates):
+                return TOO_NOISY_ESTIMATE
+            equations = self._create_equations(estimator.estimates, _MAX_STEP)
+            shifts += equations.step
+            estimator.arguments = {"shifts": shifts.tolist()}
+            estimator.estimates["share"].values[:] = self._targets + equations.remaining_gaps
+        yield from estimator.measure_sums()
+        if _has_undefined_value(estimator.estimates):
             return TOO_NOISY_ESTIMATE
-        equations = self._create_equations(survey.estimates)
-        if equations.is_saturated:
-            return _UNREACHED_ESTIMATE
-        if reachability and np.isfinite(survey.estimates[_AVAILABILITY_NAME].values).all():
-            reachability.record_availabilities(survey.estimates[_AVAILABILITY_NAME])
-            if reachability.has_excessive_target():
-                return _UNREACHED_ESTIMATE
-            if not reachability.is_confirmed(survey.estimates):
-                return _UNCONFIRMED_ESTIMATE
-        if np.abs(equations.step).max() > _MAX_STEP:
-            return _UNREACHED_ESTIMATE if equations.has_significant_gap else TOO_NOISY_ESTIMATE
-        return self._create_estimate(shifts, equations, survey.sizes.list_warnings())
+        equations = self._create_equations(estimator.estimates, _MAX_STEP)
+        unconfirmed_sets, doubtful_sets = self._test_sets(equations, estimator.estimates)
+        if equations.is_damped:
+            equations = self._create_equations(estimator.estimates, _MAX_DAMPED_LAST_STEP)
+        is_open = self._find_open_sides(equations, unconfirmed_sets)
+        warnings = self._list_warnings(equations, doubtful_sets)
+        return self._create_estimate(
+            shifts + equations.step, equations, is_open, estimator, warnings
+        )
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
         diaries = select_columns(diaries, self.column_names)
@@ -163,9 +168,6 @@ class Calibration(ModelAnalysis):
         shifted.cohort_size = max(self.cohort_size, diaries.resident_count)
 
         def compute_blocks(query: Query, rows: Rows) -> Mapping[str, FloatArray]:
-            if query.stage == target_slack.SLACK_STAGE:
-                selected = diaries.select_residents(rows)
-                return {query.stage: self._compute_slack_words(query, selected, generator)}
             if "shifts" not in query.arguments:
                 return unshifted_source(query, rows)
             shifted.parameter_values = self._shift_constants(np.array(query.arguments["shifts"]))
@@ -174,104 +176,145 @@ class Calibration(ModelAnalysis):
 
         return compute_blocks
 
-    def _approach_targets(
-        self,
-        survey: RatioSurvey,
-        sizes: SizeMeasurement,
-        shifts: FloatArray,
-        reachability: Reachability,
-    ) -> QuerySequence[Estimate | None]:
-        """Add a step to shifts, and drop the availabilities from survey if they clearly suffice.
-
-        Return the result of a job that cannot succeed, which keeps the rest of its budget.
-        """
-        yield from survey.measure_sums(sizes, _FIRST_PART_SHARE)
-        if any(np.isnan(item.values).any() for item in survey.estimates.values()):
-            return TOO_NOISY_ESTIMATE
-        reachability.record_availabilities(survey.estimates[_AVAILABILITY_NAME])
-        if reachability.has_excessive_target(bounds.MIN_SIGNAL_RATIO):
-            return _UNREACHED_ESTIMATE
-        if reachability.is_confirmed(survey.estimates, bounds.MIN_SIGNAL_RATIO):
-            survey.drop_ratio(_AVAILABILITY_NAME)
-        sets, targets = reachability.find_presumed_sets(survey.estimates)
-        if 0 < len(sets) <= target_slack.MAX_SET_COUNT and (
-            yield from target_slack.detect_negative_slack(sets, targets, sizes)
-        ):
-            return _UNREACHED_ESTIMATE
-        sets, targets = reachability.find_uncertain_sets(survey.estimates)
-        if 0 < len(sets) <= target_slack.MAX_SET_COUNT:
-            if not (yield from target_slack.confirm_slacks(sets, targets, sizes)):
-                return _UNCONFIRMED_ESTIMATE
-            survey.drop_ratio(_AVAILABILITY_NAME)
-        step = self._create_equations(survey.estimates).step
-        shifts += step * _MAX_STEP / max(np.ptp(step), _MAX_STEP)
-        survey.arguments = {"shifts": shifts.tolist()}
-        survey.estimates["share"].values[:] = self._targets
-        return None
-
-    def _compute_slack_words(
-        self, query: Query, diaries: Diaries, generator: np.random.Generator
-    ) -> FloatArray:
-        sets = np.reshape(query.arguments["sets"], (-1, len(self.alternative_names)))
-        summer = PredictionSummer(
-            self,
-            ChoicePredictor(self.model, [{}]),
-            lambda predictions: {
-                _AVAILABILITY_NAME: np.sign(np.tensordot(sets, predictions.probabilities[0], 1))
-            },
-            {_AVAILABILITY_NAME: len(sets)},
-            diaries,
-            generator,
-            directions=self._directions[:, :0],
-        )
-        [sums] = summer.compute_sums([Segmentation(())])
-        available = sums.predictions[_AVAILABILITY_NAME][:, 0]
-        return target_slack.compute_slack_words(available, sums.trips[:, 0], query)
+    def _test_sets(
+        self, equations: ShareEquations, estimates: Mapping[str, RatioEstimate]
+    ) -> tuple[Flags, Flags]:
+        """Return the unions of groups whose targets are not confirmed, and those to warn about."""
+        if self._targets is None or not (count := len(self._groups)):
+            return self._groups, self._groups
+        members = np.arange(1, 2**count)[:, np.newaxis] >> np.arange(count) & 1 > 0
+        measured = estimates[_AVAILABILITY_NAME]
+        limits = measured.values - _CONFIRMATION_THRESHOLD * np.sqrt(measured.noise_variances)
+        sets = members @ self._groups
+        sets = sets[~sets.all(axis=1) & (sets @ self._targets >= (members * limits).max(axis=1))]
+        sets = sets[~equations.confirm_sets(sets, _CONFIRMATION_THRESHOLD)]
+        fractions = np.minimum(~sets @ self._targets / _MAX_RARE_TARGET, 1)
+        return sets, sets[~equations.confirm_sets(sets, _CONFIRMATION_THRESHOLD * fractions)]
 
     def _shift_constants(self, shifts: FloatArray) -> tuple[float, ...]:
         return tuple((self.parameter_values + self._directions @ shifts).tolist())
 
-    def _create_equations(self, estimates: Mapping[str, RatioEstimate]) -> ShareEquations:
+    def _create_equations(
+        self, estimates: Mapping[str, RatioEstimate], max_step: float
+    ) -> ShareEquations:
         goal = estimates["difference"] if self._targets is None else self._targets
         values = dict(zip(self.model.parameter_names, self.parameter_values, strict=True))
         scales = _compute_pair_scales(self.model, values)
         return ShareEquations(
-            estimates["share"], estimates["substitution"], goal, self._has_constant, scales
+            estimates["share"],
+            estimates["substitution"],
+            goal,
+            self._has_constant,
+            scales,
+            max_step,
         )
 
     def _create_estimate(
-        self, shifts: FloatArray, equations: ShareEquations, warnings: Sequence[str]
+        self,
+        shifts: FloatArray,
+        equations: ShareEquations,
+        is_open: Flags,
+        estimator: RatioEstimator,
+        warnings: list[str],
     ) -> Estimate:
         """The new constants follow from the shares and from the other parameters."""
-        shifts, directions = shifts + equations.step, self._directions
-        noise, error = equations.compute_covariances()
-        responses = equations.compute_parameter_responses()
+        directions, responses = self._directions, equations.compute_parameter_responses()
         root = self.covariance_root + directions @ responses
-        covariance = root @ root.T + directions @ error @ directions.T
-        table_rows = tuple(
-            rows.create_row(
-                f"adjustment.{mode}",
-                [mode],
-                shifts[index],
-                math.sqrt(noise[index, index]),
-                math.sqrt(error[index, index] + responses[index] @ responses[index]),
-            )
-            for index, mode in enumerate(self.alternative_names)
-            if self._has_constant[index]
+        covariances = equations.compute_step_covariances()
+        covariance = root @ root.T + directions @ covariances[1] @ directions.T
+        covariances[1:] += responses @ responses.T
+        measured = estimator.estimates["difference" if self._targets is None else "share"]
+        adjustments = self._create_rows("adjustment", shifts, covariances, measured, is_open)
+        gaps = self._create_rows(
+            "gap", equations.remaining_gaps, equations.compute_gap_covariances(), measured
         )
-        table = ResultTable("Adjustments of the utilities", ("mode",), table_rows)
-        skew_factors = np.where(directions.any(axis=1), 1, self._skew_factors)
-        return msgspec.structs.replace(
-            rows.create_estimate([table], warnings),
-            parameters=self._shift_constants(shifts),
-            standard_errors=tuple((skew_factors * np.sqrt(np.diag(covariance))).tolist()),
+        gap = rows.describe_estimand("share minus its target", measured.caps)
+        adjustment = Estimand(f"the adjustment that gives 0 for {gap.description}", gap.cap)
+        tables = (
+            ResultTable(
+                "Adjustments of the utilities",
+                ("mode",),
+                tuple(itertools.compress(adjustments, self._has_constant)),
+                {"adjustment": adjustment},
+            ),
+            ResultTable("Remaining gaps to the targets", ("mode",), tuple(gaps), {"gap": gap}),
+        )
+        warnings = warnings + rows.list_cap_warnings(measured.caps)
+        values = np.array(self._shift_constants(shifts))
+        errors = np.where(directions.any(axis=1), 1, self._skew_factors) * np.sqrt(
+            np.diag(covariance)
+        )
+        estimate = msgspec.structs.replace(
+            rows.create_estimate(tables, estimator.last_answer, warnings),
+            parameters=tuple(values.tolist()),
+            standard_errors=tuple(errors.tolist()),
             covariance=covariance[np.tril_indices(len(root))].astype("<f8").tobytes(),
         )
+        is_open = (directions > 0) @ is_open | (directions < 0) @ is_open[:, ::-1]
+        limits = values[:, None] + np.where(is_open, np.inf, INTERVAL_Z * errors[:, None]) * [-1, 1]
+        return replace_intervals(
+            estimate, {int(index): tuple(limits[index]) for index in np.flatnonzero(is_open.any(1))}
+        )
+
+    def _find_open_sides(self, equations: ShareEquations, unconfirmed_sets: Flags) -> Flags:
+        """Return shape (mode_count, 2): whether an adjustment may have no lower or upper limit."""
+        if equations.is_damped:
+            return np.column_stack([equations.step < 0, equations.step > 0])
+        has_reference = (unconfirmed_sets & ~self._has_constant).any(axis=1)
+        is_open = (~unconfirmed_sets[has_reference]).any(0), unconfirmed_sets[~has_reference].any(0)
+        return np.column_stack(is_open)
+
+    def _create_rows(
+        self,
+        prefix: str,
+        values: FloatArray,
+        covariances: FloatArray,
+        measured: RatioEstimate,
+        is_open: Flags | None = None,
+    ) -> list[ResultRow]:
+        """covariances are those of `ShareEquations`. An open side of an interval is infinite."""
+        table_rows, deviations = [], np.sqrt(np.diagonal(covariances, axis1=1, axis2=2).clip(0))
+        for index, mode in enumerate(self.alternative_names):
+            value, (noise, error, absence_error) = float(values[index]), deviations[:, index]
+            margins = (
+                [0.0, 0.0] if is_open is None else np.where(is_open[index], np.inf, 0).tolist()
+            )
+            lower, upper = rows.compute_interval(value, error, margins=margins)
+            interval = rows.compute_interval(value, absence_error, margins=margins)
+            row = rows.create_row(f"{prefix}.{mode}", [mode], value, noise, error)
+            table_rows.append(
+                msgspec.structs.replace(
+                    row,
+                    lower=lower,
+                    upper=upper,
+                    all_residents=interval if measured.has_absence else None,
+                )
+            )
+        return table_rows
+
+    def _list_warnings(self, equations: ShareEquations, doubtful_sets: Flags) -> list[str]:
+        warnings = []
+        if equations.is_damped:
+            index = int(np.argmax(np.abs(equations.remaining_gaps)))
+            warnings.append(
+                "the constants did not reach the shares, and this is the nearest model: the share "
+                f"of {self.alternative_names[index]} misses its target by about "
+                f"{equations.remaining_gaps[index]:+.3f}"
+            )
+        if len(doubtful_sets):
+            smallest = doubtful_sets[np.argmin(doubtful_sets.sum(axis=1))]
+            modes = " or ".join(itertools.compress(self.alternative_names, smallest))
+            warnings.append(
+                f"the target is not clearly below the share of the trips on which {modes} is "
+                "available, so some adjustments have no limit on one side; check the target, or "
+                "raise epsilon"
+            )
+        return warnings
 
     def _create_source(
         self, analysis: ModelAnalysis, diaries: Diaries, generator: np.random.Generator
     ) -> RatioSource:
-        mode_count, indexes = len(self.alternative_names), self._restricted_indexes
+        mode_count, indexes = len(self.alternative_names), self._groups.argmax(axis=1)
         summer = PredictionSummer(
             analysis,
             ChoicePredictor(self.model, [{}]),
@@ -290,8 +333,8 @@ class Calibration(ModelAnalysis):
         # The matrix is symmetric, but its column for a mode without a constant is zero.
         entry_counts = 1.0 * self._has_constant[first] + self._has_constant[second]
         values = {
-            SIZE_BLOCK_NAME: sums.trips,
-            LENGTH_BLOCK_NAME: sums.lengths,
+            SIZE_NAME: sums.trips,
+            LENGTH_NAME: 1.0 * np.diff(diaries.offsets),
             "share": sums.predictions["share"],
             _AVAILABILITY_NAME: sums.predictions[_AVAILABILITY_NAME],
             "difference": sums.choices - sums.predictions["share"],
@@ -320,6 +363,22 @@ def find_constants(model: Model) -> FloatArray:
             directions[:, index] = 0
             directions[model.parameters.index(coefficient.location), index] = 1 / factors[index]
     return directions
+
+
+def _group_modes(model: Model) -> Flags:
+    """Return shape (group_count, mode_count): the modes that share an availability expression.
+
+    One that every mode has only selects the trips.
+    """
+    conditions = [item.available for item in model.alternatives]
+    distinct = filter(None, dict.fromkeys(conditions))
+    groups = np.array([[item == other for other in conditions] for item in distinct], np.bool)
+    groups = groups.reshape(-1, len(conditions))
+    return groups[: 0 if groups.all() else None]
+
+
+def _has_undefined_value(estimates: Mapping[str, RatioEstimate]) -> bool:
+    return any(np.isnan(item.values).any() for item in estimates.values())
 
 
 def _compute_pair_scales(model: Model, values: Mapping[str, float]) -> FloatArray:

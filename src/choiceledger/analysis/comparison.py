@@ -4,8 +4,7 @@ A resident's trips are correlated beyond what most models describe, so the likel
 chi-squared. The p-value is that of a Wald test with the larger fit's clustered covariance if the
 models are nested, and of Vuong's test over residents otherwise.
 
-Two models may differ for a group that is too small to raise the clip bound. So the difference is
-also read at a bound that holds any ordinary diary, and its error allows for the gap between them.
+Each resident's difference is capped, at a bound that `cap_search` confirms.
 """
 
 import dataclasses
@@ -13,8 +12,15 @@ import math
 
 import numpy as np
 
-from choiceledger.analysis import bounds, long_diaries, rows
+from choiceledger.analysis import norms, rows
 from choiceledger.analysis.active_bounds import find_inward_signs
+from choiceledger.analysis.cap_search import (
+    CAP_STAGE,
+    choose_first_bound,
+    compute_cap_words,
+    locate_groups,
+    search_caps,
+)
 from choiceledger.analysis.exponent_nesting import find_model_restrictions
 from choiceledger.analysis.handlers import (
     TOO_NOISY_ESTIMATE,
@@ -34,7 +40,6 @@ from choiceledger.analysis.models import (
     unpack_covariance,
 )
 from choiceledger.analysis.nesting import Domains, sort_alternatives
-from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
 from choiceledger.model.design import build_design
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import Column
@@ -42,6 +47,7 @@ from choiceledger.model.families import create_likelihood
 from choiceledger.model.restrictions import impose_restrictions
 from choiceledger.model.specification import Model, ModelError, parse_model
 from choiceledger.queries.blocks import Block, compute_sum_noise
+from choiceledger.queries.clipped_mean import ClippedMean, estimate_clipped_mean
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import ComparisonTask, Estimate, JobContext
 
@@ -49,20 +55,16 @@ _NORM_SHARE = 0.2
 _COSTS = {"difference": 1.0, "squares": 0.15, "simulation_variance": 0.05}
 # Their ratio normalizes the weights to a mean of 1 over trips.
 _WEIGHT_COSTS = {"trips": 0.1, "weighted_trips": 0.1}
-_NORM_BLOCK_NAME, _NORM_COST = "difference_norms", 0.1
+# Of a sum's knots, as powers of 2 times the end of its tail. The difference has only its cap.
+_EXPONENTS = range(-10, 3)
 _UNSHARED_BLOCK = Block("unshared", 1, 1.0, 0.1)
 # Beyond this noise in a share of residents, the bounds would be arbitrary.
 _MAX_SHARE_NOISE = 0.05
-# The bound of a difference whose norms are all noise.
-_DEFAULT_BOUND = 0.5
-# Per trip of the mean diary, the largest difference of one resident that the error allows for: a
-# factor of 4.5 in the probability of every trip.
-_MAX_TRIP_DIFFERENCE = 1.5
-# In standard deviations of its noise, the gap that is added to the difference.
-_DETECTION_THRESHOLD = 3
+# In log-likelihood units at the mean weight. A model can gain a little on most trips and lose much
+# on a rare choice, so a lower cap, which would shorten single trips, could reverse the sign.
+_MIN_CAP = 4.0
 # In standard errors, the change by which a restriction moves an estimate off its bound.
 _MIN_CHANGE = 0.02
-_SIZE_BLOCKS = long_diaries.create_pilot_blocks(cost=0.3)
 _SHARED_COLUMN = "\0is_shared"
 
 Statistics = dict[str, tuple[float, float]]
@@ -90,29 +92,40 @@ class Comparison(Analysis):
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
         costs = _COSTS | (_WEIGHT_COSTS if self._models[0].weight_column else {})
-        blocks = [bounds.create_norm_block(name, cost=cost) for name, cost in costs.items()]
-        max_weight = self._models[0].max_weight if self._models[0].weight_column else None
-        if max_weight:
-            blocks.append(bounds.create_norm_block(LENGTH_BLOCK_NAME, cost=_WEIGHT_COSTS["trips"]))
-        pilot = yield Query("norms", _NORM_SHARE, (*blocks, *_SIZE_BLOCKS, _UNSHARED_BLOCK))
-        share_noise = compute_sum_noise(context, pilot.rho_units) / pilot.cohort_size
-        measurement = long_diaries.create_size_measurement(pilot, max_weight)
-        if share_noise > _MAX_SHARE_NOISE or not measurement:
+        blocks = [norms.create_norm_block(x, cost=costs[x]) for x in costs if x != "squares"]
+        pilot = yield Query("norms", _NORM_SHARE, (*blocks, _UNSHARED_BLOCK))
+        if compute_sum_noise(context, pilot.rho_units) / pilot.cohort_size > _MAX_SHARE_NOISE:
             return TOO_NOISY_ESTIMATE
-        max_norm = _MAX_TRIP_DIFFERENCE * max(
-            measurement.mean_nonempty_size, measurement.weighted_size
-        )
-        sum_blocks = measurement.append_blocks(_create_sum_blocks(costs, pilot, max_norm))
-        answer = yield Query("sums", 1.0, sum_blocks, measurement.arguments)
-        sums = _read_sums(answer, max_norm)
-        if sums is None:
+        bounds = {
+            block.name: bound
+            for block in blocks
+            if (bound := choose_first_bound(pilot.releases[block.name], is_total=True))
+        }
+        min_cap = _MIN_CAP * _estimate_mean_weight(pilot)
+        caps = yield from search_caps({"difference": max(bounds.get("difference", 0.0), min_cap)})
+        cap, min_caps = caps["difference"], {}
+        if cap.included_count and (name := "weighted_trips") in bounds:
+            min_caps = yield from locate_groups({name: bounds[name]}, {name: cap.included_count})
+        # A variance whose norms are all noise is far below the square of the cap.
+        bounds = dict.fromkeys(costs, (cap.bound / 16) ** 2) | bounds | min_caps
+        bounds |= {"difference": cap.bound, "squares": cap.bound**2}
+        answer = yield Query("sums", 1.0, _create_sum_blocks(costs, bounds), {"cap": [cap.bound]})
+        means = {
+            name: estimate_clipped_mean(
+                release, min_cap=min_caps.get(name, 0.0), is_exact=name == "difference"
+            )
+            for name, release in answer.releases.items()
+        }
+        if not (weight_factor := _compute_weight_factor(means)):
             return TOO_NOISY_ESTIMATE
-        sizes = measurement.read_answer(answer)
-        statistics = self._compute_statistics(sums, answer.cohort_size, sizes)
+        mean_magnitude = norms.estimate_mean_norm(pilot.releases["difference"])
+        sums = _compute_sums(answer, means, mean_magnitude, *weight_factor)
+        statistics = self._compute_statistics(sums, answer.cohort_size)
+        statistics["cap"] = weight_factor[0] * cap.bound, 0.0
         statistics |= self._test_restrictions()
-        warnings = sizes.list_warnings()
+        warnings = rows.list_cap_warnings([cap])
         [unshared], noise = pilot.releases[_UNSHARED_BLOCK.name].sum_layers()
-        if unshared > max(bounds.MIN_SIGNAL_RATIO * noise, 0.5 / pilot.cohort_size):
+        if unshared > max(norms.MIN_SIGNAL_RATIO * noise, 0.5 / pilot.cohort_size):
             warnings.append(
                 f"about {min(unshared, 1):.1%} of the residents have trips that only one model can "
                 "use; these are left out, so the fits are not the maxima on the compared trips"
@@ -123,21 +136,32 @@ class Comparison(Analysis):
                 "tested parameter is at a bound, so p_value is that of Vuong's test, and the sign "
                 "of vuong_z says which model it favours"
             )
-        return Estimate(1.0, converged=True, warnings=tuple(warnings), statistics=statistics)
+        cap = dataclasses.replace(cap, bound=statistics["cap"][0])
+        estimand = rows.describe_estimand("difference of the log-likelihoods", [cap]).description
+        return Estimate(
+            1.0,
+            converged=True,
+            warnings=tuple(warnings),
+            statistics=statistics,
+            estimand=f"{estimand}, for the {answer.cohort_size:,} residents who answered",
+        )
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
         values = self._compute_values(diaries, generator)
 
         def compute_blocks(query: Query, rows: Rows) -> dict[str, FloatArray]:
-            convert = np.abs if query.stage == "norms" else np.positive
-            blocks = long_diaries.compute_size_blocks(values["weighted_trips"][rows], query)
-            return blocks | {name: convert(column[rows]) for name, column in values.items()}
+            blocks = {name: column[rows] for name, column in values.items()}
+            magnitudes = np.abs(blocks["difference"])
+            if query.stage == CAP_STAGE:
+                name = query.blocks[0].name
+                return {name: compute_cap_words(name, np.abs(blocks[name]), query)}
+            if query.stage == "norms":
+                return blocks | {"difference": magnitudes}
+            return blocks | {"squares": np.square(magnitudes.clip(max=query.arguments["cap"][0]))}
 
         return compute_blocks
 
-    def _compute_statistics(
-        self, sums: Statistics, cohort_size: int, sizes: long_diaries.SizeEstimate
-    ) -> Statistics:
+    def _compute_statistics(self, sums: Statistics, cohort_size: int) -> Statistics:
         first, second = self._fits
         difference, noise = sums["difference"]
         noise = math.sqrt(noise**2 + max(sums["simulation_variance"][0], 0))
@@ -146,28 +170,14 @@ class Comparison(Analysis):
         gain_noise = math.hypot(noise, first.shortfall[1], second.shortfall[1])
         sampling_variance = max(sums["squares"][0] - difference**2 / cohort_size, 0)
         standard_error = math.sqrt(sampling_variance + gain_noise**2)
-        # A few residents beyond the clip bound can reverse the sign, so the test includes the
-        # gap. Clipping long diaries only scales the difference, so it omits the excess.
-        gap, gap_noise = sums["gap"]
-        standard_error = math.hypot(standard_error, gap_noise)
-        z_score = (gain + gap) / standard_error
-        # The difference has its own bound, which may clip all of the excess or none of it.
-        excess = sizes.detected_excess / sizes.clipped / 2
-        max_error = sizes.compute_excess_interval()[1] - excess
-        clipping_error = difference * max_error / bounds.NORMAL_QUANTILE_95
-        clipping_error = math.hypot(clipping_error, gap, gap_noise)
-        gain += excess * difference
-        criterion_noise = 2 * math.hypot(gain_noise, clipping_error)
+        z_score, criterion_noise = gain / standard_error, 2 * gain_noise
         added_count = len(second.values) - len(first.values)
         statistics = {
-            "log_likelihood_difference": (
-                (1 + excess) * difference,
-                math.hypot(noise, clipping_error),
-            ),
+            "log_likelihood_difference": (difference, noise),
             "clipped_difference": (difference, noise),
             "aic_difference": (2 * added_count - 2 * gain, criterion_noise),
             "bic_difference": (added_count * math.log(cohort_size) - 2 * gain, criterion_noise),
-            "vuong_z": (z_score, math.hypot(gain_noise, gap_noise) / standard_error),
+            "vuong_z": (z_score, gain_noise / standard_error),
         }
         if added_count:
             statistics["likelihood_ratio"] = (
@@ -227,11 +237,8 @@ class Comparison(Analysis):
         replicates *= evaluator.weights
         return {
             "difference": replicates.mean(axis=0),
-            _NORM_BLOCK_NAME: np.abs(replicates.mean(axis=0)),
-            "squares": np.square(replicates.mean(axis=0)),
             "simulation_variance": np.square(replicates[0] - replicates[1]) / 4,
             "trips": 1.0 * evaluator.trip_counts,
-            LENGTH_BLOCK_NAME: 1.0 * evaluator.trip_counts,
             "weighted_trips": evaluator.weights * evaluator.trip_counts,
             _UNSHARED_BLOCK.name: 1.0 * (diaries.sum_by_resident(first != second) > 0),
         }
@@ -243,56 +250,55 @@ def _describe_sample(model: Model) -> object:
     return model.choice_column.casefold(), model.filter, weight, labels
 
 
-def _create_sum_blocks(costs: dict[str, float], pilot: Answer, max_norm: float) -> list[Block]:
-    chosen = {name: bounds.choose_bound(pilot.releases[name]) for name in costs}
-    bound = chosen["difference"] or _DEFAULT_BOUND
-    stop = max(bounds.SUM_EXPONENTS.stop, math.ceil(math.log2(max_norm / bound)) + 2)
-    exponents = range(bounds.SUM_EXPONENTS.start, stop)
-    blocks = [
-        bounds.create_sum_block(name, 1, bound, cost, exponents)
-        for name, cost in ((_NORM_BLOCK_NAME, _NORM_COST), ("difference", costs["difference"]))
-    ]
-    # A variance whose norms are all noise is far below the square of the difference's bound.
-    blocks += [
-        bounds.create_sum_block(name, 1, chosen[name] or (bound / 16) ** 2, cost)
-        for name, cost in costs.items()
-        if name != "difference"
-    ]
-    return [bounds.add_weights(block, (block.name == "difference") * bound) for block in blocks]
+def _create_sum_blocks(costs: dict[str, float], bounds: dict[str, float]) -> tuple[Block, ...]:
+    blocks = []
+    for name, cost in costs.items():
+        exponents = range(1) if name == "difference" else _EXPONENTS
+        block = norms.create_sum_block(name, 1, bounds[name], cost, exponents)
+        blocks.append(norms.add_weights(block, (name == "difference") * bounds[name]))
+    return tuple(blocks)
 
 
-def _read_sums(answer: Answer, max_norm: float) -> Statistics | None:
-    """Return the sums at normalized weights, or None if the mean weight is all noise.
+def _estimate_mean_weight(pilot: Answer) -> float:
+    if "trips" not in pilot.releases:
+        return 1.0
+    trips, weighted_trips = (norms.estimate_mean_norm(pilot.releases[x]) for x in _WEIGHT_COSTS)
+    return weighted_trips / trips if trips and weighted_trips else 1.0
 
-    The sum "gap" is what the difference gains if its clip bound is raised to max_norm.
-    """
-    means = {
-        name: bounds.estimate_rough_mean(release, margin=2)
-        for name, release in answer.releases.items()
-    }
-    release, norms = answer.releases["difference"], answer.releases[_NORM_BLOCK_NAME]
-    bound = release.knots[bounds.SUM_EXPONENTS.index(0)]
-    clipped, noise = bounds.estimate_mean(release, norms, bound)
-    unclipped, unclipped_noise = bounds.estimate_mean(release, norms, max(bound, max_norm))
-    gap, gap_noise = unclipped - clipped, math.sqrt(max(unclipped_noise**2 - noise**2, 0))
-    means |= {"difference": (clipped, noise), "gap": (gap, gap_noise)}
-    if abs(gap[0]) > _DETECTION_THRESHOLD * gap_noise:
-        means |= {"difference": (unclipped, unclipped_noise), "gap": (0 * gap, 0.0)}
-    sums = {
-        name: (float(answer.cohort_size * mean), answer.cohort_size * noise)
-        for name, ([mean], noise) in means.items()
-    }
-    # Absent nodes add to the difference's variance as more residents' squares would.
-    mean_square = np.maximum(*means["squares"])
-    fraction = bounds.estimate_active_fraction(
-        bounds.estimate_mean_norm(norms), mean_square[0], answer.releases["squares"]
-    )
-    [variance] = answer.cohort_size**2 * release.absence.compute_variances(mean_square, fraction)
-    sums["squares"] = sums["squares"][0] + float(variance), sums["squares"][1]
-    if "trips" not in sums:
-        return sums
-    if any(sums[name][0] < bounds.MIN_SIGNAL_RATIO * sums[name][1] for name in _WEIGHT_COSTS):
+
+def _compute_weight_factor(means: dict[str, ClippedMean]) -> tuple[float, float] | None:
+    """Return what gives the weights a mean of 1, and its relative error, unless it is all noise."""
+    if "trips" not in means:
+        return 1.0, 0.0
+    trips, weighted_trips = totals = [means[name] for name in _WEIGHT_COSTS]
+    if any(item.values[0] < norms.MIN_SIGNAL_RATIO * item.noise[0] for item in totals):
         return None
-    factor = sums["trips"][0] / sums["weighted_trips"][0]
-    factors = dict.fromkeys(_COSTS, factor**2) | {"difference": factor, "gap": factor}
-    return {name: (scale * sums[name][0], scale * sums[name][1]) for name, scale in factors.items()}
+    error = math.hypot(*(item.error[0] / item.values[0] for item in totals))
+    return float(trips.values[0] / weighted_trips.values[0]), error
+
+
+def _compute_sums(
+    answer: Answer,
+    means: dict[str, ClippedMean],
+    mean_magnitude: float,
+    weight_factor: float,
+    relative_error: float,
+) -> Statistics:
+    """Return the totals for the cohort's size, at normalized weights."""
+    size, difference, squares = answer.cohort_size, means["difference"], means["squares"]
+    # Absent nodes add to the difference's variance as more residents' squares would.
+    mean_square = squares.values.clip(squares.noise)
+    fraction = norms.estimate_active_fraction(
+        mean_magnitude, mean_square[0], answer.releases["squares"]
+    )
+    [variance] = answer.releases["difference"].absence.compute_variances(mean_square, fraction)
+    [value], [simulation_variance] = difference.values, means["simulation_variance"].values
+    scale, square_scale = size * weight_factor, size * weight_factor**2
+    return {
+        "difference": (
+            float(scale * value),
+            scale * math.hypot(difference.error[0], relative_error * value),
+        ),
+        "squares": (float(square_scale * (squares.values[0] + size * variance)), 0.0),
+        "simulation_variance": (float(square_scale * simulation_variance), 0.0),
+    }

@@ -1,6 +1,5 @@
 """What every kind of task provides, and how an analysis runs as a sequence of queries."""
 
-import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Generator, Iterable, Mapping
 from dataclasses import dataclass
@@ -32,9 +31,6 @@ from choiceledger.queries.records import (
 Rows = NDArray[np.int64]
 Flags = NDArray[np.bool]
 
-# A query's last block may have this name, one value and a bound of 1. That value is not clipped at
-# the bound: the resident's other blocks shrink instead, so the vector's norm stays within 1.
-PRIORITY_BLOCK_NAME = "priority"
 # A progress of 1 ends the job, and a long sequence must not reach it by rounding.
 _MAX_PROGRESS = 0.99
 
@@ -61,18 +57,20 @@ class TaskDescription:
     parameter_names: tuple[str, ...]
     column_names: tuple[str, ...]
 
-    def check_ranges(self) -> None:
-        """Raise ModelError if an interval would need a range that the data dictionary lacks."""
-
 
 class TaskHandler(TaskDescription, ABC):
     """A validated task. Constructing one raises ModelError if the task is invalid.
 
     Attributes:
-        selects_residents: whether the task must pass the test of `minimum_count` first.
+        selects_residents: whether the count of `minimum_count` must clear the minimum by a margin.
     """
 
     selects_residents: bool
+
+    @property
+    def counts_residents(self) -> bool:
+        """Whether the job starts with the count of `minimum_count`."""
+        return self.selects_residents
 
     @abstractmethod
     def find_usable_trips(self, diaries: Diaries) -> Flags:
@@ -105,23 +103,26 @@ class Query(msgspec.Struct, frozen=True, omit_defaults=True, tag="analysis/2"):
 
 @dataclass(frozen=True)
 class Answer:
-    """A weighted block's release is a mean over the cohort and absent_count others."""
+    """A weighted block's release is a mean over the residents of the nodes that answered.
+
+    The counts are those of `StepResult`.
+    """
 
     releases: dict[str, Release]
     cohort_size: int
     rho_units: int
     remaining_rho_units: int
-    absent_count: int = 0
+    offline_count: int = 0
+    missing_count: int = 0
     changed_count: int = 0
 
     @property
-    def eligible_count(self) -> int:
-        return self.cohort_size + self.absent_count
+    def represented_count(self) -> int:
+        return self.cohort_size + self.offline_count
 
     @property
-    def absence_variance(self) -> float:
-        """What absent residents add to a mean of independent values with a variance of 1."""
-        return 1 / self.cohort_size - 1 / self.eligible_count
+    def eligible_count(self) -> int:
+        return self.represented_count + self.missing_count
 
 
 _Result = TypeVar("_Result")
@@ -136,6 +137,10 @@ class Analysis(TaskHandler):
     """A task that takes no steps in the parameters. Its one candidate is parameter_values."""
 
     parameter_values: tuple[float, ...]
+
+    @property
+    def counts_residents(self) -> bool:
+        return True
 
     @abstractmethod
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
@@ -155,6 +160,20 @@ class Analysis(TaskHandler):
         self, diaries: Diaries, generator: np.random.Generator
     ) -> VectorSource:
         return _BlockEncoder(self.create_block_source(diaries, generator))
+
+
+def add_arguments(
+    sequence: QuerySequence[_Result], arguments: dict[str, list[float]]
+) -> QuerySequence[_Result]:
+    """Run sequence, which may have no query, with arguments added to each of its queries."""
+    try:
+        query = next(sequence)
+        while True:
+            query = msgspec.structs.replace(query, arguments=query.arguments | arguments)
+            query = sequence.send((yield query))
+    except StopIteration as stop:
+        result: _Result = stop.value
+        return result
 
 
 def run_group(
@@ -218,7 +237,8 @@ class _SequencePlanner:
             result.cohort_size,
             result.plan.rho_units,
             remaining_rho_units,
-            result.offline_count + result.missing_count,
+            result.offline_count,
+            result.missing_count,
             result.changed_count,
         )
         try:
@@ -241,11 +261,4 @@ class _BlockEncoder:
         # factorize_blocks replaces non-finite values with zeros. A warning would disclose them.
         with np.errstate(all="ignore"):
             values = self._compute_blocks(query, rows)
-            vectors = factorize_blocks(query.blocks, values)
-        if query.blocks[-1].name == PRIORITY_BLOCK_NAME:
-            share = query.blocks[-1].cost / sum(block.cost for block in query.blocks)
-            words = np.clip(math.sqrt(share) * values[PRIORITY_BLOCK_NAME], -1, 1)
-            scales = np.sqrt(np.minimum((1 - np.square(words)) / (1 - share), 1))
-            vectors.scale_rows(scales)
-            vectors.parts[-1] = np.ones((len(rows), 1)), words[:, np.newaxis]
-        return vectors
+            return factorize_blocks(query.blocks, values)

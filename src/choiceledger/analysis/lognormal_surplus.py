@@ -11,13 +11,13 @@ from dataclasses import replace
 
 import numpy as np
 
-from choiceledger.analysis.bounds import NORMAL_QUANTILE_95
 from choiceledger.analysis.models import ModelAnalysis
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.families.correlated import compute_covariance_factor
 from choiceledger.model.formulas import apply_to_parameters
 from choiceledger.model.prediction import ChoicePredictor, Scenario, TripPredictions
 from choiceledger.model.structure import Coefficient, Model
+from choiceledger.queries.intervals import INTERVAL_Z
 from choiceledger.queries.radial_code import FloatArray
 
 _PARAMETER_DRAW_COUNT = 4096
@@ -29,12 +29,10 @@ _MAX_EXPONENT = 50
 class TiltedPredictor(ChoicePredictor):
     """Its logsums have the plain and the tilted draws. Its only coefficient is (b + h) / 2."""
 
-    def __init__(
-        self, model: Model, scenarios: Sequence[Scenario], cost: Coefficient, shares_draws: bool
-    ) -> None:
-        super().__init__(model, scenarios, shares_draws=shares_draws)
+    def __init__(self, model: Model, scenarios: Sequence[Scenario], cost: Coefficient) -> None:
+        super().__init__(model, scenarios)
         self._cost = cost
-        self._plain = ChoicePredictor(model, scenarios, shares_draws=shares_draws)
+        self._plain = ChoicePredictor(model, scenarios)
 
     def predict_trips(
         self,
@@ -92,7 +90,7 @@ def compute_skew_margins(
         return np.zeros((*gradients.shape[:-1], 2))
     draws = np.random.default_rng(0).standard_normal((_PARAMETER_DRAW_COUNT, root.shape[1]))
     exponent = min(np.quantile(compute_changes(draws), 0.975), _MAX_EXPONENT)
-    excess = max(np.expm1(exponent) - NORMAL_QUANTILE_95 * deviation, 0)
+    excess = max(np.expm1(exponent) - INTERVAL_Z * deviation, 0)
     derivatives = gradients @ direction / deviation**2
     return np.asarray(excess * derivatives[..., np.newaxis] * [-1, 1]).clip(0)
 

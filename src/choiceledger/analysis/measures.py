@@ -1,5 +1,6 @@
 """What `predict` reports about scenarios: mode shares, revenue, distance and consumer surplus."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -17,7 +18,15 @@ from choiceledger.model.arithmetic import clip_values
 from choiceledger.model.columns import evaluate_constant
 from choiceledger.model.design import MAX_FEATURE_MAGNITUDE
 from choiceledger.model.errors import ModelError
-from choiceledger.model.expressions import Expression, iterate_column_names, parse_utility
+from choiceledger.model.expressions import (
+    CONDITION_OPERATORS,
+    Column,
+    Expression,
+    Number,
+    Operation,
+    iterate_column_names,
+    parse_utility,
+)
 from choiceledger.model.formulas import transform_normals
 from choiceledger.model.prediction import Scenario, TripPredictions
 from choiceledger.queries.radial_code import FloatArray
@@ -29,18 +38,19 @@ Scenarios = Mapping[str, Scenario]
 _MIN_PROBABILITY = 1e-20
 # Of a quantity as recorded, which only gives the scale of its changes.
 _RECORDED_QUANTITY_COST = 0.3
+_POSITIVE_OPERATORS = "add", "multiply", "divide", "minimum", "maximum"
 # Beyond this, much of the mean of a lognormal coefficient's reciprocal is in clipped draws.
 _MAX_UNTILTED_SIGMA = 1.5
 
 
 @dataclass(frozen=True)
 class Output:
-    """Values per trip that a job sums. The other fields are those of their `Ratio`."""
+    """Values per trip that a job sums. limits are those of their mean; see `Ratio` for the rest."""
 
     name: str
     category_count: int
     total: float | None = None
-    limits: Limits | None = UNLIMITED
+    limits: Limits = UNLIMITED
     cost: float = 1.0
 
 
@@ -70,14 +80,13 @@ class Measure(ABC):
 
     def _add_output(self, output: Output, title: str, modes: Sequence[str]) -> None:
         self.outputs.append(output)
-        limits = output.limits or SHARE_LIMITS
-        self.tables.append(TableLayout(title, output.name, modes, [output.name], limits))
+        self.tables.append(TableLayout(title, output.name, modes, [output.name], output.limits))
 
 
 class ModeShares(Measure):
     def __init__(self, modes: Sequence[str], scenarios: Scenarios) -> None:
         super().__init__(scenarios)
-        self._add_output(Output("share", len(modes), 1.0, None), "Predicted shares", modes)
+        self._add_output(Output("share", len(modes), 1.0, SHARE_LIMITS), "Predicted shares", modes)
         for suffix, title in self._titles.items():
             change = Output(f"change{suffix}", len(modes), 0.0, SHARE_DIFFERENCE_LIMITS)
             prefix, names = f"scenario_share{suffix}", ["share", change.name]
@@ -103,6 +112,7 @@ class ModeQuantity(Measure):
         scenarios: Scenarios,
         name: str,
         texts: Mapping[str, str],
+        column_ranges: Mapping[str, Limits],
         *,
         has_surcharges: bool = False,
     ) -> None:
@@ -120,7 +130,11 @@ class ModeQuantity(Measure):
             ]
             for suffix, scenario in scenarios.items()
         }
-        recorded = Output(name, len(modes), cost=_RECORDED_QUANTITY_COST if scenarios else 1.0)
+        minima = {column.casefold(): lower for column, (lower, _) in column_ranges.items()}
+        is_positive = all(_is_never_negative(item, minima) for item in self.expressions)
+        limits = (0.0, math.inf) if is_positive else UNLIMITED
+        cost = _RECORDED_QUANTITY_COST if scenarios else 1.0
+        recorded = Output(name, len(modes), limits=limits, cost=cost)
         self._add_output(recorded, f"{name.capitalize()} per trip", modes)
         for suffix, title in self._titles.items():
             change = Output(f"{name}_change{suffix}", len(modes))
@@ -190,6 +204,20 @@ class ConsumerSurplus(Measure):
             output.name: ((logsums - recorded) * factors).mean(axis=1)[np.newaxis]
             for output, logsums in zip(self.outputs, changed, strict=True)
         }
+
+
+def _is_never_negative(expression: Expression, minima: Mapping[str, float]) -> bool:
+    """Return False unless the columns' minima and the operators clearly exclude negative values."""
+    match expression:
+        case Number():
+            return expression.value >= 0
+        case Column():
+            return minima.get(expression.name.casefold(), -1) >= 0
+        case Operation() if expression.operator not in CONDITION_OPERATORS:
+            return expression.operator in _POSITIVE_OPERATORS and all(
+                _is_never_negative(item, minima) for item in expression.operands
+            )
+    return True
 
 
 def _parse_cost_utility(analysis: ModelAnalysis, text: str) -> dict[str, Expression]:

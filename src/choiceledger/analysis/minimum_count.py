@@ -5,6 +5,9 @@ and a sum of them, exceeds z standard deviations with probability at most exp(-z
 Kamath and Steinke 2020). z is set so that this is FALSE_PASS_RATE times the query's charge in rho,
 divided among the query's tests. Charges add up, so over any number of jobs of any size a group
 below the minimum passes with probability at most FALSE_PASS_RATE times the rho spent on counting.
+
+That margin would refuse a small cohort in which everyone has usable trips. So a task that does not
+select residents stops only if its count is clearly below the minimum.
 """
 
 import math
@@ -37,17 +40,21 @@ MINIMUM_RESIDENT_COUNT = 500
 FALSE_PASS_RATE = 1e-3
 COUNT_STAGE = "count"
 
+# Counts are integers, so without noise the threshold lies between 499 and 500.
+_EXACT_THRESHOLD = MINIMUM_RESIDENT_COUNT - 0.5
 # Of the remaining budget. Most filters keep far more than the minimum and pass the first count.
 _ATTEMPT_BUDGET_SHARES = (0.005, 0.1)
 _MIN_PRESENT_SHARE = 0.9
+# Without a selection, in standard deviations of the noise: the margin above the minimum that saves
+# the second count, and the margin below it that stops the job (1 of 4,300 with exactly 500).
+_SUFFICIENT_MARGIN, _SHORTFALL_MARGIN = 1.0, 3.5
 _COUNT_STATISTIC = msgspec.msgpack.encode({"type": "usable_resident_count/1"})
 
 
 def compute_count_threshold(noise: float, rho_units: float, test_count: int = 1) -> float:
     """Return the noised count that passes, in a query that charges rho_units for test_count."""
     probability = FALSE_PASS_RATE * min(rho_units * RHO_UNIT, 1) / test_count
-    # Counts are integers, so without noise the threshold lies between 499 and 500.
-    return MINIMUM_RESIDENT_COUNT - 0.5 + noise * math.sqrt(-2 * math.log(probability))
+    return _EXACT_THRESHOLD + noise * math.sqrt(-2 * math.log(probability))
 
 
 def can_confirm_cohort(context: JobContext) -> bool:
@@ -105,19 +112,29 @@ class MinimumCountPlanner:
     def _record_count(self, result: StepResult) -> None:
         self._attempt_count += 1
         count, noise = (float(result.sums[0]) + result.cohort_size) / 2, result.noise_stddev / 2
-        threshold = compute_count_threshold(noise, result.plan.rho_units)
+        is_last_attempt = self._attempt_count == len(_ATTEMPT_BUDGET_SHARES)
+        if self._handler.selects_residents:
+            threshold = compute_count_threshold(noise, result.plan.rho_units)
+            lower_limit = 2 * MINIMUM_RESIDENT_COUNT - threshold
+            reason = (
+                f"their noised count is below {math.ceil(threshold):,}, the minimum of "
+                f"{MINIMUM_RESIDENT_COUNT} plus a margin for its noise; widen the filter, or raise "
+                "epsilon to reduce the margin"
+            )
+        else:
+            lower_limit = _EXACT_THRESHOLD - _SHORTFALL_MARGIN * noise
+            threshold = _EXACT_THRESHOLD + _SUFFICIENT_MARGIN * noise
+            threshold = lower_limit if is_last_attempt else threshold
+            reason = (
+                f"their noised count is clearly below the minimum of {MINIMUM_RESIDENT_COUNT}; the "
+                "other diaries are empty, or have no trip with a choice and valid values"
+            )
         if count >= threshold:
             self._passed_count = min(count, float(result.cohort_size)), noise
             context = replace(self._context, rho_units=max(result.remaining_rho_units, 1))
             self._planner = self._handler.create_planner(context, self._attempt_count)
-            return
-        is_far_below = MINIMUM_RESIDENT_COUNT - count > threshold - MINIMUM_RESIDENT_COUNT
-        if is_far_below or self._attempt_count == len(_ATTEMPT_BUDGET_SHARES):
-            self._stop_reason = (
-                f"too few residents have usable trips: their noised count is below "
-                f"{math.ceil(threshold):,}, the minimum of {MINIMUM_RESIDENT_COUNT} plus a margin "
-                "for its noise; widen the filter, or raise epsilon to reduce the margin"
-            )
+        elif count < lower_limit or is_last_attempt:
+            self._stop_reason = f"too few residents have usable trips: {reason}"
 
 
 class MinimumCountSource:

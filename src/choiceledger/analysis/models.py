@@ -22,7 +22,6 @@ from choiceledger.model.expressions import (
     iterate_column_names,
     parse_data_expression,
 )
-from choiceledger.model.prediction import ChoicePredictor, Scenario
 from choiceledger.model.specification import IDENTIFIER_COLUMNS, Model, ModelError, parse_model
 from choiceledger.model.weights import WEIGHT_SUFFIX
 from choiceledger.queries.radial_code import FloatArray
@@ -57,15 +56,9 @@ class ModelAnalysis(Analysis):
         self.covariance_root = compute_covariance_root(fit)
         self.column_names = merge_column_names(model.column_names)
         self.selects_residents = has_selection(model) or fit.can_omit_trips is True
-        self.max_weight = model.max_weight if model.weight_column else None
 
     def find_usable_trips(self, diaries: Diaries) -> Flags:
         return find_choice_trips(self.model, diaries)
-
-    def create_predictor(
-        self, scenarios: Sequence[Scenario], *, shares_draws: bool = False
-    ) -> ChoicePredictor:
-        return ChoicePredictor(self.model, scenarios, shares_draws=shares_draws)
 
     def create_ratio(
         self, name: str, denominator: str, total: float | None = None, cost: float = 1.0

@@ -33,4 +33,7 @@ def widen_row(
             lower=row.value - factor * (row.value - row.lower),
             upper=row.value + factor * (row.upper - row.value),
         )
+    if row.value is not None and row.all_residents:
+        lower, upper = (row.value + factor * (limit - row.value) for limit in row.all_residents)
+        row = msgspec.structs.replace(row, all_residents=(lower, upper))
     return msgspec.structs.replace(row, p_value=p_value)

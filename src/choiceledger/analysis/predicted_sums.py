@@ -36,7 +36,6 @@ class PredictedSums:
     """Weighted sums over the predicted trips. The leading axes are (resident, segment).
 
     Attributes:
-        lengths: shape (resident_count,), the numbers of trips with a positive weight.
         trips, undefined_trips: a last axis of size 1. A trip is undefined, and left out of the
             other sums, if some scenario gives it no probabilities or no value.
         choices: the last axis is the alternative.
@@ -44,7 +43,6 @@ class PredictedSums:
         gradients: those of predictions, with a last axis as in `ResidentSums`.
     """
 
-    lengths: FloatArray
     trips: FloatArray
     undefined_trips: FloatArray
     choices: FloatArray
@@ -77,7 +75,6 @@ class PredictionSummer:
         self._weights = compute_trip_weights(
             diaries, analysis.model.weight_column, analysis.model.max_weight
         )
-        self._trip_counts = 1.0 * (self._weights > 0)
         self._diaries = select_columns(diaries, analysis.column_names)
 
     def compute_sums(self, segmentations: Sequence[Segmentation]) -> list[PredictedSums]:
@@ -90,7 +87,6 @@ class PredictionSummer:
         predictions, is_usable, is_counted = self._sum_predictions(targets, design.is_usable)
         gradients = self._sum_gradients(targets, is_counted)
         results, weights = [], self._weights * is_counted
-        lengths = diaries.sum_by_resident(self._trip_counts * is_counted)
         for target, *predicted in zip(targets, predictions, gradients, strict=True):
             choices = np.concatenate(
                 [
@@ -102,7 +98,7 @@ class PredictionSummer:
             trips = choices.sum(axis=2, keepdims=True)
             undefined_trips = target.sum_trips(self._weights * (is_usable & ~is_counted))
             named_sums = map(self._split_categories, predicted)
-            results.append(PredictedSums(lengths, trips, undefined_trips, choices, *named_sums))
+            results.append(PredictedSums(trips, undefined_trips, choices, *named_sums))
         return results
 
     def _split_categories(self, sums: FloatArray) -> dict[str, FloatArray]:

@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from choiceledger.analysis import bounds, measures, rows
+from choiceledger.analysis import measures, norms, rows
 from choiceledger.analysis.handlers import (
     TOO_NOISY_ESTIMATE,
     Answer,
@@ -19,7 +19,6 @@ from choiceledger.analysis.handlers import (
     Rows,
 )
 from choiceledger.analysis.lognormal_surplus import TiltedPredictor, compute_skew_margins
-from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
 from choiceledger.analysis.minimum_count import COUNT_STAGE, MINIMUM_RESIDENT_COUNT, confirm_count
 from choiceledger.analysis.models import (
     ModelAnalysis,
@@ -27,33 +26,32 @@ from choiceledger.analysis.models import (
     parse_expression,
     validate_changed_columns,
 )
-from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
 from choiceledger.analysis.predicted_sums import PredictionSummer
-from choiceledger.analysis.ranges import RangeSearch
-from choiceledger.analysis.ratio_blocks import validate_size
+from choiceledger.analysis.ratio_estimates import RatioEstimate
+from choiceledger.analysis.ratio_queries import validate_size
 from choiceledger.analysis.ratio_sums import (
     SHARE_LIMITS,
-    UNLIMITED,
-    Limits,
+    SIZE_NAME,
     Ratio,
     RatioSource,
     ResidentSums,
 )
-from choiceledger.analysis.ratios import RatioEstimate, RatioSurvey
+from choiceledger.analysis.ratios import RatioEstimator
 from choiceledger.analysis.segments import Segmentation, validate_titles
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
 from choiceledger.model.prediction import ChoicePredictor, Scenario, TripPredictions
 from choiceledger.model.structure import Model
 from choiceledger.queries.blocks import Block, compute_sum_noise
+from choiceledger.queries.intervals import INTERVAL_Z
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate, JobContext, PredictionTask
-from choiceledger.queries.results import ResultTable
+from choiceledger.queries.results import ResultTable, get_prefix
 
 MAX_SCENARIO_COUNT = 16
 
 _SCENARIO_NAME = re.compile(r"\w[\w %+-]{0,63}")
-_UNDEFINED_RATIO = Ratio("undefined", "usable trips", (1, 1), cost=0.1)
+_UNDEFINED_RATIO = Ratio("undefined", "usable trips", (1, 1), cost=0.1, is_reported=False)
 _MIN_REPORTED_UNDEFINED_SHARE = 5e-4
 # Whether a resident has an undefined trip. It needs no clip bound, so it is always measured.
 _OMISSION_BLOCK = Block("omissions", 1, 0.5)
@@ -76,7 +74,7 @@ class Prediction(ModelAnalysis):
         super().__init__(task.fits[0], task.weight)
         self._scenarios = _parse_scenarios(task, self.model)
         self._surplus: measures.ConsumerSurplus | None = None
-        self._measures, self._column_ranges = self._create_measures(task), task.column_ranges
+        self._measures = self._create_measures(task)
         expressions = [item for measure in self._measures for item in measure.expressions]
         for scenario in self._scenarios.values():
             validate_changed_columns(self.model, tuple(scenario), expressions)
@@ -96,10 +94,8 @@ class Prediction(ModelAnalysis):
         validate_size(self._ratios)
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
-        search = self._create_range_search()
-        limited_ratios = self._limit_ratios(search)
-        survey = RatioSurvey(limited_ratios, self.max_weight)
-        if not (measurement := (yield from survey.measure_norms())):
+        estimator = RatioEstimator(self._ratios)
+        if not (yield from estimator.measure_scales()):
             return TOO_NOISY_ESTIMATE
         omissions = None
         if _UNDEFINED_RATIO in self._ratios:
@@ -107,35 +103,33 @@ class Prediction(ModelAnalysis):
             share = float(np.clip((noise / _OMISSION_NOISE) ** 2, *_OMISSION_SHARE_LIMITS))
             omissions = yield Query(_OMISSION_BLOCK.name, share, (_OMISSION_BLOCK,))
             release = omissions.releases[_OMISSION_BLOCK.name]
-            if bounds.detect_share(release, omissions.cohort_size) and not (
+            if norms.detect_share(release, omissions.cohort_size) and not (
                 yield from confirm_count(COUNT_STAGE, 1.0)
             ):
                 return _TOO_FEW_ESTIMATE
-        yield from survey.measure_centres()
-        yield from survey.measure_sums(measurement)
-        self._widen_surpluses(survey)
-        limits = {ratio.name: ratio.category_limits for ratio in limited_ratios}
+        yield from estimator.measure_centres()
+        yield from estimator.choose_caps()
+        yield from estimator.measure_sums()
+        self._widen_surpluses(estimator.estimates)
         tables = [
             _create_table(
-                _limit_sign(layout, limits[ratios[layout.output_names[0]].name]),
+                layout,
                 segmentation,
-                [survey.estimates[ratios[name].name] for name in layout.output_names],
+                [estimator.estimates[ratios[name].name] for name in layout.output_names],
             )
             for segmentation, ratios in self._output_ratios.items()
             for measure in self._measures
             for layout in measure.tables
         ]
-        warnings = []
+        warnings = rows.list_cap_warnings(estimator.list_caps())
         if omissions:
-            warnings = _list_warnings(survey.estimates[_UNDEFINED_RATIO.name], omissions)
-        return rows.create_estimate(
-            tables, warnings + survey.sizes.list_warnings() + search.list_warnings()
-        )
+            warnings[:0] = _list_warnings(estimator.estimates[_UNDEFINED_RATIO.name], omissions)
+        return rows.create_estimate(tables, estimator.last_answer, warnings)
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
         summer = PredictionSummer(
             self,
-            self.create_predictor([{}, *self._scenarios.values()]),
+            self._create_predictor([{}, *self._scenarios.values()]),
             self._compute_values,
             {output.name: output.category_count for output in self._outputs},
             diaries,
@@ -143,13 +137,10 @@ class Prediction(ModelAnalysis):
         )
         all_sums = summer.compute_sums(list(self._output_ratios))
         result = ResidentSums({_UNDEFINED_RATIO.name: all_sums[0].undefined_trips})
-        result.values[LENGTH_BLOCK_NAME] = all_sums[0].lengths
         usable_trips = all_sums[0].trips + all_sums[0].undefined_trips
         result.values[_UNDEFINED_RATIO.denominator] = usable_trips
         for sums, ratios in zip(all_sums, self._output_ratios.values(), strict=True):
             result.values[ratios["share"].denominator] = sums.trips
-            if members := ratios["share"].members:
-                result.values[members] = np.asarray(sums.trips > 0, np.float64)
             for name, ratio in ratios.items():
                 result.values[ratio.name] = sums.predictions[name]
                 result.gradients[ratio.name] = sums.gradients[name]
@@ -166,43 +157,19 @@ class Prediction(ModelAnalysis):
 
         return compute_blocks
 
-    def create_predictor(
-        self, scenarios: Sequence[Scenario], *, shares_draws: bool = False
-    ) -> ChoicePredictor:
+    def _create_predictor(self, scenarios: Sequence[Scenario]) -> ChoicePredictor:
         if self._surplus and (cost := self._surplus.tilted_cost):
-            return TiltedPredictor(self.model, scenarios, cost, shares_draws)
-        return super().create_predictor(scenarios, shares_draws=shares_draws)
+            return TiltedPredictor(self.model, scenarios, cost)
+        return ChoicePredictor(self.model, scenarios)
 
-    def _widen_surpluses(self, survey: RatioSurvey) -> None:
+    def _widen_surpluses(self, estimates: Mapping[str, RatioEstimate]) -> None:
         if not self._surplus:
             return
         for ratios, output, cost in itertools.product(
             self._output_ratios.values(), self._surplus.outputs, self._surplus.lognormal_costs
         ):
-            estimate = survey.estimates[ratios[output.name].name]
-            estimate.outlier_margins += compute_skew_margins(self, cost, estimate.gradients)
-
-    def check_ranges(self) -> None:
-        if (search := self._create_range_search()).open_names:
-            self._limit_ratios(search)
-            search.check_limits(", or cap the amount or the change, as in min(max(x, 0), 100)")
-
-    def _create_range_search(self) -> RangeSearch:
-        expressions = [item for measure in self._measures for item in measure.expressions]
-        return RangeSearch(self, self._column_ranges, [{}, *self._scenarios.values()], expressions)
-
-    def _limit_ratios(self, search: RangeSearch) -> list[Ratio]:
-        """Return the ratios with the ranges that the data dictionary implies."""
-        names = {
-            ratio: name
-            for ratios in self._output_ratios.values()
-            for name, ratio in ratios.items()
-            if ratio.limits == UNLIMITED
-        }
-        if not names:
-            return self._ratios
-        limited = dict(zip(names, search.limit_ratios(names, self._compute_values), strict=True))
-        return [limited.get(ratio, ratio) for ratio in self._ratios]
+            estimate = estimates[ratios[output.name].name]
+            estimate.margins += compute_skew_margins(self, cost, estimate.gradients)
 
     def _create_measures(self, task: PredictionTask) -> list[measures.Measure]:
         scenarios = self._scenarios
@@ -216,24 +183,25 @@ class Prediction(ModelAnalysis):
             if texts:
                 is_money = name == "revenue"
                 items.append(
-                    measures.ModeQuantity(self, scenarios, name, texts, has_surcharges=is_money)
+                    measures.ModeQuantity(
+                        self, scenarios, name, texts, task.column_ranges, has_surcharges=is_money
+                    )
                 )
         return items
 
     def _create_output_ratio(self, output: measures.Output, segmentation: Segmentation) -> Ratio:
         ratio = Ratio(
             segmentation.format_title(f"{output.name}:"),
-            SIZE_BLOCK_NAME,
+            SIZE_NAME,
             (segmentation.segment_count, output.category_count),
             total=output.total,
             gradient_count=self.covariance_root.shape[1],
             cost=output.cost,
-            limits=output.limits,
         )
         if not segmentation.column_names:
             return ratio
-        trips, members = map(segmentation.format_title, ("trips", "members"))
-        return dataclasses.replace(ratio, denominator=trips, members=members, counts_segments=True)
+        trips = segmentation.format_title("trips")
+        return dataclasses.replace(ratio, denominator=trips, members=trips)
 
     def _compute_values(self, predictions: TripPredictions) -> dict[str, FloatArray]:
         groups = (measure.compute_values(predictions) for measure in self._measures)
@@ -264,13 +232,6 @@ def _parse_scenarios(task: PredictionTask, model: Model) -> measures.Scenarios:
     }
 
 
-def _limit_sign(layout: measures.TableLayout, limits: Sequence[Limits]) -> measures.TableLayout:
-    """Keep noise from making a recorded quantity negative, if no trip's amount can be."""
-    if layout.prefix in ("revenue", "distance") and limits and min(limits)[0] >= 0:
-        return dataclasses.replace(layout, limits=(0.0, math.inf))
-    return layout
-
-
 def _create_table(
     layout: measures.TableLayout, segmentation: Segmentation, terms: Sequence[RatioEstimate]
 ) -> ResultTable:
@@ -286,16 +247,18 @@ def _create_table(
             rows.create_cell_row(name, keys, estimate, (segment, index), layout.limits)
         )
     key_names = (*segmentation.column_names, "mode")
-    return ResultTable(segmentation.format_title(layout.title), key_names, tuple(table_rows))
+    title = segmentation.format_title(layout.title)
+    estimands = rows.describe_estimands({get_prefix(layout.prefix): estimate})
+    return ResultTable(title, key_names, tuple(table_rows), estimands)
 
 
 def _list_warnings(undefined: RatioEstimate, omissions: Answer) -> list[str]:
     share, noise = undefined.values.item(), math.sqrt(undefined.noise_variances.item())
     release = omissions.releases[_OMISSION_BLOCK.name]
     [offset], resident_noise = release.sum_layers()
-    max_resident_share = min(offset + 0.5 + bounds.NORMAL_QUANTILE_95 * resident_noise, 1)
-    resident_share = bounds.detect_share(release, omissions.cohort_size)
-    if share > max(bounds.MIN_SIGNAL_RATIO * noise, _MIN_REPORTED_UNDEFINED_SHARE):
+    max_resident_share = min(offset + 0.5 + INTERVAL_Z * resident_noise, 1)
+    resident_share = norms.detect_share(release, omissions.cohort_size)
+    if share > max(norms.MIN_SIGNAL_RATIO * noise, _MIN_REPORTED_UNDEFINED_SHARE):
         subject = f"about {min(share, 1):.1%} of the trips are left out"
     elif resident_share > _MIN_REPORTED_UNDEFINED_SHARE:
         subject = f"about {resident_share:.1%} of the residents have trips that are left out"

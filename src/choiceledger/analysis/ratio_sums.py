@@ -7,20 +7,22 @@ from enum import StrEnum
 
 import numpy as np
 
-from choiceledger.analysis.bounds import compute_norms
+from choiceledger.analysis.cap_search import CAP_STAGE, compute_cap_words
 from choiceledger.analysis.handlers import Query, Rows
-from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME, compute_size_blocks
-from choiceledger.analysis.outliers import (
-    FULL_LENGTH_BLOCK_NAME,
-    LENGTH_BLOCK_NAME,
-    OUTLIER_BLOCK_NAME,
-    compute_outlier_words,
-)
+from choiceledger.analysis.norms import compute_norms
+from choiceledger.analysis.segment_counts import SEGMENT_STAGE, compute_segment_words
 from choiceledger.queries.radial_code import FloatArray
 
 Limits = tuple[float, float]
 
 UNLIMITED, SHARE_LIMITS, SHARE_DIFFERENCE_LIMITS = (-math.inf, math.inf), (0.0, 1.0), (-1.0, 1.0)
+# Keys of `ResidentSums.values`: the weighted number of usable trips, the number of all trips, and a
+# denominator that is 1 for every resident.
+SIZE_NAME, LENGTH_NAME, COHORT_NAME = "sizes", "lengths", "cohort"
+# Whether a resident's size is positive.
+NONEMPTY_NAME = "nonempty"
+# In this stage, a block holds the norm of its part.
+NORM_STAGE = "norms"
 
 
 @dataclass(frozen=True)
@@ -31,22 +33,20 @@ class Ratio:
         name: the numerators, shape (resident_count, *shape).
         denominator: shape (resident_count, *denominator_shape). Ratios may share it.
         shape: (segment_count, category_count).
-        unit: the magnitude that a ratio can have at most.
+        unit: the order of magnitude of the largest ratios.
         total: what the ratios of a segment add up to, if that is known.
-        members: if given, flags with the shape of the numerators. A cell is withheld unless its
-            noised count of members passes the test of `minimum_count`.
-        counts_segments: whether members has one flag per segment instead, for all of its cells.
-        shared_axes: the axes of shape along which the cells have one denominator.
-        grows_with_size: whether a resident's sums grow with the diary's length or weight.
+        members: if given, shape (resident_count, segment_count, 1), positive for the residents of a
+            segment. A segment is withheld unless it passes the test of `segment_counts`.
+        has_category_denominators: whether each category has its own denominator.
+        grows_with_size: whether a resident's sums grow with the diary's length.
+        counts_classes: whether the numerators count trips or residents by class. The cap then
+            holds a diary of mean size, so that a rare class is not an outlier.
         has_sampling_error: whether the ratios describe the population that the cohort samples.
         gradient_count: the number of derivatives of each sum in `ResidentSums.gradients`.
         cost: the ratio's part of the budget, relative to the other ratios' costs.
-        limits: if given, the range of one trip's value, and intervals allow for `outliers` in it.
-            If it is UNLIMITED, the range and the unit follow from the values' mean magnitude.
-        category_limits: if given, each category's range, which replaces limits.
-        has_fractional_denominators: whether a trip adds from 0 to 1 to a denominator, instead of 1.
-        allows_any_values: whether the region of an outage, and long diaries that have outliers,
-            may have any values within the limits. Otherwise they differ as residents do.
+        is_reported: whether a result shows the ratios. If not, their cap is not searched.
+        limits: the range of a trip's value, if it is known. Absent nodes, and a group that is
+            detected beyond the cap, may have any values in it.
     """
 
     name: str
@@ -55,28 +55,28 @@ class Ratio:
     unit: float = 1.0
     total: float | None = None
     members: str | None = None
-    counts_segments: bool = False
-    shared_axes: tuple[int, ...] = (1,)
+    has_category_denominators: bool = False
     grows_with_size: bool = True
+    counts_classes: bool = False
     has_sampling_error: bool = False
     gradient_count: int = 0
     cost: float = 1.0
+    is_reported: bool = True
     limits: Limits | None = None
-    category_limits: tuple[Limits, ...] = ()
-    has_fractional_denominators: bool = False
-    allows_any_values: bool = False
 
     @property
     def cell_count(self) -> int:
         return self.shape[0] * self.shape[1]
 
     @property
-    def member_count(self) -> int:
-        return self.shape[0] if self.counts_segments else self.cell_count
+    def is_per_resident(self) -> bool:
+        return self.denominator == COHORT_NAME
 
     @property
-    def denominator_shape(self) -> tuple[int, ...]:
-        return tuple(1 if axis in self.shared_axes else self.shape[axis] for axis in (0, 1))
+    def denominator_shape(self) -> tuple[int, int]:
+        if self.is_per_resident:
+            return 1, 1
+        return self.shape if self.has_category_denominators else (self.shape[0], 1)
 
 
 @dataclass(frozen=True)
@@ -84,8 +84,7 @@ class ResidentSums:
     """Each resident's sums over trips. They must not leave a node.
 
     Attributes:
-        values: includes each resident's weighted number of trips, as SIZE_BLOCK_NAME, and the
-            unweighted number, as LENGTH_BLOCK_NAME, if the `RatioSurvey` has a max_weight.
+        values: includes SIZE_NAME, and LENGTH_NAME if a ratio has limits.
         gradients: for the values that depend on a fit, with one more axis: their derivatives along
             the columns of a square root of the fit's covariance.
     """
@@ -98,12 +97,12 @@ class Part(StrEnum):
     """What a block holds of a ratio. A residual is numerator - centre * denominator.
 
     Pairs are the scaled numerators and then the denominators, so that both are clipped alike.
+    Squares are those of the capped residuals.
     """
 
     MEMBERS = "members"
     PAIRS = "pairs"
     RESIDUALS = "residuals"
-    RESIDUAL_NORMS = "residual_norms"
     DENOMINATORS = "denominators"
     SQUARES = "squares"
     GRADIENTS = "gradients"
@@ -113,42 +112,30 @@ class Part(StrEnum):
         return f"{self}:{shared_names.get(self, ratio.name)}"
 
 
-# In this stage the centres are 0, and every block but the members' holds the norm of its part.
-NORM_STAGE = "norms"
-
-
 class RatioSource:
-    """A `BlockSource` for the queries of `ratios.RatioSurvey`."""
+    """A `BlockSource` for the queries of `ratios.RatioEstimator`."""
 
     def __init__(self, ratios: Sequence[Ratio], sums: ResidentSums) -> None:
         self._parts = {part.format_name(ratio): (part, ratio) for ratio in ratios for part in Part}
-        self._sums = sums
+        sizes = sums.values[SIZE_NAME]
+        constants = {COHORT_NAME: np.ones_like(sizes), NONEMPTY_NAME: np.sign(sizes) - 0.5}
+        self._sums = ResidentSums(sums.values | constants, sums.gradients)
 
     def __call__(self, query: Query, rows: Rows) -> dict[str, FloatArray]:
-        blocks = compute_size_blocks(self._sums.values[SIZE_BLOCK_NAME][rows].ravel(), query)
+        blocks = {}
         for block in query.blocks:
-            if block.name == OUTLIER_BLOCK_NAME:
-                blocks[block.name] = self._compute_outlier_words(query, rows)
-            elif block.name in (LENGTH_BLOCK_NAME, FULL_LENGTH_BLOCK_NAME):
+            if block.name not in self._parts:
                 blocks[block.name] = self._sums.values[block.name][rows]
-            elif block.name not in blocks:
-                part, ratio = self._parts[block.name]
-                values = _compute_part(part, ratio, self._sums, query, rows)
-                is_norm = query.stage == NORM_STAGE and part is not Part.MEMBERS
-                is_norm |= part is Part.RESIDUAL_NORMS
-                blocks[block.name] = compute_norms(values) if is_norm else values
+                continue
+            values = _compute_part(*self._parts[block.name], self._sums, query, rows)
+            if query.stage == SEGMENT_STAGE:
+                values = compute_segment_words(block, values, query)
+            elif query.stage == CAP_STAGE:
+                values = compute_cap_words(block.name, compute_norms(values), query)
+            elif query.stage == NORM_STAGE:
+                values = compute_norms(values)
+            blocks[block.name] = values
         return blocks
-
-    def _compute_outlier_words(self, query: Query, rows: Rows) -> FloatArray:
-        """An argument with the name of a block of residuals holds their range."""
-        ranges, norms = [], []
-        for name, (part, ratio) in self._parts.items():
-            if part is Part.RESIDUALS and name in query.arguments:
-                ranges.append(query.arguments[name])
-                norms.append(compute_norms(_compute_part(part, ratio, self._sums, query, rows)))
-        [mean_size] = query.arguments[OUTLIER_BLOCK_NAME]
-        sizes = self._sums.values[SIZE_BLOCK_NAME][rows].ravel()
-        return compute_outlier_words(np.transpose(norms), np.array(ranges), sizes / mean_size)
 
 
 def _compute_part(
@@ -173,4 +160,7 @@ def _compute_part(
             values = values - centres[..., np.newaxis] * sums.gradients[ratio.denominator][rows]
         return np.asarray(values[:, is_released])
     values = (values - centres * denominators)[:, is_released]
-    return np.asarray(np.square(values) if part is Part.SQUARES else values)
+    if part is Part.SQUARES:
+        [cap] = query.arguments[part.format_name(ratio)]
+        values = np.square(values * (cap / np.maximum(compute_norms(values), cap))[:, np.newaxis])
+    return np.asarray(values)

@@ -39,7 +39,7 @@ def describe_task(task: Task) -> TaskHandler:
 
 def create_planner(task: Task, context: JobContext) -> Planner:
     handler, context = describe_task(task), _apply_minimums(context)
-    if handler.selects_residents:
+    if handler.counts_residents:
         return MinimumCountPlanner(handler, context)
     return handler.create_planner(context)
 

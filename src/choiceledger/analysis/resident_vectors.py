@@ -17,7 +17,7 @@ def create_vector_source(
     task: Task, diaries: Diaries, generator: np.random.Generator
 ) -> VectorSource:
     handler = describe_task(task)
-    if handler.selects_residents:
+    if handler.counts_residents:
         return MinimumCountSource(handler, diaries, generator)
     return handler.create_vector_source(diaries, generator)
 

@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 import scipy
 
-from choiceledger.analysis import bounds, rows
+from choiceledger.analysis import norms, rows
 from choiceledger.analysis.active_bounds import ActiveBounds, find_inward_signs
 from choiceledger.analysis.base_scores import (
     NORM_BLOCK_NAME,
@@ -27,10 +27,11 @@ from choiceledger.analysis.base_scores import (
 )
 from choiceledger.analysis.handlers import Answer, Flags, Query, QuerySequence
 from choiceledger.model.structure import Model
-from choiceledger.queries.blocks import Block, count_words
+from choiceledger.queries.blocks import Block, Release, count_words
+from choiceledger.queries.clipped_mean import estimate_clipped_mean
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import MAX_WORD_COUNT
-from choiceledger.queries.results import ResultRow
+from choiceledger.queries.results import Estimand, ResultRow
 
 SCALE_STAGE, HESSIAN_STAGE, SCORE_STAGE = "scales", "hessian", "scores"
 NO_MAXIMUM_NOTE = "the fit is too far from the maximum on this term's present trips"
@@ -54,6 +55,9 @@ _BASE_SCORE_COSTS = 0.1, 0.5
 # enters each result to first order.
 _BOUNDED_SHARE, _BOUNDED_COST = 0.45, 1.5
 _MAX_STEP_COUNT = 6
+# In standard deviations of the noise, the residents whom a Hessian may clip: in the fit's block,
+# and in a candidate's row.
+_BASE_CAPPED_SCORE, _ROW_CAPPED_SCORE = 4.0, 1.0
 # Of a candidate's score, relative to its error: the bias that needs a Newton step, and the bias
 # that leaves the candidate without a result.
 _STEP_BIAS, _MAX_BIAS = 0.25, 1.0
@@ -74,6 +78,8 @@ _MIN_EIGENVALUE = 1e-2
 _CANCELLATION_ERROR = 1e-6
 # The Hessian queries scale it to 1. Far less means that noise hides the residents who have it.
 _MIN_INFORMATION = 0.25
+# In standard deviations of a layer's noise.
+_SATURATION_SCORE = 4.5
 # The lowest clip bound of a score, relative to the mean magnitude that the model expects of a trip.
 _TRIP_SCORE_FACTOR = 2.0
 
@@ -87,6 +93,7 @@ class ScoreTests:
 
     Attributes:
         active_fractions: by name, the fraction of the residents who determine a candidate's row.
+        estimands: by name, what the row's interval covers.
     """
 
     def __init__(
@@ -100,6 +107,7 @@ class ScoreTests:
         self._base_score = BaseScore(np.zeros(len(values)))
         self._step_count = 0
         self.active_fractions: dict[str, float] = {}
+        self.estimands: dict[str, Estimand] = {}
         self._covariance_root, self._size = covariance_root, len(covariance_root)
         self._names = list(names)
         self._probes = scipy.linalg.block_diag(covariance_root, np.zeros((len(names), 0)))
@@ -117,7 +125,7 @@ class ScoreTests:
     def run_queries(self, resident_count: int) -> QuerySequence[dict[str, ResultRow]]:
         """Return the rows of the candidates that vary by more than the noise."""
         self._probes *= math.sqrt(resident_count)
-        blocks = [bounds.create_norm_block("trace")]
+        blocks = [norms.create_norm_block("trace")]
         blocks += [
             msgspec.structs.replace(_VARIANCE_BLOCK, name=f"variance {name}")
             for name in self._names
@@ -149,7 +157,7 @@ class ScoreTests:
         return Query(stage, share, tuple(blocks), arguments)
 
     def _record_scales(self, answer: Answer) -> None:
-        trace, *variances = map(bounds.estimate_mean_norm, answer.releases.values())
+        trace, *variances = map(norms.estimate_mean_norm, answer.releases.values())
         is_detected = np.multiply(variances, trace) > 0
         self._names = list(itertools.compress(self._names, is_detected))
         candidates = np.eye(len(variances))[:, is_detected] / np.sqrt(variances)[is_detected]
@@ -161,7 +169,7 @@ class ScoreTests:
         """Return whether every direction stood clear of the noise. Repeat after a Newton step."""
         size, count = self._size, len(self._names)
         entry_count = size * (size + 1) // 2
-        squares = [bounds.create_norm_block(f"squares {name}", cost=0.15) for name in self._names]
+        squares = [norms.create_norm_block(f"squares {name}", cost=0.15) for name in self._names]
         base = _create_hessian_block(
             "hessian", entry_count, size, MAX_WORD_COUNT // 2, _BASE_COST * count**0.5
         )
@@ -173,7 +181,7 @@ class ScoreTests:
             msgspec.structs.replace(
                 base_score, first_knot=base_score.first_knot * self._base_score.scale
             ),
-            bounds.create_norm_block(NORM_BLOCK_NAME, cost=_BASE_NORM_COST * count**0.5),
+            norms.create_norm_block(NORM_BLOCK_NAME, cost=_BASE_NORM_COST * count**0.5),
         ]
         base_blocks = [base, *score_blocks]
         spare_count = MAX_WORD_COUNT - count_words([*base_blocks, *squares])
@@ -193,10 +201,10 @@ class ScoreTests:
         releases = answer.releases
         size, hessian = self._size, np.zeros((self._size, self._size))
         # Later queries correct the fit's block's errors, so it needs low noise more than low bias.
-        hessian[np.tril_indices(size)], base_noise = bounds.estimate_rough_mean(
-            releases["hessian"], margin=0
+        hessian[np.tril_indices(size)], base_noise = _read_mean(
+            releases["hessian"], _BASE_CAPPED_SCORE
         )
-        means = [bounds.estimate_rough_mean(releases[f"hessian {name}"]) for name in self._names]
+        means = [_read_mean(releases[f"hessian {name}"]) for name in self._names]
         entries, noises = (np.array(item) for item in zip(*means, strict=True))
         base_noise, noises = base_noise + _ROUNDING_ERROR, noises + _ROUNDING_ERROR
         # Noise moves an eigenvalue by up to this much.
@@ -222,7 +230,7 @@ class ScoreTests:
         transform[:, size:] /= np.sqrt(information)
         self._probes, self._whitening = self._probes @ transform, whitening
         squares = [
-            bounds.estimate_mean_norm(releases[key]) if key in releases else 0.0
+            norms.estimate_mean_norm(releases[key]) if key in releases else 0.0
             for key in (f"squares {name}" for name in self._names)
         ]
         self._score_scales = np.sqrt(squares / np.maximum(diagonal, floors))
@@ -295,30 +303,32 @@ class ScoreTests:
     def _create_row(self, index: int, answer: Answer) -> ResultRow:
         name = self._names[index]
         releases = {part: answer.releases[f"{part} {name}"] for part in _SCORE_COSTS}
-        [information], information_noise = bounds.estimate_rough_mean(releases["information"])
+        [information], information_noise = _read_mean(releases["information"])
         # A rare choice gives a few residents large scores, which no release of norms shows. The
         # model expects them on the trips of many residents, so the bound follows from the model.
-        cubes = bounds.estimate_mean_norm(releases["cubes"], margin=1)
+        cubes = norms.estimate_mean_norm(releases["cubes"])
         bound = _TRIP_SCORE_FACTOR * cubes / max(information, _MIN_INFORMATION)
-        [score], noise = bounds.estimate_mean(releases["scores"], releases["score_norms"], bound)
+        mean = norms.estimate_scores(releases["scores"], releases["score_norms"], bound)
+        [score], [noise] = mean.values, mean.error
         [squares] = np.maximum(
-            bounds.estimate_rough_mean(releases["squares"])[0],
-            bounds.sum_to_bound(releases["squares"], bound**2)[0],
+            estimate_clipped_mean(releases["squares"]).values,
+            estimate_clipped_mean(releases["squares"], min_cap=bound**2).values,
         )
         variance = max(squares - score**2, 0)
-        fraction = bounds.estimate_active_fraction(
-            bounds.estimate_mean_norm(releases["score_norms"]), squares, releases["squares"]
+        fraction = norms.estimate_active_fraction(
+            norms.estimate_mean_norm(releases["score_norms"]), squares, releases["squares"]
         )
-        fraction = min(fraction, bounds.estimate_effective_fraction(releases["information"]))
+        fraction = min(fraction, norms.estimate_effective_fraction(releases["information"]))
         self.active_fractions[name] = fraction
         [absence_variance] = releases["scores"].absence.compute_variances(
             np.array([variance]), fraction
         )
         noise, base = math.hypot(noise, self._direction_errors[index]), self._base_score
-        deviation = math.sqrt(variance / answer.cohort_size + absence_variance)
+        deviation, absence_error = math.sqrt(variance / answer.cohort_size), absence_variance**0.5
         if self._active_bounds:
             score, factor, added_noise = self._active_bounds.adjust_score(index, score)
             noise, deviation = math.hypot(factor**2 * noise, added_noise), factor * deviation
+            absence_error *= factor
         error = math.hypot(deviation, noise)
         if base.is_hidden:
             return ResultRow(name, (name,), None, note=rows.TOO_NOISY_NOTE)
@@ -329,26 +339,46 @@ class ScoreTests:
         step = self._probes[len(self._values) :, self._size + index].sum()
         rounding = _ROUNDING_ERROR + _CANCELLATION_ERROR * (step / self._first_steps[index]) ** 2
         row = ResultRow(name, (name,), None, note=rows.TOO_NOISY_NOTE)
-        is_saturated = any(
-            bounds.count_detected_layers(release) == len(release.knots)
-            for release in releases.values()
-        )
-        if is_saturated:
+        if any(_is_saturated(release) for release in releases.values()):
             return row
         is_resolved = information > _MIN_INFORMATION
         # What remains of the candidate's loadings adds to the information, but not to the score.
-        loadings, loading_noise = bounds.estimate_rough_mean(answer.releases[f"hessian {name}"])
+        loadings, loading_noise = _read_mean(answer.releases[f"hessian {name}"])
         square = float(loadings[:-1] @ loadings[:-1])
         excess = max(square - self._size * loading_noise**2, 0)
         information -= excess
         information_noise = math.hypot(
             information_noise, 2 * loading_noise * math.sqrt(excess), self._base_error * excess / 2
         )
-        if is_resolved and information > bounds.MIN_SIGNAL_RATIO * (information_noise + rounding):
+        if is_resolved and information > norms.MIN_SIGNAL_RATIO * (information_noise + rounding):
             factor = step / information
             deviations = np.hypot([noise, error], score * information_noise / information)
             row = rows.create_row(name, [name], factor * score, *factor * deviations)
+            if answer.eligible_count > answer.cohort_size:
+                total_error = factor * math.hypot(deviations[1], absence_error)
+                interval = rows.compute_interval(factor * score, total_error)
+                row = msgspec.structs.replace(row, all_residents=interval)
+        cap = mean.cap / math.sqrt(max(squares, _ROUNDING_ERROR**2))
+        self.estimands[name] = Estimand(
+            f"the one-step estimate, with each resident's score capped at {cap:.3g} times the "
+            "scores' root mean square",
+            cap,
+        )
         return msgspec.structs.replace(row, p_value=rows.compute_p_value(score / error))
+
+
+def _read_mean(
+    release: Release, capped_score: float = _ROW_CAPPED_SCORE
+) -> tuple[FloatArray, float]:
+    mean = estimate_clipped_mean(
+        release, capped_share=capped_score * norms.get_share_noise(release)
+    )
+    return mean.values, math.sqrt(mean.variance.mean())
+
+
+def _is_saturated(release: Release) -> bool:
+    """Return whether the last layer holds residents, so that others may lie far beyond it."""
+    return bool(abs(release.layers[-1, 0]) > _SATURATION_SCORE * release.noise[-1])
 
 
 def _find_free_basis(rows: FloatArray) -> FloatArray:
@@ -370,7 +400,7 @@ def _create_score_block(part: str, name: str, scale: float) -> Block:
     """scale is the standard deviation of a resident's score."""
     cost, block_name = _SCORE_COSTS[part], f"{part} {name}"
     if part == "cubes":
-        return bounds.create_norm_block(block_name, 8 * scale, cost)
+        return norms.create_norm_block(block_name, 8 * scale, cost)
     unit = {"information": 1.0, "squares": scale**2}.get(part, scale)
     block = Block(block_name, 1, unit / 4, cost, _MAX_LAYER_COUNT + 6 * (part == "squares"))
-    return bounds.add_weights(block, (part == "scores") * 8 * scale)
+    return norms.add_weights(block, (part == "scores") * 8 * scale)

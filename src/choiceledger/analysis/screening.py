@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.analysis import bounds, rows
+from choiceledger.analysis import norms, rows
 from choiceledger.analysis.base_scores import NORM_BLOCK_NAME, SCORE_BLOCK_NAME
 from choiceledger.analysis.handlers import (
     Answer,
@@ -45,7 +45,7 @@ from choiceledger.model.structure import Coefficient, Model, Parameter
 from choiceledger.queries.blocks import Block
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CANDIDATE_COUNT, Estimate, JobContext, ScreeningTask
-from choiceledger.queries.results import ResultRow, ResultTable
+from choiceledger.queries.results import Estimand, ResultRow, ResultTable
 
 MAX_TERM_COUNT = 20
 
@@ -92,11 +92,12 @@ class Screening(ModelAnalysis):
         blocks = tuple(Block(f"omitted {name}", 1, 0.5) for name in self.term_names)
         answer = yield Query(_OMISSION_STAGE, _OMISSION_SHARE, blocks)
         shares = {
-            name: bounds.detect_share(release, answer.cohort_size)
+            name: norms.detect_share(release, answer.cohort_size)
             for name, release in zip(self.term_names, answer.releases.values(), strict=True)
         }
         groups = [[name] for name, share in shares.items() if share]
         groups += filter(None, [[name for name, share in shares.items() if not share]])
+        estimands: dict[str, Estimand] = {}
         tested: dict[str, tuple[ResultRow, float, Answer]] = {}
         remaining_count = len(self.term_names)
         notes = dict.fromkeys(self.term_names, rows.TOO_NOISY_NOTE)
@@ -110,6 +111,7 @@ class Screening(ModelAnalysis):
             sequence = tests.run_queries(context.resident_count)
             indexes = [float(self.term_names.index(name)) for name in names]
             group, answer = yield from run_group(sequence, {"terms": indexes}, share)
+            estimands |= tests.estimands
             tested |= {x: (row, tests.active_fractions[x], answer) for x, row in group.items()}
         table_rows = tuple(
             widen_row(*tested[name], answer)
@@ -128,8 +130,8 @@ class Screening(ModelAnalysis):
             for row in table_rows
             if row.note == NO_MAXIMUM_NOTE
         ]
-        table = ResultTable("Candidate terms", ("term",), table_rows)
-        return rows.create_estimate([table], warnings)
+        table = ResultTable("Candidate terms", ("term",), table_rows, estimands)
+        return rows.create_estimate([table], answer, warnings)
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
         diaries = select_columns(diaries, self.column_names)
@@ -203,7 +205,7 @@ class _ScreeningSource:
         if query.stage == HESSIAN_STAGE:
             blocks["hessian"] = hessians[:, *np.tril_indices(size)]
             blocks[SCORE_BLOCK_NAME] = base_scores
-            blocks[NORM_BLOCK_NAME] = bounds.compute_norms(base_scores)
+            blocks[NORM_BLOCK_NAME] = norms.compute_norms(base_scores)
         else:
             cubes = self._select_trips(rows).sum_cubes(_DIFFERENCE_STEP * probes[size:])
             parts |= {"scores": scores, "score_norms": np.abs(scores), "information": information}

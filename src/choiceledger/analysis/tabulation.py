@@ -9,7 +9,6 @@ import numpy as np
 from choiceledger.analysis import rows
 from choiceledger.analysis.handlers import (
     Analysis,
-    Answer,
     BlockSource,
     Flags,
     Query,
@@ -17,19 +16,19 @@ from choiceledger.analysis.handlers import (
     Rows,
     run_group,
 )
-from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
 from choiceledger.analysis.models import merge_column_names, parse_expression, select_columns
-from choiceledger.analysis.outliers import FULL_LENGTH_BLOCK_NAME, LENGTH_BLOCK_NAME
-from choiceledger.analysis.ratio_blocks import count_max_words, validate_size
+from choiceledger.analysis.noise_forecast import TableForecast, forecast_noise
+from choiceledger.analysis.ratio_queries import count_max_words, validate_size
 from choiceledger.analysis.ratio_sums import (
+    COHORT_NAME,
+    LENGTH_NAME,
     SHARE_LIMITS,
-    UNLIMITED,
-    Limits,
+    SIZE_NAME,
     Ratio,
     RatioSource,
     ResidentSums,
 )
-from choiceledger.analysis.ratios import RatioSurvey
+from choiceledger.analysis.ratios import RatioEstimator
 from choiceledger.analysis.segments import Segmentation, SegmentSums, validate_titles
 from choiceledger.model.arithmetic import clip_values
 from choiceledger.model.columns import ColumnReader
@@ -49,17 +48,13 @@ from choiceledger.queries.records import (
 )
 from choiceledger.queries.results import ResultTable
 
-# A denominator that is 1 for every resident.
-_COHORT_NAME = "cohort"
 _MAX_EXPECTED_WEIGHT = 1024.0
 # The clip bounds of a smaller range, and their squares, could underflow.
 _MIN_RANGE_MAGNITUDE = 1e-15
 # The result must fit into one ledger entry. Each row has this many bytes besides its segment's.
-_MAX_RESULT_BYTES, _ROW_BYTES = 13_000_000, 125
+_MAX_RESULT_BYTES, _ROW_BYTES = 14_000_000, 160
 # The argument with the index of the tables that a query measures.
 _GROUP_NAME = "group"
-# Of the remaining budget, for the sizes after a change that no group has measured.
-_SIZE_GROUP_SHARE = 0.25
 
 
 class Tabulation(Analysis):
@@ -67,7 +62,7 @@ class Tabulation(Analysis):
     parameter_names, parameter_values = ("unused",), (0.0,)
 
     def __init__(self, task: TabulationTask) -> None:
-        self._max_weight = task.weight.maximum if task.weight else None
+        self._max_weight = task.weight.maximum if task.weight else 1.0
         self._weight = (task.weight.column, task.weight.maximum) if task.weight else (None, 1.0)
         self._filter = ONE if task.filter is None else parse_expression(task.filter, "filter")
         self._tables = [_create_table(definition, task.weight) for definition in task.tables]
@@ -83,7 +78,6 @@ class Tabulation(Analysis):
                 "for fewer cells in one job"
             )
         self._groups = _group_tables(self._tables)
-        self._size_table = _CountTable(Segmentation(()), task.weight)
         names = [
             item.column
             for table in task.tables
@@ -91,34 +85,42 @@ class Tabulation(Analysis):
             if item
         ]
         self.column_names = merge_column_names(names, [self._filter])
-        # Without a filter or a weight, the test of each cell's count is the first release.
-        self._is_filtered = task.filter is not None
-        self.selects_residents = self._is_filtered or task.weight is not None
+        self.selects_residents = task.filter is not None or task.weight is not None
+
+    @property
+    def counts_residents(self) -> bool:
+        """Without a filter or a weight, the count of each segment is the first release."""
+        return self.selects_residents
 
     def find_usable_trips(self, diaries: Diaries) -> Flags:
         return self._compute_weights(diaries) > 0
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
-        surveys, warnings, remaining_count = [], list[str](), len(self._tables)
+        estimators, remaining_count = [], len(self._tables)
         for index, group in enumerate(self._groups):
-            survey, answer = yield from self._measure_group(index, len(group) / remaining_count)
-            surveys.append((survey, answer.changed_count))
-            warnings, remaining_count = (
-                warnings or survey.sizes.list_warnings(),
-                remaining_count - len(group),
-            )
-        # A group without a measurable cell skips its main query, which measures the sizes.
-        outdated = [x for x in surveys if x[0].cohort_size and x[1] < answer.changed_count]
-        if outdated and not survey.cohort_size:
-            survey, answer = yield from self._measure_group(len(self._groups), _SIZE_GROUP_SHARE)
-        for earlier, changed_count in outdated if survey.cohort_size else ():
-            share = (answer.changed_count - changed_count) / answer.eligible_count
-            earlier.update_sizes(survey.sizes, share)
+            estimators.append(RatioEstimator(_list_ratios(group), self._max_weight))
+            sequence, arguments = estimators[-1].run_queries(), {_GROUP_NAME: [float(index)]}
+            _, answer = yield from run_group(sequence, arguments, len(group) / remaining_count)
+            remaining_count -= len(group)
         tables = []
-        for group, (survey, changed_count) in zip(self._groups, surveys, strict=True):
-            survey.update_population(answer.changed_count - changed_count, answer.eligible_count)
-            tables += [table.create_result(survey) for table in group]
-        return rows.create_estimate(tables, warnings)
+        for group, estimator in zip(self._groups, estimators, strict=True):
+            estimator.allow_for_departures(answer)
+            tables += [table.create_result(estimator, answer.eligible_count) for table in group]
+        caps = [cap for estimator in estimators for cap in estimator.list_caps()]
+        answers = [estimator.last_answer for estimator in estimators if estimator.last_answer]
+        last_answer = answers[-1] if answers else None
+        return rows.create_estimate(tables, last_answer, rows.list_cap_warnings(caps))
+
+    def forecast_noise(self, context: JobContext) -> list[TableForecast]:
+        forecasts = []
+        for group in self._groups:
+            ratios = [
+                (table.title, statistic, ratio)
+                for table in group
+                for statistic, ratio in zip(table.statistics, table.ratios, strict=True)
+            ]
+            forecasts += forecast_noise(ratios, context, len(group) / len(self._tables))
+        return forecasts
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
         if len(self._groups) == 1:
@@ -128,29 +130,15 @@ class Tabulation(Analysis):
         # The sums of all groups would take up to half a megabyte for each resident.
         def compute_blocks(query: Query, rows: Rows) -> Mapping[str, FloatArray]:
             [index] = query.arguments[_GROUP_NAME]
-            source = self._create_source(
-                self._get_group(int(index)), diaries.select_residents(rows)
-            )
+            source = self._create_source(self._groups[int(index)], diaries.select_residents(rows))
             return source(query, np.arange(len(rows)))
 
         return compute_blocks
 
-    def _get_group(self, index: int) -> Sequence["_Table"]:
-        """The index after the last group's gives an overall count, which is not reported."""
-        return self._groups[index] if index < len(self._groups) else [self._size_table]
-
-    def _measure_group(self, index: int, share: float) -> QuerySequence[tuple[RatioSurvey, Answer]]:
-        ratios, measures_sizes = _list_ratios(self._get_group(index)), len(self._groups) > 1
-        survey = RatioSurvey(ratios, self._max_weight, self._is_filtered, measures_sizes)
-        _, answer = yield from run_group(survey.run_queries(), {_GROUP_NAME: [float(index)]}, share)
-        return survey, answer
-
     def _create_source(self, tables: Sequence["_Table"], diaries: Diaries) -> RatioSource:
         trips = _WeightedTrips(diaries, self._compute_weights(diaries))
         sizes = diaries.sum_by_resident(trips.weights).reshape(-1, 1, 1)
-        sums = {SIZE_BLOCK_NAME: sizes, _COHORT_NAME: np.ones_like(sizes)}
-        sums[LENGTH_BLOCK_NAME] = diaries.sum_by_resident(1.0 * (trips.weights > 0))
-        sums[FULL_LENGTH_BLOCK_NAME] = 1.0 * np.diff(diaries.offsets)
+        sums = {SIZE_NAME: sizes, LENGTH_NAME: 1.0 * np.diff(diaries.offsets)}
         for table in tables:
             sums |= table.compute_sums(trips)
         return RatioSource(_list_ratios(tables), ResidentSums(sums))
@@ -169,7 +157,9 @@ class _WeightedTrips:
 
 
 class _CountTable:
-    """Each segment's part of the residents and of the trips, reported as totals."""
+    """Each segment's mean number of residents and of trips per resident, reported as totals."""
+
+    statistics = "residents", "trips"
 
     def __init__(self, segmentation: Segmentation, weight: Weight | None) -> None:
         self._segmentation = segmentation
@@ -177,19 +167,18 @@ class _CountTable:
         shape = segmentation.segment_count, 1
         self.result_bytes = 2 * segmentation.segment_count * (segmentation.row_bytes + _ROW_BYTES)
         residents, trips = (
-            replace(_create_ratio(self.title, name, shape), shared_axes=(0, 1), cost=0.5)
-            for name in ("residents", "trips")
+            replace(
+                _create_ratio(self.title, name, shape),
+                denominator=COHORT_NAME,
+                unit=_MAX_EXPECTED_WEIGHT if weight else 1.0,
+                has_sampling_error=bool(segmentation.column_names),
+                cost=0.5,
+            )
+            for name in self.statistics
         )
-        residents = replace(residents, limits=SHARE_LIMITS)
-        trips = replace(trips, limits=SHARE_LIMITS if segmentation.column_names else None)
-        self._is_weighted = weight is not None
-        if weight:
-            limits = (0.0, weight.maximum) if math.isfinite(weight.maximum) else UNLIMITED
-            residents = replace(residents, unit=_MAX_EXPECTED_WEIGHT, limits=limits)
-        self.ratios = [
-            replace(residents, denominator=_COHORT_NAME, grows_with_size=False),
-            replace(trips, denominator=SIZE_BLOCK_NAME),
-        ]
+        self._max_weight = weight.maximum if weight else 1.0
+        limits = (0.0, self._max_weight) if math.isfinite(self._max_weight) else None
+        self.ratios = [replace(residents, grows_with_size=False, limits=limits), trips]
 
     def compute_sums(self, trips: _WeightedTrips) -> dict[str, FloatArray]:
         segments = SegmentSums(self._segmentation, trips.diaries)
@@ -197,35 +186,34 @@ class _CountTable:
         mean_weights = totals / np.maximum(counts, 1)
         return _name_sums(self.title, counts, residents=mean_weights, trips=totals)
 
-    def create_result(self, survey: RatioSurvey) -> ResultTable:
-        segmentation, table_rows = self._segmentation, []
-        for segment, keys in enumerate(segmentation.keys):
-            residents, trips = (
+    def create_result(self, estimator: RatioEstimator, eligible_count: int) -> ResultTable:
+        answer, segmentation = estimator.last_answer, self._segmentation
+        answered_share = answer.represented_count / answer.eligible_count if answer else 1.0
+        residents, trips = (estimator.estimates[ratio.name] for ratio in self.ratios)
+        estimates, maxima = {"residents": residents, "trips": trips}, (self._max_weight, math.inf)
+        table_rows = tuple(
+            rows.convert_to_total(
                 rows.create_cell_row(
                     segmentation.format_name(name, segment),
                     (*keys, name),
-                    survey.estimates[ratio.name],
+                    estimate,
                     (segment, 0),
-                    (
-                        0.0,
-                        math.inf
-                        if ratio.grows_with_size or self._is_weighted
-                        else survey.eligible_count,
-                    ),
-                    survey.eligible_count,
-                )
-                for name, ratio in zip(("residents", "trips"), self.ratios, strict=True)
+                    (0.0, maximum),
+                ),
+                answered_share * eligible_count,
+                eligible_count,
             )
-            if not segmentation.column_names and trips.note != rows.WITHHELD_NOTE:
-                # The only segment has all of the trips.
-                total = survey.eligible_count
-                trips = rows.create_row(trips.name, trips.keys, total, 0, 0) if total else trips
-            table_rows += [residents, rows.create_total_row(trips, survey.sizes)]
-        return ResultTable(self.title, (*segmentation.column_names, "count"), tuple(table_rows))
+            for segment, keys in enumerate(segmentation.keys)
+            for (name, estimate), maximum in zip(estimates.items(), maxima, strict=True)
+        )
+        estimands = rows.describe_estimands(estimates, "total")
+        return ResultTable(self.title, (*segmentation.column_names, "count"), table_rows, estimands)
 
 
 class _ShareTable:
     """The shares of a variable's classes among the trips that have one."""
+
+    statistics = ("share",)
 
     def __init__(self, definition: TableDefinition, variable: Classification) -> None:
         self._column = variable.column
@@ -236,16 +224,16 @@ class _ShareTable:
         self.title = self._segmentation.format_title(f"Shares of {variable.column}")
         self.result_bytes = self._cells.segment_count * (self._cells.row_bytes + _ROW_BYTES)
         self._scope = definition.is_partial * f" (among {', '.join(variable.labels)})"
-        self.ratios = [_create_ratio(self.title, "trips", self._shape, total=1.0)]
+        self.ratios = [replace(_create_ratio(self.title, "trips", self._shape), total=1.0)]
 
     def compute_sums(self, trips: _WeightedTrips) -> dict[str, FloatArray]:
         counts = SegmentSums(self._cells, trips.diaries).sum_trips(trips.weights)
         counts = counts.reshape(-1, *self._shape)
         denominators = counts.sum(axis=2, keepdims=True)
-        return _name_sums(self.title, counts, denominators=denominators, trips=counts)
+        return _name_sums(self.title, denominators, denominators=denominators, trips=counts)
 
-    def create_result(self, survey: RatioSurvey) -> ResultTable:
-        estimate = survey.estimates[self.ratios[0].name].constrain_shares()
+    def create_result(self, estimator: RatioEstimator, eligible_count: int) -> ResultTable:
+        estimate = estimator.estimates[self.ratios[0].name].constrain_shares()
         table_rows = tuple(
             rows.create_cell_row(
                 self._segmentation.format_name(f"share.{self._column}.{keys[-1]}", segment),
@@ -258,11 +246,16 @@ class _ShareTable:
                 np.ndindex(self._shape), self._cells.keys, strict=True
             )
         )
-        return ResultTable(self.title + self._scope, self._cells.column_names, table_rows)
+        estimands = rows.describe_estimands({"share": estimate}, "share of the trips")
+        return ResultTable(
+            self.title + self._scope, self._cells.column_names, table_rows, estimands
+        )
 
 
 class _MeanTable:
     """The mean of a column over the trips on which it lies in its range."""
+
+    statistics = ("mean",)
 
     def __init__(
         self, definition: TableDefinition, variable: Classification, names_range: bool = False
@@ -288,7 +281,8 @@ class _MeanTable:
         scope = " (only values from {:.12g} to {:.12g})".format(*self._limits)
         self._scope = (definition.is_partial and not names_range) * scope
         shape, unit = (segmentation.segment_count, 1), max(map(abs, self._limits))
-        self.ratios = [_create_ratio(self.title, "values", shape, unit=unit, limits=self._limits)]
+        ratio = _create_ratio(self.title, "values", shape)
+        self.ratios = [replace(ratio, unit=unit, limits=self._limits, counts_classes=False)]
 
     def compute_sums(self, trips: _WeightedTrips) -> dict[str, FloatArray]:
         values = ColumnReader(trips.diaries).evaluate_expression(Column(self._column))
@@ -298,19 +292,21 @@ class _MeanTable:
         counts, sums = segments.sum_trips(weights), segments.sum_trips(clipped * weights)
         return _name_sums(self.title, counts, denominators=counts, values=sums)
 
-    def create_result(self, survey: RatioSurvey) -> ResultTable:
+    def create_result(self, estimator: RatioEstimator, eligible_count: int) -> ResultTable:
+        estimate = estimator.estimates[self.ratios[0].name]
         table_rows = tuple(
             rows.create_cell_row(
                 self._segmentation.format_name(f"mean.{self._subject}", segment),
                 (*keys, self._column),
-                survey.estimates[self.ratios[0].name],
+                estimate,
                 (segment, 0),
                 self._limits,
             )
             for segment, keys in enumerate(self._segmentation.keys)
         )
         key_names = (*self._segmentation.column_names, "mean of")
-        return ResultTable(self.title + self._scope, key_names, table_rows)
+        estimands = rows.describe_estimands({"mean": estimate})
+        return ResultTable(self.title + self._scope, key_names, table_rows, estimands)
 
 
 _Table = _CountTable | _ShareTable | _MeanTable
@@ -341,29 +337,18 @@ def _create_table(definition: TableDefinition, weight: Weight | None) -> _Table:
     return _MeanTable(definition, definition.variable)
 
 
-def _create_ratio(
-    title: str,
-    numerator: str,
-    shape: tuple[int, int],
-    *,
-    unit: float = 1.0,
-    total: float | None = None,
-    limits: Limits | None = None,
-) -> Ratio:
+def _create_ratio(title: str, numerator: str, shape: tuple[int, int]) -> Ratio:
     return Ratio(
         f"{title}/{numerator}",
         f"{title}/denominators",
         shape,
-        unit,
-        total,
         members=f"{title}/members",
+        counts_classes=True,
         has_sampling_error=True,
-        limits=limits,
-        allows_any_values=True,
+        limits=SHARE_LIMITS,
     )
 
 
-def _name_sums(title: str, trip_counts: FloatArray, **sums: FloatArray) -> dict[str, FloatArray]:
-    """Return sums, and the cells' members, under the names that `_create_ratio` gives them."""
-    sums["members"] = np.asarray(trip_counts > 0, np.float64)
-    return {f"{title}/{name}": values for name, values in sums.items()}
+def _name_sums(title: str, members: FloatArray, **sums: FloatArray) -> dict[str, FloatArray]:
+    """Return members and sums under the names that `_create_ratio` gives them."""
+    return {f"{title}/{name}": values for name, values in (sums | {"members": members}).items()}

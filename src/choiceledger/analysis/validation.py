@@ -6,21 +6,20 @@ import msgspec
 import numpy as np
 
 from choiceledger.analysis import rows
-from choiceledger.analysis.bounds import NORMAL_QUANTILE_95
 from choiceledger.analysis.handlers import BlockSource, QuerySequence
-from choiceledger.analysis.long_diaries import SIZE_BLOCK_NAME
 from choiceledger.analysis.models import PREDICTED_SHARE_COST, ModelAnalysis, merge_column_names
-from choiceledger.analysis.outliers import LENGTH_BLOCK_NAME
 from choiceledger.analysis.predicted_sums import PredictionSummer
-from choiceledger.analysis.ratio_blocks import validate_size
+from choiceledger.analysis.ratio_estimates import RatioEstimate
+from choiceledger.analysis.ratio_queries import validate_size
 from choiceledger.analysis.ratio_sums import (
     SHARE_DIFFERENCE_LIMITS,
     SHARE_LIMITS,
+    SIZE_NAME,
     Ratio,
     RatioSource,
     ResidentSums,
 )
-from choiceledger.analysis.ratios import RatioEstimate, RatioSurvey
+from choiceledger.analysis.ratios import RatioEstimator
 from choiceledger.analysis.segments import Segmentation, validate_titles
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.prediction import ChoicePredictor
@@ -42,15 +41,14 @@ class Validation(ModelAnalysis):
         validate_size(self._ratios)
 
     def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
-        survey = RatioSurvey(self._ratios, self.max_weight)
-        yield from survey.run_queries()
-        return rows.create_estimate(
-            [
-                self._create_table(segmentation, *(survey.estimates[ratio.name] for ratio in pair))
-                for segmentation, pair in zip(self._segmentations, self._ratio_pairs, strict=True)
-            ],
-            survey.sizes.list_warnings(),
-        )
+        estimator = RatioEstimator(self._ratios)
+        yield from estimator.run_queries()
+        tables = [
+            self._create_table(segmentation, *(estimator.estimates[ratio.name] for ratio in pair))
+            for segmentation, pair in zip(self._segmentations, self._ratio_pairs, strict=True)
+        ]
+        warnings = rows.list_cap_warnings(estimator.list_caps())
+        return rows.create_estimate(tables, estimator.last_answer, warnings)
 
     def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
         summer = PredictionSummer(
@@ -62,16 +60,12 @@ class Validation(ModelAnalysis):
             generator,
         )
         all_sums = summer.compute_sums(self._segmentations)
-        result = ResidentSums(
-            {SIZE_BLOCK_NAME: all_sums[0].trips, LENGTH_BLOCK_NAME: all_sums[0].lengths}
-        )
+        result = ResidentSums({SIZE_NAME: all_sums[0].trips})
         for sums, (predicted, difference) in zip(all_sums, self._ratio_pairs, strict=True):
-            assert difference.members
             result.values[predicted.denominator] = sums.trips
             result.values[predicted.name] = sums.predictions["share"]
             result.gradients[predicted.name] = sums.gradients["share"]
             result.values[difference.name] = sums.choices - sums.predictions["share"]
-            result.values[difference.members] = np.asarray(sums.choices > 0, np.float64)
         return RatioSource(self._ratios, result)
 
     def _create_ratios(self, segmentation: Segmentation) -> tuple[Ratio, Ratio]:
@@ -80,6 +74,7 @@ class Validation(ModelAnalysis):
         predicted = dataclasses.replace(
             self.create_ratio(f"{title}/predicted", f"{title}/trips", total=1.0),
             shape=(segmentation.segment_count, len(self.alternative_names)),
+            members=f"{title}/trips" if segmentation.column_names else None,
             has_sampling_error=True,
             cost=PREDICTED_SHARE_COST,
         )
@@ -87,7 +82,6 @@ class Validation(ModelAnalysis):
             predicted,
             name=f"{title}/difference",
             total=0.0,
-            members=f"{title}/members",
             gradient_count=0,
             cost=1.0,
         )
@@ -96,8 +90,6 @@ class Validation(ModelAnalysis):
     def _create_table(
         self, segmentation: Segmentation, predicted: RatioEstimate, difference: RatioEstimate
     ) -> ResultTable:
-        is_withheld = difference.is_withheld.all(axis=1)
-        predicted.is_withheld[is_withheld], predicted.values[is_withheld] = True, np.nan
         difference.gradients = -predicted.gradients
         difference.gradient_noise_variances = predicted.gradient_noise_variances
         statistics = {
@@ -113,12 +105,10 @@ class Validation(ModelAnalysis):
                 keys = (*segmentation.keys[segment], mode, statistic)
                 row = rows.create_cell_row(name, keys, estimate, (segment, index), limits)
                 if estimate is difference and row.value is not None and row.standard_error:
-                    # The test inverts the interval, so only the margin toward 0 counts.
-                    margin = estimate.outlier_margins[segment, index, int(row.value < 0)]
-                    error = estimate.compute_standard_error((segment, index))
-                    error += margin / NORMAL_QUANTILE_95
-                    p_value = rows.compute_p_value(row.value / error if error else 0.0)
+                    p_value = rows.compute_p_value(row.value / row.standard_error)
                     row = msgspec.structs.replace(row, p_value=p_value)
                 table_rows.append(row)
         key_names = (*segmentation.column_names, "mode", "share")
-        return ResultTable(segmentation.format_title(_SUBJECT), key_names, tuple(table_rows))
+        estimands = rows.describe_estimands({name: item[0] for name, item in statistics.items()})
+        title = segmentation.format_title(_SUBJECT)
+        return ResultTable(title, key_names, tuple(table_rows), estimands)

@@ -128,12 +128,23 @@ class ParameterEstimate(msgspec.Struct, frozen=True):
     upper: float | None = None
 
 
+class AllResidentsInterval(msgspec.Struct, frozen=True):
+    """The 95% interval for all eligible residents, absent ones included, if assumption holds."""
+
+    lower: float
+    upper: float
+    assumption: str
+
+
 class Statistic(msgspec.Struct, frozen=True):
     """A released number.
 
     Attributes:
         noise: the standard deviation of the privacy noise in value.
         standard_error, lower, upper: for an analysis, the whole error and the 95% interval.
+        estimand: names the quantity that this interval covers, for the residents who answered.
+        cap: the largest norm with which one resident's summed deviations count in that quantity.
+        all_residents: None unless residents were absent.
     """
 
     value: float
@@ -142,6 +153,9 @@ class Statistic(msgspec.Struct, frozen=True):
     lower: float | None = None
     upper: float | None = None
     p_value: float | None = None
+    estimand: str = ""
+    cap: float | None = None
+    all_residents: AllResidentsInterval | None = None
 
 
 class JobSummary(msgspec.Struct, frozen=True):

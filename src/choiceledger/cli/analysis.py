@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from choiceledger.api import tasks
+from choiceledger.cli.options import print_result
 from choiceledger.cli.submission import follow_job, job_options, pass_client
 
 if TYPE_CHECKING:
@@ -80,11 +81,13 @@ def _run_task(
 @click.argument("tables", nargs=-1, required=True, metavar="TABLE...")
 @click.option("--filter", "trip_filter", metavar="EXPRESSION", help="The trips to describe.")
 @click.option("--weight", metavar="COLUMN", help="Each trip's weight.")
+@click.option("--dry-run", is_flag=True, help="Show each table's expected noise; spends nothing.")
 @job_options
 @pass_client
 def tabulate_command(
     client: "Client",
     tables: tuple[str, ...],
+    dry_run: bool,
     trip_filter: str | None = None,
     weight: str | None = None,
     **options: Any,
@@ -98,7 +101,15 @@ def tabulate_command(
       'histogram distance_km(1, 2, 5, 10) by choice'
       'mean distance_km by choice'
     """
-    _run_task(client, tasks.TabulationRequest(tables, trip_filter, weight), **options)
+    if not dry_run:
+        _run_task(client, tasks.TabulationRequest(tables, trip_filter, weight), **options)
+        return
+    from choiceledger.client.reporting.analysis_tables import format_noise_forecasts
+    from choiceledger.client.reporting.tables import format_plan
+
+    as_json, _ = options.pop("as_json"), options.pop("detach")
+    plan = client.tabulate(tables, filter=trip_filter, weight=weight, dry_run=True, **options)
+    print_result(plan, f"{format_plan(plan)}\n\n{format_noise_forecasts(plan)}".rstrip(), as_json)
 
 
 @click.command("screen")

@@ -1,11 +1,13 @@
 """The methods of `Client` that run analyses."""
 
 from collections.abc import Mapping, Sequence
-from typing import TYPE_CHECKING, TypeAlias, Unpack
+from typing import TYPE_CHECKING, Literal, TypeAlias, Unpack, overload
 
 from choiceledger.api import tasks
+from choiceledger.api.tabulations import TabulationPlan, TabulationPlanRequest
 from choiceledger.client.errors import JobError
 from choiceledger.client.jobs import JobClient, JobOptions
+from choiceledger.privacy.accounting import DEFAULT_DELTA
 
 if TYPE_CHECKING:
     from choiceledger.client.analysis_results import AnalysisResult
@@ -18,21 +20,55 @@ Expressions = Mapping[str, str | float]
 class AnalysisClient(JobClient):
     """Each method runs a charged job and waits for it. fit is a converged fit or its ID."""
 
+    @overload
     def tabulate(
         self,
         tables: str | Sequence[str],
         *,
         filter: str | None = None,
         weight: str | None = None,
+        dry_run: Literal[False] = False,
         **options: Unpack[JobOptions],
-    ) -> "AnalysisResult":
+    ) -> "AnalysisResult": ...
+
+    @overload
+    def tabulate(
+        self,
+        tables: str | Sequence[str],
+        *,
+        filter: str | None = None,
+        weight: str | None = None,
+        dry_run: Literal[True],
+        **options: Unpack[JobOptions],
+    ) -> TabulationPlan: ...
+
+    def tabulate(
+        self,
+        tables: str | Sequence[str],
+        *,
+        filter: str | None = None,
+        weight: str | None = None,
+        dry_run: bool = False,
+        **options: Unpack[JobOptions],
+    ) -> "AnalysisResult | TabulationPlan":
         """Describe the trips that pass the expression filter. weight is a column.
 
         A table is "count by income", "share choice by purpose, age(18, 65)",
-        "histogram distance_km(1, 2, 5)" or "mean distance_km by choice".
+        "histogram distance_km(1, 2, 5)" or "mean distance_km by choice". dry_run starts no job and
+        spends nothing: it returns the cohort and each table's expected noise.
         """
         task = tasks.TabulationRequest(_convert_to_tuple(tables), filter, weight)
-        return self._run_analysis(task, options)
+        if not dry_run:
+            return self._run_analysis(task, options)
+        request = TabulationPlanRequest(
+            task=task,
+            purpose=options["purpose"],
+            epsilon=options["epsilon"],
+            delta=options.get("delta", DEFAULT_DELTA),
+            sample=options.get("sample", "all"),
+        )
+        path = "/v1/plan/tabulation"
+        return self._connection.request_document("POST", path, TabulationPlan, request)
 
     def screen(
         self, fit: FitReference, terms: Mapping[str, Expressions], **options: Unpack[JobOptions]

@@ -21,7 +21,10 @@ class AnalysisResult(JobResult):
 
     @property
     def tables(self) -> dict[str, "pd.DataFrame"]:
-        """The same numbers by table title, indexed by segment. note explains a missing value."""
+        """The same numbers by table title, indexed by segment. note explains a missing value.
+
+        A frame's `attrs["estimands"]` names what its intervals cover, by kind of statistic.
+        """
         import pandas as pd
 
         frames = {}
@@ -34,6 +37,9 @@ class AnalysisResult(JobResult):
             frames[table.title] = frame.set_axis(
                 keys if keys.nlevels > 1 else keys.get_level_values(0)
             )
+            frames[table.title].attrs["estimands"] = {
+                name: item.description for name, item in table.estimands.items()
+            }
         return frames
 
 

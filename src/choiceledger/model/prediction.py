@@ -71,10 +71,7 @@ class TripPredictions:
 
 
 class ChoicePredictor:
-    """With fixed_conditions, availabilities and comparisons keep their recorded values.
-
-    With shares_draws, all trips have the same draws, which suits comparing trips, not summing them.
-    """
+    """With fixed_conditions, availabilities and comparisons keep their recorded values."""
 
     def __init__(
         self,
@@ -82,11 +79,9 @@ class ChoicePredictor:
         scenarios: Sequence[Scenario],
         *,
         fixed_conditions: bool = False,
-        shares_draws: bool = False,
     ) -> None:
         self._model, self._terms = model, build_terms(model)
         self._scenarios, self._fixed_conditions = scenarios, fixed_conditions
-        self._shares_draws = shares_draws
         self._other_conditions = [
             _remove_service_tests(item.available or ONE) for item in model.alternatives
         ]
@@ -106,8 +101,7 @@ class ChoicePredictor:
         self, trips: Diaries, parameters: Array, draw_count: int, generator: np.random.Generator
     ) -> TripPredictions:
         """Predict under each scenario and each row of parameters, with the same draws in all."""
-        trip_count = 1 if self._shares_draws else trips.trip_count
-        coefficients = self._draw_coefficients(parameters, draw_count, trip_count, generator)
+        coefficients = self._draw_coefficients(parameters, draw_count, trips.trip_count, generator)
         evaluator = _ScenarioEvaluator(trips, self._fixed_conditions)
         # An alternative is evaluated once for all the scenarios that change none of its columns.
         recorded = [

@@ -13,7 +13,8 @@ class ResultRow(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
         keys: one label for each of the table's key_names.
         noise: the standard deviation of the error that this job's privacy noise adds to value.
         standard_error: covers that noise, sampling error and the uncertainty of a fit's parameters.
-        lower, upper: the 95% interval.
+        lower, upper: the 95% interval, for the residents whose nodes answered.
+        all_residents: if residents were absent, the lower and upper limit for all eligible ones.
     """
 
     name: str
@@ -25,12 +26,45 @@ class ResultRow(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
     upper: float | None = None
     p_value: float | None = None
     note: str = ""
+    all_residents: tuple[float, float] | None = None
 
 
-class ResultTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Estimand(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The quantity that some rows' intervals cover.
+
+    Attributes:
+        cap: the largest norm with which one resident's summed deviations count, if there is one.
+    """
+
+    description: str
+    cap: float | None = None
+
+
+class ResultTable(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """estimands is keyed by `get_prefix` of the rows' names. Formats 1 to 4 recorded none."""
+
     title: str
     key_names: tuple[str, ...]
     rows: tuple[ResultRow, ...]
+    estimands: dict[str, Estimand] = {}
+
+
+def get_prefix(name: str) -> str:
+    """Return the first part of a statistic's name, such as share for share.transit[rain=1]."""
+    return name.partition("[")[0].partition(".")[0]
+
+
+def describe_absence_assumption(job_kind: str) -> str:
+    """Return what `ResultRow.all_residents` assumes in a job of that kind."""
+    if job_kind == "tabulate":
+        return (
+            "absent nodes differ as those that answered do, except for an outage's nodes or any "
+            "one node, whose residents may have any values in diaries of mean length"
+        )
+    return (
+        "absent nodes differ as those that answered do, and an outage's residents by at most two "
+        "standard deviations between residents"
+    )
 
 
 def withhold_undefined_rows(table: ResultTable) -> ResultTable:
@@ -46,4 +80,6 @@ def _withhold_undefined_row(row: ResultRow) -> ResultRow:
         for name in ("standard_error", "lower", "upper", "p_value")
         if not math.isfinite(getattr(row, name) or 0.0)
     }
+    if not all(map(math.isfinite, row.all_residents or ())):
+        undefined_fields["all_residents"] = None
     return msgspec.structs.replace(row, **undefined_fields)

@@ -18,12 +18,14 @@ class Table:
         rows: the header, then the data.
         text_column_count: how many leading columns hold labels instead of numbers.
         notes: sentences that explain the statistics. Only the report shows them.
+        footnotes: sentences that the text output shows too.
     """
 
     title: str
     rows: Sequence[Row]
     text_column_count: int = 1
     notes: Sequence[str] = ()
+    footnotes: Sequence[str] = ()
 
 
 def format_table(rows: Sequence[Row], text_column_count: int = 1) -> str:

@@ -14,7 +14,7 @@ from choiceledger.client.reporting.analysis_tables import describe_task
 from choiceledger.client.reporting.formatting import Row, Table
 from choiceledger.client.reporting.output_files import write_output_file
 from choiceledger.client.reporting.plots import Plot
-from choiceledger.queries.results import ResultRow, ResultTable
+from choiceledger.queries.results import ResultRow, ResultTable, get_prefix
 
 # The second alternative matches the reports of release 0.1.0, which name no generator.
 _SIGNATURE = (
@@ -96,7 +96,7 @@ def _plot_table(table: ResultTable) -> list[Plot]:
     """Return one plot for each statistic, so that an axis never mixes units."""
     groups: dict[str, list[ResultRow]] = {}
     for row in table.rows:
-        groups.setdefault(row.name.partition("[")[0].partition(".")[0], []).append(row)
+        groups.setdefault(get_prefix(row.name), []).append(row)
     return [
         _plot_rows(name, table.key_names, rows)
         for name, rows in groups.items()

@@ -123,7 +123,8 @@ def format_job(job: JobStatus, truth: Mapping[str, float] | None = None) -> str:
                 row.append(format_number(truth[name], parameter.standard_error))
         sections.append(format_table(rows))
     for table in create_result_tables(job):
-        sections.append(f"{table.title}\n{format_table(table.rows, table.text_column_count)}")
+        text = format_table(table.rows, table.text_column_count)
+        sections.append("\n".join([table.title, text, *table.footnotes]))
     return "\n\n".join(sections)
 
 

@@ -23,7 +23,7 @@ from choiceledger.transport.identity import Role
 CheckedTask = tuple[Task, TaskDescription, tuple[ColumnDefinition, ...]]
 
 
-async def check_task(call: Call, task: Task, checks_ranges: bool = True) -> CheckedTask:
+async def check_task(call: Call, task: Task) -> CheckedTask:
     """Return the task as a job records it, its description, and its columns' constraints."""
     state = call.service.state
     dictionary, narrowed_columns = state.dictionary, frozenset(state.narrowed_columns)
@@ -38,8 +38,6 @@ async def check_task(call: Call, task: Task, checks_ranges: bool = True) -> Chec
         check_task_size(task)
         resolved = resolve_task(task, dictionary, narrowed_columns)
         description = describe_task(resolved)
-        if checks_ranges:
-            description.check_ranges()
         return resolved, description, select_constraints(description.column_names, dictionary)
 
     return await run_in_background(run_checks, call.caller.name)

@@ -17,7 +17,12 @@ from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.queries.intervals import compute_interval
 from choiceledger.queries.records import CalibrationTask, Estimate, FitTask
-from choiceledger.queries.results import withhold_undefined_rows
+from choiceledger.queries.results import (
+    Estimand,
+    describe_absence_assumption,
+    get_prefix,
+    withhold_undefined_rows,
+)
 
 NO_DICTIONARY_WARNING = (
     "no data dictionary applies to this job, so units, codes and mode names are not checked, and "
@@ -98,7 +103,7 @@ def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
         participation=step.cohort_size / step.eligible_count if step else 0.0,
         refused_count=len(job.refused),
         parameters=parameters,
-        statistics=_collect_statistics(estimate),
+        statistics=_collect_statistics(estimate, job.create_summary().kind),
         warnings=warnings,
         partly_converged=_is_partly_converged(job, estimate),
         missing_column_count=job.missing_column_count,
@@ -159,20 +164,24 @@ def create_step_page(job: Job, first_step: int, max_step_count: int) -> api.Step
     )
 
 
-def _collect_statistics(estimate: Estimate) -> dict[str, api.Statistic]:
+def _collect_statistics(estimate: Estimate, kind: str) -> dict[str, api.Statistic]:
     statistics = {
         name: api.Statistic(value, noise)
         for name, (value, noise) in estimate.statistics.items()
         if math.isfinite(value + noise)  # JSON has no other numbers.
     }
-    return statistics | {
-        row.name: api.Statistic(
-            row.value, row.noise, row.standard_error, row.lower, row.upper, row.p_value
-        )
-        for table in estimate.tables
-        for row in table.rows
-        if row.value is not None
-    }
+    assumption = describe_absence_assumption(kind)
+    for table in estimate.tables:
+        for row in table.rows:
+            if row.value is not None:
+                estimand = table.estimands.get(get_prefix(row.name), Estimand(""))
+                statistics[row.name] = api.Statistic(
+                    *(row.value, row.noise, row.standard_error, row.lower, row.upper, row.p_value),
+                    estimand.description,
+                    estimand.cap,
+                    row.all_residents and api.AllResidentsInterval(*row.all_residents, assumption),
+                )
+    return statistics
 
 
 def _is_partly_converged(job: Job, estimate: Estimate) -> bool:

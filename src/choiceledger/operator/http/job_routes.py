@@ -43,6 +43,7 @@ from choiceledger.operator.http.job_requests import (
 from choiceledger.operator.http.request_routes import find_effect_index, submit_request
 from choiceledger.operator.http.routing import Call, Route
 from choiceledger.operator.http.submission_budgets import charge_entry
+from choiceledger.operator.http.tabulation_plans import plan_tabulation
 from choiceledger.queries.records import FitTask, JobContext, PredictionTask, TabulationTask, Task
 from choiceledger.transport.identity import Role
 
@@ -138,17 +139,14 @@ async def _is_same_task(call: Call, job: Job, task: Task) -> bool:
         changes = {name: text.strip() for name, text in earlier.changes.items()}
         earlier = msgspec.structs.replace(earlier, changes=changes)
     with contextlib.suppress(ModelError, DictionaryError):
-        earlier, _, _ = await check_task(call, earlier, checks_ranges=False)
+        earlier, _, _ = await check_task(call, earlier)
     return earlier == task
 
 
 async def _create_submission(call: Call, request: api.JobRequest) -> JobSubmitted:
     rho_units = compute_budget(request)
     task = create_task(call, request.task, await parse_texts(call, request.task))
-    jobs = call.service.state.jobs
-    # A used identifier starts no job, and an earlier release's job may have needed no ranges.
-    is_new = jobs.qualify_job_id(request.job_id, call.caller.name) not in jobs.summaries
-    task, description, constraints = await check_task(call, task, checks_ranges=is_new)
+    task, description, constraints = await check_task(call, task)
     jobs = call.service.state.jobs
     job_id = jobs.qualify_job_id(request.job_id, call.caller.name)
     earlier = jobs.summaries.get(job_id)
@@ -311,6 +309,14 @@ _MODEL, _CONTROL = RequestClass.MODEL, RequestClass.JOB_CONTROL
 
 ROUTES = (
     Route("POST", "/v1/plan", plan_job, _RESEARCHER, _MODEL, max_body_bytes=_MAX_REQUEST_BYTES),
+    Route(
+        "POST",
+        "/v1/plan/tabulation",
+        plan_tabulation,
+        _RESEARCHER,
+        _MODEL,
+        max_body_bytes=_MAX_REQUEST_BYTES,
+    ),
     Route("POST", "/v1/jobs", submit_job, _RESEARCHER, _MODEL, max_body_bytes=_MAX_REQUEST_BYTES),
     Route("GET", "/v1/jobs", list_jobs, _RESEARCHER, RequestClass.BULK),
     Route("GET", "/v1/jobs/{job_id}", show_job, _RESEARCHER),
