@@ -1,5 +1,7 @@
 # Imports guessed whether a row without an identifier was a stored trip
 
+[Batches](import-batches.md) have since replaced these rules.
+
 **Found by** independent model testers, four in a row, each of whom broke the previous guess.
 
 **How it showed.** Imports that exited with 0 lost an equal week that overwrote its file, stored a corrected row beside its old

@@ -1,5 +1,7 @@
 # A renumbered week of mostly equal trips was taken for a longer export
 
+[Batches](import-batches.md) have since replaced these thresholds, and closed the open case.
+
 **Found by** the project's developers, as what remained of [guessing a trip's identity](bug-imports-guess-trip-identity.md).
 
 **How it showed.** Without dates, a second week that numbered its trips from 1 again replaced the first, if half of its trips equalled their namesakes, as commutes do.

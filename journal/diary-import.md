@@ -52,6 +52,8 @@ disclose a trip.
 
 ## Recognizing a trip
 
+[Batches](import-batches.md) have since made these rules the fallback for imports without a name.
+
 | Rule | Fails when |
 |---|---|
 | Skip files seen before | A cumulative export grows by one row |
