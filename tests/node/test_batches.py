@@ -173,6 +173,13 @@ def test_dated_trip_in_two_batches_is_reported(host):
     assert host.import_files(text + "r001,bus,2026-03-03\n", batch_name="a").copied_trip_count == 1
 
 
+def test_unique_identifier_in_two_batches_is_reported_whatever_its_values(host):
+    import_batch(host, "a", {"2026-03-02_1": 10, "2026-03-02_2": 11})
+    assert import_batch(host, "b", {"2026-03-02_1": 12, "2026-03-09_2": 11}).copied_trip_count == 1
+    import_batch(host, "c", {"T1": 10})
+    assert import_batch(host, "d", {"T1": 10}).copied_trip_count == 0
+
+
 def test_each_file_may_be_a_batch_in_an_import_and_in_a_table(host, tmp_path):
     paths = [host.write_file(format_trips({1: 10}), f"week-{week}.csv") for week in (1, 2)]
     for _ in range(2):

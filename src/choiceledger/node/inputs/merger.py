@@ -428,15 +428,13 @@ class TripMerger:
 
     def _count_copies(self, trips: SourcedRows, comparer: RowComparer, dates: TripDates) -> None:
         """Count the rows that certainly repeat a trip of an earlier batch, as a warning."""
-        is_certain = dates.find_dated_rows(trips.block)
-        keys = [*dates.utc_offsets, *comparer.list_value_keys()]
-        if TRIP_ID_COLUMN in self._column_names:
-            has_unique_ids = np.array([each.has_unique_ids for each in trips.sources])
-            is_unique = (trips.block.columns[TRIP_ID_COLUMN] < 0) & (
-                has_unique_ids[trips.source_indices] | trips.is_stored
-            )
-            is_certain |= is_unique
+        is_certain, keys = dates.find_dated_rows(trips.block), comparer.list_value_keys()
+        keys += dates.utc_offsets
+        if (trip_ids := trips.block.columns.get(TRIP_ID_COLUMN)) is not None:
             keys.append(TRIP_ID_COLUMN)
+            has_unique_ids = all(each.has_unique_ids for each in trips.sources if each.path)
+            if has_unique_ids and (trip_ids[~trips.is_stored] < 0).all():
+                is_certain, keys = trip_ids < 0, [TRIP_ID_COLUMN]
         if (is_certain & ~trips.is_stored).any():
             trips = trips.select_rows(np.flatnonzero(is_certain))
             codes = trips.block.encode_rows(keys)
