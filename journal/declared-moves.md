@@ -26,7 +26,6 @@ A move is all or nothing, so the ledger sees the same statements for any set of 
 | A commitment to each diary on the ledger, which the target opens | A short diary can be guessed from a digest unless it is salted, and the salt is lost with the disk, which is when moves happen. A re-export with another week or column would never match. Nodes are trusted for their sums anyway: the fault to catch is a mistake |
 | Move the residents who have trips, and the others later | The ledger would show whose diary is empty |
 | A flag for "had trips" in place of the count | It accepts one week's file for a year's diaries. The count also catches that (`test_move_waits_for_every_week_of_the_diaries`) |
-| Keep a node out of queries whenever its own diaries are shorter than saved | A correction after the last save would stop a recovered node. It stays out only if a diary is missing altogether, and reports shorter ones |
 | A declaration for a plain rename too | The store's lineage contains the source's last import counter, which is exact, so a declaration would add a step and no information |
 | A revoked node becomes "not expected" after a week, like an absent one | An absent node may return by itself. A revoked one cannot, and only a person knows whether its residents will |
 | Moves from a node in service | A roster defines the bits of open queries, and only grows. Revoke first |
@@ -49,6 +48,9 @@ Writing the consent column once for the whole move, instead of for each row, too
 
 - The first version held a move back whenever the store had any resident of a node that had erased one of the move's copies. After a split, the other half's empty diaries then blocked it for ever: 2 of 13 model seeds.
   Only a node whose trips the store has, or whose move to it is declared, can become a predecessor.
+- It also kept no record of empty diaries that a split had left behind, so a node that later took them back called its store outdated: 2 of 120 new seeds. A listing now begins such a diary anew.
+- A recovered node first stayed out of queries only if a diary was missing altogether, so that a correction after the last save would not stop it. An independent model tester recovered in two batches, and a mean
+  between them was 0.201 ± 0.002 for 0.45. Any diary that is shorter than saved now keeps the node out, and a correction costs one confirmation.
 - Before, a move waited until no open query included its residents. They are now eligible throughout, so it could wait for ever. It ends those queries instead, which is free.
 
 ## Limits

@@ -118,7 +118,7 @@ class Store:
     residents: tuple[StoredResident, ...]
     column_names: tuple[str, ...] = COLUMN_NAMES
     diary_counter: int = 1
-    missing_rows: tuple[int, ...] = ()
+    incomplete_rows: tuple[int, ...] = ()
 
     @functools.cached_property
     def holdings(self) -> Holdings:

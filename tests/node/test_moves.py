@@ -23,7 +23,7 @@ def hosts(tmp_path, monkeypatch):
     return ModelledHosts(tmp_path, Consortium(monkeypatch))
 
 
-@pytest.mark.parametrize("seed", [*range(12), 199])
+@pytest.mark.parametrize("seed", [*range(12), 199, 235])
 def test_queries_use_exactly_the_current_diaries(tmp_path, monkeypatch, seed):
     hosts = ModelledHosts(tmp_path, Consortium(monkeypatch, seed=seed), seed)
     hosts.consortium.loss_probability = 0.1 * (seed % 2)
@@ -287,11 +287,35 @@ def test_recovered_node_stays_out_until_it_has_the_diaries_that_its_residents_ha
     hosts.import_diaries(name, resident_ids[1:], replace_trips=True, residents=[])
     hosts.start_node(name)
     assert hosts.consortium.get_readiness(name) is None
-    assert f"lacks the diaries of 1 residents, such as '{resident_ids[0]}'" in caplog.messages[-1]
+    assert f"lacks saved trips of 1 residents, such as '{resident_ids[0]}'" in caplog.messages[-1]
     assert (
         "that there are no more): 1" in run_command("node", "status", hosts.directory / name).stdout
     )
     hosts.import_diaries(name, resident_ids[:1], residents=[])
+    hosts.check_completeness()
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+@pytest.mark.parametrize("is_confirmed", [False, True])
+def test_recovery_in_batches_answers_only_after_the_last(hosts, has_backup, is_confirmed):
+    name = hosts.found_node(3)
+    hosts.take_backup(name)
+    hosts.add_week(name)
+    hosts.consortium.run_rounds()
+    rows, weeks = hosts.save_residents(name), dict(hosts.weeks)
+    hosts.consortium.stop_node(name)
+    shutil.rmtree(hosts.directory / name)
+    if has_backup:
+        shutil.copytree(hosts.backups[name], hosts.directory / name)
+    first, second = ({each: [values[index]] for each, values in weeks.items()} for index in (0, 1))
+    hosts.import_weeks(name, first, residents=rows, replace_trips=True, batch_name="first")
+    hosts.start_node(name)
+    assert hosts.consortium.get_readiness(name) is None
+    if is_confirmed:
+        hosts.weeks = first
+        run_command("node", "import", hosts.directory / name, "--allow-empty-diaries")
+    else:
+        hosts.import_weeks(name, second, residents=[], batch_name="second")
     hosts.check_completeness()
 
 

@@ -22,7 +22,8 @@ if TYPE_CHECKING:
     from choiceledger.node.store import StoreSnapshot
 
 _INCOMPLETE_LABEL = (
-    "Diaries with fewer trips than the saved residents state (import the rest, or confirm with "
+    "Diaries with fewer trips than the saved residents state (the node takes none of them over, "
+    "and stays out of queries if they are its own, until you import the rest or confirm with "
     "--allow-empty-diaries that there are no more)"
 )
 

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.residents import ResidentRow
 from choiceledger.node.store import StoredResident, StoreSnapshot
-from choiceledger.node.store_file import OMITTED, Holdings
+from choiceledger.node.store_file import OMITTED, UNLISTED, Holdings
 
 
 @dataclass(frozen=True)
@@ -57,11 +57,17 @@ class Declaration:
                 lacking_ids.append(resident.resident_id)
                 counters[row], expected_counts[row] = 0, stated
                 continue
+            if counters[row] == UNLISTED and listing and not had_trips:
+                was_held = False
+            # The diary begins, or is discarded, or is empty and may be another node's by now.
             if not (was_held or had_trips) and (trip_count or stated == 0 or (is_new and stated)):
                 counters[row] = import_counter if is_in_service else 0
             elif not (trip_count or is_confirmed) and (had_trips or (was_held and stated)):
                 counters[row] = OMITTED
-            if stated is not None and not was_held:
+            elif was_held and self.replace_trips and not (trip_count or listing):
+                counters[row] = UNLISTED
+            # A count that was saved earlier does not overrule a diary that the store holds.
+            if stated is not None and (self.replace_trips or not was_held):
                 expected_counts[row] = stated
             if counters[row] == OMITTED or trip_count >= expected_counts.get(row, 0):
                 expected_counts.pop(row, None)

@@ -139,11 +139,6 @@ class StoreSnapshot:
         rows = self.holdings.expected_trip_counts
         return [row for row in rows if not self.residents[row].is_erased]
 
-    @functools.cached_property
-    def missing_rows(self) -> list[int]:
-        """Those of incomplete_rows that have no trips at all."""
-        return [row for row in self.incomplete_rows if not self.trip_counts[row]]
-
     def verify_checksums(self) -> None:
         """Read every value, and raise StoreError if one is damaged."""
         if self._file:

@@ -32,7 +32,7 @@ OUTDATED_STORE_REMEDY = (
     "output of `choiceledger node residents`"
 )
 
-OMITTED = -1
+OMITTED, UNLISTED = -1, -2
 
 _MAGIC = b"CLDIARY\n"
 # Marks an unfinished erasure in place, whose row then replaces the manifest checksum.
@@ -118,7 +118,8 @@ class Holdings(NamedTuple):
 
     Attributes:
         arrival_counters: by row, the import that began the diary on a node in service, 0 for any
-            other diary, or OMITTED if the store has only the resident's key.
+            other diary, or OMITTED if the store has only the resident's key. An empty diary that a
+            replacement did not list is UNLISTED: the store holds it, but a listing begins it anew.
         expected_trip_counts: by row, the trips of a diary of which the store has fewer so far.
     """
 
@@ -174,9 +175,7 @@ class Manifest(msgspec.Struct, frozen=True):
     expected_trip_counts: dict[int, int] | msgspec.UnsetType = msgspec.UNSET
 
     def read_holdings(self) -> Holdings:
-        """Earlier releases wrote -2 for a resident whom a replacement had not listed."""
-        counters = self.claim_counters or [0] * len(self.residents)
-        counters = [0 if each < OMITTED else each for each in counters]
+        counters = list(self.claim_counters or [0] * len(self.residents))
         for row in (*(self.discarded_diary_rows or ()), *(self.unchecked_rows or ())):
             counters[row] = OMITTED
         return Holdings(counters, self.expected_trip_counts or {})

@@ -381,13 +381,13 @@ class LedgerSync:
             )
 
     def _require_own_diaries(self) -> None:
-        """A recovery that lacks a file must not pass those diaries off as empty."""
-        resident_ids = {self.store.residents[row].resident_id for row in self.store.missing_rows}
+        """A recovery that lacks a file must not answer from the part that it has."""
+        resident_ids = {self.store.residents[row].resident_id for row in self.store.incomplete_rows}
         resident_ids -= self.erased_ids
         if resident_ids and (missing := [x for x, _, _ in self._roster if x in resident_ids]):
             raise _BlockedError(
-                f"the store lacks the diaries of {len(missing)} residents, such as {missing[0]!r}; "
-                "import them. If they have no trips, run `choiceledger node import` with "
+                f"the store lacks saved trips of {len(missing)} residents, such as {missing[0]!r}; "
+                "import the rest. If there are no more, run `choiceledger node import` with "
                 "--allow-empty-diaries"
             )
 
