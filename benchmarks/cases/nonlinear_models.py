@@ -102,7 +102,7 @@ class NonlinearCase:
 
 
 _COST, _TIME = "b_cost * cost_{0}", "b_time * time_{0}"
-# Terms that no transform matches, so that a fit must measure their ridges.
+# Terms with two parameters inside their functions, or with one in two roles.
 UNMATCHED_CASES = {
     "logistic": NonlinearCase(
         {"b_cost": -0.4, "b": 3.0, "k": 0.15, "midpoint": 20.0},

@@ -6,8 +6,6 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import run_job
-from benchmarks.cases.nonlinear_models import UNMATCHED_CASES
-from choiceledger.queries.records import FitTask
 from tests.fit.binary_logits import (
     LOGIT_TASK,
     TRIP_COUNT,
@@ -38,10 +36,3 @@ def test_mode_with_30_users_is_estimated():
     columns = generate_binary_diaries().columns
     choices = draw_choices(-7.7 - 0.8 * columns["time"] - 0.5 * columns["cost"])
     assert run_job(LOGIT_TASK, replace_columns(choice=choices), 1.0, 0).estimate.converged
-
-
-@expect_failure(reason="the search cannot resolve a ridge that bends between two inner parameters")
-def test_shifted_power_converges_at_epsilon_1():
-    case = UNMATCHED_CASES["shifted_power"]
-    task, diaries = FitTask(case.format_model()), case.generate_diaries(20_000, 5, 0)
-    assert all(run_job(task, diaries, 1.0, seed).estimate.converged for seed in range(3))

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from benchmarks.accuracy.harness import ResampledNodes, run_job
+from benchmarks.accuracy.nonlinear_models import compute_z_scores
 from benchmarks.cases.nonlinear_models import (
     UNMATCHED_CASES,
     NonlinearCase,
@@ -13,7 +13,7 @@ from benchmarks.cases.nonlinear_models import (
     draw_settings,
 )
 from choiceledger.fit.partial_results import compute_partial_factors
-from choiceledger.queries.records import FitTask
+from tests.fit.nonlinear_fits import assert_no_wrong_parameter, run_fit_on_copies
 from tests.fit.test_information import (
     LINEAR_TERMS,
     LINEAR_TRUTH,
@@ -27,29 +27,16 @@ WEAK_NEST_CASE = NonlinearCase(
 )
 
 
-def run_fit_on_copies(case, seed, diary_length, copy_count, epsilon=1.0, **tables):
-    diaries, task = (
-        case.generate_diaries(3000, diary_length, seed),
-        FitTask(case.format_model(**tables)),
-    )
-    nodes = ResampledNodes(task, diaries, np.tile(np.arange(3000), copy_count), seed)
-    return run_job(task, nodes, epsilon, seed), case.maximize_likelihood(diaries)[0]
-
-
-def assert_no_wrong_parameter(result, expected):
-    assert not (np.abs(result.parameters - expected) > 3 * result.standard_errors).any()
-
-
 @pytest.mark.parametrize("name", ["power", "decay"])
-def test_other_coefficients_are_usable_beside_a_curve_that_is_collinear_with_a_line(name):
-    usable_count = 0
-    for seed in range(100, 108):
+def test_curve_that_is_collinear_with_a_line_leaves_no_parameter_wrong(name):
+    """Beyond an interval's end the ridge flattens further, so z-scores there are overstated."""
+    z_scores = []
+    for seed in range(100, 106):
         result, expected = run_fit_on_repeated_trips(create_collinear_case(name), 1.0, seed)
-        errors = dict(zip(result.parameter_names, result.standard_errors, strict=True))
-        if not result.estimate.converged and errors["b_cost"] < 0.1:
-            assert_no_wrong_parameter(result, expected)
-            usable_count += np.isnan(errors["b_distance"])
-    assert usable_count >= 4
+        assert result.standard_errors[result.parameter_names.index("b_cost")] < 0.1
+        assert_no_wrong_parameter(result, expected, max_z_score=5)
+        z_scores.append(compute_z_scores(result, expected))
+    assert np.mean(np.less(z_scores, 1.96)) > 0.92
 
 
 @pytest.mark.parametrize(
@@ -113,9 +100,12 @@ def test_pole_just_beyond_the_diaries_converges():
     assert_no_wrong_parameter(result, expected)
 
 
-@expect_failure(reason="a trough at another age is a local maximum")
-def test_bell_curve_reaches_its_global_maximum():
-    assert_no_wrong_parameter(*run_fit_on_copies(UNMATCHED_CASES["bell_curve"], 47, 5, 7, 2.0))
+@pytest.mark.parametrize("tables", [{}, {"peak": "{ start = 68 }", "width": "{ start = 18 }"}])
+def test_bell_curve_reaches_its_global_maximum(tables):
+    """A trough at the age of 68 is a local maximum."""
+    assert_no_wrong_parameter(
+        *run_fit_on_copies(UNMATCHED_CASES["bell_curve"], 47, 5, 7, 2.0, **tables)
+    )
 
 
 def test_undetermined_nest_withholds_the_coefficients_of_its_members():

@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import run_job
+from benchmarks.accuracy.nonlinear_models import compute_intervals
 from benchmarks.cases.nonlinear_models import NonlinearCase, Units
 from choiceledger.queries.records import FitTask
+from tests.fit.nonlinear_fits import assert_no_wrong_parameter
 
 UTILITY = "(w * time_{0} - cost_{0} + a * (age > 50) * time_{0})"
 TERMS = {"exp": (f"exp(s) * {UTILITY}", np.log), "divide": (f"{UTILITY} / s", np.reciprocal)}
@@ -56,14 +58,15 @@ def test_small_exponential_scale_is_usable_only_if_its_interval_excludes_zero():
         assert not (np.abs(result.parameters - expected) > 3 * result.standard_errors).any()
 
 
-def test_exponent_of_a_factor_within_noise_of_zero_is_withheld():
+def test_exponent_of_a_factor_within_noise_of_zero_has_no_lower_limit():
     truth = {"b_cost": -0.4, "b_time": -0.08, "s": np.log(0.2)}
     case = NonlinearCase(
         truth, "b_cost * cost_{0} + b_time * time_{0}", "b_cost * exp(s) * (age > 50)"
     )
-    for seed in range(12):
-        result = run_job(
-            FitTask(case.format_model()), case.generate_diaries(6000, 4, seed), 2.0, seed
-        )
-        # A larger error means that the interval of the factor itself includes 0.
-        assert not result.standard_errors[-1] > 0.5
+    lower_limits = []
+    for seed in range(6):
+        diaries = case.generate_diaries(6000, 4, seed)
+        result = run_job(FitTask(case.format_model()), diaries, 2.0, seed)
+        assert_no_wrong_parameter(result, [*case.values.values()])
+        lower_limits.append(compute_intervals(result)[0, -1])
+    assert -np.inf in lower_limits

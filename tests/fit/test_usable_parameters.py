@@ -6,24 +6,25 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import run_job
+from benchmarks.accuracy.nonlinear_models import compute_intervals
 from benchmarks.cases.families import FAMILIES
 from benchmarks.cases.nonlinear_models import NonlinearCase, Units, create_case
 from choiceledger.fit.basis import WhiteningBasis
 from choiceledger.fit.newton import solve_newton_step
 from choiceledger.fit.resident_statistics import ResidentStatistics
-from choiceledger.fit.widening import compute_skew_factors, widen_covariance
+from choiceledger.fit.widening import widen_covariance
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import FitTask
 from tests.fit.binary_logits import create_logit_text, generate_binary_diaries
+from tests.fit.nonlinear_fits import assert_no_wrong_parameter
 
 COST_TERM = "b_cost * cost_{0} + "
 DIVISOR = NonlinearCase(
     {"b_time": -0.08, "b_cost": -0.7, "k": 0.75},
     "b_time * time_{0} + b_cost * cost_{0} / (1 + k * income / 45000)",
 )
-# No transform matches these terms, or the start is beyond their poles.
 RIDGES = {
     "varying_exponent": (
         NonlinearCase(
@@ -42,14 +43,12 @@ RIDGES = {
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("name", RIDGES)
-def test_fit_that_stops_on_a_curved_ridge_reports_no_wrong_parameter(name, seed):
+def test_fit_follows_a_curved_ridge_to_the_maximum(name, seed):
     case, tables = RIDGES[name]
     diaries = case.generate_diaries(10_000, 4, seed)
     result = run_job(FitTask(case.format_model(**tables)), diaries, 3.0, seed)
-    errors = np.abs(result.parameters - case.maximize_likelihood(diaries)[0])
-    assert not (errors > 5 * result.standard_errors).any()
-    assert result.estimate.converged == np.isfinite(result.standard_errors).all()
-    assert result.estimate.converged or result.estimate.warnings
+    assert_no_wrong_parameter(result, case.maximize_likelihood(diaries)[0])
+    assert result.estimate.converged, result.estimate.warnings
 
 
 @pytest.mark.parametrize("factor", [1, 3])
@@ -74,10 +73,13 @@ def test_coefficient_of_a_nearly_logarithmic_power_has_a_skewed_interval(seed):
         FitTask(case.format_model()), case.generate_diaries(10_000, 4, seed), 3.0, seed
     )
     assert result.estimate.converged
-    # Where the estimate of p is nearly 0, the delta method alone gives b an error this large.
-    is_unbounded = result.standard_errors[-2] > 10 * abs(result.parameters[-2])
-    assert is_unbounded or result.estimate.warnings[0].startswith("skewed interval: b (")
-    assert (np.abs(result.parameters - [*case.values.values()]) < 3 * result.standard_errors).all()
+    # b is infinite at p = 0, and has the other sign beyond.
+    (b_lower, p_lower), (b_upper, p_upper) = compute_intervals(result)[:, -2:]
+    assert (p_lower < 0 < p_upper) == (b_lower == -b_upper == -np.inf)
+    assert result.estimate.warnings[0].startswith(
+        ("skewed interval: b (", "unbounded interval: b (")
+    )
+    assert_no_wrong_parameter(result, [*case.values.values()])
     assert result.standard_errors[-1] < 0.1
 
 
@@ -90,20 +92,7 @@ def test_information_test_fits_into_a_requested_iteration_count(iteration_count)
     assert result.estimate.converged or iteration_count < 40
 
 
-def test_skew_factor_gives_a_lognormal_its_coverage_and_leaves_a_normal_alone():
-    def convert(points):
-        return np.stack([np.exp(points[..., 0]), points.sum(axis=-1)], axis=-1)
-
-    factors = compute_skew_factors(convert, np.zeros(2), np.eye(2), np.array([[1.0, 0], [1, 1]]))
-    errors = np.abs(np.expm1(np.random.default_rng(1).normal(size=100_000))) / factors[0]
-    assert np.mean(errors < 1.96) > 0.945 and np.mean(errors < 5) > 0.993
-    assert factors[0] < 3 and factors[1] == pytest.approx(1)
-
-
 def test_matrices_that_rounding_has_left_singular_raise_no_error():
-    covariance = np.array([[1, 1 + 1e-7], [1 + 1e-7, 1]])
-    factors = compute_skew_factors(lambda x: x, np.zeros(2), covariance, np.eye(2))
-    assert factors == pytest.approx(1)
     basis, limits = WhiteningBasis(np.eye(2), np.ones(2), 2.0), np.ones(2)
     step = solve_newton_step(basis, 1e18 + np.eye(2), np.array([3e18, 3e18]), -limits, limits)
     assert step == pytest.approx(limits)

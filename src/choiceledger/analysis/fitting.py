@@ -7,7 +7,6 @@ import numpy as np
 
 from choiceledger.analysis.handlers import Flags, TaskHandler, VectorSource
 from choiceledger.analysis.models import find_choice_trips, has_selection
-from choiceledger.fit.nonlinear_starts import create_first_incumbent
 from choiceledger.fit.planner import FitPlanner
 from choiceledger.fit.resident_statistics import FitVectorSource, ResidentStatistics
 from choiceledger.model.diaries import Diaries
@@ -31,8 +30,6 @@ class Fit(TaskHandler):
                 f"the weight {self._model.weight_column!r} has no maximum in a data dictionary; "
                 "give max_weight in the model file"
             )
-        # The planner expands the insides of nonlinear terms, which may divide by zero.
-        create_first_incumbent(self._model)
         self.parameter_names = self._model.parameter_names
         self.column_names = self._model.column_names
         self.selects_residents = has_selection(self._model) or task.can_omit_trips

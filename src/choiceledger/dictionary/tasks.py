@@ -28,6 +28,7 @@ from choiceledger.model.expressions import (
 )
 from choiceledger.model.redundancy import check_redundant_parameters
 from choiceledger.model.specification import parse_model
+from choiceledger.names import compute_name_key
 from choiceledger.queries import records
 from choiceledger.queries.records import Task, Weight
 
@@ -47,11 +48,16 @@ def resolve_task(
         _check_weight_level(task.model_text, dictionary, task.proposer)
         model = parse_model(task.model_text)
         check_redundant_parameters(model, list_column_labels(dictionary))
-        columns = map(dictionary.find_column, model.column_names) if dictionary else ()
+        columns = (
+            [*filter(None, map(dictionary.find_column, model.column_names))] if dictionary else []
+        )
         return replace(
             task,
             can_omit_trips=can_omit_trips(model, dictionary, narrowed_columns),
-            continuous_columns=tuple(x.name.casefold() for x in columns if x and _is_continuous(x)),
+            continuous_columns=tuple(x.name.casefold() for x in columns if _is_continuous(x)),
+            column_ranges={
+                compute_name_key(x.name): _get_range(x) for x in columns if model.nonlinear_names
+            },
         )
     if not isinstance(task, records.TabulationTask):
         fits = (_resolve_fit(fit, dictionary, narrowed_columns) for fit in task.fits)
@@ -132,6 +138,12 @@ def list_weight_columns(task: Task) -> list[str]:
         return [weight.column]
     fits = [task] if isinstance(task, records.FitTask) else getattr(task, "fits", ())
     return [name for fit in fits if (name := parse_model(fit.model_text).weight_column)]
+
+
+def _get_range(column: ColumnDefinition) -> records.ColumnRange:
+    if column.type == "indicator":
+        return records.ColumnRange(0, 1, is_integer=True)
+    return records.ColumnRange(column.minimum, column.maximum, column.median_range, column.integer)
 
 
 def _is_continuous(column: ColumnDefinition) -> bool:

@@ -15,7 +15,6 @@ from choiceledger.fit.session import FitSession
 from choiceledger.fit.tails import estimate_mean
 from choiceledger.fit.tuning import TUNING
 from choiceledger.fit.widening import compute_widening_factors, widen_covariance
-from choiceledger.model.families.reparameterization import find_products, list_terms
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.model.structure import Model
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_rho_units_to_epsilon
@@ -37,30 +36,9 @@ _UNIDENTIFIED = (
     "not identified by these data at this epsilon: {} (raise epsilon; if that does not help, they "
     "are collinear, too rare, or predict choices perfectly)"
 )
-SKEWED = (
-    "skewed interval: {} (the standard error is widened to hold the longer side; raise epsilon, or "
-    "divide the term's attribute by a typical value)"
-)
 _ON_RIDGE = (
     "not converged: {} (the search stopped on a curved ridge, along which the likelihood does not "
     "fall; check that the data can identify these parameters, and give them other start values)"
-)
-UNRESOLVED_RIDGE = (
-    "not converged: {} (stopped early, because the likelihood hardly changes along a curved ridge; "
-    "fix a parameter of the nonlinear term, give start values or raise epsilon)"
-)
-UNMEASURED_RIDGE = "too noisy to interpret: {} (stopped early, before the search; {})"
-LOCAL_MAXIMUM = (
-    "not converged: {} (a bound contradicts the data, and the values are a local maximum at it; "
-    "the likelihood is higher with the other sign of {}, so remove the bound or bound that too)"
-)
-EXTREME_EXPONENT = (
-    "not converged: {} (the given start led {} to an extreme negative exponent, which may be "
-    "a local maximum; remove that start)"
-)
-AT_POLE = (
-    "not converged: {} (a denominator with {} is nearly 0 for some trips, which makes a local "
-    "maximum; remove its start, or give one at which the denominator has one sign for all trips)"
 )
 _WITHHELD = "not separable from a failed nest or nonlinear term: {} (the others are usable)"
 _WRONG_SIGN = "{} tends to zero, so its sign is probably wrong: it should be {}"
@@ -97,7 +75,7 @@ def convert_inference(
     is_on_ridge = np.broadcast_to(information_ratios, len(point)) == 0
     partial_factors = np.ones(len(point))
     is_nest = [item.kind == "nest" for item in model.parameters]
-    if is_on_ridge.any() or (is_undetermined & (_find_transform_parameters(model) | is_nest)).any():
+    if is_on_ridge.any() or (is_undetermined & is_nest).any():
         partial_factors = compute_partial_factors(session, scales, inference, is_on_ridge)
     # Without a variance, a coefficient of the wrong sign falls until it fails the test itself.
     is_falling = (inference.drift < -1 / 2) & _find_varying_mus(model)
@@ -105,7 +83,6 @@ def convert_inference(
         model, scales, point, is_undetermined | is_unconverged | is_falling
     )
     factors = compute_widening_factors(scales, inference)
-    is_undetermined = is_undetermined | _find_vanishing_factors(model, errors, factors)
     is_failed = is_undetermined | is_unconverged | is_wrong_sign | is_on_ridge
     is_sensitive = np.abs(inference.outlier_shift) > INTERVAL_Z * errors
     for is_affected, template in [
@@ -265,35 +242,11 @@ def _compute_hidden_weight_error(
     return hidden_count / (trip_count + hidden_count)
 
 
-def _find_transform_parameters(model: Model) -> Mask:
-    """Return the coefficients inside functions, and those that multiply all the terms of one."""
-    terms = list_terms(model) if model.nonlinear_names else []
-    names = {name for x in terms for name in x.inner_names}
-    for name in sorted(names):
-        names |= frozenset.intersection(*(x.names for x in terms if name in x.inner_names))
-    return np.isin(
-        model.parameter_names, [x.location.name for x in model.coefficients if x.name in names]
-    )
-
-
 def _find_varying_mus(model: Model) -> Mask:
     """Return the locations of the coefficients whose standard deviation is not fixed at 0."""
     pairs = ((item.location, item.standard_deviation) for item in model.coefficients)
     names = [mu.name for mu, sigma in pairs if sigma and (sigma.value or not sigma.is_fixed)]
     return np.isin(model.parameter_names, names)
-
-
-def _find_vanishing_factors(model: Model, errors: FloatArray, factors: FloatArray) -> Mask:
-    """Find each mu without a variance whose exp(mu) may be 0, which leaves mu no lower limit.
-
-    A search lags as it falls toward 0. So only the scale of other coefficients, which a researcher
-    knows to be positive, may come as near as its own interval.
-    """
-    is_mu = ~_find_varying_mus(model) & [item.kind == "mu" for item in model.parameters]
-    products = find_products(model) if is_mu.any() and model.nonlinear_names else []
-    is_scale = np.isin(model.parameter_names, [name for x in products for name in x.multipliers])
-    is_vanishing: Mask = is_mu & (np.where(is_scale, INTERVAL_Z, 3 * factors) * errors > 1)
-    return is_vanishing
 
 
 def _diagnose_signs(

@@ -22,7 +22,6 @@ from choiceledger.fit.newton import (
 from choiceledger.fit.optimizer import SearchResult
 from choiceledger.fit.pooling import PooledDerivatives, merge_measurements
 from choiceledger.fit.population_changes import is_hessian_outdated
-from choiceledger.fit.ridge_probes import compute_end_ratios
 from choiceledger.fit.scaling import SCALAR_LAYER_COUNT, Mask, Scales, create_unusable_block
 from choiceledger.fit.schedule import LAST_MOVE_ATTEMPT_COUNT, EstimationSchedule
 from choiceledger.fit.separation import find_separated_parameters
@@ -68,9 +67,6 @@ def estimate_optimum(
                 return inference, create_failed_estimate(session.model, UNCONVERGED)
             is_free = ~inference.is_at_bound & [x is not None for x in estimate.standard_errors]
             ratios = yield from measure_information_ratios(session, scales, inference, is_free)
-            if search.error_slopes is not None:
-                errors = np.nan_to_num(np.array(estimate.standard_errors, float)) * is_free
-                ratios = np.minimum(ratios, compute_end_ratios(search.error_slopes, errors))
             estimate = convert_inference(session, scales, inference, is_separated, ratios)
             return inference, estimate
         allocation = allocate_round(
@@ -79,15 +75,12 @@ def estimate_optimum(
         schedule.finish_round(inference, allocation)
         power = 0.0 if _has_diverged(scales, inference) else schedule.whitening_power
         basis = _whiten_scores(scales, inference.derivatives, power)
-        # Unlike the Hessian, the scores' covariance does not depend on a ridge's curvature.
-        session.search_axes = basis.axes / basis.score_scales
         if schedule.is_separation_test_due and not is_tested:
             is_tested = True
             is_separated = yield from find_separated_parameters(
                 session, scales, inference, schedule.reserved_step_count
             )
         point = _choose_next_point(scales, inference, len(measurements) == 1, is_separated)
-        point = _limit_exponent_step(session, scales, inference.derivatives.centre, point)
         point = _limit_nest_step(session, inference.derivatives.centre, point)
 
 
@@ -158,8 +151,8 @@ def _run_round(
     search_hessian: Release | None,
 ) -> Procedure[Inference]:
     """Append one measurement. Spare iterations test further moves, and their scores join it."""
-    if bounds := session.reported_bounds:
-        point = bounds.project_point(scales.coordinates, point, basis.axes @ basis.axes.T)[0]
+    if session.atlas:
+        point = session.atlas.project_centre(point, basis.axes @ basis.axes.T)
     repeat_counts = schedule.divide_iterations(allocation)
     *blocks, score = allocation.create_blocks(scales, basis, schedule.compute_round_share())
     score = create_score_block(score.size, score.cost, scales.active_fraction)
@@ -183,7 +176,7 @@ def _run_round(
             )
         measurements.append(measurement)
         inference = infer_optimum(
-            scales, measurements, session.context.resident_count, session.reported_bounds
+            scales, measurements, session.context.resident_count, session.atlas
         )
         point, blocks, draw_count = inference.point, [], MIN_DRAW_COUNT
     return inference
@@ -209,17 +202,6 @@ def _choose_next_point(
     distance = basis.measure_distance(step)
     noise_fraction = 0.0 if is_first_round else noise**2 / (noise**2 + distance**2)
     return centre + (1 - noise_fraction / 2) * step
-
-
-def _limit_exponent_step(
-    session: FitSession, scales: Scales, centre: FloatArray, point: FloatArray
-) -> FloatArray:
-    """Shorten a move that would measure where the curvature differs, as near a function's pole."""
-    is_exponent = [item.kind == "exponent" for item in session.model.parameters]
-    unit_count = np.abs((point - centre) / scales.units)[is_exponent].max(initial=0)
-    if unit_count <= TUNING.max_conditional_error:
-        return point
-    return centre + (point - centre) * float(TUNING.max_conditional_error / unit_count)
 
 
 def _limit_nest_step(session: FitSession, centre: FloatArray, point: FloatArray) -> FloatArray:

@@ -13,9 +13,9 @@ from choiceledger.fit.newton import (
     compute_trusted_fraction,
     solve_newton_step,
 )
+from choiceledger.fit.nonlinear.atlas import Atlas
 from choiceledger.fit.pooling import PooledDerivatives, pool_measurements
 from choiceledger.fit.population_changes import allow_for_outdated_hessian, is_hessian_outdated
-from choiceledger.fit.reported_bounds import ReportedBounds
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.formulas import compute_sandwich_covariance
@@ -31,6 +31,7 @@ class Inference:
 
     Attributes:
         newton_point: where the damped Newton step ends. point stops at the trust region's edge.
+        unprojected_point: newton_point before its projection onto the points that an atlas has.
         drift: from the first measurement's centre to newton_point.
         sampling_errors: the part of standard_errors that a non-private fit would have too.
         conditional_errors: each parameter's standard error if the others were known.
@@ -45,6 +46,7 @@ class Inference:
     point: FloatArray
     is_at_bound: Mask
     newton_point: FloatArray
+    unprojected_point: FloatArray
     drift: FloatArray
     covariance: FloatArray
     standard_errors: FloatArray
@@ -60,7 +62,7 @@ def infer_optimum(
     scales: Scales,
     measurements: Sequence[Measurement],
     resident_count: int,
-    bounds: ReportedBounds | None = None,
+    atlas: Atlas | None = None,
 ) -> Inference:
     """Return the one-step estimator on the pooled measurements, with its sandwich covariance."""
     derivatives = _reflect_held_curvature(
@@ -76,10 +78,10 @@ def infer_optimum(
     damped = hessian.floor_matrix() + damping
     damped += compute_step_penalty(scales, basis, hessian, gradient)
     step = solve_newton_step(basis, damped, gradient, scales.lower - centre, scales.upper - centre)
-    is_held = np.zeros(len(step), bool)
-    if bounds:
+    is_held, unprojected_point = np.zeros(len(step), bool), centre + step
+    if atlas:
         metric = compute_sandwich_covariance(basis.axes, np.linalg.inv(damped))
-        point, is_held = bounds.project_point(scales.coordinates, centre + step, metric)
+        point, is_held = atlas.project_point(centre + step, metric)
         step = point - centre
 
     noise_covariance = _compute_gradient_covariance(derivatives, basis.convert_step(step), damping)
@@ -92,8 +94,8 @@ def infer_optimum(
         scales, derivatives, damped, step, centre - measurements[0].centre
     )
     point = centre + move * compute_trusted_fraction(scales, basis, score, score_axes, move)
-    if bounds:
-        point = bounds.project_point(scales.coordinates, point, metric)[0]
+    if atlas:
+        point = atlas.project_point(point, metric)[0]
     covariance = compute_sandwich_covariance(basis.axes @ inverse, covariance)
     unit_covariance = compute_sandwich_covariance(
         basis.axes @ inverse, derivatives.score_covariance
@@ -124,6 +126,7 @@ def infer_optimum(
         is_at_bound=is_held
         | (np.minimum(point - scales.lower, scales.upper - point) < errors / 1000),
         newton_point=centre + step,
+        unprojected_point=unprojected_point,
         drift=centre + step - measurements[0].centre,
         covariance=covariance,
         standard_errors=errors,

@@ -19,8 +19,6 @@ from choiceledger.fit.measurements import count_iterations, measure_move
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.tuning import TUNING
-from choiceledger.model.expressions import iterate_column_names
-from choiceledger.model.families.reparameterization import list_terms
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.model.structure import Model
 from choiceledger.queries.radial_code import FloatArray
@@ -58,26 +56,7 @@ def find_curved_parameters(model: Model) -> Mask:
 
     While these are fixed, the utilities are linear in the other coefficients.
     """
-    terms = list_terms(model) if model.nonlinear_names else []
-    curved = {name for x in terms for name in x.inner_names | x.divisor_names}
-    curved |= {name for x in terms if len(x.names) > 1 for name in x.names}
-    names = {x.location.name for x in model.coefficients if x.name in curved}
-    return np.array([item.name in names or item.is_dimensionless for item in model.parameters])
-
-
-def find_substitute_names(model: Model) -> set[str]:
-    """Return the coefficients of the linear terms that share a column with a nonlinear one.
-
-    Each can replace part of that term, along a ridge that no search parameters straighten.
-    """
-    terms = [item.nonlinear_term for item in model.alternatives]
-    column_names = {name for term in terms if term for name in iterate_column_names(term)}
-    return {
-        name
-        for alternative in model.alternatives
-        for name, expression in alternative.utility.items()
-        if name and column_names.intersection(iterate_column_names(expression))
-    }
+    return np.array([item.kind in ("nest", "correlation") for item in model.parameters])
 
 
 def count_information_iterations(session: FitSession) -> int:
@@ -85,6 +64,8 @@ def count_information_iterations(session: FitSession) -> int:
 
 
 def compute_test_share(session: FitSession) -> float:
+    if session.atlas and session.atlas.near_rivals:
+        return TUNING.max_information_share
     if not _has_information_query(session.model):
         return 0.0
     share = session.compute_share(2 * len(session.incumbent), TUNING.information_error)
@@ -109,8 +90,6 @@ def measure_information_ratios(
             kinds = {item.kind for item in compress(model.parameters, is_curved)}
             is_bounded = kinds <= {"nest", "correlation"}
             curved_ratios = _compute_curved_ratios(inference, information, is_curved, is_bounded)
-            if curved_ratios.all() and find_substitute_names(model):
-                curved_ratios = _allow_for_short_steps(inference, curved_ratios)
             ratios[is_free] = curved_ratios[is_free]
         if model.weight_column:
             # The estimation's outer products have the squares of the weights.
@@ -234,13 +213,6 @@ def _compute_curved_ratios(
     norms = np.linalg.norm(sensitivities, axis=1)
     ratios: FloatArray = 1 / np.where(is_tested, loadings**2 @ factors, norms)
     return ratios
-
-
-def _allow_for_short_steps(inference: Inference, ratios: FloatArray) -> FloatArray:
-    """Too large a Hessian shortens every step, so the estimate may lack up to its drift again."""
-    shortfalls = np.clip(1 / ratios - 1, 0, 1) ** 2 * inference.drift / inference.standard_errors
-    result: FloatArray = 1 / np.hypot(1 / ratios, shortfalls)
-    return result
 
 
 def _find_ridges(

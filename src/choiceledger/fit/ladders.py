@@ -1,7 +1,7 @@
 """Finds each parameter's unit from log-likelihoods along a ladder of growing values."""
 
 import math
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 import scipy
@@ -24,15 +24,14 @@ _NEGLIGIBLE_MU = -24.0
 BEND_UTILITY = 1.6
 
 
-def create_null_parameters(model: Model, null_names: Collection[str] = ()) -> FloatArray:
+def create_null_parameters(model: Model) -> FloatArray:
     """Return a fit's first incumbent, at which no free linear coefficient affects a utility.
 
-    Nests and nonlinear terms keep their starts, since at zero they are undefined or constant. The
-    coefficients in null_names do not.
+    Nests and nonlinear terms keep their starts, since at zero they are undefined or constant.
     """
 
     def get_value(item: Parameter) -> float:
-        is_nonlinear = item.name.partition(".")[0] in model.nonlinear_names - {*null_names}
+        is_nonlinear = item.name.partition(".")[0] in model.nonlinear_names
         if item.is_dimensionless or (is_nonlinear and not item.is_standard_deviation):
             return item.value
         return _NEGLIGIBLE_MU if item.kind == "mu" else 0.0
@@ -62,14 +61,8 @@ def measure_ladders(
     ladder_length: int,
     share: float,
     other_blocks: Sequence[Block] = (),
-    origin: FloatArray | None = None,
-    argument_signs: Mapping[str, float] | None = None,
-    follower_slopes: FloatArray | None = None,
 ) -> Procedure[tuple[FloatArray, FloatArray, dict[str, Release]]]:
-    """Climb a ladder for each of the parameters at indices, by default from the null parameters.
-
-    argument_signs has the direction of each ladder whose parameter is inside a function.
-    follower_slopes, shape (size, size), has in each row the changes per unit of that parameter.
+    """Climb a ladder for each of the parameters at indices, from the null parameters.
 
     Returns:
         For each, the typical standard deviation of its attribute across a trip's alternatives, or
@@ -82,15 +75,7 @@ def measure_ladders(
     # A clip norm of 1 divides a resident's vector among the attributes that the resident has.
     block = Block("unit_histograms", ladder_count * (ladder_length - 1), 0.7, share / len(slots))
     plans = [
-        _create_plan(
-            session,
-            indices[row],
-            lengths,
-            (block, *(() if index else other_blocks)),
-            origin,
-            argument_signs or {},
-            follower_slopes,
-        )
+        _create_plan(session, indices[row], lengths, (block, *(() if index else other_blocks)))
         for index, row in enumerate(slots)
     ]
     outcomes = yield from session.run_plans(plans)
@@ -106,14 +91,9 @@ def _create_plan(
     indices: Indices,
     lengths: FloatArray,
     blocks: tuple[Block, ...],
-    origin: FloatArray | None,
-    argument_signs: Mapping[str, float],
-    follower_slopes: FloatArray | None,
 ) -> QueryPlan:
     parameters = [session.model.parameters[index] for index in indices]
-    is_null = session.is_first_start and origin is None
-    if origin is None:
-        origin = session.round_parameters(create_null_parameters(session.model))
+    origin = session.round_parameters(create_null_parameters(session.model))
     candidates = np.tile(origin, (len(indices), len(lengths), 1))
     for slot, (index, parameter) in enumerate(zip(indices, parameters, strict=True)):
         # A parameter that has several ladders in one iteration still has distinct candidates.
@@ -122,15 +102,13 @@ def _create_plan(
             candidates[slot, :, index] = np.logaddexp(value, np.log(changes))
         else:
             # A negative coefficient loses nothing on a huge time that stands for a missing path.
-            sign = argument_signs.get(parameter.name, 1 if parameter.lower >= 0 else -1)
+            sign = 1 if parameter.lower >= 0 else -1
             candidates[slot, :, index] = value + sign * changes
-            if follower_slopes is not None:
-                candidates[slot] += np.outer(sign * changes, follower_slopes[index])
     # Where the log-likelihood never straightens, only its first bend counts.
-    curved_names = {*find_integrated_names(session.model), *argument_signs}
+    curved_names = find_integrated_names(session.model)
     limits = tuple(1.0 if item.name in curved_names else math.inf for item in parameters)
     return session.create_plan(
-        FitStatistic(blocks, ladder_limits=limits, has_null_incumbent=is_null),
+        FitStatistic(blocks, ladder_limits=limits, has_null_incumbent=session.is_first_start),
         [session.incumbent, *candidates.reshape(-1, len(session.incumbent))],
     )
 

@@ -4,6 +4,7 @@ A round measures one matrix of curvatures, and then tests moves in cheap iterati
 that is measured here enters the reported estimate.
 """
 
+import itertools
 import math
 import statistics
 from collections import deque
@@ -26,8 +27,6 @@ from choiceledger.fit.schedule import count_estimation_iterations
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.surrogate import Surrogate
 from choiceledger.fit.tuning import TUNING
-from choiceledger.model.families.reparameterization import list_terms
-from choiceledger.model.structure import Model
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
@@ -54,8 +53,6 @@ class SearchResult:
         budget_deficit: the factor by which the budget is too small to go on, if above 1.
         hessian: along the axes of basis, if the search arrived where it was measured.
         is_regular: whether it arrived by outer products, so that the point should hardly move.
-        error_slopes: per parameter, how fast the logarithm of its standard error changes along its
-            own ridge, if that is a measured one.
     """
 
     point: FloatArray
@@ -63,31 +60,38 @@ class SearchResult:
     budget_deficit: float = 0.0
     hessian: Release | None = None
     is_regular: bool = False
-    error_slopes: FloatArray | None = None
 
 
 def search_optimum(
-    session: FitSession, scales: Scales, max_share: float = _MAX_SEARCH_SHARE
+    session: FitSession,
+    scales: Scales,
+    max_share: float = _MAX_SEARCH_SHARE,
+    is_preliminary: bool = False,
 ) -> Procedure[SearchResult]:
-    """Run rounds until one ends where it began, with a Hessian near the identity."""
+    """Run rounds until one ends where it began, with a Hessian near the identity.
+
+    With is_preliminary another search follows, so this one needs no good Hessian.
+    """
     point, size = scales.start, len(scales.start)
     # The mean of t random matrices of rank 1 has a squared norm near size + size**2 / t.
     hessian_norm = min(math.sqrt(size + size**2 / scales.trip_count), size)
     basis = WhiteningBasis(scales.basis, np.ones(size), hessian_norm)
     budget = _SearchBudget(session, scales, hessian_norm, max_share)
     point, basis = yield from _approach_optimum(session, scales, point, basis, budget)
-    while True:
+    for round_index in itertools.count():
         blocks = budget.start_round(basis)
         start = yield from measure_move(session, scales, point, basis, blocks, 1, _DRAW_COUNT)
-        bounded = _hold_exponents(session.model, scales, point)
-        surrogate = Surrogate(bounded, start, 2 if budget.has_used_products else 1)
-        yield from _anneal(session, bounded, surrogate, budget)
+        surrogate = Surrogate(scales, start, 2 if budget.has_used_products else 1)
+        yield from _anneal(session, scales, surrogate, budget)
         point, basis = surrogate.propose_point(), surrogate.basis
-        is_at_rest = bounded is scales and _is_short(scales, basis, point - start.centre)
+        is_at_rest = _is_short(scales, basis, point - start.centre)
         if is_at_rest:
             scales = replace(scales, rough_lowest=np.zeros(size))
         has_arrived = is_at_rest and surrogate.is_whitened
         is_done = has_arrived or budget.is_exhausted(has_hessian=True)
+        # In a first basis that is far too short, every move is short.
+        if is_preliminary and (is_done or (is_at_rest and round_index > 0)):
+            return SearchResult(point, basis)
         if (deficit := budget.check_funding(surrogate, is_done)) > 1:
             return SearchResult(point, basis, deficit)
         if is_done:
@@ -100,28 +104,7 @@ def search_optimum(
         if not _is_short(scales, basis, point - surrogate.centre):
             # A Hessian costs too much to measure after a long move that may be rejected.
             point = surrogate.centre
-
-
-def _hold_exponents(model: Model, scales: Scales, point: FloatArray) -> Scales:
-    """Return scales that fix each exponent whose terms are all 0, or scales if none is.
-
-    Only noise would move such an exponent (journal/model-families.md). In the search's model, every
-    parameter inside a transform has that kind.
-    """
-    values = {name.removesuffix(".mean"): x for name, x in model.name_values(point).items()}
-    names = exponent_names = {item.name for item in model.parameters if item.kind == "exponent"}
-    for term in list_terms(model) if names else []:
-        factor_names = {
-            name for name in term.names | term.inner_names if name not in exponent_names
-        }
-        if all(values.get(name) != 0 for name in factor_names):
-            names = names - term.names - term.inner_names
-    if not any(is_held := [name in names for name in model.parameter_names]):
-        return scales
-    lower, lowest_centre, upper = np.where(
-        is_held, point, [scales.lower, scales.lowest_centre, scales.upper]
-    )
-    return replace(scales, lower=lower, lowest_centre=lowest_centre, upper=upper)
+    raise AssertionError("itertools.count ended")
 
 
 def _approach_optimum(
@@ -142,7 +125,7 @@ def _approach_optimum(
             break
         start = yield from measure_move(session, scales, point, basis, blocks, 1, _DRAW_COUNT)
         path.append(start)
-        surrogate = Surrogate(_hold_exponents(session.model, scales, point), start)
+        surrogate = Surrogate(scales, start)
         surrogate.add_earlier_moves(path)
         point, basis = surrogate.propose_point(), surrogate.basis
         step = point - surrogate.centre

@@ -7,13 +7,11 @@ it can take no part in that ridge, and is nearly uncorrelated with all the param
 import numpy as np
 
 from choiceledger.fit.inference import Inference
-from choiceledger.fit.information import find_curved_parameters, find_substitute_names
-from choiceledger.fit.ridges import create_ridge_map
+from choiceledger.fit.information import find_curved_parameters
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.fit.session import FitSession
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.expressions import iterate_column_names
-from choiceledger.model.families.reparameterization import find_products
 from choiceledger.model.structure import Model
 from choiceledger.queries.radial_code import FloatArray
 
@@ -31,7 +29,7 @@ def compute_partial_factors(
     model = session.model
     is_on_ridge, is_level = _find_ridge_parameters(model)
     is_distribution_refuted = (is_refuted & ~find_curved_parameters(model)).any()
-    if is_distribution_refuted or _may_be_far_from_maximum(session, scales, inference):
+    if is_distribution_refuted:
         return np.full(len(is_on_ridge), np.inf)
     axes, hessian = inference.derivatives.basis.axes, inference.derivatives.negative_hessian
     roots = axes @ hessian.vectors / np.sqrt(hessian.floor_values())
@@ -45,28 +43,12 @@ def compute_partial_factors(
     return np.where(is_usable, factors, np.inf)
 
 
-def _may_be_far_from_maximum(session: FitSession, scales: Scales, inference: Inference) -> bool:
-    """Return whether a nonlinear term may have a shape far from its best one.
-
-    That biases every other coefficient. It can happen on a plateau, after a given start on another
-    branch, and along a ridge that must be measured.
-    """
-    model = session.model
-    if not model.nonlinear_names:
-        return False
-    if session.has_nonlinear_starts or create_ridge_map(model, find_products(model)):
-        return True
-    is_nonlinear = _find_coefficient_parameters(model, set(model.nonlinear_names))
-    is_flat = inference.conditional_errors > TUNING.max_conditional_error * scales.units
-    return bool((is_flat & is_nonlinear).any())
-
-
 def _find_ridge_parameters(model: Model) -> tuple[Mask, Mask]:
     """Return the parameters that can make up a ridge, and the constants that can follow it.
 
     The utilities within a nest are divided by its parameter, so their coefficients move with it.
     """
-    names, constant_names = {*model.nonlinear_names, *find_substitute_names(model)}, set()
+    names, constant_names = {*model.nonlinear_names}, set()
     nested_indexes = {index for nest in model.nests for index in nest.alternative_indexes}
     for index, alternative in enumerate(model.alternatives):
         for name, expression in alternative.utility.items():

@@ -13,16 +13,16 @@ from choiceledger.fit.correlations import add_correlation_table
 from choiceledger.fit.estimand import count_capped_residents, describe_estimand
 from choiceledger.fit.estimation import commit_estimate, estimate_optimum
 from choiceledger.fit.given_starts import check_given_start
-from choiceledger.fit.nonlinear_starts import create_first_incumbent
+from choiceledger.fit.ladders import create_null_parameters
+from choiceledger.fit.nonlinear.driver import run_nonlinear_fit
+from choiceledger.fit.nonlinear.global_search import search_rivals
+from choiceledger.fit.nonlinear.linear_search import align_coordinates, search_linear_parameters
+from choiceledger.fit.nonlinear.near_rivals import reject_near_rivals
 from choiceledger.fit.optimizer import search_optimum
 from choiceledger.fit.plain_annealing import run_plain_annealing
-from choiceledger.fit.poles import find_parameters_at_poles
 from choiceledger.fit.population_changes import widen_estimate
-from choiceledger.fit.reparameterized import run_reparameterized_fit
-from choiceledger.fit.ridge_search import search_ridge
 from choiceledger.fit.scaling import measure_scales
 from choiceledger.fit.session import FitSession, Procedure
-from choiceledger.fit.sign_branches import find_reversed_multipliers
 from choiceledger.fit.statistics import decode_statistic
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.specification import parse_model
@@ -47,24 +47,24 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
     if diagnostics.has_unusable_trips(scales.unusable) and not scales.is_scale_known.any():
         return stop_early("too few usable trips to estimate: {} (stopped early)")
     scales = yield from check_given_start(session, scales)
-    search = yield from (search_ridge if session.ridge_map else search_optimum)(session, scales)
-    if search is None:
-        return stop_early(diagnostics.UNRESOLVED_RIDGE)
+    scales = yield from search_linear_parameters(session, scales)
+    search = yield from search_optimum(session, scales)
+    if session.atlas and search.budget_deficit <= 1:
+        search = yield from search_rivals(session, session.atlas, scales, search)
+        scales, search = align_coordinates(session, session.atlas, scales, search)
     if search.budget_deficit > 1:
         advice = diagnostics.advise_epsilon(session.context.rho_units, search.budget_deficit)
         return stop_early(f"{_TOO_NOISY} (stopped early; {advice})")
     scales, point, basis = scales.straighten_coordinates(search.point, search.basis)
-    session.search_axes = basis.axes
     search = replace(search, point=point, basis=basis)
     inference, estimate = yield from estimate_optimum(session, scales, search)
+    if session.atlas:
+        yield from reject_near_rivals(session, session.atlas, scales, inference)
+        session.atlas.unbounded_position = inference.unprojected_point[session.atlas.indices]
     if (releases := (yield from commit_estimate(session, scales, inference))) is None:
         return stop_early(diagnostics.UNCONVERGED)
     if warning := diagnostics.diagnose_undefined_utilities(releases):
         return stop_early(warning)
-    if names := find_reversed_multipliers(session, scales, inference):
-        return stop_early(diagnostics.LOCAL_MAXIMUM.format("{}", ", ".join(names)))
-    if names := find_parameters_at_poles(model, scales, inference):
-        return stop_early(diagnostics.AT_POLE.format("{}", ", ".join(names)))
     errors = inference.derivatives.negative_hessian.compute_relative_errors()
     has_other_cause = any(estimate.standard_errors) or diagnostics.has_wrong_sign(estimate)
     if np.mean(errors > TUNING.max_hessian_error) > 1 / 2 and not has_other_cause:
@@ -96,7 +96,7 @@ class FitPlanner:
     def __init__(self, task: FitTask, context: JobContext) -> None:
         self._task, self._model = task, parse_model(task.model_text)
         self._step_count, self._progress = 0, 0.0
-        self._start_fit(task, context, create_first_incumbent(self._model))
+        self._start_fit(task, context, create_null_parameters(self._model))
 
     def propose_query(self, remaining_rho_units: int) -> QueryPlan:
         # A voided query is charged without a result, so less may be left than the fit knows.
@@ -146,7 +146,7 @@ class FitPlanner:
             self._step_count > 0,
         )
         self._known_rho_units = context.rho_units
-        self._procedure = run_reparameterized_fit(run_fit, self._session, task)
+        self._procedure = run_nonlinear_fit(run_fit, self._session, task)
         self._plan = next(self._procedure)
 
     def _restart_fit(self, result: StepResult) -> None:

@@ -18,9 +18,11 @@ from choiceledger.model.expressions import (
     Expression,
     Number,
     Operation,
+    Reference,
+    has_reference,
     iterate_column_names,
 )
-from choiceledger.model.families.reparameterization import list_terms
+from choiceledger.model.identification import expand_expression
 from choiceledger.model.structure import Model
 from choiceledger.queries.radial_code import FloatArray
 
@@ -81,22 +83,27 @@ def group_terms(model: Model, continuous_columns: Collection[str]) -> TermGroups
 
 
 def _list_product_terms(model: Model) -> dict[str, frozenset[Expression]]:
-    """Return the terms that each coefficient's search parameter multiplies, outside functions.
+    """Return the terms that each coefficient's coordinate multiplies, outside functions.
 
     In b * (time + w * z), these are time for b and z for w.
     """
-    terms = list_terms(model) if model.nonlinear_names else []
-    counts = Counter(name for term in terms for name in term.names)
+    terms = [
+        (index, [x.name for x, _ in monomial if isinstance(x, Reference)], monomial, weight)
+        for index, alternative in enumerate(model.alternatives)
+        if alternative.nonlinear_term
+        for monomial, weight in expand_expression(alternative.nonlinear_term).items()
+    ]
+    counts = Counter(name for _, names, _, _ in terms for name in names)
     monomials: dict[tuple[str, int], list[Expression]] = defaultdict(list)
-    for term in terms:
-        if term.names & model.nonlinear_names and not term.inner_names:
-            factors = [
-                item if power == 1 else Operation("power", (item, Number(power)))
-                for item, power in sorted(term.attributes, key=repr)
-            ]
-            name = min(sorted(term.names), key=counts.__getitem__)
-            monomial = Operation("multiply", (Number(term.weight), *factors))
-            monomials[name, term.alternative].append(monomial)
+    for index, names, monomial, weight in terms:
+        factors = [
+            item if power == 1 else Operation("power", (item, Number(power)))
+            for item, power in sorted(monomial, key=repr)
+            if not isinstance(item, Reference)
+        ]
+        if names and not any(map(has_reference, factors)):
+            name = min(sorted(names), key=counts.__getitem__)
+            monomials[name, index].append(Operation("multiply", (Number(weight), *factors)))
     result: dict[str, frozenset[Expression]] = defaultdict(frozenset)
     for (name, _), items in monomials.items():
         result[name] |= {Operation("add", tuple(items)) if items[1:] else items[0]}

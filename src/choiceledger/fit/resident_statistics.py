@@ -11,6 +11,7 @@ from choiceledger.fit.statistics import (
     NORM_BIN_EDGES,
     FitStatistic,
     Probes,
+    compress_log_gains,
     decode_statistic,
 )
 from choiceledger.fixed_costs import count_as_fixed_cost
@@ -121,6 +122,22 @@ class ResidentStatistics:
         return self.weight * self._values.differences[:, 1 : 1 + count]
 
     @property
+    def pair_gains(self) -> FloatArray:
+        return self.weight * self._compute_pair_differences()
+
+    @property
+    def pair_products(self) -> FloatArray:
+        gains = self._compute_pair_differences() / self.statistic.pair_lengths
+        return self.weight * gains[:, :1] * gains
+
+    @property
+    def pair_log_gains(self) -> FloatArray:
+        gains = self._compute_pair_differences() / np.sqrt(np.maximum(self.trip_count, 1))
+        return compress_log_gains(
+            gains / self.statistic.pair_lengths, self.statistic.log_gain_range
+        )
+
+    @property
     def positive_gains(self) -> FloatArray:
         gains, penalties = self._values.differences[:, 1:], self.statistic.gain_penalties
         groups = np.resize(np.eye(len(penalties)), (gains.shape[1], len(penalties)))
@@ -195,6 +212,10 @@ class ResidentStatistics:
     def _probe_gains(self) -> FloatArray:
         values = self._values.differences[:, self._probes.centre_index :]
         return values[:, 1:] - values[:, :1]
+
+    def _compute_pair_differences(self) -> FloatArray:
+        first, second = np.split(self._values.differences[:, 1:], 2, axis=1)
+        return second - first
 
     def _compute_first_differences(self) -> FloatArray:
         return self._probe_gains @ self._probes.stencil.first_difference_weights

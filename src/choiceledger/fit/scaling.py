@@ -16,11 +16,12 @@ from choiceledger.fit.ladders import (
     measure_ladders,
 )
 from choiceledger.fit.matrices import estimate_scalar, unpack_triangle
+from choiceledger.fit.nonlinear.atlas import Atlas
 from choiceledger.fit.reference_groups import TermGroups, group_terms
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import FitStatistic
 from choiceledger.fit.tuning import TUNING
-from choiceledger.model.families.reparameterization import list_terms
+from choiceledger.model.structure import Model
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import FitTask
@@ -63,6 +64,7 @@ class Scales:
         trip_count: the mean over the cohort.
         active_fraction: the share of the cohort that has usable trips, erring high.
         unusable: the release of that block.
+        atlas: the session's.
     """
 
     coordinates: Coordinates
@@ -83,6 +85,7 @@ class Scales:
     trip_count: float
     active_fraction: float
     unusable: Release
+    atlas: Atlas | None = None
 
     def compute_lowest_move(self, centre: FloatArray, is_rough: bool = False) -> FloatArray:
         """Return the lower bounds of a move from centre. is_rough applies rough_lowest.
@@ -146,6 +149,7 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
     if model.weight_column:
         yield from _measure_mean_weight(session, releases, active_fraction)
     given = np.array([item.scale or np.nan for item in model.parameters])
+    given[_find_position_parameters(model)] = _INDICATOR_STDDEV
     is_scale_known = ~np.isnan(np.fmax(stddevs, given))
     stddevs = np.where(np.isnan(stddevs), _INDICATOR_STDDEV / np.nan_to_num(given, nan=1), stddevs)
 
@@ -166,17 +170,14 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
         [is_stddev, is_lognormal], [factor * start_stddevs, np.log(TUNING.start_utility / stddevs)]
     )
     default_start = start.copy()
-    terms = list_terms(model) if model.nonlinear_names else []
-    inner_names = {name for term in terms for name in term.inner_names}
     for index, item in enumerate(model.parameters):
-        name = item.name.partition(".")[0]
-        if name in model.nonlinear_names and item.has_start:
-            default_start[index] = item.value
         value = task.start_values.get(item.name, item.value if item.has_start else start[index])
         if item.kind == "mu" and is_scale_known[index]:
             value = np.clip(value, *np.log(LOGNORMAL_UTILITY_RANGE / stddevs[index]))
         start[index] = value
-        if item.is_dimensionless or item.kind == "mu" or name in inner_names:
+        if item.kind == "position":
+            default_start[index] = item.value
+        elif item.is_dimensionless or item.kind == "mu":
             default_start[index] = value
     random_names = [item.location.name for item in model.random_coefficients]
     variances = own_variances + np.isin(model.parameter_names, random_names) * start_stddevs**2
@@ -196,7 +197,7 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
         default_start=np.clip(coordinates.convert_to_point(default_start), lowest_centre, upper),
         units=np.select([is_stddev, is_lognormal], [2, 1], 1 / stddevs),
         attribute_stddevs=stddevs,
-        is_logarithmic=is_lognormal | is_stddev | (kinds == "exponent"),
+        is_logarithmic=is_lognormal | is_stddev,
         is_scale_known=is_scale_known,
         is_rare=is_rare,
         nonzero_fractions=nonzero_fractions,
@@ -205,6 +206,7 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
         trip_count=trip_count,
         active_fraction=active_fraction,
         unusable=releases["unusable"],
+        atlas=session.atlas,
     )
 
 
@@ -248,6 +250,7 @@ def _measure_attributes(
         indices = [names.index(each.name) for each in item.parameters if not each.is_fixed]
         owners[indices] = indices[:1]
     has_attribute = np.array([not item.is_dimensionless for item in model.parameters])
+    has_attribute &= ~_find_position_parameters(model)
     owners[~has_attribute] = has_attribute.argmax()
     probed, positions = np.unique(owners, return_inverse=True)
     size = len(probed)
@@ -286,6 +289,18 @@ def _measure_attributes(
         has_attribute & is_rare[positions],
         releases,
     )
+
+
+def _find_position_parameters(model: Model) -> Mask:
+    """Flag the coordinates of a chart, whose unit is 1, and their standard deviations."""
+    names = [
+        parameter.name
+        for item in model.coefficients
+        if any(x.kind == "position" for x in item.parameters)
+        for parameter in item.parameters
+        if parameter.kind != "correlation"
+    ]
+    return np.isin(model.parameter_names, names)
 
 
 def _decorrelate_parameters(names: tuple[str, ...], task: FitTask) -> FloatArray:

@@ -4,17 +4,17 @@ The estimator is written as generators that yield a query and are sent its resul
 as the sequential algorithm that it is.
 """
 
+import copy
 import math
-from collections.abc import Generator, Iterable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Generator, Iterable, Sequence
+from dataclasses import dataclass, field, replace
 from typing import TypeVar
 
 import msgspec
 import numpy as np
 
+from choiceledger.fit.nonlinear.atlas import Atlas
 from choiceledger.fit.precision import Precision, choose_precision
-from choiceledger.fit.reported_bounds import ReportedBounds
-from choiceledger.fit.ridges import RidgeMap
 from choiceledger.fit.statistics import FitStatistic, decode_statistic
 from choiceledger.fit.stencils import StencilKind
 from choiceledger.fit.tuning import TUNING
@@ -38,11 +38,8 @@ class FitSession:
         has_derivatives: whether nodes differentiate, instead of evaluating the probes.
         is_first_start: whether the job had no steps yet, so that it began at the null model.
         is_resumed: whether the starts are the job's own earlier incumbent.
-        has_nonlinear_starts: whether a nonlinear term's starts were given, and not measured.
         is_searching: whether queries only steer, and so need not wait for slow nodes.
-        search_axes: whitening axes from the end of the search, or of the latest round.
-        reported_bounds: those that model lacks, if it has search parameters.
-        ridge_map: straightens the search parameters further, if some term needs that.
+        atlas: maps model's parameters to the reported ones, if those have nonlinear terms.
         standard_errors: the latest that are known, for reads of a running job.
         independent_plans: the queries that will follow the current one, whatever its result.
         changed_share: the sum, over the steps, of the share of the residents who had changed.
@@ -55,13 +52,10 @@ class FitSession:
     has_derivatives: bool = False
     is_first_start: bool = True
     is_resumed: bool = False
-    has_nonlinear_starts: bool = False
     remaining_share: float = 1.0
     mean_weight: float = 1.0
     is_searching: bool = True
-    search_axes: FloatArray | None = None
-    reported_bounds: ReportedBounds | None = None
-    ridge_map: RidgeMap | None = None
+    atlas: Atlas | None = None
     standard_errors: tuple[float | None, ...] = ()
     independent_plans: Sequence[QueryPlan] = ()
     changed_share: float = 0.0
@@ -75,6 +69,15 @@ class FitSession:
         self.cohort_size = self.context.resident_count
         self.generator = np.random.default_rng(self.context.seed % 2**64)
         self._sum_noise = compute_sum_noise(self.context, self.context.rho_units)
+
+    def create_inner(
+        self, model: Model, incumbent: FloatArray, atlas: Atlas | None
+    ) -> "FitSession":
+        """Return a session in other parameters that goes on from this one, for `run_converted`."""
+        inner = copy.copy(self)
+        inner.model, inner.atlas, inner.is_first_start = model, atlas, False
+        inner.incumbent = inner.round_parameters(incumbent)
+        return inner
 
     @property
     def precision(self) -> Precision:
@@ -170,3 +173,29 @@ class FitSession:
         )
         self.remaining_step_count -= 1
         return decode_blocks(decode_statistic(result.plan.statistic).blocks, result), result
+
+    def run_converted(
+        self,
+        procedure: Procedure[_Result],
+        inner: "FitSession",
+        convert_plan: Callable[[QueryPlan], QueryPlan],
+        restore_candidate: Callable[[FloatArray], FloatArray],
+    ) -> Procedure[_Result]:
+        """Run a procedure of inner, whose parameters convert_plan maps to this session's."""
+        plan = next(procedure)
+        while True:
+            converted = convert_plan(plan)
+            others = [*map(convert_plan, inner.independent_plans)]
+            _, result = yield from self.run_plan(converted, others)
+            candidates = plan.get_candidates().copy()
+            if plan.moves and result.plan.candidates != converted.candidates:
+                # Another leader rounded the move differently.
+                candidates[1] = restore_candidate(result.plan.get_candidates()[1].astype(float))
+            plan = msgspec.structs.replace(
+                plan, candidates=candidates.tobytes(), rho_units=result.plan.rho_units
+            )
+            try:
+                plan = procedure.send(replace(result, plan=plan))
+            except StopIteration as stop:
+                outcome: _Result = stop.value
+                return outcome

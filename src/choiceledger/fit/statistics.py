@@ -8,6 +8,7 @@ import numpy as np
 from choiceledger.fit.coordinates import Coordinates
 from choiceledger.fit.stencils import Stencil, StencilKind, create_stencils
 from choiceledger.queries.blocks import Block
+from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CANDIDATE_COUNT
 
 # The ratio of successive lengths in a ladder. Nine lengths span six orders of magnitude.
@@ -50,6 +51,10 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
         unit_histograms: the candidates are ladders, each of which changes one parameter by growing
             lengths. For each ladder, the lengths at which the log-likelihood bends.
         gains: those of the first candidates after the incumbent.
+        pair_gains: the others are two lists of equal length; the second's gains minus the first's.
+        pair_products: each of those times the first, after division by pair_lengths.
+        pair_log_gains: `compress_log_gains` of each, unweighted, over its pair_lengths and the
+            root of the usable trips.
         positive_gains: for each penalty, the mean gain of every len(gain_penalties)-th candidate
             minus that penalty, clipped to [0, 1], minus a half.
     Blocks of probes:
@@ -81,6 +86,18 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
     has_null_incumbent: bool = True
     gain_penalties: tuple[float, ...] = ()
     has_linear_weights: bool = False
+    log_gain_range: float = 1.0
+    pair_lengths: tuple[float, ...] = ()
+
+
+def compress_log_gains(gains: FloatArray, log_range: float) -> FloatArray:
+    """Return log(|gains|) / log_range within [-1, 1]. Far below, and for NaN, it fades to 0.
+
+    So a resident who lacks an attribute has no effect on where the mean crosses 0.
+    """
+    ratios = np.log(np.fmin(np.fmax(np.abs(gains), 1e-100), 1e100)) / log_range
+    compressed: FloatArray = np.clip(ratios, -1, 1) + np.clip(-ratios - 1.5, 0, 1)
+    return compressed
 
 
 def decode_statistic(data: bytes) -> FitStatistic:

@@ -95,7 +95,12 @@ class Surrogate:
         step = solve_newton_step(basis, matrix, gradient, *bounds)
         basis, score = self._gradient.measurement.basis, self._gradient.score
         fraction = compute_trusted_fraction(scales, basis, score, np.diag(basis.score_scales), step)
-        return self.centre + fraction * step
+        point = self.centre + fraction * step
+        if not scales.atlas:
+            return point
+        axes = self._hessian_basis.axes
+        covariance = axes @ np.linalg.solve(matrix, axes.T)
+        return scales.atlas.project_move(self.centre, point, covariance)
 
     def add_measurement(self, measurement: Measurement) -> None:
         """Correct the Hessian by BFGS, and move the centre unless the log-likelihood fell."""

@@ -3,10 +3,7 @@
 Neither the search nor the convergence test uses the result.
 """
 
-from collections.abc import Callable
-
 import numpy as np
-import scipy
 
 from choiceledger.fit.convergence import INTERVAL_Z
 from choiceledger.fit.inference import Inference
@@ -145,33 +142,6 @@ def _compute_light_tail_variances(score: MeanEstimate, loadings: FloatArray) -> 
     visible *= differences * shifts > 0
     variances: FloatArray = visible + np.minimum(TUNING.light_tail_weight * shifts**2, limits)
     return variances
-
-
-def compute_skew_factors(
-    convert: Callable[[FloatArray], FloatArray],
-    point: FloatArray,
-    covariance: FloatArray,
-    jacobian: FloatArray,
-) -> FloatArray:
-    """Return the factors that the delta method's errors need, for convert of a normal vector.
-
-    A symmetric interval must hold 95% of a skewed distribution, and 5 errors nearly all of it.
-    """
-    errors = np.sqrt(np.diag(covariance))
-    divisors = np.where(errors > 0, errors, 1)
-    values, vectors = np.linalg.eigh(covariance / np.outer(divisors, divisors))
-    # Rounding can make an eigenvalue negative.
-    root = vectors * np.sqrt(values.clip(0)) @ vectors.T
-    normals = np.random.default_rng(0).standard_normal((_DRAW_COUNT, len(point)))
-    steps = np.vstack([normals, -normals]) @ root * errors
-    with np.errstate(all="ignore"):
-        exact, linear = (
-            np.quantile(np.abs(item), _LEVELS, axis=0)
-            for item in (convert(point + steps) - convert(point), steps @ jacobian.T)
-        )
-        ratios = exact / linear * (scipy.special.ndtri((1 + _LEVELS) / 2) / _MAX_ERRORS)[:, None]
-    factors: FloatArray = np.where(linear[0] > 0, ratios.max(axis=0), 1)
-    return np.nan_to_num(factors, nan=_MAX_SKEW_FACTOR).clip(1, _MAX_SKEW_FACTOR)
 
 
 def widen_covariance(covariance: FloatArray, factors: FloatArray) -> FloatArray:

@@ -20,8 +20,9 @@ from choiceledger.model.expressions import (
 )
 
 Distribution = Literal["normal", "lognormal", "negative_lognormal"]
+# No model file has a "position". It is a coordinate in which a fit searches a nonlinear term.
 ParameterKind = Literal[
-    "coefficient", "mean", "sd", "mu", "sigma", "nest", "exponent", "correlation"
+    "coefficient", "mean", "sd", "mu", "sigma", "nest", "exponent", "correlation", "position"
 ]
 
 MIN_NEST_PARAMETER = 0.05
@@ -57,7 +58,7 @@ class Parameter:
     @property
     def is_dimensionless(self) -> bool:
         """Whether this multiplies no attribute, so that its scale is known without diaries."""
-        return self.kind in ("nest", "exponent", "correlation")
+        return self.kind in ("nest", "exponent", "correlation", "position")
 
 
 @dataclass(frozen=True)

@@ -20,6 +20,15 @@ class _Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """An operator must not ignore a field that a later release has added."""
 
 
+class ColumnRange(_Record, frozen=True, omit_defaults=True):
+    """What the data dictionary says of a column's values. None leaves a side open."""
+
+    minimum: float | None = None
+    maximum: float | None = None
+    median_range: tuple[float, float] | None = None
+    is_integer: bool = False
+
+
 class FitTask(_Record, frozen=True, tag="fit", omit_defaults=True):
     """Estimate a model.
 
@@ -30,6 +39,7 @@ class FitTask(_Record, frozen=True, tag="fit", omit_defaults=True):
         start_covariance: that job's `Estimate.covariance`, in the order of start_values.
         can_omit_trips: whether missing or undefined values may select residents, as a filter does.
         continuous_columns: the case-folded columns that the dictionary shows to be no indicators.
+        column_ranges: by `compute_name_key` of a name, if the model has a nonlinear term.
     """
 
     model_text: str
@@ -39,6 +49,7 @@ class FitTask(_Record, frozen=True, tag="fit", omit_defaults=True):
     start_covariance: bytes = b""
     can_omit_trips: bool = False
     continuous_columns: tuple[str, ...] = ()
+    column_ranges: dict[str, ColumnRange] = {}
 
 
 class FittedModel(_Record, frozen=True):

@@ -1,0 +1,151 @@
+"""Looks for a higher maximum of the likelihood, once a search has reached one.
+
+A *rival* is another shape of a nonlinear term that may fit better, such as a peak at one age for a
+trough at another. Many chains descend on the reference trips at no cost. They discard the shapes
+that lead back to the search's own, and a rival that remains gets a search of its own.
+"""
+
+import math
+from dataclasses import replace
+from itertools import islice
+
+import numpy as np
+
+from choiceledger.fit.nonlinear.atlas import Atlas
+from choiceledger.fit.nonlinear.comparisons import (
+    PAIR_COUNT,
+    STEP_LENGTH,
+    compute_term_steps,
+    measure_pairs,
+)
+from choiceledger.fit.nonlinear.near_rivals import CRITICAL_Z, MAX_NEAR_FRACTION, choose_branch
+from choiceledger.fit.optimizer import SearchResult, has_spare_iterations, search_optimum
+from choiceledger.fit.scaling import Scales
+from choiceledger.fit.session import FitSession, Procedure
+from choiceledger.queries.radial_code import FloatArray
+
+# A scan that is divided among more terms has too few shapes for each.
+_MAX_TERM_COUNT = 6
+# A rival's slope is at least this fraction of that of the search's own shape.
+_MIN_SLOPE_RATIO = 0.65
+# A squared whitened distance. The search's own error would decide between nearer shapes.
+_MIN_DISTANCE = 0.01
+# A rival's search starts before the fit has spent the first share, and costs about the second.
+_MAX_SPENT_SHARE, _RIVAL_SHARE = 0.4, 0.06
+
+
+def search_rivals(
+    session: FitSession, atlas: Atlas, scales: Scales, search: SearchResult
+) -> Procedure[SearchResult]:
+    """Return the best search, and leave its chart as the only one of atlas."""
+    atlas.freeze_chart(search.point)
+    if atlas.is_flat:
+        return search
+    for find_rival in (_scan_shapes, _reverse_terms):
+        if has_spare_iterations(session) and session.spent_share < _MAX_SPENT_SHARE:
+            start = yield from find_rival(session, atlas, scales, search)
+            if start is not None:
+                search = yield from _search_rival(session, atlas, scales, search, start)
+    return choose_branch(atlas, search)
+
+
+def _scan_shapes(
+    session: FitSession, atlas: Atlas, scales: Scales, search: SearchResult
+) -> Procedure[FloatArray | None]:
+    """Return the values of the most promising rival, if there is one.
+
+    Each pair of candidates removes one term from the search's point, and adds a little of another
+    shape. The first pair of each term has the search's own shape.
+    """
+    chart, utilities = atlas.chart, atlas.trips.utilities
+    if not (terms := utilities.list_shaped_members()[:_MAX_TERM_COUNT]):
+        return None
+    owners = np.resize(np.arange(len(terms)), PAIR_COUNT)
+    members = np.take(terms, owners).tolist()
+    is_redrawn = utilities.conflicts[members] & ~utilities.is_outer
+    # Terms that share an inner member change with it, so they are removed together.
+    is_removed = (is_redrawn @ utilities.conflicts & utilities.is_outer)[:, terms]
+    steps = compute_term_steps(
+        chart.trips, chart.weights, chart.anchor + 0 * is_redrawn[: len(terms)], terms
+    )
+    divisors = np.diag(steps[:, terms])
+    bases = (
+        chart.anchor
+        - is_removed * chart.anchor[terms] / np.where(divisors, divisors, np.inf) @ steps
+    )
+    is_redrawn[: len(terms)] = False
+    bases = np.where(is_redrawn, np.resize(atlas.shapes, bases.shape), bases)
+    bases[:, terms] *= ~is_removed
+    steps = compute_term_steps(chart.trips, chart.weights, bases, members)
+    # Without standard deviations, the many distant candidates need no draws.
+    has_draws = [item.is_standard_deviation for item in session.model.parameters]
+    parameters = np.where(has_draws, 0, search.point)
+    pairs = utilities.insert_values(parameters, np.array([bases, bases + STEP_LENGTH * steps]))
+    variation = chart.measure_nonlinear_variation()
+    norm = STEP_LENGTH * math.sqrt(PAIR_COUNT * np.mean(search.basis.score_scales**2))
+    gains, noise = yield from measure_pairs(session, pairs, norm, STEP_LENGTH * variation**0.5 / 8)
+
+    rivals = bases + gains[:, None] / STEP_LENGTH * steps
+    is_rival = (np.clip(rivals, *utilities.bounds) == rivals).all(axis=1)
+    is_rival &= np.abs(gains) > np.maximum(_MIN_SLOPE_RATIO * np.abs(gains[owners]), 3 * noise)
+    is_rival &= np.isfinite(chart.compute_positions(rivals)).all(axis=1)
+    # A chain from a shape of the search's own basin returns to the search's contrasts.
+    losses = chart.create_distance_problems(is_rival.sum()).solve(rivals[is_rival], 20)[1]
+    is_rival[is_rival] = np.isfinite(losses) & (losses > MAX_NEAR_FRACTION * variation)
+    # The basins of one sign are mostly joined, but those of two signs only through a term of 0.
+    merits = is_rival * np.abs(gains) * (1 + (np.sign(gains) != np.sign(gains[owners])))
+    return rivals[np.argmax(merits)] if is_rival.any() else None
+
+
+def _reverse_terms(
+    session: FitSession, atlas: Atlas, scales: Scales, search: SearchResult
+) -> Procedure[FloatArray | None]:
+    """Return the nearest shape with one term's other sign, unless the diaries reject it."""
+    chart, utilities = atlas.chart, atlas.trips.utilities
+    covariance = search.basis.axes @ search.basis.axes.T
+    rivals: list[FloatArray] = []
+    for member in utilities.list_shaped_members()[:_MAX_TERM_COUNT]:
+        problems = chart.create_distance_problems(len(atlas.shapes))
+        side = int(chart.anchor[member] > 0)
+        problems.bounds[:, side, member] = np.clip(0, *utilities.bounds[:, member])
+        shapes = np.where(utilities.conflicts[member], atlas.shapes, chart.anchor)
+        values, losses = problems.solve(shapes, 2)
+        is_rival = (losses > _MIN_DISTANCE) & (losses < chart.measure_nonlinear_variation() / 2)
+        order = [x for x in np.argsort(losses) if is_rival[x] and values[x, member]]
+        interior = (x for x in values[order[:_MAX_TERM_COUNT]] if atlas.is_interior(x, covariance))
+        rivals += islice(interior, 1)
+    if not rivals:
+        return None
+    distances = np.array([chart.measure_distance(item, chart.anchor) for item in rivals])
+    point = scales.coordinates.convert_to_parameters(search.point)
+    pairs = atlas.compose_parameters(point, np.array([[chart.anchor] * len(rivals), rivals]))
+    norm, noise = math.sqrt(distances.sum()), distances.min() / 16
+    gains, _ = yield from measure_pairs(session, pairs, norm, noise)
+    # If the search's own shape is the true one, a gain is near minus half of its distance.
+    ratios = gains / distances
+    return rivals[np.argmax(ratios)] if ratios.max() > -1 / 8 else None
+
+
+def _search_rival(
+    session: FitSession, atlas: Atlas, scales: Scales, search: SearchResult, start: FloatArray
+) -> Procedure[SearchResult]:
+    """Run a second chain from the values start, and keep the higher of the two maxima."""
+    convert, axes = scales.coordinates.convert_to_parameters, search.basis.axes
+    first, reference = atlas.patch, atlas.convert_to_reported(convert(search.point[None]))[0]
+    atlas.keep_patch(atlas.create_patch(start, axes @ axes.T))
+    point = search.point.copy()
+    point[atlas.indices] = atlas.chart.origin
+    max_share = session.spent_share + _RIVAL_SHARE
+    rival = yield from search_optimum(session, replace(scales, start=point, basis=axes), max_share)
+    atlas.freeze_chart(rival.point)
+    second, parameters = atlas.patch, atlas.convert_to_reported(convert(rival.point[None]))[0]
+    distance = first.chart.measure_distance(second.chart.anchor, first.chart.anchor)
+    norm = math.sqrt(max(distance, _MIN_DISTANCE))
+    pairs = np.array([reference, parameters])
+    [gain], noise = yield from measure_pairs(session, pairs, norm, norm**2 / 16)
+    if gain < 0 or rival.budget_deficit > 1:
+        rival, first, second = search, second, first
+    atlas.keep_patch(second)
+    if abs(gain) < CRITICAL_Z * noise:
+        atlas.unresolved_shapes.append(first.chart.anchor)
+    return rival
