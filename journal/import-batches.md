@@ -32,7 +32,7 @@ under one of those offsets, and lie further apart than the offsets do. A date th
 
 **Undated serial identifiers that return.** Accepting a file that repeats every stored trip unchanged would have kept cumulative exports working without a declaration.
 It also loses a week of commutes in which no diary is shorter. Requiring that the trips of a diary differ would have told the two test inputs apart, and is one more guess.
-So these files stop, and `global_trip_ids = true` restores the earlier behaviour. This is the design's main cost: 3 of the 41 older reproduction scripts for imports that were run
+So these files stop, and `global_trip_ids = true` restores the earlier behaviour. This is the design's main cost: 3 older reproduction scripts
 repeat such identifiers in their set-up. They pass once they declare it.
 
 **Global identifiers across batches.** When batch B corrects a trip of batch A:
@@ -68,7 +68,21 @@ with one file the combination is refused, because the host then expects an addit
 
 ## Speed
 
-SPEED
+The inputs of `benchmarks/compute/import_diaries.py`, on two cores of a busy machine. Old and new alternated five times; each cell has the median and the worst run.
+
+| Import | Before, s | After, s | Before, MiB | After, MiB |
+|---|---|---|---|---|
+| 1,000,000 trips, long CSV | 7.6, 9.6 | 7.7, 9.3 | 509 | 487 |
+| Wide CSV | 4.6, 5.8 | 4.2, 5.2 | 367 | 394 |
+| Wide Parquet | 2.9, 4.2 | 3.2, 3.8 | 458 | 471 |
+| The same file again | 6.5, 6.6 | 6.3, 7.7 | 638 | 621 |
+| 300,000 trips, OpenPATH | 10.5, 11.2 | 9.5, 10.8 | 314 | 310 |
+| The same file again | 14.2, 15.2 | 13.2, 15.8 | 464 | 456 |
+
+Every difference is within the spread of the runs. Replacing a batch skips the comparison, so the Parquet file takes 3.0 s in place of 6.8 s, and 4.3 s as a second batch (three runs each).
+
+The first version was 3 to 27% slower. It parsed each OpenPATH time once more, for its local day. Four savings in the reader made up for that: plain ASCII cells skip normalization, a resident's identifier is parsed once for each file,
+the hash of earlier releases is computed only if the store has hashes, and their paddings only for columns with numbers. Their separate gains were below the noise, and are not known. A cache of parsed departures cost 43 MiB and was removed.
 
 ## What remains
 
