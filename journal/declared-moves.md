@@ -51,6 +51,8 @@ Writing the consent column once for the whole move, instead of for each row, too
 - It also kept no record of empty diaries that a split had left behind, so a node that later took them back called its store outdated: 2 of 120 new seeds. A listing now begins such a diary anew.
 - A recovered node first stayed out of queries only if a diary was missing altogether, so that a correction after the last save would not stop it. An independent model tester recovered in two batches, and a mean
   between them was 0.201 ± 0.002 for 0.45. Any diary that is shorter than saved now keeps the node out, and a correction costs one confirmation.
+- A resident whom the host erased just before a rename stayed on the revoked node as an outage, since the erasure might have removed only a copy. Every job then waited two minutes for one person.
+  They now count as erased, but a move that lists them still takes them elsewhere: a final erasure would let one wrong declaration end half a node's participation for good.
 - Before, a move waited until no open query included its residents. They are now eligible throughout, so it could wait for ever. It ends those queries instead, which is free.
 
 ## Limits

@@ -232,6 +232,7 @@ class PromiseChecker:
         roster = self.reference.consent.get_roster(self.reference.get_node(node_name).index)
         rows = [x for x in roster.values() if self.model.residents[x].node_name != node_name]
         require(len(rows) == statement.resident_count, "moves: a move took other residents")
+        self.model.retired_rows.update(self.reference.registry.erased_copy_rows)
         self.model.move_residents(rows, source_name, node_name, bool(statement.move_index))
 
     def _check_opening(self, entry: entries.QueryOpened, log_entry: LogEntry) -> None:

@@ -300,7 +300,7 @@ class Replay:
             return
         for row in assigned if expected else ():
             del self._declared_moves[row]
-            self._retired_rows.add(row)
+        self._retired_rows |= assigned  # Those who stay behind are erased.
         self._retired_rows.difference_update(rows)
         self.columns["node"][rows] = self._node_indices[node_name]
         for resident_id in map(self.resident_ids.__getitem__, rows):

@@ -7,6 +7,7 @@ from choiceledger.ledger import entries
 from choiceledger.ledger.cohorts import encode_indices
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.operator.http.job_coverage import create_coverage, list_coverage_warnings
+from choiceledger.operator.http.move_routes import list_revoked_nodes
 from tests.ledger.harness import CERTIFICATES, NODE_SIZE, Ledger, get_key
 
 COLUMN_NAMES = ("choice", "cost")
@@ -103,14 +104,31 @@ def test_move_to_a_node_with_other_people_of_the_same_identifiers_is_refused(led
     assert accept_move(ledger, 0, node_index=1) is ErrorCode.FORBIDDEN
 
 
-def test_resident_whom_the_target_has_erased_is_not_awaited(ledger):
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_resident_whom_the_target_has_erased_counts_as_erased_until_a_move(ledger, is_declared):
     revoke_first_node(ledger)
-    move_index = ledger.declare_move(0, NEW_INDEX).index
+    move_index = ledger.declare_move(0, NEW_INDEX).index if is_declared else 0
     start_new_node(ledger)
     ledger.apply_statement(NEW_INDEX, entries.CopiesErased((get_key(2),)))
     assert accept_move(ledger, move_index, NODE_SIZE - 1) is None
     ledger.submit_job()
     assert run_next_step(ledger) == (1199, 0)
+    assert create_coverage(ledger.get_job()).erased == 1 / 1200
+    assert ledger.state.registry.is_diary_erased(2) and not list_revoked_nodes(ledger.state)
+    assert accept_move(ledger, 0, 1, node_index=1) is ErrorCode.STALE
+    assert accept_move(ledger, ledger.declare_move(0, 1, [2]).index, 1, node_index=1) is None
+    assert not ledger.state.registry.is_diary_erased(2)
+
+
+def test_one_retired_resident_is_reported_without_a_warning(ledger):
+    revoke_first_node(ledger)
+    ledger.retire_residents(0, [0])
+    move_index = ledger.declare_move(0, 1, range(1, NODE_SIZE)).index
+    assert accept_move(ledger, move_index, NODE_SIZE - 1, node_index=1) is None
+    ledger.submit_job()
+    ledger.run_step()
+    coverage = create_coverage(ledger.get_job())
+    assert (coverage.retired, list_coverage_warnings(ledger.get_job(), coverage)) == (1 / 1200, [])
 
 
 @pytest.mark.parametrize(

@@ -85,7 +85,7 @@ def _is_recorded(record: ResidentRecord, state: LedgerState) -> bool:
         (record.rule, record.version, record.is_revoked, record.delta)
         == (rule, consent["version"][row], consent["is_revoked"][row], delta)
         and record.node == state.registry.nodes[consent["node_index"][row]].name
-        and (not record.is_erased or row in state.registry.get_erased_rows())
+        and (not record.is_erased or state.registry.is_diary_erased(row))
         and record.is_expired
         == (rule.expires_at_ms is not None and rule.expires_at_ms <= record.time_ms)
         and _is_epsilon_of(record.epsilon_spent, spent, delta)

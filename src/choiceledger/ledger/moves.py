@@ -134,16 +134,22 @@ def decode_source_rows(consent: ConsentTable, source: Node, resident_indices: by
     return create_bitmap(rows)
 
 
+def list_assigned_rows(
+    consent: ConsentTable, registry: NodeRegistry, source: Node, move_index: int
+) -> BitMap:
+    rows = list_remaining_rows(consent, registry, source)
+    if move_index != UNDECLARED_INDEX:
+        return rows & registry.declared_moves[move_index].rows
+    for move in registry.declared_moves.values():
+        rows -= move.rows
+    return rows - registry.erased_copy_rows
+
+
 def list_offered_rows(
     consent: ConsentTable, registry: NodeRegistry, node: Node, source: Node, move_index: int
 ) -> BitMap:
     """Return the residents of a move, without those whose erasures bind node."""
-    rows = list_remaining_rows(consent, registry, source)
-    if move_index == UNDECLARED_INDEX:
-        for move in registry.declared_moves.values():
-            rows -= move.rows
-    else:
-        rows &= registry.declared_moves[move_index].rows
+    rows = list_assigned_rows(consent, registry, source, move_index)
     predecessors = (registry.nodes[index] for index in node.source_indices)
     for other in (node, *(each for each in predecessors if source.index in each.source_indices)):
         rows -= BitMap(other.erased_copy_indices)

@@ -90,6 +90,8 @@ class NodeRegistry:
         moves: the log index and the residents of each move of format 4, oldest first.
         declared_moves: by the log index of the declaration. No resident is in two.
         retired_rows: the residents of revoked nodes whom jobs do not expect.
+        erased_copy_rows: those whose diaries the node that would have taken them over has erased.
+            They count as erased, unless a move that lists them brings them to another node.
     """
 
     nodes: list[Node] = field(default_factory=list)
@@ -103,6 +105,7 @@ class NodeRegistry:
     moves: list[tuple[int, tuple[int, ...]]] = field(default_factory=list)
     declared_moves: dict[int, DeclaredMove] = field(default_factory=dict)
     retired_rows: BitMap = field(default_factory=BitMap)
+    erased_copy_rows: BitMap = field(default_factory=BitMap)
 
     def __post_init__(self) -> None:
         self.nodes_by_name = {node.name: node for node in self.nodes}
@@ -140,6 +143,9 @@ class NodeRegistry:
             rows = [row for node in self.nodes for row in node.erased_indices]
             self._erased_rows = np.array(rows, np.intp)
         return self._erased_rows
+
+    def is_diary_erased(self, row: int) -> bool:
+        return row in self.erased_copy_rows or row in self.get_erased_rows()
 
     def find_changed_nodes(self, index: int) -> NDArray[np.bool_] | None:
         """Flag the nodes whose diaries may have changed after the log index, if there are any."""
@@ -268,7 +274,8 @@ class NodeRegistry:
 
     def record_move(self, node: Node, source: Node, rows: Iterable[int], index: int) -> None:
         if self._expects_revoked_nodes:
-            self.retired_rows -= BitMap(rows)
+            self.retired_rows -= (moved_rows := BitMap(rows))
+            self.erased_copy_rows -= moved_rows
             node.diary_index = self._max_diary_index = index
         else:
             self.moves.append((index, tuple(rows)))

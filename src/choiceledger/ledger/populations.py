@@ -81,7 +81,11 @@ def exclude_residents(
     The job reads earlier stores on retaining_nodes, which had its columns.
     """
     counts = []
-    for rows in (registry.get_erased_rows(), np.asarray(registry.retired_rows.to_array(), np.intp)):
+    copy_rows, retired_rows = (
+        np.asarray(each.to_array(), np.intp)
+        for each in (registry.erased_copy_rows, registry.retired_rows)
+    )
+    for rows in (np.concatenate([registry.get_erased_rows(), copy_rows]), retired_rows):
         counts.append(int(np.count_nonzero(consenting[rows])))
         consenting[rows] = False
     availability = registry.get_node_availability(column_names).copy()

@@ -450,9 +450,11 @@ class LedgerState:
     def _accept_move(self, node: Node, statement: entries.MoveAccepted) -> None:
         rows = self.validate_acceptance(node, statement)
         source = self.registry.nodes[statement.source_index]
-        if move := self.registry.declared_moves.pop(statement.move_index, None):
-            # The target has erased the diaries of the others, so no job should wait for them.
-            self.registry.retired_rows |= move.rows - rows
+        assigned = moves.list_assigned_rows(
+            self.consent, self.registry, source, statement.move_index
+        )
+        self.registry.erased_copy_rows |= assigned - rows
+        move = self.registry.declared_moves.pop(statement.move_index, None)
         self.diary_versions.record_move(node, source, rows, is_rename=move is None)
         self._move_residents(node, source, list(rows))
 

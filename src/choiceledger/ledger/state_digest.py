@@ -38,6 +38,7 @@ def compute_state_digest(state: LedgerState) -> bytes:
         moves = state.registry.declared_moves.items()
         move_parts = (
             list(state.registry.retired_rows),
+            list(state.registry.erased_copy_rows),
             [(index, move.target_name, list(move.rows)) for index, move in moves],
             [sorted(job.population.retained_counters.items()) for job in jobs.active.values()],
         )

@@ -6,6 +6,9 @@ from choiceledger.api import jobs as api
 from choiceledger.ledger.jobs import Job, JobState
 from choiceledger.queries.records import FitTask
 
+# In sampling errors. A small consortium has no outage tolerance, and retirements last for ever.
+_MIN_NOTABLE_BIAS = 0.1
+
 
 def create_coverage(job: Job) -> api.Coverage | None:
     if not job.steps:
@@ -75,7 +78,7 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
             "their nodes had been absent for a week or were removed by `job continue`. "
             f"The intervals may not cover {_describe_bias(coverage.not_expected, most_count)}"
         )
-    if coverage.retired > tolerance:
+    if coverage.retired > max(tolerance, _MIN_NOTABLE_BIAS / math.sqrt(most_count)):
         warnings.append(
             f"the result omits {coverage.retired:.1%} of the consenting residents, whose nodes are "
             "revoked and whom an administrator has retired. "

@@ -45,12 +45,12 @@ async def retire_residents(call: Call) -> api.MovesDocument:
 def list_revoked_nodes(state: LedgerState) -> tuple[api.RevokedNode, ...]:
     """Return those that still have residents."""
     nodes = (describe_revoked_node(state, each) for each in state.registry.nodes if each.is_revoked)
-    return tuple(node for node in nodes if node.awaited_count or node.retired_count)
+    return tuple(node for node in nodes if node.awaited_count or node.retired_count or node.moves)
 
 
 def describe_revoked_node(state: LedgerState, node: Node) -> api.RevokedNode:
     registry = state.registry
-    rows = moves.list_remaining_rows(state.consent, registry, node)
+    rows = moves.list_remaining_rows(state.consent, registry, node) - registry.erased_copy_rows
     retired_count = len(rows & registry.retired_rows)
     pending_moves = tuple(
         api.PendingMove(
@@ -71,7 +71,7 @@ def _select_rows(
     """Skip erased residents, and those whom target has, so that a request is safe to repeat."""
     rows = moves.list_remaining_rows(state.consent, state.registry, source)
     if resident_ids is None:
-        return rows
+        return rows - state.registry.erased_copy_rows
     require(resident_ids, ErrorCode.FORBIDDEN, "the list of residents is empty")
     roster = state.consent.get_roster(source.index)
     target_roster = state.consent.get_roster(target.index) if target else {}

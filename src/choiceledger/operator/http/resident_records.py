@@ -73,7 +73,7 @@ async def create_resident_record(
         revoked_at_ms=revocations[-1].time_ms if revocations else None,
         changes=changes,
         earlier_job_count=job_indices.start,
-        is_erased=resident_index in state.registry.get_erased_rows(),
+        is_erased=state.registry.is_diary_erased(resident_index),
         restored_fraction=state.histories.get_returned_charge(resident_index) / max(1, allowance),
     )
     studies = await _list_studies(state, resident_index, job_indices, allowance)
