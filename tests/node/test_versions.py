@@ -8,10 +8,12 @@ import numpy as np
 import pytest
 
 from choiceledger.ledger import entries
+from choiceledger.node import versions
 from choiceledger.node.importer import erase_diary
 from choiceledger.node.store_file import HEADER_SIZE, StoreFile
 from choiceledger.node.versions import list_retained_stores
 from choiceledger.queries.records import FitTask, QueryPlan
+from choiceledger.transport.files import DirectoryLockedError, lock_directory
 from tests.node.consortium import Consortium
 from tests.node.hosts import Host
 from tests.node.modelled_hosts import ModelledHosts
@@ -93,6 +95,16 @@ def test_erasure_reaches_the_retained_store_before_the_command_returns(running, 
         running.consortium.start_node(running.name, running.directory)
     del running.first_weeks[running.resident_id]
     assert running.read_diaries() == running.first_weeks
+
+
+def test_erasure_waits_for_a_node_that_holds_the_lock(running, monkeypatch):
+    running.add_week()
+    lock = lock_directory(Host(running.directory).store.path.parent)
+    with pytest.raises(DirectoryLockedError):
+        versions.erase_retained_diaries(running.directory, {running.resident_id})
+    monkeypatch.setattr(versions.time, "sleep", lambda _: lock.release())
+    versions.erase_retained_diaries(running.directory, {running.resident_id}, timeout_seconds=600)
+    assert running.count_stored_trips() == [499, 998]
 
 
 def test_node_erases_a_retained_store_that_returns_from_a_backup(running, tmp_path):

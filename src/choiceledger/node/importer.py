@@ -310,7 +310,7 @@ def erase_diary(directory: Path, resident_id: str) -> int:
     records = StoreRecords(directory)
     try:
         trip_count = _delete_diary(store, row)
-        erase_retained_diaries(directory, {resident_id})
+        erase_retained_diaries(directory, {resident_id}, timeout_seconds=60)
     except OSError as error:
         if error.errno not in _FULL_DISK_ERRORS:
             raise

@@ -8,6 +8,7 @@ takes no space until then. An erasure overwrites the diary in each such file.
 import contextlib
 import logging
 import os
+import time
 from collections.abc import Callable, Collection
 from pathlib import Path
 
@@ -15,9 +16,11 @@ from choiceledger.errors import ChoiceLedgerError
 from choiceledger.node.erasure import erase_in_place, find_undeleted_rows
 from choiceledger.node.store import DiaryStore, StoreSnapshot
 from choiceledger.node.store_file import StoreChangedError, StoreError
-from choiceledger.transport.files import sync_directory
+from choiceledger.transport.files import DirectoryLockedError, sync_directory
 
 logger = logging.getLogger(__name__)
+
+_RETRY_INTERVAL_SECONDS = 0.1
 
 
 class RetainedStore(DiaryStore):
@@ -44,18 +47,32 @@ def find_store(directory: Path, header_counter: int) -> DiaryStore:
     raise StoreChangedError(f"the store has changed since import_counter={header_counter}")
 
 
-def erase_retained_diaries(directory: Path, resident_ids: Collection[str]) -> None:
-    """Call this after the erasure from the current store, which may become a retained one."""
+def erase_retained_diaries(
+    directory: Path, resident_ids: Collection[str], timeout_seconds: float = 0
+) -> None:
+    """Call this after the erasure from the current store, which may become a retained one.
+
+    The running node completes erasures too, so wait for its lock for up to timeout_seconds.
+    """
+    deadline = time.monotonic() + timeout_seconds
     for store in list_retained_stores(directory).values():
-        try:
-            for resident_id, row in find_undeleted_rows(store.load_snapshot()).items():
-                if resident_id in resident_ids:
-                    erase_in_place(store, row)
-        except StoreError:
-            store.path.unlink(missing_ok=True)  # No job can read a damaged file.
-        except (FileNotFoundError, StoreChangedError):
-            if store.path.exists():
-                raise
+        while store.path.exists():
+            try:
+                _erase_diaries(store, resident_ids)
+                break
+            except (DirectoryLockedError, StoreChangedError):
+                if time.monotonic() >= deadline:
+                    raise
+                time.sleep(_RETRY_INTERVAL_SECONDS)
+
+
+def _erase_diaries(store: RetainedStore, resident_ids: Collection[str]) -> None:
+    try:
+        for resident_id, row in find_undeleted_rows(store.load_snapshot()).items():
+            if resident_id in resident_ids:
+                erase_in_place(store, row)
+    except (StoreError, FileNotFoundError):
+        store.path.unlink(missing_ok=True)  # No job can read a damaged file.
 
 
 class RetainedVersions:
