@@ -55,3 +55,11 @@ def measure_distance(result, pooled):
 
 def fit_pooled_logit(diaries):
     return fit_pooled(parse_model(LOGIT_TASK.model_text), diaries, thread_count=1)
+
+
+def fit_capped_estimate(model_text, diaries, result):
+    """Return the pooled fit that result names as the quantity that its intervals cover."""
+    count, _ = result.estimate.statistics["capped_resident_count"]
+    assert f" {count:.0f} most extreme residents capped" in result.estimate.estimand
+    fraction = count / result.context.resident_count
+    return fit_pooled(parse_model(model_text), diaries, capped_fraction=fraction, thread_count=1)

@@ -116,7 +116,9 @@ def test_mixed_logit_at_a_small_epsilon_is_widened_if_its_hessian_is_too_large(m
     monkeypatch.setattr(
         ResidentStatistics, "_compute_second_differences", lambda self: 4 * compute(self)
     )
-    result = run_job(task, diaries, 1.0, 0)
-    index = result.parameter_names.index("asc.sd")
+    results = [run_job(task, diaries, 1.0, seed) for seed in range(5)]
+    index = expected.parameter_names.index("asc.sd")
     assert expected.estimate.converged
-    assert not result.standard_errors[index] < expected.standard_errors[index] / 2
+    # Without the test, the standard error would fall to a quarter.
+    error = np.median([result.standard_errors[index] for result in results])
+    assert not error < expected.standard_errors[index] / 3

@@ -11,8 +11,8 @@ from benchmarks.cases.families import FAMILIES
 from benchmarks.cases.nonlinear_models import NonlinearCase, Units, create_case
 from choiceledger.fit.basis import WhiteningBasis
 from choiceledger.fit.newton import solve_newton_step
+from choiceledger.fit.nonlinearity import widen_covariance
 from choiceledger.fit.resident_statistics import ResidentStatistics
-from choiceledger.fit.widening import widen_covariance
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.pooled import fit_pooled
 from choiceledger.model.specification import parse_model

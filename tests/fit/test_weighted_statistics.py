@@ -5,23 +5,17 @@ import pytest
 
 from benchmarks.accuracy.harness import InProcessNodes, run_job
 from choiceledger.model.diaries import Diaries
-from choiceledger.model.pooled import fit_pooled
-from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import FitTask
+from tests.fit.test_log_likelihood_totals import sum_capped_rows
 from tests.fit.test_population_changes import MODEL_TEXT
 
 
-@pytest.mark.parametrize("epsilon", [4.0, 1.0])
-def test_weighted_log_likelihood_is_within_its_noise(epsilon):
-    assert_statistics_within_noise(epsilon, group_period=50, weight=20)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="the noise allows for 16 times the mean weight")
-def test_log_likelihood_allows_for_a_hidden_group_with_huge_weights():
-    assert_statistics_within_noise(1.0, group_period=200, weight=300)
-
-
-def assert_statistics_within_noise(epsilon, group_period, weight):
+@pytest.mark.parametrize(
+    ("epsilon", "group_period", "weight"), [(4.0, 50, 20), (1.0, 50, 20), (1.0, 200, 300)]
+)
+def test_weighted_statistics_are_within_their_noise_of_the_capped_totals(
+    epsilon, group_period, weight
+):
     """One resident in group_period has that weight, and the others have 1."""
     generator = np.random.default_rng(3)
     lengths = generator.integers(2, 12, 20_000)
@@ -33,10 +27,20 @@ def assert_statistics_within_noise(epsilon, group_period, weight):
     columns = {"choice": choices, "time": times, "weight": weights, "can": has_transit}
     diaries = Diaries(np.r_[0, lengths.cumsum()], columns, {"choice": ("drive", "transit")})
     task = FitTask(f'weight = "weight"\nmax_weight = {weight}\n{MODEL_TEXT}available = "can"')
-    pooled = fit_pooled(parse_model(task.model_text), diaries, thread_count=1)
-    nodes = InProcessNodes(task, [diaries], 0)
-    results = [run_job(task, nodes, epsilon, seed, offline_fraction=0) for seed in range(12)]
-    rho_squared = 1 - pooled.log_likelihood / pooled.null_log_likelihood
-    for name, expected in ("log_likelihood", pooled.log_likelihood), ("rho_squared", rho_squared):
-        values, noises = np.transpose([item.estimate.statistics[name] for item in results])
-        assert np.sqrt(np.mean(np.square((values - expected) / noises))) < 2
+    nodes, scores = InProcessNodes(task, [diaries], 0), []
+    for seed in range(10):
+        result = run_job(task, nodes, epsilon, seed, offline_fraction=0)
+        statistics, (constant, slope) = result.estimate.statistics, result.parameters
+        utilities = constant + slope * times
+        fitted = has_transit * (choices * utilities - np.logaddexp(0, utilities))
+        trips = np.column_stack([fitted, -np.log(2) * has_transit, np.ones(len(times))])
+        rows = np.add.reduceat(weights[:, None] * trips, diaries.offsets[:-1])
+        total, null_total, weighted_count = sum_capped_rows(
+            rows, statistics["log_likelihood_cap"][0]
+        )
+        factor = lengths.clip(max=statistics["trip_count_cap"][0]).sum() / weighted_count
+        expected = {"log_likelihood": factor * total, "rho_squared": 1 - total / null_total}
+        scores.append(
+            [(statistics[key][0] - x) / statistics[key][1] for key, x in expected.items()]
+        )
+    assert np.sqrt(np.mean(np.square(scores), axis=0)).max() < 1.6

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 
 from choiceledger.fit.basis import (
@@ -15,7 +16,6 @@ from choiceledger.fit.matrices import estimate_matrix
 from choiceledger.fit.pooling import PooledDerivatives
 from choiceledger.fit.population_changes import is_hessian_outdated
 from choiceledger.fit.scaling import Scales
-from choiceledger.fit.statistics import NORM_BIN_EDGES
 from choiceledger.fit.tuning import TUNING
 from choiceledger.queries.blocks import Block, Release
 
@@ -24,19 +24,20 @@ from choiceledger.queries.blocks import Block, Release
 class Allocation:
     """Fractions of a round's budget. The scores get the rest."""
 
-    histogram: float
     hessian: float = 0.0
     outer_product: float = 0.0
 
     def create_blocks(self, scales: Scales, basis: WhiteningBasis, share: float) -> list[Block]:
         """The last block is the score's."""
+        score = create_score_block(len(basis.axes), share, scales.active_fraction)
         blocks = [
-            Block("score_histogram", len(NORM_BIN_EDGES) + 1, 1.0, share * self.histogram),
+            msgspec.structs.replace(
+                score, name="score_norm", size=1, cost=share * TUNING.norm_share
+            ),
             create_hessian_block(basis, share * self.hessian),
             create_outer_product_block(basis, share * self.outer_product),
         ]
-        score_share = share - sum(item.cost for item in blocks)
-        blocks.append(create_score_block(len(basis.axes), score_share, scales.active_fraction))
+        blocks.append(msgspec.structs.replace(score, cost=share - sum(x.cost for x in blocks)))
         return [item for item in blocks if item.cost > 0]
 
 
@@ -46,7 +47,7 @@ def allocate_first_round(search_hessian: Release | None, hessian_tolerance: floa
     is_known = 2 * np.max(errors) < hessian_tolerance
     # These may remain the only outer products.
     products = 2 * TUNING.max_hessian_share * TUNING.outer_product_share
-    return Allocation(TUNING.scalar_share, 0.0 if is_known else TUNING.max_hessian_share, products)
+    return Allocation(0.0 if is_known else TUNING.max_hessian_share, products)
 
 
 def allocate_round(
@@ -57,9 +58,7 @@ def allocate_round(
     The matrices are nine tenths of a query's words, so they get a useful fraction or none.
     """
     derivatives = inference.derivatives
-    probability, hessian = derivatives.heavy_tail_probability, derivatives.negative_hessian
-    is_tail_known = min(probability, 1 - probability) ** 2 < TUNING.significance_level
-    histogram = 0.0 if is_tail_known else TUNING.scalar_share
+    hessian = derivatives.negative_hessian
 
     error, last = (
         float(hessian.compute_relative_errors().max()),
@@ -77,9 +76,10 @@ def allocate_round(
     )
     # Outer products are shrunk toward their basis, and a heavy tail hides part of them.
     values = estimate_matrix(last.releases["score_outer_product"], trusts_basis=True).values
-    product_doubt = max(probability, float(values[-1] > TUNING.max_condition_number * values[0]))
-    if is_within_tolerance and product_doubt < 1 / 2:
-        return Allocation(histogram)
+    is_whitened = values[-1] < TUNING.max_condition_number * values[0]
+    needs_products = derivatives.score.relative_cap > 2 or not is_whitened
+    if is_within_tolerance and not needs_products:
+        return Allocation()
 
     # The more of the estimate's variance is due to sampling, the more the matrices matter.
     sampling_fraction = 1 / (1 + final_noise_ratio**2)
@@ -88,8 +88,8 @@ def allocate_round(
     if error > TUNING.max_hessian_error:
         # As it stands the fit will fail, whatever the scores get.
         fraction *= 2
-    product_weight = max(fraction, product_doubt * sampling_fraction)
-    return Allocation(histogram, fraction, TUNING.outer_product_share * product_weight)
+    product_weight = max(fraction, needs_products * sampling_fraction)
+    return Allocation(fraction, TUNING.outer_product_share * product_weight)
 
 
 def _lacks_information(derivatives: PooledDerivatives) -> bool:

@@ -1,7 +1,7 @@
 """The convergence test, on the estimation queries alone.
 
 A fit has converged if the likelihood's curvature determines every parameter, and the Newton step
-from the last measured point lies within the reported error.
+from the last measured point is short beside the standard errors.
 """
 
 from dataclasses import dataclass
@@ -18,6 +18,8 @@ from choiceledger.queries.absence import compute_outage_ratios
 from choiceledger.queries.intervals import INTERVAL_Z as INTERVAL_Z
 from choiceledger.queries.radial_code import FloatArray
 
+# The longest last step, in standard errors. Noise alone exceeds it for 1 parameter in 370 at most.
+_MAX_STEP_ERRORS = 3
 # A parameter is saturated above this variance of the scores, over the curvature times the trips,
 # and this standard error in whitened units.
 _MAX_VARIANCE_RATIO, _MAX_STRAIGHT_ERROR = 8.0, 0.2
@@ -39,7 +41,7 @@ def check_convergence(
     # An interval over which the mean log-likelihood falls by whole units is beyond any quadratic.
     basis, hessian = inference.derivatives.basis, inference.derivatives.negative_hessian
     unit_variances = (basis.axes @ hessian.vectors) ** 2 @ (1 / hessian.floor_values())
-    is_flat |= inference.standard_errors**2 > unit_variances
+    is_flat |= inference.sampling_errors**2 + inference.noise_errors**2 > unit_variances
     # No basis follows a longer ridge, so the curvature along it is noise.
     is_flat |= unit_variances > (MAX_AXIS_LENGTH * scales.units) ** 2
     is_undetermined = is_flat | _find_unresolved(inference.derivatives) | is_separated
@@ -52,7 +54,7 @@ def check_convergence(
     step = np.maximum(inference.newton_point, scales.lowest_centre) - inference.derivatives.centre
     share = inference.derivatives.recent_changed_share
     shifts = compute_outage_ratios(share, inference.active_fractions) * np.sqrt(unit_variances)
-    is_moving = np.abs(step) > INTERVAL_Z * np.hypot(inference.standard_errors, shifts)
+    is_moving = np.abs(step) > _MAX_STEP_ERRORS * np.hypot(inference.standard_errors, shifts)
     is_saturated = _find_saturated(scales, inference, unit_variances)
     return ConvergenceStatus(
         is_undetermined & ~is_saturated, is_moving & ~is_undetermined | is_saturated
@@ -75,6 +77,8 @@ def _find_saturated(scales: Scales, inference: Inference, unit_variances: FloatA
     limit = _MAX_VARIANCE_RATIO * scales.trip_count / scales.active_fraction
     variances = np.vecdot(traces @ derivatives.outer_products, traces)
     is_straight = (variances > limit * np.vecdot(traces, axes)) & ~inference.is_at_bound
+    # Noisy outer products are shrunk toward the identity, even where no score varies.
+    is_straight &= variances > 2 * np.vecdot(traces, traces)
     is_wide = inference.standard_errors**2 > _MAX_STRAIGHT_ERROR**2 * unit_variances
     is_saturated: Mask = is_wide & is_straight
     return is_saturated

@@ -1,7 +1,7 @@
 """Combines the matrices that the estimation measured at several points and in several bases."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -16,7 +16,6 @@ from choiceledger.fit.measurements import Measurement, pool_releases
 from choiceledger.fit.nonlinearity import describe_nonlinearity
 from choiceledger.fit.population_changes import is_hessian_outdated
 from choiceledger.fit.scaling import Scales
-from choiceledger.fit.tails import TailShape
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.queries.blocks import Release
@@ -36,14 +35,17 @@ class PooledCurvature:
 
     negative_hessian: MatrixEstimate
     products: MatrixEstimate
-    tail_shape: TailShape
     measurements: Sequence[Measurement]
     deviations: FloatArray
     far_moment: FloatArray
 
 
 def pool_curvature(
-    scales: Scales, measurements: Sequence[Measurement], transforms: FloatArray, offsets: FloatArray
+    scales: Scales,
+    measurements: Sequence[Measurement],
+    transforms: FloatArray,
+    offsets: FloatArray,
+    third_derivative: float,
 ) -> PooledCurvature:
     """Per measurement, transforms map derivatives to the last axes, and offsets lie along them."""
     basis = measurements[-1].basis
@@ -57,20 +59,13 @@ def pool_curvature(
     matrices = compute_sandwich_covariance(
         transforms, np.array([item.negative_hessian.floor_matrix() for item in selected])
     )
-    distances = np.linalg.norm(offsets[indices] / basis.score_scales, axis=1)
-    distances += _measure_disagreements(selected, transforms, matrices)
+    errors = third_derivative * np.linalg.norm(offsets[indices] / basis.score_scales, axis=1)
+    errors += TUNING.third_derivative * _measure_disagreements(selected, transforms, matrices)
 
     releases = [item.hessian_release for item in selected]
-    release, weights = _pool_matrices(releases, transforms, distances)
+    release, weights = _pool_matrices(releases, transforms, errors)
     pooled = estimate_matrix(release)
     hessian = _localize_hessian(scales, pooled, selected, weights, offsets[indices], basis)
-    bulk = estimate_matrix(replace(release, layers=release.layers[:2], noise=release.noise[:2]))
-    # The curvature of a variance has a long tail even where its scores have none.
-    projection = basis.convert_step(basis.axes.T * ~scales.is_logarithmic)
-    tail_shape = TailShape(
-        pooled.floor_matrix() - unpack_layers(release)[0],
-        compute_sandwich_covariance(projection, pooled.floor_matrix() - bulk.floor_matrix()),
-    )
     far = slice(2, pooled.layer_count)
     far_moment = np.tensordot(release.knots[far], unpack_layers(release)[far], 1)
     deviations = np.zeros((len(measurements), *matrices.shape[1:]))
@@ -78,9 +73,9 @@ def pool_curvature(
 
     transforms = transforms * [[item.basis.score_scales] for item in selected]
     releases = [item.releases["score_outer_product"] for item in selected]
-    release, _ = _pool_matrices(releases, transforms / basis.score_scales[:, None], distances)
+    release, _ = _pool_matrices(releases, transforms / basis.score_scales[:, None], errors)
     products = estimate_matrix(release, trusts_basis=True)
-    return PooledCurvature(hessian, products, tail_shape, selected, deviations, far_moment)
+    return PooledCurvature(hessian, products, selected, deviations, far_moment)
 
 
 def _measure_disagreements(
@@ -100,11 +95,11 @@ def _measure_disagreements(
 
 
 def _pool_matrices(
-    releases: Sequence[Release], transforms: FloatArray, distances: FloatArray
+    releases: Sequence[Release], transforms: FloatArray, errors: FloatArray
 ) -> tuple[Release, FloatArray]:
-    """Return the mean and its weights. A matrix has an error in proportion to its distance."""
+    """Return the mean and its weights. errors are those from each matrix's distance."""
     releases = list(map(transform_release, releases, transforms))
-    remainders = TUNING.third_derivative * distances / transforms.shape[1]
+    remainders = errors / transforms.shape[1]
     weights = 1 / (np.array([item.sum_layers(2)[1] for item in releases]) ** 2 + remainders**2)
     return pool_releases(releases, weights), weights
 

@@ -9,12 +9,11 @@ import scipy
 
 from choiceledger.fit.convergence import INTERVAL_Z, check_convergence
 from choiceledger.fit.inference import Inference
+from choiceledger.fit.nonlinearity import widen_covariance
 from choiceledger.fit.partial_results import compute_partial_factors
 from choiceledger.fit.scaling import LOGNORMAL_UTILITY_RANGE, Mask, Scales
 from choiceledger.fit.session import FitSession
-from choiceledger.fit.tails import estimate_mean
 from choiceledger.fit.tuning import TUNING
-from choiceledger.fit.widening import compute_widening_factors, widen_covariance
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.model.structure import Model
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_rho_units_to_epsilon
@@ -22,14 +21,8 @@ from choiceledger.queries.blocks import Release
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate
 
-Statistics = dict[str, tuple[float, float]]
-
 # Smaller shares of unusable trips are reported without a warning.
 _MAX_UNUSABLE_SHARE = 0.01
-# In standard deviations of the noise.
-_LARGE_WEIGHT_THRESHOLD = 2.5
-# Over the mean weight. A larger max_weight says little about the weights that residents have.
-_MAX_HIDDEN_WEIGHT_RATIO = 16
 
 UNCONVERGED = "not converged: {} (allow more iterations or raise epsilon)"
 _UNIDENTIFIED = (
@@ -82,16 +75,17 @@ def convert_inference(
     is_wrong_sign, warnings = _diagnose_signs(
         model, scales, point, is_undetermined | is_unconverged | is_falling
     )
-    factors = compute_widening_factors(scales, inference)
     is_failed = is_undetermined | is_unconverged | is_wrong_sign | is_on_ridge
-    is_sensitive = np.abs(inference.outlier_shift) > INTERVAL_Z * errors
+    shifts = np.abs([inference.outlier_shift, inference.uncapped_shift]).max(axis=0)
+    # Such residents also widen the interval, so a large shift counts however wide that is.
+    is_sensitive = shifts > INTERVAL_Z * np.minimum(errors, scales.units / 8)
     for is_affected, template in [
         (is_undetermined & ~is_wrong_sign, _UNIDENTIFIED),
         (is_unconverged & ~is_wrong_sign, UNCONVERGED),
         (is_on_ridge, _ON_RIDGE),
         (is_failed & ~scales.is_scale_known, _UNSCALED),
         (inference.is_at_bound & ~is_failed, _AT_BOUND),
-        (is_sensitive & ~is_failed, _SENSITIVE),
+        (is_sensitive, _SENSITIVE),
     ]:
         if is_affected.any():
             warnings.append(
@@ -102,7 +96,7 @@ def convert_inference(
     is_unknown = is_failed | (is_unconverged & ~is_wrong_sign).any() | np.isinf(partial_factors)
     if (is_withheld := is_unknown & ~is_failed).any() and not is_unknown.all():
         warnings.append(_WITHHELD.format(", ".join(compress(model.parameter_names, is_withheld))))
-    factors *= partial_factors
+    factors = inference.compute_flat_side_ratios() * partial_factors
     factors /= np.where(is_on_ridge, 1, np.minimum(information_ratios, 1))
     factors[is_unknown] = 1
     covariance = widen_covariance(inference.covariance, factors)
@@ -117,7 +111,22 @@ def convert_inference(
         ),
         covariance=covariance[np.tril_indices(len(point))].astype("<f8").tobytes(),
         warnings=tuple(warnings),
+        statistics=_list_uncapped_differences(model, inference, factors, ~is_unknown),
     )
+
+
+def _list_uncapped_differences(
+    model: Model, inference: Inference, derivatives: FloatArray, is_usable: Mask
+) -> dict[str, tuple[float, float]]:
+    """Return each significant difference of the uncapped estimate, with its noise."""
+    pairs = (derivatives * [inference.uncapped_shift, inference.uncapped_shift_noise]).T
+    return {
+        f"uncapped_difference.{name}": (shift, noise)
+        for name, (shift, noise) in compress(
+            zip(model.parameter_names, pairs.tolist(), strict=True), is_usable
+        )
+        if abs(shift) > INTERVAL_Z * noise
+    }
 
 
 def create_failed_estimate(model: Model, template: str) -> Estimate:
@@ -169,77 +178,6 @@ def report_unusable_trips(estimate: Estimate, unusable: Release) -> Estimate:
     return msgspec.structs.replace(
         estimate, warnings=(*estimate.warnings, *warnings), statistics=statistics
     )
-
-
-def compute_fit_statistics(
-    releases: dict[str, Release], cohort_size: int, parameter_count: int, max_weight_ratio: float
-) -> Statistics:
-    """Return name -> (value, noise). The sample size in the BIC is the number of residents.
-
-    max_weight_ratio is the model's max_weight over the mean weight.
-    """
-    release = releases.get("weighted_log_likelihoods") or releases["log_likelihoods"]
-    # Those whom a model predicts worst are in the outer layers, so the ratio needs these too.
-    means = estimate_mean(release, heavy_tail_probability=1 / 2)
-    values, mean_noise = means.values, math.sqrt(means.variance)
-    if is_weighted := "trip_count" in releases:
-        values, mean_noise = _include_large_weights(release, values, mean_noise, max_weight_ratio)
-    totals = cohort_size * values[:2]
-    noises, hidden_error = np.full(2, cohort_size * mean_noise), 0.0
-    if is_weighted:
-        # The weights are scaled to a mean of 1 over the trips of this query's cohort.
-        trip_counts, size = estimate_mean(releases["trip_count"]), max(values[2], mean_noise)
-        errors = totals * mean_noise / size
-        noises = np.hypot(
-            np.hypot(noises, errors) * trip_counts.values[0],
-            totals * math.sqrt(trip_counts.variance),
-        )
-        totals, noises = totals * trip_counts.values[0] / size, noises / size
-        hidden_error = _compute_hidden_weight_error(release, size, mean_noise, max_weight_ratio)
-        noises = np.hypot(noises, hidden_error * totals)
-    (value, null_value), (noise, null_noise) = totals.tolist(), noises.tolist()
-    statistics = {
-        "log_likelihood": (value, noise),
-        "null_log_likelihood": (null_value, null_noise),
-        "aic": (2 * parameter_count - 2 * value, 2 * noise),
-        "bic": (parameter_count * math.log(cohort_size) - 2 * value, 2 * noise),
-    }
-    if means.values[1] < -INTERVAL_Z * math.sqrt(means.variance):
-        ratio = value / null_value
-        ratio_noise = math.hypot(1, ratio) * mean_noise / abs(float(values[1]))
-        statistics["rho_squared"] = (1 - ratio, math.hypot(ratio_noise, hidden_error / 2))
-    return statistics
-
-
-def _include_large_weights(
-    release: Release, values: FloatArray, noise: float, max_weight_ratio: float
-) -> tuple[FloatArray, float]:
-    """Return a sum of more layers, and its noise, if its weighted trips exceed those of values.
-
-    A small group with large weights is spread over several layers, none of which stands out. Its
-    diaries may be a few times longer than the mean. Farther layers hold only noise.
-    """
-    layer_count = int(np.sum(release.knots <= 8 * max(max_weight_ratio, 1) * release.knots[0]))
-    sums = [release.sum_layers(count + 1) for count in range(layer_count)]
-    scores = [(means[2] - values[2]) / error * (error > noise) for means, error in sums]
-    return (
-        sums[int(np.argmax(scores))] if max(scores) > _LARGE_WEIGHT_THRESHOLD else (values, noise)
-    )
-
-
-def _compute_hidden_weight_error(
-    release: Release, trip_count: float, noise: float, max_weight_ratio: float
-) -> float:
-    """Return the relative error in a log-likelihood from large weights that noise may hide.
-
-    trip_count is the mean of the detected weighted trips, and noise its standard deviation. The
-    layers that reach a diary of the mean length with the maximum weight could hold more. The
-    log-likelihood of those trips may differ from the others' by its whole size.
-    """
-    max_norm = min(max_weight_ratio, _MAX_HIDDEN_WEIGHT_RATIO) * release.knots[0]
-    layer_count = 1 + int(np.searchsorted(release.knots, max_norm))
-    hidden_count = math.sqrt(max(release.sum_layers(layer_count)[1] ** 2 - noise**2, 0))
-    return hidden_count / (trip_count + hidden_count)
 
 
 def _find_varying_mus(model: Model) -> Mask:

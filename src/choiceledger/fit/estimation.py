@@ -6,6 +6,7 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
+from choiceledger.fit import log_likelihoods
 from choiceledger.fit.allocation import Allocation, allocate_first_round, allocate_round
 from choiceledger.fit.basis import WhiteningBasis, create_score_block
 from choiceledger.fit.diagnostics import UNCONVERGED, convert_inference, create_failed_estimate
@@ -22,7 +23,7 @@ from choiceledger.fit.newton import (
 from choiceledger.fit.optimizer import SearchResult
 from choiceledger.fit.pooling import PooledDerivatives, merge_measurements
 from choiceledger.fit.population_changes import is_hessian_outdated
-from choiceledger.fit.scaling import SCALAR_LAYER_COUNT, Mask, Scales, create_unusable_block
+from choiceledger.fit.scaling import Mask, Scales, create_unusable_block
 from choiceledger.fit.schedule import LAST_MOVE_ATTEMPT_COUNT, EstimationSchedule
 from choiceledger.fit.separation import find_separated_parameters
 from choiceledger.fit.session import FitSession, Procedure
@@ -107,7 +108,7 @@ def commit_estimate(
             2,
             diary_length,
             share - unusable_share - 2 * score_share,
-            SCALAR_LAYER_COUNT,
+            log_likelihoods.LAYER_COUNT,
         ),
     ]
     if session.model.has_restricted_domain:
@@ -118,7 +119,7 @@ def commit_estimate(
         cost = blocks[2].cost / 2
         name = "weighted_log_likelihoods"
         blocks[2] = msgspec.structs.replace(blocks[2], name=name, size=3, cost=cost)
-        blocks.append(Block("trip_count", 1, diary_length, cost, SCALAR_LAYER_COUNT))
+        blocks.append(Block("trip_count", 1, diary_length, cost, log_likelihoods.LAYER_COUNT))
     releases = yield from propose_last_move(session, scales, parameters, basis, blocks)
     is_count_fixed = session.remaining_step_count < math.inf
     count = int(session.remaining_step_count) if is_count_fixed else LAST_MOVE_ATTEMPT_COUNT - 1
@@ -175,9 +176,7 @@ def _run_round(
                 measurement, search_hessian=transform_release(search_hessian, transform)
             )
         measurements.append(measurement)
-        inference = infer_optimum(
-            scales, measurements, session.context.resident_count, session.atlas
-        )
+        inference = infer_optimum(scales, measurements, session.context, session.atlas)
         point, blocks, draw_count = inference.point, [], MIN_DRAW_COUNT
     return inference
 

@@ -66,7 +66,7 @@ def forecast_fit(task: FitTask, context: JobContext) -> Forecast:
     # With a tail index of 2, the last detectable layer has a squared knot near the cohort size
     # over sum_noise, so its variance is sum_noise times the sampling variance at any cohort size.
     # About half of the coefficients have skewed scores, and so the allowance for a light tail.
-    allowance = min(variance, (TUNING.max_light_tail_factor**2 - 1) * (1 + variance)) / 2
+    allowance = min(variance, 9 / 16 * (1 + variance)) / 2
     ratios = tuple(math.sqrt(1 + variance + x) for x in (allowance, max(allowance, sum_noise)))
 
     round_count = _TYPICAL_SEARCH_ROUND_COUNT + TUNING.estimation_round_count

@@ -7,6 +7,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 import scipy
 
+from choiceledger.fit.estimand import count_capped_residents
 from choiceledger.fit.measurements import Measurement
 from choiceledger.fit.newton import (
     compute_step_penalty,
@@ -19,7 +20,9 @@ from choiceledger.fit.population_changes import allow_for_outdated_hessian, is_h
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.formulas import compute_sandwich_covariance
+from choiceledger.queries.intervals import INTERVAL_Z
 from choiceledger.queries.radial_code import FloatArray
+from choiceledger.queries.records import JobContext
 
 # In units. It allows for the rounding of a centre to float32.
 _BOUND_TOLERANCE = 1e-4
@@ -34,9 +37,12 @@ class Inference:
         unprojected_point: newton_point before its projection onto the points that an atlas has.
         drift: from the first measurement's centre to newton_point.
         sampling_errors: the part of standard_errors that a non-private fit would have too.
+        noise_errors: the part from privacy noise, clipping and the quadratic model. The rest is
+            from absent nodes and departures.
         conditional_errors: each parameter's standard error if the others were known.
         active_fractions: the fraction of the residents who determine each parameter.
         outlier_shift: how far a separate group of extreme residents has moved the estimate.
+        uncapped_shift: the uncapped estimate minus point, or zeros if noise hides that.
         optimality_gap: the mean and standard deviation of the amount by which noise leaves the
             log-likelihood at the estimate below its maximum.
         noise_ratio: the error from privacy noise over the sampling error.
@@ -51,22 +57,37 @@ class Inference:
     covariance: FloatArray
     standard_errors: FloatArray
     sampling_errors: FloatArray
+    noise_errors: FloatArray
     conditional_errors: FloatArray
     active_fractions: FloatArray
     outlier_shift: FloatArray
+    uncapped_shift: FloatArray
+    uncapped_shift_noise: FloatArray
     optimality_gap: tuple[float, float]
     noise_ratio: float
+
+    def compute_flat_side_ratios(self) -> FloatArray:
+        """Return the distance to the end of each interval's flatter side, over its half-width.
+
+        Only the error from noise counts. A non-private fit reports its sampling error as it is.
+        """
+        errors, derivatives = self.standard_errors, self.derivatives
+        ridges = derivatives.basis.convert_step(self.covariance / errors[:, None] ** 2)
+        steps = INTERVAL_Z * self.noise_errors[:, None] * ridges
+        return derivatives.nonlinearity.compute_curvature_ratios(steps)
 
 
 def infer_optimum(
     scales: Scales,
     measurements: Sequence[Measurement],
-    resident_count: int,
+    context: JobContext,
     atlas: Atlas | None = None,
 ) -> Inference:
     """Return the one-step estimator on the pooled measurements, with its sandwich covariance."""
+    resident_count = context.resident_count
+    capped_share = count_capped_residents(context.rho_units, resident_count) / resident_count
     derivatives = _reflect_held_curvature(
-        scales, pool_measurements(scales, measurements), resident_count
+        scales, pool_measurements(scales, measurements, capped_share), resident_count
     )
     basis, centre, hessian = derivatives.basis, derivatives.centre, derivatives.negative_hessian
     score, score_axes = derivatives.score, derivatives.score_axes
@@ -119,6 +140,7 @@ def infer_optimum(
     if is_hessian_outdated(scales, derivatives.recent_changed_share):
         # The convergence test then permits a long last step, over which the Hessian may change.
         covariance += np.outer(step, step) / 4
+    score_loadings = basis.axes @ inverse @ score_axes
     errors = np.sqrt(np.diag(covariance))
     return Inference(
         derivatives=derivatives,
@@ -131,9 +153,14 @@ def infer_optimum(
         covariance=covariance,
         standard_errors=errors,
         sampling_errors=np.sqrt(np.diag(unit_covariance) / resident_count),
+        noise_errors=np.sqrt(
+            np.diag(compute_sandwich_covariance(basis.axes @ inverse, noise_covariance))
+        ),
         conditional_errors=basis.compute_diagonal(precision) ** -0.5,
         active_fractions=active_fractions,
-        outlier_shift=basis.axes @ inverse @ score_axes @ score.compute_outlier_part(),
+        outlier_shift=score_loadings @ score.compute_outlier_part(),
+        uncapped_shift=score_loadings @ score.mean.excess,
+        uncapped_shift_noise=np.linalg.norm(score_loadings, axis=1) * score.mean.excess_noise,
         optimality_gap=(float(np.trace(losses)) / 2, math.sqrt(np.trace(losses @ losses) / 2)),
         noise_ratio=math.sqrt(resident_count * score.variance / score_variance),
     )
@@ -185,7 +212,7 @@ def _compute_gradient_covariance(
 ) -> FloatArray:
     """Return the covariance of the error in the cohort's gradient at the end of step."""
     score, axes, hessian = derivatives.score, derivatives.score_axes, derivatives.negative_hessian
-    hidden_tail, withheld_gradient = axes @ score.hidden_tail, damping @ step
+    withheld_gradient = damping @ step
     extrapolation = step - derivatives.offset
     # Where the likelihood is flattening, the pooled Hessian is too large and the step too short.
     loss = derivatives.measure_curvature_loss(derivatives.basis.axes @ extrapolation)
@@ -194,7 +221,6 @@ def _compute_gradient_covariance(
     step_remainders = derivatives.nonlinearity.compute_remainders(step)
     covariance: FloatArray = (
         axes @ score.covariance @ axes.T
-        + np.outer(hidden_tail, hidden_tail)
         # The curvature that damping stands for is taken as uniform from zero to twice its value.
         + np.outer(withheld_gradient, withheld_gradient) / 3
         + hessian.compose_matrix(hessian.variances @ (extrapolation @ hessian.vectors) ** 2)

@@ -140,6 +140,9 @@ def _compute_mixing_ratio(
     )
     if upper < TUNING.min_information_ratio:
         return 0.0
+    if inference.derivatives.score.relative_cap > 2:
+        # The scores' measured tail holds what the outer products lack.
+        return 1.0
     return min(max(lower, _MIN_CONFIRMED_RATIO) / TUNING.min_information_ratio, 1.0)
 
 

@@ -14,6 +14,9 @@ from choiceledger.fit.scaling import Scales
 from choiceledger.fit.tuning import TUNING
 from choiceledger.queries.radial_code import FloatArray
 
+# The measurements span at least that much of a wider interval, so they show any further fall.
+_MAX_LOG_RATIO = 0.5
+
 
 @dataclass(frozen=True)
 class Nonlinearity:
@@ -36,6 +39,15 @@ class Nonlinearity:
         remainders: FloatArray = self.gradient_changes.T * squares[..., None, :]
         return remainders
 
+    def compute_curvature_ratios(self, steps: FloatArray) -> FloatArray:
+        """Return by how much each parameter's curvature may have fallen halfway along its step.
+
+        A gradient that is wrong by the step's worth then moves the optimum that much farther.
+        """
+        changes = TUNING.curvature_slope * np.abs(np.vecdot(steps, self.gauges)) / 2
+        ratios: FloatArray = np.exp(np.minimum(changes, _MAX_LOG_RATIO))
+        return ratios
+
 
 def describe_nonlinearity(
     scales: Scales, basis: WhiteningBasis, negative_hessian: FloatArray
@@ -50,3 +62,17 @@ def describe_nonlinearity(
     steps: FloatArray = gauges @ np.linalg.inv(negative_hessian)
     steps /= np.vecdot(steps, gauges)[:, None]
     return Nonlinearity(gauges, steps, steps @ negative_hessian)
+
+
+def widen_covariance(covariance: FloatArray, factors: FloatArray) -> FloatArray:
+    """Multiply each standard error by at least its factor, along the parameter's own ridge.
+
+    Correlated parameters widen with it, and the combinations across the ridge keep their precision.
+    """
+    result = covariance.copy()
+    for index in np.argsort(-factors):
+        variance = covariance[index, index]
+        if (deficit := factors[index] ** 2 * variance - result[index, index]) > 0:
+            slopes = covariance[index] / variance
+            result += deficit * np.outer(slopes, slopes)
+    return result

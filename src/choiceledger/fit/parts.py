@@ -88,6 +88,8 @@ def _locate_part(
             return stencil.axes, 1.0, axis_fraction
         case "hessian_norm":
             return np.arange(1), math.sqrt(entry_fraction), entry_fraction
+        case "score_norm":
+            return np.arange(1), math.sqrt(axis_fraction), axis_fraction
         case "score_squared_norm":
             return np.arange(1), axis_fraction, axis_fraction**2
     return np.arange(block.size), 1.0, 1.0

@@ -14,6 +14,7 @@ from choiceledger.fit.estimand import count_capped_residents, describe_estimand
 from choiceledger.fit.estimation import commit_estimate, estimate_optimum
 from choiceledger.fit.given_starts import check_given_start
 from choiceledger.fit.ladders import create_null_parameters
+from choiceledger.fit.log_likelihoods import compute_fit_statistics
 from choiceledger.fit.nonlinear.driver import run_nonlinear_fit
 from choiceledger.fit.nonlinear.global_search import search_rivals
 from choiceledger.fit.nonlinear.linear_search import align_coordinates, search_linear_parameters
@@ -75,9 +76,7 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
     estimate = widen_estimate(
         estimate, late_share, inference.active_fractions, session.context.resident_count
     )
-    statistics = diagnostics.compute_fit_statistics(
-        releases, session.cohort_size, len(inference.point), model.max_weight / session.mean_weight
-    )
+    statistics = compute_fit_statistics(releases, session) | estimate.statistics
     context = session.context
     capped_count = count_capped_residents(context.rho_units, context.resident_count)
     statistics["capped_resident_count"] = float(capped_count), 0.0

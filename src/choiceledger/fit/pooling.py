@@ -14,7 +14,7 @@ from choiceledger.fit.measurements import Measurement, pool_releases
 from choiceledger.fit.nonlinearity import Nonlinearity, describe_nonlinearity
 from choiceledger.fit.population_changes import allow_for_changes
 from choiceledger.fit.scaling import Scales
-from choiceledger.fit.tails import MeanEstimate, estimate_heavy_tail_probability, estimate_mean
+from choiceledger.fit.tails import MeanEstimate, estimate_mean
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.queries.absence import NodeAbsence, average_absences
@@ -55,7 +55,6 @@ class PooledDerivatives:
     far_moment: FloatArray
     changed_share: float
     recent_changed_share: float
-    heavy_tail_probability: float
     hessian_measurements: Sequence[Measurement]
 
     def measure_curvature_loss(self, step: FloatArray) -> float:
@@ -91,7 +90,9 @@ class PooledDerivatives:
         return compute_sandwich_covariance(self.score_axes, products)
 
 
-def pool_measurements(scales: Scales, measurements: Sequence[Measurement]) -> PooledDerivatives:
+def pool_measurements(
+    scales: Scales, measurements: Sequence[Measurement], capped_share: float
+) -> PooledDerivatives:
     """A measurement's weight falls with its noise and with its distance from the last one."""
     basis, centre = measurements[-1].basis, measurements[-1].centre
     changed_share, active_fraction = measurements[-1].latest_changed_share, scales.active_fraction
@@ -101,25 +102,18 @@ def pool_measurements(scales: Scales, measurements: Sequence[Measurement]) -> Po
     to_axes = transforms * [[item.basis.score_scales] for item in measurements]
     offsets = basis.convert_step(np.array([item.centre for item in measurements]) - centre)
     distances = np.linalg.norm(offsets / basis.score_scales, axis=1)
+    norms = pool_releases([item.releases["score_norm"] for item in measurements])
+    last_score = estimate_mean(measurements[-1].releases["score"], norms, capped_share)
+    # A third moment of the whitened scores grows in proportion to their cap.
+    third_derivative = TUNING.third_derivative * last_score.relative_cap
 
-    curvature = pool_curvature(scales, measurements, transforms, offsets)
+    curvature = pool_curvature(scales, measurements, transforms, offsets, third_derivative)
     hessian, products = curvature.negative_hessian, curvature.products
     nonlinearity = describe_nonlinearity(scales, basis, hessian.floor_matrix())
     outer_products = compute_sandwich_covariance(
         np.diag(basis.score_scales), products.compose_matrix(np.maximum(products.values, 0))
     )
     hidden_variance = products.hidden_value * basis.score_scales.max() ** 2
-    histogram = pool_releases(
-        [
-            item.releases["score_histogram"]
-            for item in measurements
-            if "score_histogram" in item.releases
-        ]
-    )
-    heavy_tail_probability = estimate_heavy_tail_probability(
-        histogram, len(centre), scales.active_fraction
-    )
-    variance = estimate_mean(measurements[-1].releases["score"], heavy_tail_probability).variance
     remainders = nonlinearity.compute_remainders(offsets)
     # The error of the Hessian grows with the distance over which it carries a gradient.
     error_variances = (offsets @ hessian.vectors) ** 2 @ hessian.variances
@@ -127,11 +121,15 @@ def pool_measurements(scales: Scales, measurements: Sequence[Measurement]) -> Po
     changes = curvature.deviations @ offsets[..., None]
     hessian_errors += changes @ changes.mT
     weights, remainder_covariance = _compute_weights(
-        measurements, to_axes, variance, remainders, distances, hessian_errors
+        measurements,
+        to_axes,
+        last_score.variance,
+        remainders,
+        third_derivative * distances**2,
+        hessian_errors,
     )
     release, score_axes = _pool_scores(measurements, weights @ to_axes)
-    shape = curvature.tail_shape.convert_to_axes(score_axes)
-    score, matrix = estimate_mean(release, heavy_tail_probability, shape), hessian.floor_matrix()
+    score, matrix = estimate_mean(release, norms, capped_share), hessian.floor_matrix()
     mean_weights = np.linalg.trace(weights) / len(centre)
     return PooledDerivatives(
         basis=basis,
@@ -154,7 +152,6 @@ def pool_measurements(scales: Scales, measurements: Sequence[Measurement]) -> Po
         recent_changed_share=changed_share - measurements[0].hessian_changed_share,
         nonlinearity=nonlinearity,
         remainder_covariance=remainder_covariance,
-        heavy_tail_probability=heavy_tail_probability,
         hessian_measurements=curvature.measurements,
     )
 
@@ -196,7 +193,7 @@ def _compute_weights(
     transforms: FloatArray,
     last_variance: float,
     remainders: FloatArray,
-    distances: FloatArray,
+    cubic_errors: FloatArray,
     hessian_errors: FloatArray,
 ) -> tuple[FloatArray, FloatArray]:
     """Return each gradient's matrix of weights, and the covariance of their sum's remainder.
@@ -207,7 +204,7 @@ def _compute_weights(
     size = transforms.shape[1]
     noise = np.array([item.releases["score"].noise[0] for item in measurements])
     variances = last_variance * (noise / noise[-1]) ** 2
-    variances += (TUNING.third_derivative * distances**2) ** 2 / size
+    variances += cubic_errors**2 / size
     variances += [item.absence_variance + item.change_variance for item in measurements]
     own_errors = remainders @ remainders.mT / 2**2
     noise_covariances = variances[:, None, None] * transforms @ transforms.mT

@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 
 from choiceledger.fit.statistics import (
     LADDER_RATIO,
-    NORM_BIN_EDGES,
     FitStatistic,
     Probes,
     compress_log_gains,
@@ -167,10 +166,8 @@ class ResidentStatistics:
         return squares
 
     @property
-    def score_histogram(self) -> FloatArray:
-        is_above = self.score_squared_norm[:, None] > self.score.shape[1] * NORM_BIN_EDGES**2
-        masses: FloatArray = -np.diff(is_above.astype(np.float64), prepend=1, append=0)
-        return masses
+    def score_norm(self) -> FloatArray:
+        return np.sqrt(self.score_squared_norm)
 
     @property
     def score_outer_product(self) -> FloatArray:

@@ -13,8 +13,6 @@ from choiceledger.queries.records import CANDIDATE_COUNT
 
 # The ratio of successive lengths in a ladder. Nine lengths span six orders of magnitude.
 LADDER_RATIO = math.exp(1.75)
-# Norms of a whitened score, relative to their expected root mean square.
-NORM_BIN_EDGES = np.geomspace(1 / 2, 4, 4)
 MIN_DRAW_COUNT = 16
 
 
@@ -60,7 +58,7 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
     Blocks of probes:
         hessian: the negated second differences along the axes.
         score: the first differences along the axes, divided by score_scales.
-        score_outer_product, score_histogram: their outer product, and the bin of their norm.
+        score_outer_product, score_norm: their outer product, and their norm.
         hessian_norm, score_squared_norm: the Frobenius norms of the two matrices.
         log_likelihoods: at the centre, and with equal shares for the available alternatives.
         weighted_log_likelihoods: those two, and the weighted number of usable trips.

@@ -54,6 +54,8 @@ class Tuning:
     estimation_round_count: int = 8
     min_hessian_share: float = 0.06
     max_hessian_share: float = 0.3
+    # Of a round's cost, for the scores' norms, which locate the cap (journal/clipped-mean.md).
+    norm_share: float = 0.1
     # Of the Hessian's cost; or of the round's, if tails are heavy and sampling error dominates.
     outer_product_share: float = 0.2
     # The most by which a score's variance may exceed its curvature in the search's Hessian.
@@ -66,23 +68,16 @@ class Tuning:
     noise_step_ratio: float = 4.0
     # The least cost of a weighted fit's log-likelihood.
     weighted_final_share: float = 0.04
-    # A typical third derivative of the whitened log-likelihood.
+    # A typical third derivative of the whitened log-likelihood, if the scores have no tail.
     third_derivative: float = 0.5
     # The change in the logarithm of the Hessian along a parameter, per unit that it moves.
     curvature_slope: float = 2.0
     # The score for a log variance of one of the residents who inform it most.
     extreme_variance_score: float = 2.5
 
-    # The prior for the layers of a tail. The norm is in first knots.
-    heavy_tail_decay: float = 0.72
-    light_tail_decay: float = 0.13
-    decay_log_stddev: float = 0.5
-    layer_correlation: float = 0.7
-    tail_end_norm: float = 28.0
-    # The weight of a direction in which the Hessian has no tail, over the mean of the others.
-    isotropic_tail_ratio: float = 0.4
-    # The standard deviation of a layer's mean, over the far curvature divided by the layer's knot.
-    far_score_ratio: float = 1.5
+    # The share of the residents whom the estimate caps, over the estimand's. Too low a cap gives a
+    # bias, and too high a one only noise, which the interval includes (journal/clipped-mean.md).
+    capped_share_ratio: float = 0.5
     # A layer with less signal than this multiple of its noise is marginal.
     marginal_signal_ratio: float = 4.0
 
@@ -94,15 +89,6 @@ class Tuning:
     max_undetermined_correlation: float = 0.4
     # A parameter that moves by more units during the estimation is tested for separation.
     max_drift: float = 0.25
-    # In standard errors, the most by which a drifting estimate is taken to have stopped short.
-    max_remaining_drift: float = 2.0
-    # The further variance of an interval, over the squared shift from the undetected tail,
-    # if that is heavy and if it is light.
-    hidden_tail_weight: float = 6.0
-    light_tail_weight: float = 10.0
-    max_light_tail_factor: float = 1.25
-    # A heavy tail's further weight along a parameter whose scores vary far more than its curvature.
-    excess_variance_weight: float = 6.0
 
     # The information test: the noise that it aims for, the most that it costs, and the least ratio
     # of the scores' outer product to the Hessian at which an estimate is usable.

@@ -35,7 +35,7 @@ _POSTERIOR_QUANTILE = 0.8
 OUTAGE_DEVIATION_RATIO = 1.0
 # If an absent node may hold this share of a value's residents, too few similar nodes remain for
 # the replicates, and it counts as an outage. A smaller one counts in proportion to its share.
-_UNREPLICATED_SHARE = 0.5
+_UNREPLICATED_SHARE = 0.4
 
 
 @dataclass(frozen=True)

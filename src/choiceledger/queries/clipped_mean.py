@@ -22,6 +22,8 @@ from choiceledger.queries.radial_code import FloatArray, RadialCode, create_radi
 
 # The chance that noise passes for residents in the next layer, and in any later one.
 _NEXT_LAYER_LEVEL, _FAR_LAYER_LEVEL = 1e-3, 1e-4
+# The same for a later layer of the vectors and their norms together.
+_JOINT_LEVEL = 5e-4
 # The chance that noise passes for a difference from the uncapped mean.
 _EXCESS_LEVEL = 1e-3
 # The default share of the residents beyond the cap, in standard deviations of a layer's noise.
@@ -29,11 +31,11 @@ _CAPPED_NOISE_RATIO = 1 / 2
 # The exponents of a hidden tail, from one without a mean to an abrupt end.
 _TAIL_INDICES = np.geomspace(3 / 4, 16, 24)
 # Their prior is lognormal about the last measured exponent, above a uniform floor.
-_INDEX_INCREASE, _INDEX_LOG_STDDEV, _INDEX_FLOOR = 1 / 2, 0.3, 0.1
-# The fraction of a layer's residents who point one way grows as this power of its knot.
-_COHERENCE_EXPONENT = 2 / 3
+_INDEX_LOG_STDDEV, _INDEX_FLOOR = 0.3, 0.1
 # The sine of the angle by which the hidden layers turn from the last detected one.
 _TURN_SINE = 3 / 4
+# The most undetected layers below a cap at a given share, since that share would show in them.
+_MAX_HIDDEN_LAYER_COUNT = 2
 # The positions between two knots at which the tail is integrated.
 _SEGMENT_FRACTIONS = (np.arange(8) + 1 / 2) / 8
 
@@ -107,7 +109,7 @@ class _Tail:
         shares: shape (index_count, layer_count). The share of the residents beyond a norm,
             averaged over the norms from the preceding knot to the layer's own.
         probabilities: shape (index_count,), the posterior of the continuations.
-        coherences: per layer, the fraction of those residents who may point one way.
+        coherences: shaped like shares, the fraction of those residents who may point one way.
     """
 
     shares: FloatArray
@@ -145,16 +147,22 @@ def estimate_clipped_mean(
     targets, cap, capped_share = _locate_cap(tail, code.knots, capped_share, noise, min_count)
     if is_exact:
         cap = float(code.knots[_count_layers(code, cap) - 1])
-        weights = np.tile(np.linalg.solve(code.code_words, code.knots.clip(max=cap)), (2, 1))
-        biases = np.zeros(2)
+        exact_weights = np.linalg.solve(code.code_words, code.knots.clip(max=cap))
+        pairs = [(exact_weights, 0.0)] * 2
     else:
-        shares = np.where(np.arange(layer_count) < min_count, 1, tail.shares * tail.coherences)
+        turned = _TURN_SINE / math.sqrt(size) * tail.coherences
+        is_required = np.arange(layer_count) < min_count
         pairs = [
-            _choose_weights(code, targets, factor * shares / noise, tail.probabilities)
-            for factor in (1, _TURN_SINE / math.sqrt(size))
+            _choose_weights(
+                code,
+                targets,
+                np.where(is_required, 1, factors * tail.shares) / noise,
+                tail.probabilities,
+            )
+            for factors in (tail.coherences, turned)
         ]
-        weights, biases = map(np.array, zip(*pairs, strict=True))
-    excess, excess_noise = _measure_excess(weights, layers, noise, tail.direction, code)
+    weights, biases = map(np.array, zip(*pairs, strict=True))
+    excess, excess_noise = _measure_excess(weights, layers, noise, tail, code)
     return ClippedMean(
         values=unit * _combine_layers(weights, layers, tail.direction),
         direction=tail.direction,
@@ -179,18 +187,25 @@ def _convert_to_shares(release: Release, code: RadialCode) -> tuple[FloatArray, 
     return layers, float(release.noise[0] / release.knots[0])
 
 
-def _detect_layers(layers: FloatArray, noise: float, code: RadialCode) -> tuple[int, FloatArray]:
+def _detect_layers(
+    layers: FloatArray,
+    noise: float,
+    code: RadialCode,
+    count: int = 0,
+    far_level: float = _FAR_LAYER_LEVEL,
+) -> tuple[int, FloatArray]:
     """Return the count of the layers up to the last that holds residents, and that layer's value.
 
-    A group of one norm is spread over several layers, so each test is along a code word.
+    The first count layers are known to. A group of one norm is spread over several layers, so each
+    test is along a code word.
     """
-    count, last_layer = 0, np.zeros(layers.shape[1])
+    last_layer = np.zeros(layers.shape[1])
     while count < len(layers):
         words = code.code_words[count:, count:]
         word_norms = np.linalg.norm(words, axis=1)
         projections = words / word_norms[:, None] @ layers[count:]
         squares = np.vecdot(projections, projections) / noise**2
-        levels = np.full(len(words), _FAR_LAYER_LEVEL / len(words))
+        levels = np.full(len(words), far_level / len(words))
         levels[0] = _NEXT_LAYER_LEVEL
         is_significant = squares > scipy.special.chdtri(layers.shape[1], levels)
         if not is_significant.any():
@@ -202,45 +217,78 @@ def _detect_layers(layers: FloatArray, noise: float, code: RadialCode) -> tuple[
     return count, last_layer
 
 
+def _measure_masses(
+    layers: FloatArray, noise: float, norms: tuple[FloatArray, float] | None, code: RadialCode
+) -> tuple[FloatArray, FloatArray, int]:
+    """Return the detected layers of the norms, the vectors' last direction, and the layer count.
+
+    A layer of the norms, its *mass*, is at least as long as that of the vectors, so both count.
+    """
+    count, last_layer = _detect_layers(layers, noise, code)
+    masses = _measure_lengths(layers, noise) * (np.arange(len(layers)) < count)
+    masses[max(count - 1, 0)] = max(float(np.linalg.norm(last_layer)), noise)
+    if norms:
+        # No mass is negative, so noise must not pass for one that is.
+        norm_layers = norms[0].clip(-2 * norms[1])
+        norm_count, [last_mass] = _detect_layers(norm_layers, norms[1], code)
+        measured = np.r_[norm_layers[: max(norm_count - 1, 0), 0], last_mass]
+        masses[: len(measured)] = np.maximum(masses[: len(measured)], measured)
+        count = max(count, norm_count * bool(last_mass > 0))
+        joint_layers = np.hstack([layers, norm_layers * noise / norms[1]])
+        joint_count, joint_layer = _detect_layers(joint_layers, noise, code, count, _JOINT_LEVEL)
+        if joint_count > count:
+            count, last_layer = joint_count, joint_layer[:-1]
+            masses[count - 1] = max(float(np.linalg.norm(last_layer)), noise)
+    direction = last_layer if last_layer.any() else layers[0] + 1e-100
+    return masses[: max(count, 1)], direction / np.linalg.norm(direction), count
+
+
+def _measure_lengths(layers: FloatArray, noise: float) -> FloatArray:
+    """Return the layers' norms without the part that noise adds."""
+    squares = np.vecdot(layers, layers) - layers.shape[1] * noise**2
+    lengths: FloatArray = np.sqrt(squares.clip(0))
+    return lengths
+
+
 def _measure_tail(
     layers: FloatArray, noise: float, norms: tuple[FloatArray, float] | None, code: RadialCode
 ) -> _Tail:
-    """A layer of the norms, its *mass*, is at least as long as that of the vectors."""
-    count, last_layer = _detect_layers(layers, noise, code)
-    direction = last_layer if count else layers[0] + 1e-100
-    direction = direction / np.linalg.norm(direction)
-    lengths = np.sqrt(np.maximum(np.vecdot(layers, layers) - layers.shape[1] * noise**2, 0))
-    masses = lengths * (np.arange(len(layers)) < count)
-    masses[max(count - 1, 0)] = max(float(np.linalg.norm(last_layer)), noise)
-    if norms:
-        norm_count, [last_mass] = _detect_layers(*norms, code)
-        measured = np.r_[norms[0][: max(norm_count - 1, 0), 0], last_mass]
-        masses[: len(measured)] = np.maximum(masses[: len(measured)], measured)
-        count = max(count, norm_count * bool(last_mass > 0))
+    """Continue the detected masses by each power law, and weight those by the remaining layers."""
+    detected, direction, count = _measure_masses(layers, noise, norms, code)
+    start = len(detected)
+    decays = (code.knots[start:] / code.knots[start - 1]) ** -_TAIL_INDICES[:, None]
+    masses = np.hstack([np.tile(detected, (len(decays), 1)), detected[-1] * decays])
+    # The fewer the residents, the less they cancel: a sum falls as the root of their number.
+    coherences = (_measure_lengths(layers[:start], noise) + noise) / detected.clip(noise)
+    coherences = np.hstack(
+        [np.tile(coherences, (len(decays), 1)), coherences[-1] * decays.clip(1e-100) ** -0.5]
+    ).clip(max=1)
 
-    start = max(count, 1)
-    knot_ratios = code.knots / code.knots[start - 1]
-    hidden = masses[start - 1] * knot_ratios[start:] ** -_TAIL_INDICES[:, None]
-    deviations = (np.abs(layers[start:] @ direction) - hidden) / noise
-    squares = deviations**2
+    hidden, projections = masses[:, start:], layers[start:] @ direction
     if norms:
-        squares = deviations.clip(0) ** 2 + ((norms[0][start:, 0] - hidden) / norms[1]) ** 2
-    log_priors = _compute_log_priors(masses[:start], code)
-    probabilities = scipy.special.softmax(log_priors - squares.sum(axis=1) / 2)
-
-    coherence = (lengths[start - 1] + noise) / masses[start - 1]
-    coherences = np.where(knot_ratios > 1, coherence * knot_ratios**_COHERENCE_EXPONENT, 1)
-    all_masses = np.hstack([np.tile(masses[:start], (len(hidden), 1)), hidden])
-    knot_shares = np.linalg.solve(code.code_words.T, all_masses.T).T
+        sums = coherences[:, start:] * hidden
+        variances = noise**2 + (_TURN_SINE * sums) ** 2 / 4
+        deviances = (projections - math.sqrt(1 - _TURN_SINE**2) * sums) ** 2 / variances
+        deviances += np.log(variances)
+        if across_count := len(direction) - 1:
+            variances = noise**2 + (_TURN_SINE * sums) ** 2 / across_count
+            squares = np.vecdot(layers[start:], layers[start:]) - projections**2
+            deviances += squares / variances + across_count * np.log(variances)
+        deviances += ((norms[0][start:, 0] - hidden) / norms[1]) ** 2
+    else:
+        deviances = ((np.abs(projections) - hidden) / noise) ** 2
+    log_posteriors = _compute_log_priors(detected, code) - deviances.sum(axis=1) / 2
+    knot_shares = np.linalg.solve(code.code_words.T, masses.T).T
     shares = np.maximum.accumulate(np.cumsum(knot_shares[:, ::-1], axis=1), axis=1)[:, ::-1]
-    return _Tail(shares.clip(1e-100), probabilities, coherences.clip(max=1), direction, count)
+    probabilities = scipy.special.softmax(log_posteriors)
+    return _Tail(shares.clip(1e-100), probabilities, coherences, direction, count)
 
 
 def _compute_log_priors(masses: FloatArray, code: RadialCode) -> FloatArray:
     """Masses that have not begun to fall, as in a bulk or a separate group, favour no exponent."""
     if len(masses) < 2 or masses[-2] <= code.knots[1] * masses[-1]:
         return np.zeros(len(_TAIL_INDICES))
-    index = math.log(masses[-2] / masses[-1], code.knots[1]) + _INDEX_INCREASE
+    index = math.log(masses[-2] / masses[-1], code.knots[1]) + 0.5
     deviations = np.log(_TAIL_INDICES / index) / _INDEX_LOG_STDDEV
     log_priors: FloatArray = np.log(np.exp(-(deviations**2) / 2) + _INDEX_FLOOR)
     return log_priors
@@ -261,6 +309,8 @@ def _locate_cap(
     interpolation = (1 - np.abs(positions[..., None] - indices)).clip(0)
     shares = np.exp(np.tensordot(np.log(tail.shares), interpolation, (1, 2)))
     is_kept = shares > (capped_share or _CAPPED_NOISE_RATIO * noise)
+    if capped_share:
+        is_kept[:, max(tail.layer_count, 1) + _MAX_HIDDEN_LAYER_COUNT :] = False
     is_kept[:, :min_count] = True
     cap = float(np.exp(tail.probabilities @ np.log(is_kept.mean(axis=2) @ lengths)))
     if not capped_share:
@@ -295,17 +345,18 @@ def _combine_layers(weights: FloatArray, layers: FloatArray, direction: FloatArr
 
 
 def _measure_excess(
-    weights: FloatArray, layers: FloatArray, noise: float, direction: FloatArray, code: RadialCode
+    weights: FloatArray, layers: FloatArray, noise: float, tail: _Tail, code: RadialCode
 ) -> tuple[FloatArray, float]:
     """Return the difference of a longer, plain sum of layers and its noise, if it is significant.
 
     The most significant sum ends within the residents that it shows, so one more layer is added.
     """
     size, first_count = layers.shape[1], int(np.sum(weights[0] > 0.9 * code.loadings))
+    direction = tail.direction
     changes = (np.tri(len(layers)) * code.loadings)[first_count:, None] - weights
     noises = noise * np.linalg.norm(changes, axis=2, keepdims=True).clip(1e-100)
     squares = [np.sum(_combine_layers(x, layers, direction) ** 2) for x in changes / noises]
     if max(squares, default=0) < scipy.special.chdtri(size, _EXCESS_LEVEL / len(layers)):
         return np.zeros(size), 0.0
-    index = min(int(np.argmax(squares)) + 1, len(squares) - 1)
+    index = min(max(int(np.argmax(squares)) + 1, tail.layer_count - first_count), len(squares) - 1)
     return _combine_layers(changes[index], layers, direction), float(noises[index].max())

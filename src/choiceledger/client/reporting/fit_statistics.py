@@ -31,6 +31,14 @@ _DEFINITIONS = {
         "how far privacy noise in the estimates leaves the log-likelihood below its maximum, "
         "on average"
     ),
+    "log_likelihood_cap": _Definition(
+        "the most that one resident adds to the log-likelihoods, AIC and BIC, as the length of "
+        "their fitted and null log-likelihoods (and, with weights, their weighted trips) together"
+    ),
+    "trip_count_cap": _Definition("the most trips of one resident that scale the weights"),
+    "uncapped_difference": _Definition(
+        "the measured change in that parameter if the extreme residents were not capped"
+    ),
     "capped_resident_count": _Definition(
         "the number of extreme residents whose influence on the estimates is capped"
     ),
@@ -63,7 +71,7 @@ def create_fit_tables(job: JobStatus) -> list[Table]:
     for name, statistic in job.statistics.items():
         if name in tabulated_names:
             continue
-        meaning, lower, upper = _DEFINITIONS.get(name, _UNBOUNDED)
+        meaning, lower, upper = _DEFINITIONS.get(name.partition(".")[0], _UNBOUNDED)
         value, noise = min(max(statistic.value, lower), upper), statistic.noise
         text = format_number(value, noise) if is_resolved(name, job) else "unresolved"
         rows.append((name, text, format_number(noise, max(noise, abs(value) / 1000))))
