@@ -14,4 +14,4 @@ no other history can contain that query.
 **Tests.** `test_later_proof_of_the_same_rollback_does_not_hold_a_continued_job` and
 `test_checkpoint_that_an_earlier_vouch_lost_neither_voids_a_query_nor_holds_its_job`.
 
-**Since then,** a vouch [voids every sealed query](forced-recovery.md#a-sealed-query), so only the rule on holds remains.
+**Since then,** a vouch [decides a sealed query without the nodes](forced-recovery.md#a-sealed-query), so only the rule on holds remains.

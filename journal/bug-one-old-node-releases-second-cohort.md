@@ -29,4 +29,4 @@ Deleting that file would lose the node's guard against a rollback. Both have a t
 `test_vouch_voids_nothing_if_only_nodes_without_the_jobs_residents_return` and `tests/operator/test_witnesses.py`.
 `test_query_that_waits_for_nodes_after_a_vouch_blocks_no_other_job` is expected to fail.
 
-**Since then,** a vouch [voids every sealed query](forced-recovery.md#a-sealed-query), and the witnesses and their tests are gone.
+**Since then,** a vouch [decides a sealed query without the nodes](forced-recovery.md#a-sealed-query), and the witnesses and their tests are gone.

@@ -40,4 +40,4 @@ without a seal either: a fit's step can share its batch with the next seal.
 
 **Tests.** `tests/deterministic/test_voids.py`.
 
-**Since then,** a vouch [voids every sealed query](forced-recovery.md#a-sealed-query). A change of operators still waits for it.
+**Since then,** a vouch [decides a sealed query without the nodes](forced-recovery.md#a-sealed-query). A change of operators still waits for it.

@@ -127,3 +127,5 @@ The counts of relay changes were alike in all versions. A fit also loses the wor
 | The check words differ, or mask keys are lost | `QueryVoided`: the charge stands and there is no step. Two in a row pause the job |
 | A planner raises, or returns a record that does not decode | The job fails, and the operator continues |
 | Fewer than 500 residents have consent and allowance left | The job fails |
+
+**Since then,** only search queries are resumed, so that the others have [one possible seal](forced-recovery.md#a-sealed-query).

@@ -78,11 +78,23 @@ The earlier design asked the nodes' checkpoints for proof that no other seal exi
 |---|---|---|
 | More rules for witnesses | Mostly | Each rule trusts some node's disk, and any of them may be old |
 | Unmask only a seal that the vouched disks know to be committed | Seldom | The commit index is stored with the next entry, which is the step. The old keys must stay, so other jobs still wait |
-| Only the leader that opened a query may seal it | Yes, given the keys | Sound, but ends the [resumption of queries](failover.md) at every change of leader, to save a query at a rare vouch. The old keys must stay here too |
-| **Void it, and erase the keys** | No | Chosen |
+| Void every sealed query | No | Built first. It loses a table's whole budget on intact disks, where the witnesses lost nothing |
+| Only the leader that opened a query may seal it | Yes, given the keys | It ends the [resumption of queries](failover.md), which saves about 1.4 s at every change of leader |
+| **That rule for the queries that feed a result, and a void for search queries** | Where it matters | Chosen |
 
-The cost is real: a vouch for intact disks used to keep that step, and now costs each active job at most one query's budget. A job fails if that query was its last. In return nothing depends on a node's disk, no job waits,
-and 130 lines of witnesses and 20 of their callers are gone. The state machine did not change, so the rule also covers a restored ledger of format 4. A holder of mask keys refuses the query too, in case a leader of the earlier release asks.
+One leader's log is linear, so a query that only its opener may seal has at most one seal in all logs. No node's disk matters, and nothing is awaited but one exchange of shares. A search query can still be resumed, and its void costs a fit one small step.
+A change of leader during an estimation query or an analysis now repeats that query, at no charge.
+
+In the simulation, all three operators lost power at a random time in a job, and two were vouched for. There were 150 seeds for each kind of job, and the table counts those in which the job was still running. The planner is scripted, and nodes answer in 10 ms, so seals take an unusually large share of the time.
+
+| Job | Runs | Result query void, if every sealed query is | Result query void now | Search query void, in both |
+|---|---|---|---|---|
+| One query, like a table | 101 | 23 | 0 | 0 |
+| Nine search queries and one more, like a fit | 113 | 3 | 0 | 21 |
+
+The query is still void if the running majority lacks the keys. The leader does not wait for an absent holder, because no other job runs until the old keys are erased. It is also void once the job is held after a restore.
+There the seal may never have committed, so the charges that nodes return would lack it, and their maximum would absorb its charge. Unmarked images are held only once a node shows a lost entry, so they can undercount that one query.
+Jobs of format 4 were resumed by any leader, so theirs are always void. The state machine did not change, and a holder of mask keys applies the same rule as the leader.
 
 ## Earlier releases
 

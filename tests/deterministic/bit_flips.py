@@ -187,6 +187,9 @@ def arm_flips(
             return value
         if (skip_count := skip_count - 1) >= 0:
             return value
+        # Two flips of bit 63 in one vector cancel in any checksum that is linear modulo 2**64.
+        if system.flipped_sites.setdefault((name, system.scheduler.now_ms), site_name) != site_name:
+            return value
         names.append(name)
         system.promises.record_flip(name, site_name)
         return flip_bit(value, random)

@@ -38,6 +38,8 @@ class System(Cluster):
     ) -> None:
         super().__init__(operator_count, seed, fixtures.create_genesis_payload(format_version))
         self.outdated_names: set[str] = set()
+        # By process name and time, the one site at which bits were flipped.
+        self.flipped_sites: dict[tuple[str, float], str] = {}
         self._attach_checker()
         self.relays = {name: RelayProcess(name, self) for name in ("relay-0", "relay-1")}
         self.nodes = [NodeProcess(index, self) for index in range(len(fixtures.NODE_SIZES))]

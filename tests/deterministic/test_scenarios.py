@@ -207,7 +207,7 @@ def test_new_leader_requests_shares_again_and_charges_once(system):
 
 @pytest.mark.parametrize("scoring_time_ms", [100, 2500])
 @pytest.mark.parametrize("delay_ms", [0, 50])
-def test_new_leader_resumes_an_open_query_and_commits_a_step_within_three_seconds(
+def test_new_leader_resumes_a_search_query_and_commits_a_step_within_three_seconds(
     scoring_time_ms, delay_ms
 ):
     """The query has not reached the nodes, has been answered, or is still being scored."""
@@ -216,7 +216,7 @@ def test_new_leader_resumes_an_open_query_and_commits_a_step_within_three_second
     system.filter_message = lambda _sender, _recipient, message: (
         bool(delay_ms) or scoring_time_ms > 100 or not isinstance(message, QueryBatch)
     )
-    job = submit_job(system, step_count=1, timeout_ms=10_000)
+    job = submit_job(system, step_count=2, timeout_ms=10_000)
     query = system.wait_until(lambda: job.query, "query")
     system.run_for(delay_ms)
     system.find_leader().crash()
@@ -263,7 +263,7 @@ def test_reelected_leader_ignores_a_delayed_sum_for_its_earlier_batch(system):
         return not is_campaign or sender_name == leader.name
 
     system.filter_message = hold_sums_and_keep_leader
-    job = submit_job(system, step_count=1, timeout_ms=10_000)
+    job = submit_job(system, step_count=2, timeout_ms=10_000)
     system.wait_until(lambda: held_sums, "partial sum")
     system.partition([leader], system.get_followers(leader))
     system.wait_until(lambda: not leader.replica.is_leader, "end of the term")
@@ -281,7 +281,7 @@ def test_reelected_leader_ignores_a_delayed_sum_for_its_earlier_batch(system):
 
 def test_rollback_of_every_disk_does_not_unmask_a_query_again(system):
     """The nodes cannot detect this rollback: the open query is the last entry that they saw."""
-    job = submit_job(system, step_count=1, timeout_ms=10_000)
+    job = submit_job(system, step_count=2, timeout_ms=10_000)
     query = system.wait_until(lambda: job.query, "query")
     system.run_for(10)
     disks = {operator: (operator.disk.image, operator.key) for operator in system.members}

@@ -1,4 +1,4 @@
-"""A sealed query is paid for, so only a vouch or the loss of its keys may end it without a step."""
+"""A sealed query is paid for, so only the loss of its keys or a vouch may end it without a step."""
 
 import pytest
 from msgspec.structs import replace
@@ -119,7 +119,7 @@ def wait_for_uncommitted_seal(system, job):
 
 
 @pytest.mark.parametrize("is_committed", [False, True])
-def test_vouch_costs_a_job_one_query_and_replaces_the_keys(system, is_committed):
+def test_vouch_voids_a_search_query_and_replaces_the_keys(system, is_committed):
     job, leader = submit_job(system), system.find_leader()
     if is_committed:
         wait_for_seal_without_shares(system, job)
@@ -181,7 +181,7 @@ def test_seal_on_an_old_disk_is_not_unmasked_after_a_later_leader_sealed_the_que
 
 
 @pytest.mark.parametrize("node_state", ["old", "rebuilt"])
-def test_no_leader_releases_a_vouched_query_whatever_the_nodes_remember(system, node_state):
+def test_no_leader_releases_a_vouched_search_query_whatever_the_nodes_remember(system, node_state):
     job = submit_job(system)
     query = wait_for_seal_without_shares(system, job)
     system.crash([*system.members, *system.nodes])
@@ -194,6 +194,53 @@ def test_no_leader_releases_a_vouched_query_whatever_the_nodes_remember(system, 
     system.find_leader().replica.step_down()
     wait_until_finished(system, job)
     assert query.hash not in released
+
+
+def submit_table(system):
+    """Return a job of one query, which is no search query."""
+    return submit_job(system, step_count=1)
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_vouch_for_intact_disks_keeps_a_query_that_feeds_the_result(system, is_committed):
+    job, leader = submit_table(system), system.find_leader()
+    wait_for_seal_without_shares(system, job) if is_committed else wait_for_uncommitted_seal(
+        system, job
+    )
+    query, old_key, survivors = job.query, leader.key, [leader, system.get_followers(leader)[0]]
+    system.crash([*system.members, *system.nodes])
+    vouch_for_operators(system, survivors)
+    assert_finishes_without_a_void(system, job, query)
+    system.start(system.nodes)
+    wait_until_finished(system, submit_job(system))
+    assert query.vouch_index and leader.key.private_key != old_key.private_key
+
+
+def test_no_later_leader_seals_a_query_that_feeds_the_result(system):
+    """So the seal on the first leader's disk is the only one, whichever disks are vouched for."""
+    job = submit_table(system)
+    leader, query = wait_for_uncommitted_seal(system, job), job.query
+    released = record_released_queries(system)
+    leader.crash()
+    wait_until_finished(system, job)
+    assert query.hash not in released and job.steps[0].opened_index > query.index
+    assert job.spent_rho_units == query.entry.plan.rho_units
+
+
+@pytest.mark.parametrize("cause", ["lost key", "backup"])
+def test_query_that_feeds_the_result_is_void_at_once_without_keys_or_after_a_restore(system, cause):
+    job = submit_table(system)
+    query = wait_for_seal_without_shares(system, job)
+    if cause == "backup":
+        released = record_released_queries(system)
+        restore_majority(system, keeps_keys=True)
+    else:
+        system.crash(system.members)
+        system.members[0].key = None
+        vouch_for_operators(system, system.members[:2])
+    wait_for_void(system, query)
+    system.wait_for_nodes(len(system.nodes))
+    assert cause != "backup" or query.hash not in released
 
 
 def test_holder_ignores_a_request_for_a_vouched_query(system, monkeypatch):

@@ -143,7 +143,7 @@ class Query:
         session_indices: each node's session index, or 0 for a node without a session.
         operator_keys: the keys to which those sessions are sealed.
         outage_limit_percent: the job's limit at index.
-        vouch_index: that of the first vouch after the seal, or 0. Such a query is never unmasked.
+        vouch_index: that of the first vouch after the seal, or 0.
         changed_count: that of the job's population at index.
     """
 
@@ -263,6 +263,20 @@ class Job:
     def has_unenforced_hold(self) -> bool:
         """Whether the job is held, and a leader of its own release would ignore that."""
         return self.is_held and not self.rules.records_rollbacks
+
+    @property
+    def has_ambiguous_seal(self) -> bool:
+        """Whether the query has outlasted a vouch, and must never be unmasked.
+
+        An abandoned log may have released it for another cohort if a later leader could seal it.
+        From format 5, that is so only for a search query. After a restore, the charges that nodes
+        return may be of a log without this seal, and would absorb its charge.
+        """
+        return bool(
+            self.query
+            and self.query.vouch_index
+            and (self.query.entry.plan.is_search or self.format_version < 5 or self.is_held)
+        )
 
     @property
     def remaining_rho_units(self) -> int:

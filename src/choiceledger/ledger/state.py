@@ -398,7 +398,7 @@ class LedgerState:
     def _change_membership(self, membership: Membership, is_vouch: bool) -> None:
         """End all operator keys, sessions and queries. A sealed query keeps its charge.
 
-        After a vouch, it remains until the leader voids it.
+        After a vouch, it remains until the leader unmasks or voids it.
         """
         self.former_operator_names.update(self.membership.names)
         self.former_operator_names.difference_update(membership.names)

@@ -7,7 +7,7 @@ import logging
 from dataclasses import dataclass
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs import Job, get_chosen_id
+from choiceledger.ledger.jobs import Job, Query, get_chosen_id
 from choiceledger.ledger.outcomes import RejectedError
 from choiceledger.operator.messages import ShareReply
 from choiceledger.operator.queries.outages import AbsenceRecorder
@@ -21,8 +21,6 @@ logger = logging.getLogger(__name__)
 _EXPIRY_GRACE_MS = 600_000
 _CLOCK_REPORT_INTERVAL_MS = 30_000
 _MAX_REASON_LENGTH = 10_000
-# The vouched disks may lack a seal for another cohort, and two unmasked sums would show their
-# difference. See journal/forced-recovery.md.
 _VOUCH_REASON = "a vouch has ended the query's mask keys"
 _EARLIER_RELEASE_REASON = (
     "upgrade: only the earlier release can finish this job. Start one operator, the relays and "
@@ -78,7 +76,7 @@ class Coordinator:
             run = self._runs[job.job_id]
             if run.pipeline.proposed_index > state.applied_index:
                 continue
-            if job.query and job.query.vouch_index:
+            if job.query and job.query.vouch_index and not self._can_unmask(job, job.query):
                 run.pipeline.propose_entry(entries.QueryVoided(job.query.index, _VOUCH_REASON))
                 continue
             if job.format_version < entries.FORMAT_VERSION and not job.has_unenforced_hold:
@@ -99,6 +97,20 @@ class Coordinator:
             if reason and run.pipeline.proposed_index <= state.applied_index:
                 reason = reason[:_MAX_REASON_LENGTH]
                 run.pipeline.propose_entry(entries.JobFailed(job.job_id, reason, time_ms))
+
+    def _can_unmask(self, job: Job, query: Query) -> bool:
+        """Decide query after a vouch. No job runs meanwhile, so no absent operator is awaited.
+
+        An operator publishes a new key only if it lacks that of query.
+        """
+        new_keys = self._ledger.state.registry.operator_keys
+        names = [self._ledger.replica.name, *self._peers.list_reachable_peers()]
+        holder_count = sum(
+            bool(query.operator_keys.get(name)) and not new_keys[name]
+            for name in names
+            if name in new_keys
+        )
+        return 2 * holder_count > len(query.operator_keys) and not job.has_ambiguous_seal
 
     def _report_disagreeing_clocks(self) -> None:
         now_ms = self._ledger.now_ms

@@ -3,8 +3,8 @@
 Every query in flight collects its sums at once. Only the oldest is sealed, unmasked or abandoned.
 
 What happens next follows from the applied state, so a new leader continues where the ledger is: it
-finishes a sealed query, and sends the open ones again. Nodes that have answered them repeat their
-answers, so their computation overlaps with the election instead of starting again after it.
+finishes a sealed query, and sends the open search queries again. Nodes that have answered them
+repeat their answers, so their computation overlaps with the election.
 """
 
 import logging
@@ -185,6 +185,9 @@ class QueryPipeline:
 
     def _find_resumption_failure(self, job: Job, query: Query, time_ms: int) -> str:
         """Return why an earlier leader's open query cannot be sent again, or an empty string."""
+        if not query.entry.plan.is_search:
+            # With one sealing leader, a vouched log cannot lack another seal of the query.
+            return "the leader changed during a query that feeds the result"
         max_age_ms = min(_MAX_RESUMED_QUERY_AGE_MS, job.submission.timeout_ms)
         if time_ms - query.entry.time_ms > max_age_ms:
             return f"the leader changed after more than {max_age_ms} ms"

@@ -96,12 +96,16 @@ class ShareHolder:
         if self._sent_key is not self._keys.key:
             self._send_key()
         for query_hash, pending in list(self._pending.items()):
-            # A seal can commit along with a later vouch, which forbids its release.
+            # A seal can commit along with a later vouch, which may forbid its release.
             is_membership_pending = self._ledger.replica.membership != state.membership
             if pending.index > state.applied_index or is_membership_pending:
                 continue
             query = state.jobs.find_query(pending.index)
-            if query is None or query.hash != query_hash or query.vouch_index:
+            if (
+                query is None
+                or query.hash != query_hash
+                or state.jobs.active[query.entry.job_id].has_ambiguous_seal
+            ):
                 del self._pending[query_hash]
             elif pending.has_changed or pending.is_sealed != bool(query.seal):
                 pending.has_changed, pending.is_sealed = False, bool(query.seal)
