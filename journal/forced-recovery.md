@@ -61,6 +61,13 @@ The leader appends only a statement that changes something, so a vouch for intac
 
 A relay of the earlier release closes a link on an unknown message. It also drops unknown fields when it forwards a view, so a flag in the view tells the node whether it may ask.
 
+### Two finds of an independent model tester
+
+**An erasure after a move was undone.** I had assumed that erasures needed nothing, since a node reports them again. But if the move is lost too, the erasing node only has a copy, and the old node uses the diary.
+A history now says whether the ledger had recorded an erasure. An erasure that no ledger ever recorded still binds only its own node. A deviating node could now also have others' diaries erased after a vouch.
+
+**A crashed operator's `ledger.sqlite` merged without its latest entries,** which were in the `-wal` file. A cleanly stopped one has no such file either, and the two look the same. So a lone copy is refused until the administrator declares which it is.
+
 ### What stays lost
 
 A change that reached no node, and the charges since a node's last page. `operator merge` closes both gaps if any operator's log survives. It includes that log's uncommitted end, since the operator may not have heard of the last commit,

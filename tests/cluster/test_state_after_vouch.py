@@ -1,6 +1,7 @@
 """What the files of operators and nodes hold after a vouch."""
 
 import base64
+import shutil
 
 from choiceledger.ledger.history_copies import HISTORY_FILE_NAME
 from choiceledger.operator.storage.backup import back_up_ledger, restore_ledger
@@ -31,7 +32,6 @@ def test_second_restore_of_a_backup_erases_the_abandoned_keys(start_cluster, tmp
 
 
 def restore_operators(cluster, backup_path):
-    cluster.kill_processes(*OPERATOR_NAMES)
     for name in OPERATOR_NAMES:
         cluster.replace_directory(name, None)
         cluster.layout.restore_credentials(name)
@@ -68,6 +68,9 @@ def test_nodes_and_a_surviving_log_return_what_a_backup_lacks(start_cluster, tmp
     error = get_error_line(cluster.run_command("operator", "merge", log_path))
     assert "no vouch" in error
 
+    cluster.kill_processes(*OPERATOR_NAMES)
+    crashed_path = shutil.copy(directory / "ledger.sqlite", tmp_path / "crashed.sqlite")
+    wal_path = shutil.copy(directory / "ledger.sqlite-wal", tmp_path / "wal")
     restore_operators(cluster, backup_path)
     assert not cluster.get_consent("r0")["is_revoked"]
     cluster.start_processes(node_name)
@@ -78,7 +81,9 @@ def test_nodes_and_a_surviving_log_return_what_a_backup_lacks(start_cluster, tmp
     assert record["restored_fraction"] == record["spent_fraction"] > 0 and not record["studies"]
 
     assert not cluster.get_consent(other_id)["is_revoked"]
-    assert cluster.run_json("operator", "merge", log_path)["merged_count"] >= 1
+    assert "-wal" in get_error_line(cluster.run_command("operator", "merge", crashed_path))
+    wal_path.rename(f"{crashed_path}-wal")
+    assert cluster.run_json("operator", "merge", crashed_path)["merged_count"] >= 1
     for source_path in (log_path, path):
         assert cluster.run_json("operator", "merge", source_path)["merged_count"] == 0
     assert "no ledger.sqlite" in get_error_line(cluster.run_command("operator", "merge", __file__))

@@ -238,3 +238,15 @@ def test_allowance_and_revocation_belong_to_a_key_and_not_to_a_person(lost):
     lost.enrol_residents(1, [0], key_offset=1000)
     assert (lost.describe_consent(0), lost.spent[0]) == ((True, ALLOWANCE), 7)
     assert (lost.describe_consent(-1), lost.spent[-1]) == ((False, ALLOWANCE), 0)
+
+
+def test_erasure_binds_the_node_that_has_the_resident_but_only_after_a_vouch(lost):
+    restored = lost.create_backup()
+    lost.apply_statement(0, entries.DiariesErased(("r0",)))
+    assert lost.state.histories.select_changed_rows(np.arange(5), 0).tolist() == [0]
+    restored.return_histories(lost.read_history(0), node_index=1)
+    assert not restored.state.registry.nodes[0].erased_indices
+    restored.vouch(1).return_histories(lost.read_history(0), node_index=1)
+    restored.charge_everyone(7)
+    assert restored.state.registry.nodes[0].erased_indices == (0,)
+    assert restored.spent[:2].tolist() == [0, 7]

@@ -115,15 +115,24 @@ def vouch_command(names: tuple[str, ...], config_path: Path | None, as_json: boo
 
 @click.command("merge")
 @click.argument("file", type=FILE)
+@click.option(
+    "--without-wal",
+    "may_lack_wal",
+    is_flag=True,
+    help="Declare that the operator's directory had no ledger.sqlite-wal, as after a clean stop.",
+)
 @pass_administrator
-def merge_command(administrator: "Administrator", file: Path, as_json: bool) -> None:
+def merge_command(
+    administrator: "Administrator", file: Path, may_lack_wal: bool, as_json: bool
+) -> None:
     """After a vouch, add the consent changes and charges that FILE holds and the ledger lacks.
 
     FILE is an operator's ledger.sqlite, a backup, or a data node's resident-histories.
     """
     from choiceledger.operator.storage.surviving_disks import read_histories
 
-    result = administrator.merge_histories(read_histories(file, administrator.genesis_hash))
+    histories = read_histories(file, administrator.genesis_hash, may_lack_wal)
+    result = administrator.merge_histories(histories)
     text = (
         f"{file} has consent changes or charges of {result.resident_count:,} residents. "
         f"Merged those of {result.merged_count:,}, which the ledger lacked."

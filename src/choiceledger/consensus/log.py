@@ -28,8 +28,8 @@ class ForkError(StorageError):
     def __str__(self) -> str:
         return (
             f"{self.args[0]} on this disk is not in the other operators' ledger; "
-            "keep this ledger file for the audit and for `choiceledger operator merge`, "
-            "and restart the operator without it"
+            "keep this ledger file and any -wal file for the audit and for "
+            "`choiceledger operator merge`, and restart the operator without it"
         )
 
 

@@ -164,6 +164,7 @@ class ResidentHistory(_Part, frozen=True):
         charges: by vouch number, what the resident was charged in the log with that number.
         version: that of the resident's rule.
         grant, revocation: the latest of each. revocation is None unless it is in force.
+        is_erased: whether the node that had the resident has erased the diary, which is final.
     """
 
     public_key: Annotated[
@@ -173,6 +174,7 @@ class ResidentHistory(_Part, frozen=True):
     version: Annotated[int, msgspec.Meta(ge=1, le=2**30)] = 1
     grant: CommittedChange | None = None
     revocation: CommittedChange | None = None
+    is_erased: bool = False
 
 
 class HistoriesMerged(_Record, frozen=True):

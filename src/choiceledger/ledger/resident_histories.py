@@ -9,6 +9,8 @@ term. So the charges of different logs add up, and a repeated or outdated copy a
 Rule changes: each has a position, which is its vouch number and log index. A grant takes effect
 only if it follows every known change, and ends a revocation only if its signed version has seen
 that revocation. A revocation takes effect unless a later grant of the same log is known.
+
+Erasures are final. One binds whichever node has the resident in this log.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -22,6 +24,7 @@ from choiceledger.consensus.entries import LogEntry
 from choiceledger.ledger import entries
 from choiceledger.ledger.consent import ConsentTable, extend_column
 from choiceledger.ledger.entries import CommittedChange, ResidentHistory
+from choiceledger.ledger.nodes import Node, NodeRegistry
 from choiceledger.privacy.units import MAX_ALLOWANCE_RHO_UNITS
 from choiceledger.transport.decoding import DECODE_ERRORS
 
@@ -45,7 +48,7 @@ class HistoryTable:
         returned_charges: the part of each resident's spending that no seal in this log shows.
         returned_changes: by resident key, the changes that took effect through a merge.
         unenrolled_histories: by key, those that wait for the key's enrolment.
-        change_indices: the log index at which each resident's rule last changed, or 0.
+        change_indices: the log index of each resident's latest rule change or erasure, or 0.
         last_change_index, last_charge_index: the same for any rule, and for any spending.
         last_merge_index: the log index at which earlier_charges last changed.
     """
@@ -60,8 +63,11 @@ class HistoryTable:
     last_charge_index: int = 0
     last_merge_index: int = 0
 
-    def attach_tables(self, consent: ConsentTable, request_indices: RequestIndices) -> None:
+    def attach_tables(
+        self, consent: ConsentTable, registry: NodeRegistry, request_indices: RequestIndices
+    ) -> None:
         self._consent = consent
+        self._registry = registry
         self._request_indices = request_indices
 
     @property
@@ -121,7 +127,8 @@ class HistoryTable:
             return ResidentHistory(public_key, {}, revocation=read_change(entries.Revocation))
         revocation = read_change(entries.Revocation) if self._consent["is_revoked"][row] else None
         version = int(self._consent["version"][row])
-        return ResidentHistory(public_key, {}, version, read_change(entries.Grant), revocation)
+        grant, is_erased = read_change(entries.Grant), row in self._get_node(row).erased_indices
+        return ResidentHistory(public_key, {}, version, grant, revocation, is_erased)
 
     def find_returned_requests(self, public_key: bytes, index: int) -> list[ResidentRequest]:
         """Return the requests of public_key that took effect through the merge at the log index."""
@@ -135,8 +142,10 @@ class HistoryTable:
         """Return whether merging history would change anything."""
         if (row := self._consent.find_resident(history.public_key)) is None:
             return history not in self.unenrolled_histories.get(history.public_key, ())
-        return bool(self._find_missing_charges(row, history)) or any(
-            self._find_missing_changes(row, history)
+        return (
+            bool(self._find_missing_charges(row, history))
+            or any(self._find_missing_changes(row, history))
+            or self._lacks_erasure(row, history)
         )
 
     def merge_histories(self, histories: Iterable[ResidentHistory], index: int) -> None:
@@ -145,8 +154,18 @@ class HistoryTable:
             if (row := self._consent.find_resident(history.public_key)) is not None:
                 self._merge_charges(row, history, index)
                 self._merge_changes(row, history, index)
+                if self._lacks_erasure(row, history):
+                    self._registry.record_erasures(self._get_node(row), [row])
+                    self.record_change(history.public_key, index)
             elif self.has_effect(history):
                 self.unenrolled_histories.setdefault(history.public_key, []).append(history)
+
+    def _get_node(self, row: int) -> Node:
+        return self._registry.nodes[int(self._consent["node_index"][row])]
+
+    def _lacks_erasure(self, row: int, history: ResidentHistory) -> bool:
+        is_applicable = history.is_erased and self.vouch_number > 0
+        return is_applicable and row not in self._get_node(row).erased_indices
 
     def _find_missing_charges(self, row: int, history: ResidentHistory) -> dict[int, int]:
         """The log of the current vouch number is complete, so its charges are never missing."""

@@ -94,7 +94,7 @@ class LedgerState:
     def __post_init__(self) -> None:
         self._set_format_version(self.format_version)
         self.jobs.attach_tables(self.consent, self.registry)
-        self.histories.attach_tables(self.consent, self.request_indices)
+        self.histories.attach_tables(self.consent, self.registry, self.request_indices)
         self._queries = QueryTable(self.jobs, self.consent, self.registry)
         self.diary_versions = DiaryVersions(self.jobs, self.consent)
 
@@ -523,8 +523,10 @@ class LedgerState:
                     f"format version {self.format_version} does not record erasures",
                 )
                 roster = self.consent.get_roster(node.index)
-                indices = (roster[each] for each in statement.resident_ids if each in roster)
-                self.registry.record_erasures(node, indices)
+                rows = [roster[each] for each in statement.resident_ids if each in roster]
+                self.registry.record_erasures(node, rows)
+                for row in rows:
+                    self.histories.record_change(self.consent.public_keys[row], self.applied_index)
 
 
 def _require_version(document_name: str, replaces_version: int, current_version: int) -> None:
