@@ -9,14 +9,14 @@ from choiceledger.runtime import run_process
 
 
 def main(directory, flag_path):
-    sample_noise = process.sample_noise
+    sample_noise = process.sample_checked_noise
 
     def sample_noise_slowly(*arguments):
         while flag_path.exists():
             time.sleep(0.05)
         return sample_noise(*arguments)
 
-    process.sample_noise = sample_noise_slowly
+    process.sample_checked_noise = sample_noise_slowly
     run_process(process.run_node(directory))
 
 
