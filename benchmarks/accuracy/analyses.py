@@ -1,70 +1,58 @@
-"""Measures how often the analyses' 95% intervals cover the truth.
+"""Measures how often the analyses' 95% intervals cover the quantities that they name.
 
-    python -m benchmarks.accuracy.analyses town --seeds 40
+    python -m benchmarks.accuracy.analyses diaries --seeds 100 --first-seed 1000
 
-Each seed draws a population, tabulates it, fits its model privately, and applies that fit. The
-validation runs on the next seed's population, as on a hold-out sample. The truth of a table is its
-exact mean over the other seeds, and that of a forecast its exact value at the generating
-parameters. That of a screened term, and of a validation's difference, is 0. The calibration must
-undo shifts of the fit's constants.
+Each seed resamples a cohort from a large population, fits a logit to it privately, and runs every
+analysis. The truths come from `cases.travellers`, at each result's own cap and without a cap. That
+of a table, a validation or a screened term is the population's. That of a forecast or a calibration
+is the cohort's, at the population's optimum. That of a comparison is the cohort's, at the two fits.
 """
 
 import argparse
-import re
+import functools
 from collections import defaultdict
+from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
-from functools import partial
+from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
+from scipy import special, stats
 
 from benchmarks.accuracy.harness import InProcessNodes, run_job
-from benchmarks.cases.populations import CASES
+from benchmarks.cases import travellers
+from benchmarks.cases.travellers import MODES, Travellers
+from benchmarks.cases.winsorized_ratios import compute_winsorized_ratios
 from choiceledger.analysis.table_syntax import parse_segmentation, parse_table
 from choiceledger.client.reporting.formatting import format_table
-from choiceledger.dictionary.tasks import resolve_task
 from choiceledger.model.diaries import Diaries
-from choiceledger.model.specification import parse_model
 from choiceledger.queries import records
-from choiceledger.queries.results import ResultRow
-from choiceledger.simulation.dictionaries import create_preset_dictionary
-from choiceledger.simulation.populations import generate_population
+from choiceledger.queries.results import ResultRow, get_prefix
 
+POPULATION_SIZE = 100_000
 TABLES = (
-    "count by income(0)",
-    "share choice(drive, transit, bike, walk) by income(-0.5, 0.5)",
-    "histogram distance_km(1, 2, 5, 10)",
-    "mean distance_km(0, 100) by choice(drive, transit, bike, walk)",
+    "count by has_car(0.5)",
+    "share choice(0.5, 1.5, 2.5) by rain(0.5)",
+    "mean km(0, 2000) by has_car(0.5)",
 )
-SCENARIOS = {
-    "fare_cut": {"cost_transit": "0.8 * cost_transit"},
-    "toll": {"cost_drive": "cost_drive + 2"},
-    "frequency": {"wait_transit": "wait_transit / 2"},
-}
-TERMS = {
-    "b_rain_transit": {"transit": "rain"},
-    "b_income_bike": {"bike": "income"},
-    "b_income_walk": {"walk": "income"},
-    "b_log_wait": {"transit": "log(1 + wait_transit)"},
-    "b_cost_drive": {"drive": "cost_drive"},
-    "b_long_bike": {"bike": "distance_km > 5"},
-}
-CONSTANT_SHIFTS = {"asc_transit": 0.6, "asc_bike": -0.3, "asc_walk": 0.0}
-NOISELESS_EPSILON = 1e9
+TARGETS = np.array([0.3, 0.35, 0.15, 0.2])
+TERMS = {"b_rain_bike": ("bike", "rain"), "b_rain_walk": ("walk", "rain")}
 
-Rows = dict[str, ResultRow]
-# By kind of job, the private rows and their true values.
-Study = dict[str, tuple[Rows, dict[str, float]]]
-Population = Diaries | InProcessNodes
+# Maps a cap to the exact values of one kind of statistic, in the order of its rows.
+Oracle = Callable[[float], np.ndarray]
 
 
-def compute_rows(task: records.Task, diaries: Population, epsilon: float, seed: int) -> Rows:
-    tables = run_job(task, diaries, epsilon, seed).estimate.tables
-    return {row.name: row for table in tables for row in table.rows}
+class Outcome(NamedTuple):
+    """named and plain are the truths at the row's cap and without one."""
+
+    job: str
+    statistic: str
+    row: ResultRow
+    named: float
+    plain: float
 
 
 def fit_privately(
-    text: str, diaries: Population, epsilon: float, seed: int
+    text: str, diaries: Diaries | InProcessNodes, epsilon: float, seed: int
 ) -> records.FittedModel | None:
     """Return None unless the fit of the model in text converges."""
     result = run_job(records.FitTask(text), diaries, epsilon, seed)
@@ -75,101 +63,175 @@ def fit_privately(
     return records.FittedModel(text, values, shortfall, estimate.covariance)
 
 
-def create_forecasts(fit: records.FittedModel) -> dict[str, records.Task]:
-    return {
-        "predict": records.PredictionTask((fit,), {}, SCENARIOS),
-        "appraisal": records.PredictionTask(
-            (fit,),
-            SCENARIOS["toll"],
-            segmentations=(parse_segmentation("income(-0.5, 0.5)"),),
-            surplus="b_cost",
-            revenue={"drive": "cost_drive", "transit": "cost_transit"},
-            distance="distance_km",
-        ),
-        "elasticities": records.ElasticityTask((fit,), ("cost_transit", "time_drive")),
+def create_oracle(people: Travellers, values, segments=None, denominators=None) -> Oracle:
+    """values has shape (trip_count, category_count), and segments (trip_count, segment_count)."""
+    segments = (np.ones((len(values), 1)) if segments is None else segments)[..., None]
+    denominators = np.ones((len(values), 1)) if denominators is None else denominators
+    sums = [people.sum_trips(segments * item[:, None]) for item in (values, denominators)]
+    return lambda cap: compute_winsorized_ratios(*sums, cap).ravel()
+
+
+@functools.cache
+def create_population(case: str) -> tuple[Travellers, np.ndarray, dict[str, Oracle]]:
+    """Return the population, its optimum, and its oracles. Counts are per resident."""
+    people = travellers.generate_travellers(case, POPULATION_SIZE, np.random.default_rng(0))
+    columns, choices, optimum = people.columns, people.get_choices(), people.fit_logit()
+    rain, cars = (np.eye(2)[columns[name].astype(int)] for name in ("rain", "has_car"))
+    trips, predicted = people.sum_trips(cars), people.predict(optimum)
+    residents = trips / people.sum_trips(cars, is_weighted=False).clip(1)
+    oracles = {
+        "residents": functools.partial(compute_winsorized_ratios, residents, 1.0),
+        "trips": functools.partial(compute_winsorized_ratios, trips, 1.0),
+        "share": create_oracle(people, choices, rain),
+        "mean": create_oracle(people, columns["km"][:, None], cars),
+        "observed": create_oracle(people, choices, rain),
+        "predicted": create_oracle(people, predicted, rain),
+        "difference": create_oracle(people, choices - predicted, rain),
     }
+    for name, (mode, column) in TERMS.items():
+        coefficient = people.fit_logit(mode, columns[column])[-1:]
+        oracles[name] = lambda _, value=coefficient: value
+    return people, optimum, oracles
 
 
-def run_study(case: str, epsilon: float, seed: int) -> Study:
-    spec, job_seeds = CASES[case], iter(range(100 * seed, 100 * seed + 100))
-    diaries, other_diaries = (generate_population(spec, seed + index)[1] for index in (0, 1))
+def create_forecast_oracles(cohort: Travellers, values: np.ndarray) -> dict[str, Oracle]:
+    fares, distances = cohort.columns["fare"], cohort.columns["km"][:, None]
+    utilities = [cohort.compute_utilities(values, fare=factor * fares) for factor in (1, 0.8)]
+    before, after = special.softmax(utilities, axis=2)
+    surpluses = np.subtract(*special.logsumexp(utilities, axis=2, keepdims=True)) / values[-1]
+    responses = before * (np.equal(MODES, "transit") - before[:, 1:2]) * values[-1] * fares[:, None]
+    oracles = {
+        "share": before,
+        "scenario_share": after,
+        "change": after - before,
+        "surplus_change": surpluses,
+        "revenue": (before[:, 1] * fares)[:, None],
+        "revenue_change": ((0.8 * after - before)[:, 1] * fares)[:, None],
+        "surcharge": (-0.2 * after[:, 1] * fares)[:, None],
+        "distance": before * distances,
+        "distance_change": (after - before) * distances,
+    }
+    oracles = {name: create_oracle(cohort, item) for name, item in oracles.items()}
+    return oracles | {"elasticity": create_oracle(cohort, responses, denominators=before)}
 
-    def run_pair(task: records.Task, exact_task: records.Task) -> tuple[Rows, dict[str, float]]:
-        exact_rows = compute_rows(exact_task, diaries, NOISELESS_EPSILON, 0)
-        rows = compute_rows(task, diaries, epsilon, next(job_seeds))
-        return rows, {name: row.value for name, row in exact_rows.items()}
 
-    tabulation = records.TabulationTask(tuple(map(parse_table, TABLES)))
-    results = {"tabulate": run_pair(tabulation, tabulation)}
-    if not (fit := fit_privately(spec.model_text, diaries, epsilon, next(job_seeds))):
-        return results
-    names = parse_model(spec.model_text).parameter_names
-    truth = records.FittedModel(spec.model_text, tuple(map(spec.truth.get, names)))
-    for kind, task in create_forecasts(fit).items():
-        resolved = resolve_task(task, create_preset_dictionary(spec.model))
-        results[kind] = run_pair(resolved, create_forecasts(truth)[kind])
-    validation = records.ValidationTask((fit,), (parse_segmentation("income(-0.5, 0.5)"),))
-    for kind, task, sample, prefix in (
-        ("validate", validation, other_diaries, "difference"),
-        ("screen", records.ScreeningTask((fit,), TERMS), diaries, "b_"),
-    ):
-        rows = compute_rows(task, sample, epsilon, next(job_seeds))
-        results[kind] = rows, {name: 0.0 for name in rows if name.startswith(prefix)}
-    shifted_values = np.add(
-        fit.values, [CONSTANT_SHIFTS.get(name.removesuffix(".mean"), 0) for name in names]
+def create_calibration_oracles(cohort: Travellers, optimum, fit, estimate) -> dict[str, Oracle]:
+    def solve_adjustments(cap: float) -> np.ndarray:
+        utilities, shifts = cohort.compute_utilities(optimum), np.zeros(len(MODES))
+        for _ in range(25):
+            shares = create_oracle(cohort, special.softmax(utilities + shifts, axis=1))(cap)
+            shifts += np.log(TARGETS / shares)
+        return optimum[:3] + shifts[1:] - shifts[0] - fit.values[:3]
+
+    shares = create_oracle(cohort, cohort.predict(np.array(estimate.parameters)))
+    return {"adjustment": solve_adjustments, "gap": lambda cap: shares(cap) - TARGETS}
+
+
+def list_outcomes(job: str, tables: Iterable, oracles: dict[str, Oracle], size=1) -> list[Outcome]:
+    outcomes = []
+    for table in tables:
+        for prefix, estimand in table.estimands.items():
+            rows = [row for row in table.rows if get_prefix(row.name) == prefix]
+            factor = size if prefix in ("residents", "trips") else 1
+            named, plain = (factor * oracles[prefix](x) for x in (estimand.cap or np.inf, np.inf))
+            outcomes += [Outcome(job, prefix, *x) for x in zip(rows, named, plain, strict=True)]
+    return outcomes
+
+
+def compare_fits(cohort: Travellers, fit, run_task) -> Outcome:
+    other = np.multiply(fit.values, [1, 1, 1, 0.8, 1])
+    fits = fit, records.FittedModel(fit.model_text, tuple(other))
+    statistics = run_task(records.ComparisonTask(fits)).statistics
+    first, second = (
+        np.vecdot(cohort.predict(x), cohort.get_choices()) for x in (fit.values, other)
     )
-    calibration = records.CalibrationTask((replace(fit, values=tuple(shifted_values)),))
-    adjustments = {name.replace("asc_", "adjustment."): -x for name, x in CONSTANT_SHIFTS.items()}
-    results["calibrate"] = compute_rows(calibration, diaries, epsilon, next(job_seeds)), adjustments
-    return results
+    totals = cohort.sum_trips(np.log(second / first), is_weighted=False)
+    (value, noise), (cap, _) = statistics["log_likelihood_difference"], statistics["cap"]
+    row = ResultRow(
+        "difference", (), value, noise, noise, value - 1.96 * noise, value + 1.96 * noise
+    )
+    return Outcome("compare", "log-likelihood", row, totals.clip(-cap, cap).sum(), totals.sum())
 
 
-def format_coverage(studies: list[Study]) -> str:
-    groups = defaultdict(list)
-    for study in studies:
-        for kind, (rows, truths) in study.items():
-            for name, truth in truths.items():
-                statistic = "term" if kind == "screen" else re.split(r"[.\[]", name)[0]
-                groups[kind, statistic].append((rows.get(name), truth))
-    table = [["Job", "Statistic", "Reported", "Coverage", "Bias / s.e.", "Median s.e.", "Noise"]]
-    for key, pairs in groups.items():
-        is_covered, scores, errors, noises = np.transpose(
-            [
-                (
-                    row.lower <= truth <= row.upper,
-                    (row.value - truth) / row.standard_error,
-                    row.standard_error,
-                    row.noise,
-                )
-                for row, truth in pairs
-                if row and row.value is not None
-            ]
+def run_study(case: str, size: int, epsilon: float, seed: int) -> list[Outcome]:
+    (population, optimum, oracles), generator = create_population(case), np.random.default_rng(seed)
+    cohort, holdout = (population.resample(size, generator) for _ in range(2))
+    weight = records.Weight("weight", travellers.MAX_WEIGHT) if case == "weighted" else None
+
+    def run_task(task: records.Task, people: Travellers = cohort) -> records.Estimate:
+        diaries, job_seed = Diaries(people.offsets, people.columns), int(generator.integers(2**31))
+        return run_job(task, diaries, epsilon, job_seed, offline_fraction=0).estimate
+
+    tabulation = records.TabulationTask(tuple(map(parse_table, TABLES)), None, weight)
+    outcomes = list_outcomes("tabulate", run_task(tabulation).tables, oracles, size)
+    diaries = Diaries(cohort.offsets, cohort.columns)
+    if not (fit := fit_privately(travellers.MODEL_TEXT, diaries, epsilon, seed)):
+        return outcomes
+    forecasts, fits = create_forecast_oracles(cohort, optimum), (fit,)
+    prediction = records.PredictionTask(
+        fits, {"fare": "0.8 * fare"}, {}, weight, (), "b_cost", {"transit": "fare"}, "km"
+    )
+    outcomes += list_outcomes("predict", run_task(prediction).tables, forecasts)
+    tables = run_task(records.ElasticityTask(fits, ("fare",), weight)).tables[1:]
+    outcomes += list_outcomes("elasticities", tables, forecasts)
+    validation = records.ValidationTask(fits, (parse_segmentation("rain(0.5)"),), weight)
+    outcomes += list_outcomes("validate", run_task(validation, holdout).tables[1:], oracles)
+    terms = {name: {mode: column} for name, (mode, column) in TERMS.items()}
+    outcomes += list_outcomes(
+        "screen", run_task(records.ScreeningTask(fits, terms)).tables, oracles
+    )
+    targets = dict(zip(MODES, TARGETS.tolist(), strict=True))
+    if (estimate := run_task(records.CalibrationTask(fits, targets, weight))).converged:
+        calibration = create_calibration_oracles(cohort, optimum, fit, estimate)
+        outcomes += list_outcomes("calibrate", estimate.tables, calibration)
+    return [*outcomes, compare_fits(cohort, fit, run_task)]
+
+
+def format_coverage(outcomes: Iterable[Outcome]) -> str:
+    """The last line has the smallest p-value of a row's coverage against 93%, by Holm's method."""
+    groups, row_groups = defaultdict(list), defaultdict(list)
+    for outcome in outcomes:
+        groups[outcome.job, outcome.statistic].append(outcome)
+    table = [["Job", "Statistic", "Reported", "Named", "Plain", "Worst z", "Median s.e.", "Noise"]]
+    for key, group in groups.items():
+        items = [item for item in group if item.row.value is not None]
+        named, plain = np.transpose(
+            [[x.row.lower <= truth <= x.row.upper for truth in (x.named, x.plain)] for x in items]
         )
-        cells = [
-            f"{len(scores)} of {len(pairs)}",
-            f"{is_covered.mean():.1%}",
-            f"{scores.mean():.2f}",
-        ]
-        table.append([*key, *cells, f"{np.median(errors):.3g}", f"{np.median(noises):.3g}"])
-    return format_table(table, text_column_count=2)
+        for item, is_covered in zip(items, named, strict=True):
+            row_groups[f"{item.job} {item.row.name}"].append(is_covered)
+        worst = max(abs(item.row.value - item.named) / item.row.standard_error for item in items)
+        errors = np.median([(item.row.standard_error, item.row.noise) for item in items], axis=0)
+        cells = f"{len(items)} of {len(group)}", f"{named.mean():.1%}", f"{plain.mean():.1%}"
+        table.append([*key, *cells, f"{worst:.1f}", *(f"{error:.3g}" for error in errors)])
+    p_values = {name: stats.binom.cdf(sum(x), len(x), 0.93) for name, x in row_groups.items()}
+    name = min(p_values, key=p_values.get)
+    p_value = min(len(p_values) * p_values[name], 1)
+    return (
+        f"{format_table(table, text_column_count=2)}\nMean of {len(row_groups)} rows: "
+        f"{np.mean([np.mean(item) for item in row_groups.values()]):.1%}. Lowest: {name}, "
+        f"{np.mean(row_groups[name]):.1%}, adjusted p = {p_value:.2g}"
+    )
+
+
+def create_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--residents", type=int, default=20_000)
+    parser.add_argument("--epsilon", type=float, default=1.0, help="of each job")
+    parser.add_argument("--seeds", type=int, default=40)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--processes", type=int, default=4)
+    return parser
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("case", choices=["town", "heavy_travellers", "extreme_diaries"])
-    parser.add_argument("--epsilon", type=float, default=1.0, help="of each job")
-    parser.add_argument("--seeds", type=int, default=40)
-    parser.add_argument("--processes", type=int, default=4)
+    parser = create_parser(__doc__)
+    parser.add_argument("case", choices=travellers.CASES)
     arguments = parser.parse_args()
+    run_seed = functools.partial(run_study, arguments.case, arguments.residents, arguments.epsilon)
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
     with ProcessPoolExecutor(arguments.processes) as executor:
-        run_seed = partial(run_study, arguments.case, arguments.epsilon)
-        studies = list(executor.map(run_seed, range(arguments.seeds)))
-    exact_tables = [study["tabulate"][1] for study in studies]
-    for study, own in zip(studies, exact_tables, strict=True):
-        others = [table for table in exact_tables if table is not own]
-        means = {name: np.mean([table[name] for table in others]) for name in own}
-        study["tabulate"] = study["tabulate"][0], means
-    print(format_coverage(studies))
+        print(format_coverage(item for study in executor.map(run_seed, seeds) for item in study))
 
 
 if __name__ == "__main__":

@@ -3,29 +3,24 @@
     python -m benchmarks.accuracy.analysis_surveys --residents 20000 --seeds 40
 
 Each seed tabulates a population, fits a logit to it privately, and applies that fit. The truth of
-every result is its exact value on the survey itself, at the survey's own optimum.
+every result is its exact value on the survey itself, at the survey's own optimum and without a cap.
+The package computes it without noise, so this checks the noise and the caps, not the formulas.
 """
 
-import argparse
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 import msgspec
 import numpy as np
 
-from benchmarks.accuracy.analyses import (
-    NOISELESS_EPSILON,
-    Study,
-    compute_rows,
-    fit_privately,
-    format_coverage,
-)
-from benchmarks.accuracy.harness import ResampledNodes
+from benchmarks.accuracy.analyses import Outcome, create_parser, fit_privately, format_coverage
+from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.accuracy.surveys import load_specification
 from choiceledger.analysis.table_syntax import parse_segmentation, parse_table
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.queries import records
+from choiceledger.queries.results import ResultRow, get_prefix
 
 # By survey: the segments, a cost column, a column with a long tail, and candidate terms.
 SETTINGS = {
@@ -51,6 +46,14 @@ SETTINGS = {
 }
 WEIGHTS = {"optima": records.Weight("Weight", 0.02)}
 COPY_COUNT = 20
+NOISELESS_EPSILON = 1e9
+
+
+def compute_rows(
+    task: records.Task, nodes: ResampledNodes, epsilon: float, seed: int
+) -> dict[str, ResultRow]:
+    tables = run_job(task, nodes, epsilon, seed, offline_fraction=0).estimate.tables
+    return {row.name: row for table in tables for row in table.rows}
 
 
 def create_tasks(name: str, fit: records.FittedModel | None) -> dict[str, records.Task]:
@@ -95,40 +98,37 @@ def compute_truths(name: str) -> dict[str, dict[str, float]]:
     return truths
 
 
-def run_study(name: str, truths: dict, resident_count: int, epsilon: float, seed: int) -> Study:
+def run_study(
+    name: str, truths: dict, resident_count: int, epsilon: float, seed: int
+) -> list[Outcome]:
     survey, reference = load_specification(name)
     generator, text = np.random.default_rng(seed), survey.format_model()
     sample, holdout = generator.integers(reference.respondent_count, size=(2, resident_count))
     fit = fit_privately(text, create_nodes(name, records.FitTask(text), sample), epsilon, seed)
-    study, scale = {}, resident_count / (COPY_COUNT * reference.respondent_count)
+    outcomes, scale = [], resident_count / (COPY_COUNT * reference.respondent_count)
     for kind, task in create_tasks(name, fit).items():
         nodes = create_nodes(name, task, holdout if kind == "validate" else sample)
-        study[kind] = (
-            compute_rows(task, nodes, epsilon, int(generator.integers(2**31))),
-            {
-                key: value * (scale if key.startswith(("residents", "trips")) else 1)
-                for key, value in truths[kind].items()
-            },
-        )
-    return study
+        rows = compute_rows(task, nodes, epsilon, int(generator.integers(2**31)))
+        for key, truth in truths[kind].items():
+            statistic = "term" if kind == "screen" else get_prefix(key)
+            truth *= scale if statistic in ("residents", "trips") else 1
+            row = rows.get(key, ResultRow(key, (), None))
+            row = msgspec.structs.replace(row, name=f"{name} {key}")
+            outcomes.append(Outcome(kind, statistic, row, truth, truth))
+    return outcomes
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--residents", type=int, default=20_000)
-    parser.add_argument("--epsilon", type=float, default=1.0, help="of each job")
-    parser.add_argument("--seeds", type=int, default=40)
-    parser.add_argument("--processes", type=int, default=4)
-    arguments, all_studies = parser.parse_args(), []
+    arguments, all_outcomes = create_parser(__doc__).parse_args(), []
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
     with ProcessPoolExecutor(arguments.processes) as executor:
         for name in SETTINGS:
             settings = compute_truths(name), arguments.residents, arguments.epsilon
-            studies = list(
-                executor.map(partial(run_study, name, *settings), range(arguments.seeds))
-            )
-            print(f"{name}\n{format_coverage(studies)}\n", flush=True)
-            all_studies += studies
-    print(f"all surveys\n{format_coverage(all_studies)}")
+            studies = executor.map(partial(run_study, name, *settings), seeds)
+            outcomes = [item for study in studies for item in study]
+            print(f"{name}\n{format_coverage(outcomes)}\n", flush=True)
+            all_outcomes += outcomes
+    print(f"all surveys\n{format_coverage(all_outcomes)}")
 
 
 if __name__ == "__main__":

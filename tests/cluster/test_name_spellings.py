@@ -100,8 +100,11 @@ def test_fits_in_two_spellings_are_the_same_model(cluster):
 def test_utility_that_reads_the_choice_is_refused_at_no_charge(cluster, population):
     path = population / "circular.toml"
     path.write_text(FULL_MODEL_TEXT.replace("area == 'city'", "Choice == 'transit'"))
+    (base_path := population / "base.toml").write_text(FULL_MODEL_TEXT)
+    fit_id = cluster.run_json("fit", base_path, *BUDGET)["job_id"]
     job_count = len(cluster.run_json("job", "list")["jobs"])
     results = [
+        cluster.run_command("screen", fit_id, "--term", "b = drive: choice == 'drive'", *BUDGET),
         cluster.run_command("fit", path, *BUDGET),
         run_command("pooled", path, *population.glob("diaries/*")),
     ]

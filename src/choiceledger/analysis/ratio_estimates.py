@@ -39,9 +39,12 @@ class RatioEstimate:
 
     def compute_standard_error(self, cell: tuple[int, int]) -> float:
         """Combine noise, sampling error and, by the delta method, the parameters' uncertainty."""
-        squares = np.square(self.gradients[cell]) - self.gradient_noise_variances[cell]
+        gradients, noise_variance = self.gradients[cell], self.gradient_noise_variances[cell]
+        square = max(gradients @ gradients - len(gradients) * noise_variance, 0)
+        # An error that is too small loses more coverage than one that is as much too large gains.
+        deviation = math.sqrt(noise_variance * (4 * square + 2 * len(gradients) * noise_variance))
         variance = self.noise_variances[cell] + self.sampling_variances[cell]
-        return math.sqrt(variance + max(squares.sum(), 0))
+        return math.sqrt(variance + square + deviation / 2)
 
     def add(self, other: "RatioEstimate") -> "RatioEstimate":
         """Return the sum of two estimates that share only the uncertainty of the parameters."""

@@ -1,7 +1,7 @@
 """The blocks of the queries in `ratios`, and their costs (journal/analysis-estimands.md)."""
 
 import math
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from choiceledger.analysis import norms
 from choiceledger.analysis.ratio_sums import LENGTH_NAME, NONEMPTY_NAME, SIZE_NAME, Part, Ratio
@@ -20,15 +20,16 @@ _SCALE_COSTS = {Part.RESIDUALS: 1.0, Part.DENOMINATORS: 0.6, Part.GRADIENTS: 0.5
 _SIZE_COST = 0.08
 # A denominator's error matters only in proportion to a ratio's distance from its centre.
 SUM_COSTS = {Part.RESIDUALS: 1.0, Part.DENOMINATORS: 0.15, Part.SQUARES: 0.06, Part.GRADIENTS: 0.1}
-# Of each part's knots, as powers of 2 times its bound. Residuals are clipped at their cap alone.
+# Gradients take up to this cost from the residuals, where a fit's uncertainty exceeds the noise.
+_MAX_GRADIENT_COST = 0.7
+# Of each part's knots, as powers of 2 times its bound. Signed values are clipped at that bound alone.
 _EXPONENTS = {
     Part.PAIRS: range(1),
     Part.RESIDUALS: range(1),
-    Part.DENOMINATORS: range(-3, 7),
+    Part.DENOMINATORS: range(-6, 7),
     Part.SQUARES: range(-12, 2, 2),
-    Part.GRADIENTS: range(-3, 2),
+    Part.GRADIENTS: range(1),
 }
-_RAISED_EXPONENT_STEP = 2
 _RESIDUAL_NORM_EXPONENTS = range(-16, 3)
 # Each word costs every node a noise sample, so a large part keeps only the knots near its bound.
 _TARGET_WORD_COUNT = 512
@@ -81,38 +82,44 @@ def create_scale_blocks(cell_counts: CellCounts) -> tuple[Block, ...]:
 
 def create_residual_norm_block(ratio: Ratio, numerator_bound: float) -> Block:
     name = Part.RESIDUALS.format_name(ratio)
-    return norms.create_sum_block(name, 1, numerator_bound, ratio.cost, _RESIDUAL_NORM_EXPONENTS)
+    block = norms.create_sum_block(name, 1, numerator_bound, ratio.cost, _RESIDUAL_NORM_EXPONENTS)
+    # The cap applies to the residuals times the presence weights.
+    return block.add_weights()
 
 
 def create_part_blocks(
-    costs: Mapping[Part, float],
+    parts: Iterable[Part],
     cell_counts: CellCounts,
     bounds: Mapping[str, float],
-    raised_names: Collection[str],
+    costs: Mapping[str, float],
 ) -> tuple[Block, ...]:
-    """Return weighted blocks of the parts in costs. bounds has the bound of each, by its name.
+    """Return weighted blocks of parts. bounds and costs are by the name of a block.
 
-    raised_names are denominators that include a separate group. The centres omit that group, so
-    these need the precision of residuals, and knots from the ordinary residents' up to its own.
+    A block that costs lacks has the default cost of its part.
     """
     blocks = []
-    for part, cost in costs.items():
-        sizes = {
-            part.format_name(ratio): (size, ratio.cost * cost)
+    for part in parts:
+        ratios = {
+            part.format_name(ratio): (ratio, size)
             for ratio, cell_count in cell_counts.items()
             if (size := _count_values(part, ratio, cell_count))
         }
-        exponents = _select_exponents(part, sum(size for size, _ in sizes.values()))
-        for name, (size, block_cost) in sizes.items():
-            block = norms.create_sum_block(name, size, bounds[name], block_cost, exponents)
-            if name in raised_names:
-                lowest = _RAISED_EXPONENT_STEP * (1 - len(exponents))
-                raised_exponents = range(lowest, 1, _RAISED_EXPONENT_STEP)
-                block = norms.create_sum_block(
-                    name, size, bounds[name], block_cost / cost, raised_exponents
-                )
+        exponents = _select_exponents(part, sum(size for _, size in ratios.values()))
+        for name, (ratio, size) in ratios.items():
+            cost = ratio.cost * costs.get(name, SUM_COSTS.get(part, 1.0))
+            block = norms.create_sum_block(name, size, bounds[name], cost, exponents)
             blocks.append(norms.add_weights(block, (part is Part.RESIDUALS) * bounds[name]))
     return tuple(blocks)
+
+
+def divide_costs(ratio: Ratio, error_ratio: float) -> dict[str, float]:
+    """Return the costs of residuals and gradients, if a fit's error is error_ratio times the noise."""
+    residual_cost, gradient_cost = SUM_COSTS[Part.RESIDUALS], SUM_COSTS[Part.GRADIENTS]
+    cost = min(gradient_cost * max(error_ratio, 1), _MAX_GRADIENT_COST)
+    return {
+        Part.RESIDUALS.format_name(ratio): residual_cost + gradient_cost - cost,
+        Part.GRADIENTS.format_name(ratio): cost,
+    }
 
 
 def _count_values(part: Part, ratio: Ratio, cell_count: int) -> int:

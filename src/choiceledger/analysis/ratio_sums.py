@@ -41,6 +41,7 @@ class Ratio:
         grows_with_size: whether a resident's sums grow with the diary's length.
         counts_classes: whether the numerators count trips or residents by class. The cap then
             holds a diary of mean size, so that a rare class is not an outlier.
+        is_total: whether the numerators have no upper limit, and capping can only lower them.
         has_sampling_error: whether the ratios describe the population that the cohort samples.
         gradient_count: the number of derivatives of each sum in `ResidentSums.gradients`.
         cost: the ratio's part of the budget, relative to the other ratios' costs.
@@ -58,6 +59,7 @@ class Ratio:
     has_category_denominators: bool = False
     grows_with_size: bool = True
     counts_classes: bool = False
+    is_total: bool = False
     has_sampling_error: bool = False
     gradient_count: int = 0
     cost: float = 1.0

@@ -14,7 +14,7 @@ noise, so an interval covers those ratios for any diaries. The queries measure, 
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -55,6 +55,8 @@ from choiceledger.queries.radial_code import FloatArray
 _CENTRE_CAPPED_SHARE, _FLOOR_CAPPED_SHARE = 0.01, 0.2
 # The centres clip more if that share is under this many standard deviations of its noise.
 _CENTRE_CAPPED_SCORE, _MAX_CENTRE_CAPPED_SHARE = 6.0, 0.3
+# The noise of the last query over that of the residuals' norms, from their typical budgets.
+_SUM_NOISE_RATIO = 0.35
 # Noise alone can seem to raise a denominator's bound by up to this factor.
 _MIN_RAISE_FACTOR = 6.0
 # If its norms are all noise, a part concerns a few residents at most. Its bound is then this
@@ -64,10 +66,11 @@ _DEFAULT_BOUND_FRACTIONS = {Part.RESIDUALS: 1 / 4, Part.GRADIENTS: 1 / 16}
 
 @dataclass(frozen=True)
 class _Scales:
-    """The mean norms of a ratio's numerators and denominators, over all residents."""
+    """The mean norms of a ratio's numerators, denominators and gradients, over all residents."""
 
     numerator: float
     denominator: float
+    gradient: float
 
 
 class RatioEstimator:
@@ -83,8 +86,9 @@ class RatioEstimator:
     def __init__(self, ratios: Sequence[Ratio], max_weight: float = 1.0) -> None:
         self._max_weight = max_weight
         self._cell_counts = {ratio: ratio.cell_count for ratio in ratios}
-        # By the name of a block: its bound, and the scale or cap that nodes need to compute it.
+        # By the name of a block: its bound, any special cost, and what nodes need to compute it.
         self._bounds: dict[str, float] = {}
+        self._costs: dict[str, float] = {}
         self._block_arguments: dict[str, list[float]] = {}
         # The denominators' bounds that a detected group has raised.
         self._min_caps: dict[str, float] = {}
@@ -123,7 +127,7 @@ class RatioEstimator:
 
     def measure_centres(self) -> QuerySequence[None]:
         """Set estimates to rough values, with their noise alone. This query may be repeated."""
-        answer = yield self._create_sum_query({Part.PAIRS: 1.0}, ratio_queries.CENTRE_FRACTION)
+        answer = yield self._create_sum_query([Part.PAIRS], ratio_queries.CENTRE_FRACTION)
         for ratio in self._cell_counts:
             self._record_pairs(ratio, _get_release(answer, Part.PAIRS, ratio))
 
@@ -136,13 +140,18 @@ class RatioEstimator:
         fraction = ratio_queries.RESIDUAL_NORM_FRACTION
         answer = yield Query(NORM_STAGE, fraction, blocks, self._get_arguments())
         for ratio, name in names.items():
-            bound = choose_first_bound(answer.releases[name], ratio.is_per_resident)
+            bound = choose_first_bound(answer.releases[name], ratio.is_total)
             self._bounds[name] = max(bound or self._bounds[name], self._compute_min_cap(ratio))
         bounds = {name: self._bounds[name] for ratio, name in names.items() if ratio.is_reported}
         caps = yield from add_arguments(search_caps(bounds, effort), self._get_arguments())
         self._bounds |= {name: cap.bound for name, cap in caps.items()}
         for ratio, name in names.items():
             self.estimates[ratio.name].caps = (caps.get(name, Cap(self._bounds[name])),)
+            if gradient := self._scales[ratio].gradient:
+                noise = (
+                    _SUM_NOISE_RATIO * get_share_noise(answer.releases[name]) * self._bounds[name]
+                )
+                self._costs |= ratio_queries.divide_costs(ratio, gradient / noise)
             self._bounds[Part.SQUARES.format_name(ratio)] = self._bounds[name] ** 2
             self._block_arguments[Part.SQUARES.format_name(ratio)] = [self._bounds[name]]
         # Residents whom a raised cap includes must count in the denominators too.
@@ -156,6 +165,8 @@ class RatioEstimator:
         located = yield from add_arguments(locate_groups(bounds, counts), self._get_arguments())
         self._min_caps = {x: y for x, y in located.items() if y > _MIN_RAISE_FACTOR * bounds[x]}
         self._bounds |= self._min_caps
+        # The centres omit that group, so these denominators need the residuals' precision.
+        self._costs |= dict.fromkeys(self._min_caps, ratio_queries.SUM_COSTS[Part.RESIDUALS])
 
     def measure_sums(self, budget_fraction: float = 1.0) -> QuerySequence[None]:
         """With a budget_fraction below 1, this query may be repeated."""
@@ -201,9 +212,9 @@ class RatioEstimator:
         }
         return centres | self._block_arguments | self.arguments
 
-    def _create_sum_query(self, costs: dict[Part, float], budget_fraction: float) -> Query:
+    def _create_sum_query(self, parts: Iterable[Part], budget_fraction: float) -> Query:
         blocks = ratio_queries.create_part_blocks(
-            costs, self._cell_counts, self._bounds, self._min_caps
+            parts, self._cell_counts, self._bounds, self._costs
         )
         return Query("sums", budget_fraction, blocks, self._get_arguments())
 
@@ -239,7 +250,8 @@ class RatioEstimator:
             numerator = float(np.maximum(mean.values, mean.noise)[0])
             scale = numerator / denominator
             rough_numerator = _find_rough_bound(_get_release(answer, Part.RESIDUALS, ratio))
-        self._scales[ratio] = _Scales(numerator, denominator)
+        gradient = float(means[Part.GRADIENTS].values[0]) if Part.GRADIENTS in means else 0.0
+        self._scales[ratio] = _Scales(numerator, denominator, gradient)
         name = Part.PAIRS.format_name(ratio)
         self._bounds[name] = math.hypot(rough_numerator / scale, rough_denominator)
         self._block_arguments[name] = [scale]
@@ -296,7 +308,7 @@ class RatioEstimator:
 
     def _read_mean(self, answer: Answer, part: Part, ratio: Ratio) -> ClippedMean:
         name = part.format_name(ratio)
-        if part is Part.RESIDUALS:
+        if part in (Part.RESIDUALS, Part.GRADIENTS):
             release = answer.releases[name]
             return estimate_clipped_mean(release, min_cap=self._bounds[name], is_exact=True)
         return estimate_clipped_mean(answer.releases[name], min_cap=self._min_caps.get(name, 0.0))

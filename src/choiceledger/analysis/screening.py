@@ -40,7 +40,7 @@ from choiceledger.model.expressions import Expression
 from choiceledger.model.families import create_likelihood, uses_tuned_kernel
 from choiceledger.model.families.differences import compute_central_differences
 from choiceledger.model.identification import check_identification
-from choiceledger.model.specification import ModelError
+from choiceledger.model.specification import ModelError, check_choice_is_unread
 from choiceledger.model.structure import Coefficient, Model, Parameter
 from choiceledger.queries.blocks import Block
 from choiceledger.queries.radial_code import FloatArray
@@ -79,6 +79,7 @@ class Screening(ModelAnalysis):
         for name in self.term_names:
             # Candidates may duplicate each other, since each is tested alone.
             check_identification(self.extend_model([name]))
+        check_choice_is_unread(self.extend_model(self.term_names))
         self.column_names = merge_column_names(self.extend_model(self.term_names).column_names)
 
     def extend_model(self, term_names: Sequence[str]) -> Model:

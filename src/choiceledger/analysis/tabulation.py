@@ -178,7 +178,10 @@ class _CountTable:
         )
         self._max_weight = weight.maximum if weight else 1.0
         limits = (0.0, self._max_weight) if math.isfinite(self._max_weight) else None
-        self.ratios = [replace(residents, grows_with_size=False, limits=limits), trips]
+        self.ratios = [
+            replace(residents, grows_with_size=False, is_total=weight is not None, limits=limits),
+            replace(trips, is_total=True),
+        ]
 
     def compute_sums(self, trips: _WeightedTrips) -> dict[str, FloatArray]:
         segments = SegmentSums(self._segmentation, trips.diaries)
