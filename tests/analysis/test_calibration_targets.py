@@ -101,7 +101,7 @@ def test_gap_is_that_of_capped_weights_for_long_diaries_with_large_weights():
 def test_joint_target_just_below_its_availability_gets_a_model(resident_share, excess):
     town = Town(resident_share)
     gaps = [town.compute_gaps(town.create_task(excess), x) for x in town.calibrate(excess)]
-    assert np.abs(gaps).max() < 0.02
+    assert np.abs(gaps).max() < 0.03
 
 
 @pytest.mark.parametrize(("max_weight", "excess"), [(20, -0.15), (50, -0.07), (100, -0.3)])

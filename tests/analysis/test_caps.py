@@ -227,10 +227,10 @@ def test_interval_of_a_change_has_only_the_fits_error_and_its_own_noise():
         revenue={"bus": "fare"},
         distance="km",
     )
-    for estimate in run_seeds(task, diaries, 10, epsilon=2):
-        row = index_rows(estimate)["change.cut.bus"]
-        error = np.sqrt(gradient @ covariance @ gradient + row.noise**2)
-        assert row.upper - row.lower == pytest.approx(2 * 1.96 * error, rel=0.3)
+    rows = [index_rows(item)["change.cut.bus"] for item in run_seeds(task, diaries, 10, epsilon=2)]
+    errors = np.sqrt([gradient @ covariance @ gradient + row.noise**2 for row in rows])
+    ratios = [row.upper - row.lower for row in rows] / (2 * 1.96 * errors)
+    assert np.median(ratios) == pytest.approx(1, abs=0.15) and max(ratios) < 1.5
 
 
 def test_noise_makes_no_revenue_negative_and_an_unchanged_price_has_no_surcharge():

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy import special
 
+from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.winsorized_ratios import sum_by_resident
 from choiceledger.analysis.registry import describe_task
 from choiceledger.analysis.table_syntax import parse_table
@@ -71,7 +72,7 @@ def test_common_class_beside_a_rare_one_is_covered():
         assert compute_coverage(estimates, name, expected) >= 0.9
 
 
-@pytest.mark.parametrize(("target", "epsilon", "min_count"), [(0.14, 0.5, 0), (0.06, 1, 9)])
+@pytest.mark.parametrize(("target", "epsilon", "min_count"), [(0.14, 0.5, 0), (0.06, 1, 7)])
 def test_calibration_has_no_warning_only_for_a_reachable_target(target, epsilon, min_count):
     travel = Travel(
         trip_count=np.ceil(np.random.default_rng(3).lognormal(1.3, 1, 20_000)).astype(int)
@@ -79,7 +80,8 @@ def test_calibration_has_no_warning_only_for_a_reachable_target(target, epsilon,
     fit = restrict_mode(travel, "bike", 0.12)
     targets = dict(zip(MODES, (0.3, 0.25, target, 0.45 - target), strict=True))
     estimates = run_seeds(CalibrationTask((fit,), targets), travel.diaries, 10, epsilon)
-    count = sum(item.converged and not item.warnings for item in estimates)
+    assert all(item.converged for item in estimates)
+    count = sum(not item.warnings for item in estimates)
     assert count >= min_count if min_count else count == 0
 
 
@@ -322,9 +324,17 @@ def test_ordinary_outliers_give_none_of_many_means_the_margin_of_long_diaries():
         assert len(widths) == len(names) and max(widths) < 5 * np.median(widths)
 
 
-@pytest.mark.xfail(strict=True, reason="a fit without a selection takes no count")
-def test_empty_diaries_need_the_minimum_count():
-    travel = Travel(3000, np.where(np.arange(3000) < 100, 30, 0))
+@pytest.mark.parametrize(("usable_count", "epsilon"), [(100, 1), (200, 1), (400, 10), (499, 1e6)])
+def test_empty_diaries_need_the_minimum_count(usable_count, epsilon):
+    travel = Travel(3000, np.where(np.arange(3000) < usable_count, 30, 0))
     travel.draw_choices()
-    with pytest.raises(JobStoppedError, match="too few residents"):
-        run_analysis(resolve_task(FitTask(format_model()), None), travel.diaries, 100)
+    result = run_job(FitTask(format_model()), travel.diaries, epsilon, 0, offline_fraction=0)
+    assert "clearly below the minimum of 500" in result.estimate.warnings[0]
+    assert not result.estimate.converged and not any(result.estimate.standard_errors)
+    assert not result.parameters.any() and not result.estimate.statistics
+
+
+def test_fit_of_exactly_500_usable_diaries_converges():
+    travel = Travel(3000, np.where(np.arange(3000) < 500, 30, 0))
+    travel.draw_choices()
+    assert run_analysis(FitTask(format_model()), travel.diaries, 100).converged

@@ -67,7 +67,7 @@ _MIN_STEP, _MAX_STEP, _MAX_EXTRA_STEP, _MAX_DAMPED_LAST_STEP = 0.1, 2.0, 0.7, 0.
 _SUBSTITUTION_COST = 0.25
 # The share of the trips on which each group of modes is available, which no target can reach.
 _AVAILABILITY_NAME, _AVAILABILITY_COST = "availability", 0.5
-# In standard deviations of the noise, the room that confirms a target.
+# In standard deviations of the noise, the substitution that confirms a target.
 _CONFIRMATION_THRESHOLD = 2.5
 # Noise seldom confirms the room that rare modes leave to all others. If their joint target is below
 # this, a job needs proportionally less evidence to omit its warning.
@@ -184,7 +184,7 @@ class Calibration(ModelAnalysis):
             return self._groups, self._groups
         members = np.arange(1, 2**count)[:, np.newaxis] >> np.arange(count) & 1 > 0
         measured = estimates[_AVAILABILITY_NAME]
-        limits = measured.values - _CONFIRMATION_THRESHOLD * np.sqrt(measured.noise_variances)
+        limits = measured.values - INTERVAL_Z * np.sqrt(measured.noise_variances)
         sets = members @ self._groups
         sets = sets[~sets.all(axis=1) & (sets @ self._targets >= (members * limits).max(axis=1))]
         sets = sets[~equations.confirm_sets(sets, _CONFIRMATION_THRESHOLD)]

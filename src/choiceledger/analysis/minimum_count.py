@@ -6,8 +6,8 @@ Kamath and Steinke 2020). z is set so that this is FALSE_PASS_RATE times the que
 divided among the query's tests. Charges add up, so over any number of jobs of any size a group
 below the minimum passes with probability at most FALSE_PASS_RATE times the rho spent on counting.
 
-That margin would refuse a small cohort in which everyone has usable trips. So a task that does not
-select residents stops only if its count is clearly below the minimum.
+That margin would refuse a small cohort in which everyone has usable trips. So an analysis that does
+not select residents stops only if its count is clearly below the minimum.
 """
 
 import math
@@ -28,6 +28,13 @@ from choiceledger.model.diaries import Diaries
 from choiceledger.privacy.clipping import ResidentVectors
 from choiceledger.privacy.units import RHO_UNIT
 from choiceledger.queries.blocks import Block, compute_sum_noise
+from choiceledger.queries.minimum import (
+    EXACT_THRESHOLD,
+    MINIMUM_RESIDENT_COUNT,
+    SHORTFALL_MARGIN,
+    SHORTFALL_REASON,
+    SUFFICIENT_MARGIN,
+)
 from choiceledger.queries.records import (
     Estimate,
     JobContext,
@@ -36,25 +43,19 @@ from choiceledger.queries.records import (
     StepResult,
 )
 
-MINIMUM_RESIDENT_COUNT = 500
 FALSE_PASS_RATE = 1e-3
 COUNT_STAGE = "count"
 
-# Counts are integers, so without noise the threshold lies between 499 and 500.
-_EXACT_THRESHOLD = MINIMUM_RESIDENT_COUNT - 0.5
 # Of the remaining budget. Most filters keep far more than the minimum and pass the first count.
 _ATTEMPT_BUDGET_SHARES = (0.005, 0.1)
 _MIN_PRESENT_SHARE = 0.9
-# Without a selection, in standard deviations of the noise: the margin above the minimum that saves
-# the second count, and the margin below it that stops the job (1 of 4,300 with exactly 500).
-_SUFFICIENT_MARGIN, _SHORTFALL_MARGIN = 1.0, 3.5
 _COUNT_STATISTIC = msgspec.msgpack.encode({"type": "usable_resident_count/1"})
 
 
 def compute_count_threshold(noise: float, rho_units: float, test_count: int = 1) -> float:
     """Return the noised count that passes, in a query that charges rho_units for test_count."""
     probability = FALSE_PASS_RATE * min(rho_units * RHO_UNIT, 1) / test_count
-    return _EXACT_THRESHOLD + noise * math.sqrt(-2 * math.log(probability))
+    return EXACT_THRESHOLD + noise * math.sqrt(-2 * math.log(probability))
 
 
 def can_confirm_cohort(context: JobContext) -> bool:
@@ -122,13 +123,10 @@ class MinimumCountPlanner:
                 "epsilon to reduce the margin"
             )
         else:
-            lower_limit = _EXACT_THRESHOLD - _SHORTFALL_MARGIN * noise
-            threshold = _EXACT_THRESHOLD + _SUFFICIENT_MARGIN * noise
+            lower_limit = EXACT_THRESHOLD - SHORTFALL_MARGIN * noise
+            threshold = EXACT_THRESHOLD + SUFFICIENT_MARGIN * noise
             threshold = lower_limit if is_last_attempt else threshold
-            reason = (
-                f"their noised count is clearly below the minimum of {MINIMUM_RESIDENT_COUNT}; the "
-                "other diaries are empty, or have no trip with a choice and valid values"
-            )
+            reason = SHORTFALL_REASON
         if count >= threshold:
             self._passed_count = min(count, float(result.cohort_size)), noise
             context = replace(self._context, rho_units=max(result.remaining_rho_units, 1))

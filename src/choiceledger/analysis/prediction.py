@@ -19,7 +19,7 @@ from choiceledger.analysis.handlers import (
     Rows,
 )
 from choiceledger.analysis.lognormal_surplus import TiltedPredictor, compute_skew_margins
-from choiceledger.analysis.minimum_count import COUNT_STAGE, MINIMUM_RESIDENT_COUNT, confirm_count
+from choiceledger.analysis.minimum_count import COUNT_STAGE, confirm_count
 from choiceledger.analysis.models import (
     ModelAnalysis,
     merge_column_names,
@@ -44,6 +44,7 @@ from choiceledger.model.prediction import ChoicePredictor, Scenario, TripPredict
 from choiceledger.model.structure import Model
 from choiceledger.queries.blocks import Block, compute_sum_noise
 from choiceledger.queries.intervals import INTERVAL_Z
+from choiceledger.queries.minimum import MINIMUM_RESIDENT_COUNT
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate, JobContext, PredictionTask
 from choiceledger.queries.results import ResultTable, get_prefix

@@ -22,7 +22,7 @@ _SIZE_COST = 0.08
 SUM_COSTS = {Part.RESIDUALS: 1.0, Part.DENOMINATORS: 0.15, Part.SQUARES: 0.06, Part.GRADIENTS: 0.1}
 # Gradients take up to this cost from the residuals, where a fit's uncertainty exceeds the noise.
 _MAX_GRADIENT_COST = 0.7
-# Of each part's knots, as powers of 2 times its bound. Signed values are clipped at that bound alone.
+# Of each part's knots, as powers of 2 times its bound. Signed values have only that bound.
 _EXPONENTS = {
     Part.PAIRS: range(1),
     Part.RESIDUALS: range(1),
@@ -113,7 +113,7 @@ def create_part_blocks(
 
 
 def divide_costs(ratio: Ratio, error_ratio: float) -> dict[str, float]:
-    """Return the costs of residuals and gradients, if a fit's error is error_ratio times the noise."""
+    """Return the costs of residuals and gradients. error_ratio is a fit's error over the noise."""
     residual_cost, gradient_cost = SUM_COSTS[Part.RESIDUALS], SUM_COSTS[Part.GRADIENTS]
     cost = min(gradient_cost * max(error_ratio, 1), _MAX_GRADIENT_COST)
     return {

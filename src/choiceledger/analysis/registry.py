@@ -9,13 +9,14 @@ from choiceledger.analysis.comparison import Comparison
 from choiceledger.analysis.elasticities import Elasticities
 from choiceledger.analysis.fitting import Fit
 from choiceledger.analysis.handlers import TaskDescription, TaskHandler
-from choiceledger.analysis.minimum_count import MINIMUM_RESIDENT_COUNT, MinimumCountPlanner
+from choiceledger.analysis.minimum_count import MinimumCountPlanner
 from choiceledger.analysis.prediction import Prediction
 from choiceledger.analysis.screening import Screening
 from choiceledger.analysis.tabulation import Tabulation
 from choiceledger.analysis.validation import Validation
 from choiceledger.fit.forecast import Forecast, forecast_fit
 from choiceledger.queries import records
+from choiceledger.queries.minimum import MINIMUM_RESIDENT_COUNT
 from choiceledger.queries.records import FitTask, JobContext, Planner, Task
 
 __all__ = ["Forecast", "TaskDescription", "create_planner", "describe_task", "forecast_precision"]

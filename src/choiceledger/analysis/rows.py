@@ -9,10 +9,10 @@ import scipy
 
 from choiceledger.analysis.cap_search import Cap
 from choiceledger.analysis.handlers import TOO_NOISY_ESTIMATE, Answer
-from choiceledger.analysis.minimum_count import MINIMUM_RESIDENT_COUNT
 from choiceledger.analysis.ratio_estimates import RatioEstimate
 from choiceledger.analysis.ratio_sums import UNLIMITED, Limits
 from choiceledger.queries.intervals import INTERVAL_Z
+from choiceledger.queries.minimum import MINIMUM_RESIDENT_COUNT
 from choiceledger.queries.records import Estimate
 from choiceledger.queries.results import Estimand, ResultRow, ResultTable
 

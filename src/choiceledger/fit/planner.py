@@ -26,7 +26,9 @@ from choiceledger.fit.scaling import measure_scales
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import decode_statistic
 from choiceledger.fit.tuning import TUNING
+from choiceledger.fit.usable_count import check_usable_count
 from choiceledger.model.specification import parse_model
+from choiceledger.queries.minimum import SHORTFALL_REASON
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate, FitTask, JobContext, QueryPlan, StepResult
 
@@ -38,6 +40,9 @@ _TOO_NOISY = "too noisy to interpret: {}"
 def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
     model = session.model
     scales = yield from measure_scales(session, task)
+    if not (yield from check_usable_count(session, scales.active)):
+        template = f"too few residents have usable trips: {SHORTFALL_REASON} (stopped early)"
+        return diagnostics.create_failed_estimate(model, template)
     if task.proposer == "plain":
         return (yield from run_plain_annealing(session, scales))
 

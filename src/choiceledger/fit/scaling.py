@@ -63,7 +63,7 @@ class Scales:
         basis: a guess of the axes, as columns, along which the mean negative Hessian is I.
         trip_count: the mean over the cohort.
         active_fraction: the share of the cohort that has usable trips, erring high.
-        unusable: the release of that block.
+        active, unusable: the releases of the blocks `is_active` and `unusable`.
         atlas: the session's.
     """
 
@@ -84,6 +84,7 @@ class Scales:
     basis: FloatArray
     trip_count: float
     active_fraction: float
+    active: Release
     unusable: Release
     atlas: Atlas | None = None
 
@@ -205,6 +206,7 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
         basis=np.sqrt(variances)[:, None] * _decorrelate_parameters(model.parameter_names, task),
         trip_count=trip_count,
         active_fraction=active_fraction,
+        active=releases["is_active"],
         unusable=releases["unusable"],
         atlas=session.atlas,
     )
