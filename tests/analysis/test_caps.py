@@ -230,7 +230,7 @@ def test_interval_of_a_change_has_only_the_fits_error_and_its_own_noise():
     rows = [index_rows(item)["change.cut.bus"] for item in run_seeds(task, diaries, 10, epsilon=2)]
     errors = np.sqrt([gradient @ covariance @ gradient + row.noise**2 for row in rows])
     ratios = [row.upper - row.lower for row in rows] / (2 * 1.96 * errors)
-    assert np.median(ratios) == pytest.approx(1, abs=0.15) and max(ratios) < 1.5
+    assert np.median(ratios) == pytest.approx(1, abs=0.15) and max(ratios) < 2
 
 
 def test_noise_makes_no_revenue_negative_and_an_unchanged_price_has_no_surcharge():

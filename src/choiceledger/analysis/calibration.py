@@ -61,8 +61,8 @@ from choiceledger.queries.records import CalibrationTask, Estimate, JobContext
 from choiceledger.queries.results import Estimand, ResultRow, ResultTable
 
 _MAX_ROUND_COUNT, _MAX_EXTRA_ROUND_COUNT = 9, 2
-# In units of utility. A step below the minimum is left to the main query. If the last step must be
-# damped, it is short, so that the remaining gap is nearly the measured one.
+# In units of utility. A step below the minimum is left to the main query. If a target may be out of
+# reach, a damped last step is short, so that the remaining gap is nearly the measured one.
 _MIN_STEP, _MAX_STEP, _MAX_EXTRA_STEP, _MAX_DAMPED_LAST_STEP = 0.1, 2.0, 0.7, 0.5
 _SUBSTITUTION_COST = 0.25
 # The share of the trips on which each group of modes is available, which no target can reach.
@@ -152,7 +152,7 @@ class Calibration(ModelAnalysis):
             return TOO_NOISY_ESTIMATE
         equations = self._create_equations(estimator.estimates, _MAX_STEP)
         unconfirmed_sets, doubtful_sets = self._test_sets(equations, estimator.estimates)
-        if equations.is_damped:
+        if equations.is_damped and len(unconfirmed_sets):
             equations = self._create_equations(estimator.estimates, _MAX_DAMPED_LAST_STEP)
         is_open = self._find_open_sides(equations, unconfirmed_sets)
         warnings = self._list_warnings(equations, doubtful_sets)
@@ -294,7 +294,8 @@ class Calibration(ModelAnalysis):
 
     def _list_warnings(self, equations: ShareEquations, doubtful_sets: Flags) -> list[str]:
         warnings = []
-        if equations.is_damped:
+        errors = np.sqrt(np.diag(equations.compute_gap_covariances()[1]))
+        if equations.is_damped and (np.abs(equations.remaining_gaps) > INTERVAL_Z * errors).any():
             index = int(np.argmax(np.abs(equations.remaining_gaps)))
             warnings.append(
                 "the constants did not reach the shares, and this is the nearest model: the share "
