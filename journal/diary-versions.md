@@ -33,7 +33,24 @@ Its checker requires one version in all of a node's sealed answers to a job, and
 
 A unit test also showed that a consortium whose imports had only ever added residents had version 0, which means "none".
 
-**Departures** cannot be deferred in this way: an erasure or a revocation must apply to the next query. They remain in the job's count of changes.
+## Late departures
 
-**Tests.** `tests/node/test_versions.py`, `tests/ledger/test_declared_moves.py`, `tests/deterministic/version_checker.py`, and
+An erasure or a revocation must apply to the next query, so it cannot be deferred. After a large one near the end, a fit used to keep its earlier measurements and widen them.
+It now spends what is left on two rounds of scores, one to find the remaining residents' optimum and one to measure there, if that should halve a standard error. A fit without a departure is unchanged.
+
+A tenth of 30,000 residents, one standard deviation from the others, left before one of the last steps (two parameters, 12 seeds). The table has the median and the largest factor by which a standard error grew.
+Every fit converged, and ended within 1.8 standard errors of the remaining residents' optimum.
+
+| Steps left | Epsilon 1, before | After | Epsilon 3, before | After |
+|---|---|---|---|---|
+| 1 | 20, 20 | 20, 20 | 20, 20 | 7.2, 20 |
+| 2 | 20, 21 | 7.1, 20 | 22, 23 | 3.0, 7.3 |
+| 3 | 7.5, 20 | 2.1, 7.1 | 8.2, 23 | 1.8, 7.9 |
+| 4 | 7.2, 8.1 | 1.9, 2.3 | 8.4, 22 | 1.6, 2.9 |
+
+The first rule compared only the noise of the new rounds with the widening, and changed little for 3 or 4 steps. There a precise round had already measured the remaining residents, and the width came from the long step after it, which even a noisy round at the optimum removes.
+
+The last query leaves about a thousandth of the budget, so a departure that it is the first to show often keeps the wide interval. A reserve of 3% would give about 4 times the error there, but add 1.5% to the noise of every fit; it was not built. Nor does a fit with a fixed `--iterations` measure again.
+
+**Tests.** `test_late_departure_is_followed_by_a_new_measurement`, `tests/node/test_versions.py`, `tests/ledger/test_declared_moves.py`, `tests/deterministic/version_checker.py`, and
 `test_fit_reads_its_first_diaries_through_an_import_a_restart_and_an_erasure`, in which the import reverses a quarter of all choices.

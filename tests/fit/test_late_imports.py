@@ -1,4 +1,7 @@
-"""Fits during which a node with a fifth of the residents imports four more weeks of trips."""
+"""Fits whose population changes near their end.
+
+A fifth of the residents are on a node that imports four more weeks, and loses the job's version.
+"""
 
 import numpy as np
 import pytest
@@ -44,10 +47,7 @@ class ImportingNodes(InProcessNodes):
         return self._later_nodes.sum_vectors(*arguments)
 
 
-LATE_IMPORT_BUG = pytest.mark.xfail(reason="no budget is left to measure the new diaries")
-
-
-@pytest.mark.parametrize("remaining_step_count", [1, pytest.param(2, marks=LATE_IMPORT_BUG), 3, 4])
+@pytest.mark.parametrize("remaining_step_count", [1, 2, 3, 4])
 def test_fit_describes_the_diaries_after_a_late_import(remaining_step_count):
     step_count = len(run_job(TASK, create_diaries(False), 2.0, 0, offline_fraction=0).steps)
     nodes = ImportingNodes(step_count - remaining_step_count)

@@ -251,3 +251,17 @@ def test_mean_covers_a_region_that_is_far_from_all_other_residents():
     result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
     [row] = result.estimate.tables[0].rows
     assert covers_all_residents(row, diaries.columns["time"].mean())
+
+
+@pytest.mark.parametrize(("remaining_step_count", "max_ratio"), [(2, 12), (4, 4)])
+def test_late_departure_is_followed_by_a_new_measurement(remaining_step_count, max_ratio):
+    """Without one, the standard errors grow about 20 and 8 times."""
+    task, diaries, ratios = FitTask(MODEL_TEXT), create_diaries(3000), []
+    for seed in range(3):
+        expected = run_job(task, DepartingNodes(task, diaries, 0, 0), 5.0, seed, offline_fraction=0)
+        nodes = DepartingNodes(task, diaries, 3000, len(expected.steps) - remaining_step_count)
+        result = run_job(task, nodes, 5.0, seed, offline_fraction=0)
+        assert result.estimate.converged
+        assert (compute_z_scores(result, MODEL_TEXT, create_diaries(3000, 3000)) < 3).all()
+        ratios.append((result.standard_errors / expected.standard_errors).max())
+    assert np.median(ratios) < max_ratio

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import replace
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -29,7 +30,11 @@ from choiceledger.fit.separation import find_separated_parameters
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import MIN_DRAW_COUNT
 from choiceledger.fit.tuning import TUNING
-from choiceledger.queries.absence import REPLICATE_BOUND_RATIO, REPLICATE_SHARE
+from choiceledger.queries.absence import (
+    REPLICATE_BOUND_RATIO,
+    REPLICATE_SHARE,
+    compute_outage_ratios,
+)
 from choiceledger.queries.blocks import Block, Release, add_replicates, split_replicates
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate
@@ -40,9 +45,25 @@ _MAX_PLATEAU_AXIS_LENGTH = 100
 _MAX_NEST_DECREASE = 1 / 3
 
 
+class Estimation(NamedTuple):
+    """What the rounds and tests have found so far.
+
+    Attributes:
+        information_ratios: None if there was no test.
+        changed_share: the session's, when the latest sequence of rounds began.
+    """
+
+    inference: Inference
+    estimate: Estimate
+    measurements: list[Measurement]
+    is_separated: Mask
+    information_ratios: FloatArray | None
+    changed_share: float
+
+
 def estimate_optimum(
     session: FitSession, scales: Scales, search: SearchResult
-) -> Procedure[tuple[Inference, Estimate]]:
+) -> Procedure[Estimation]:
     """Alternate rounds of measurement with inference from all of them.
 
     If search has a precise Hessian, that serves until the rounds measure their own.
@@ -64,12 +85,18 @@ def estimate_optimum(
         estimate = convert_inference(session, scales, inference, is_separated)
         session.standard_errors = estimate.standard_errors
         if schedule.is_last_round:
+            changed_share = measurements[0].changed_share
             if len(measurements) == 1:
-                return inference, create_failed_estimate(session.model, UNCONVERGED)
+                estimate = create_failed_estimate(session.model, UNCONVERGED)
+                return Estimation(
+                    inference, estimate, measurements, is_separated, None, changed_share
+                )
             is_free = ~inference.is_at_bound & [x is not None for x in estimate.standard_errors]
             ratios = yield from measure_information_ratios(session, scales, inference, is_free)
             estimate = convert_inference(session, scales, inference, is_separated, ratios)
-            return inference, estimate
+            return Estimation(
+                inference, estimate, measurements, is_separated, ratios, changed_share
+            )
         allocation = allocate_round(
             scales, inference, session.precision.hessian_error, schedule.forecast_noise(inference)
         )
@@ -83,6 +110,53 @@ def estimate_optimum(
             )
         point = _choose_next_point(scales, inference, len(measurements) == 1, is_separated)
         point = _limit_nest_step(session, inference.derivatives.centre, point)
+
+
+def repeat_estimation(
+    session: FitSession, scales: Scales, estimation: Estimation
+) -> Procedure[Estimation]:
+    """Spend what is left on the scores of the residents who remain after a departure.
+
+    One round finds their optimum, and a second measures there. The earlier Hessians still serve.
+    """
+    inference, _, measurements, is_separated, ratios, _ = estimation
+    assert ratios is not None
+    schedule, changed_share = EstimationSchedule(session, False, 2), session.changed_share
+    while True:
+        point = _choose_next_point(scales, inference, True, is_separated)
+        point = _limit_nest_step(session, inference.derivatives.centre, point)
+        basis = inference.derivatives.basis
+        inference = yield from _run_round(
+            session, scales, point, basis, schedule, Allocation(), measurements, None
+        )
+        if schedule.is_last_round:
+            estimate = convert_inference(session, scales, inference, is_separated, ratios)
+            return Estimation(
+                inference, estimate, measurements, is_separated, ratios, changed_share
+            )
+        schedule.finish_round(inference, Allocation())
+
+
+def is_repetition_useful(session: FitSession, estimation: Estimation) -> bool:
+    """Return whether `repeat_estimation` should halve an error that a departure has widened."""
+    inference = estimation.inference
+    if session.remaining_step_count < math.inf or estimation.information_ratios is None:
+        return False
+    count, fractions = session.context.resident_count, inference.active_fractions
+    late, whole = (
+        count * (compute_outage_ratios(session.changed_share - share, fractions)) ** 2
+        for share in (inference.derivatives.changed_share, estimation.changed_share)
+    )
+    sampling, noise = inference.sampling_errors**2, inference.noise_errors**2
+    variances = (sampling + noise) * (1 + whole)
+    if estimation.estimate.converged:
+        # The rounds since the departure may have removed most of that.
+        variances = np.minimum(variances, inference.standard_errors**2 * (1 + late))
+    # The last move keeps half of what is left.
+    repeated = sampling + 2 * noise * session.spent_share / max(session.remaining_share, 1e-12)
+    # A round since the departure is precise already, and lacks only a measurement at its optimum.
+    expected = np.minimum(repeated, (sampling + noise) * (1 + late))
+    return bool((variances > 2**2 * expected).any())
 
 
 def commit_estimate(

@@ -11,7 +11,12 @@ import numpy as np
 from choiceledger.fit import diagnostics
 from choiceledger.fit.correlations import add_correlation_table
 from choiceledger.fit.estimand import count_capped_residents, describe_estimand
-from choiceledger.fit.estimation import commit_estimate, estimate_optimum
+from choiceledger.fit.estimation import (
+    commit_estimate,
+    estimate_optimum,
+    is_repetition_useful,
+    repeat_estimation,
+)
 from choiceledger.fit.given_starts import check_given_start
 from choiceledger.fit.ladders import create_null_parameters
 from choiceledger.fit.log_likelihoods import compute_fit_statistics
@@ -63,11 +68,24 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         return stop_early(f"{_TOO_NOISY} (stopped early; {advice})")
     scales, point, basis = scales.straighten_coordinates(search.point, search.basis)
     search = replace(search, point=point, basis=basis)
-    inference, estimate = yield from estimate_optimum(session, scales, search)
+    estimation = yield from estimate_optimum(session, scales, search)
     if session.atlas:
-        yield from reject_near_rivals(session, session.atlas, scales, inference)
-        session.atlas.unbounded_position = inference.unprojected_point[session.atlas.indices]
-    if (releases := (yield from commit_estimate(session, scales, inference))) is None:
+        yield from reject_near_rivals(session, session.atlas, scales, estimation.inference)
+    releases = None
+    while True:
+        if is_repetition_useful(session, estimation):
+            estimation = yield from repeat_estimation(session, scales, estimation)
+        inference, estimate = estimation.inference, estimation.estimate
+        if session.atlas:
+            session.atlas.unbounded_position = inference.unprojected_point[session.atlas.indices]
+        # The log-likelihood of a nearby point is better than a much noisier one.
+        earlier = releases if session.remaining_share < session.final_share / 2 else None
+        releases = yield from commit_estimate(session, scales, inference)
+        releases = releases and (earlier or releases)
+        # The last move's own query may be the first to show a departure.
+        if not is_repetition_useful(session, estimation):
+            break
+    if releases is None:
         return stop_early(diagnostics.UNCONVERGED)
     if warning := diagnostics.diagnose_undefined_utilities(releases):
         return stop_early(warning)

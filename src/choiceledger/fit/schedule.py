@@ -26,13 +26,18 @@ def count_estimation_iterations(session: FitSession) -> int:
 
 
 class EstimationSchedule:
-    def __init__(self, session: FitSession, is_regular: bool) -> None:
+    def __init__(
+        self,
+        session: FitSession,
+        is_regular: bool,
+        round_count: int = TUNING.estimation_round_count,
+    ) -> None:
         self._session, self._first_share = session, session.remaining_share
         self._useful_share = math.inf
         # The separation test and the last move each need an iteration.
         step_count = session.remaining_step_count - 2 - count_information_iterations(session)
         affordable_count = step_count / count_iterations(session, True)
-        self._round_count = max(int(min(TUNING.estimation_round_count, affordable_count)), 1)
+        self._round_count = max(int(min(round_count, affordable_count)), 1)
         # The first round is the farthest from the optimum, so it gets less. With is_regular it
         # gets over half, so that the second can be the last, unless it should leave some unspent.
         clip_norm = 2 * create_score_block(len(session.incumbent), 1.0).first_knot
