@@ -16,3 +16,5 @@ on the last page would show that the page has one.
 
 **Tests.** In `tests/node/test_moves.py`: `test_interrupted_move_continues_with_the_residents_without_trips` and
 `test_erasure_of_the_only_diary_with_trips_does_not_stop_a_move`.
+
+[Declared moves](declared-moves.md) have since replaced the claims, and the tests of their thresholds.

@@ -11,4 +11,4 @@ Found by an independent model tester.
 
 **Cost.** A move with unchanged diaries widens a paused job's intervals too.
 
-**Test.** `test_move_between_two_queries_counts_its_residents_once`.
+**Test.** `test_move_of_format_4_counts_its_residents_once`.

@@ -35,3 +35,5 @@ needs `--replace`, even if that import was only an erasure.
 
 **Tests.** `tests/node/test_moves.py`, whose seeded model renames, splits, merges, erases and restores backups with real stores and node drivers;
 `tests/deterministic/test_renamed_node.py` and `tests/ledger/test_moved_residents.py`.
+
+[Declared moves](declared-moves.md) have since replaced the claims, and the tests of their thresholds.

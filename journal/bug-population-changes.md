@@ -30,3 +30,5 @@ A resident who revokes and grants again stays out of the running jobs.
 
 **Tests.** `tests/ledger/test_populations.py`, `tests/fit/test_population_changes.py`, and
 `test_store_records_the_last_import_that_changed_a_diary`. Both independent checkers replay the rule.
+
+Since ledger format 5, [a job keeps its diaries](diary-versions.md) through an import, and a fit measures again after a late departure.

@@ -11,3 +11,5 @@ the store's first diary of that node move nobody. Renewing the claims of the nod
 
 **Tests.** In `tests/node/test_moves.py`: `test_recovered_node_takes_only_its_part_of_a_second_split`, `test_rows_that_are_marked_as_omitted_take_no_trips`
 and `test_backup_from_before_the_first_trips_takes_nobody_by_a_weekly_import`.
+
+[Declared moves](declared-moves.md) have since replaced the claims, and the tests of their thresholds.

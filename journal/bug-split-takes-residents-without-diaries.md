@@ -43,3 +43,5 @@ A recovery in which over a third of the diaries are empty needs an option, as do
 **Tests.** In `tests/node/test_moves.py`: `test_replacement_takes_no_resident_whom_it_omits`, those that call `start_split`, `test_move_does_not_show_whose_diary_is_empty`,
 `test_residents_file_of_both_halves_is_refused_with_the_diaries_of_one`, and the splits of `test_queries_use_exactly_the_current_diaries`.
 For 5 to 8: `test_residents_whose_trips_were_discarded_are_not_listed_unconfirmed` and the four after it. The next two show the limits, and are expected to fail.
+
+[Declared moves](declared-moves.md) have since replaced the claims, and the tests of their thresholds.
