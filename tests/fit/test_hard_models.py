@@ -233,9 +233,41 @@ def test_ordinary_long_tails_raise_no_warning():
 def test_hopeless_fit_stops_early_and_names_a_sufficient_epsilon():
     result = run_job(LOGIT_TASK, generate_binary_diaries(), 0.04, 0)
     assert not result.estimate.converged
-    assert result.spent_share <= 0.25
+    assert result.spent_share < 0.1
     epsilon = float(result.estimate.warnings[0].split("an epsilon of about ")[1].split(",")[0])
     assert run_job(LOGIT_TASK, generate_binary_diaries(), epsilon, 1).estimate.converged
+
+
+@pytest.mark.parametrize(("trip_count", "is_stopped"), [(1, True), (12, False)])
+def test_early_stop_is_repeatable_and_follows_the_length_of_the_diaries(trip_count, is_stopped):
+    generator, resident_count = np.random.default_rng(0), 2500
+    names = ["time", "cost", *(f"x{index}" for index in range(5))]
+    columns = {name: generator.normal(size=resident_count * trip_count) for name in names}
+    columns["choice"] = draw_choices(0.3 - 0.8 * columns["time"] - 0.5 * columns["cost"])
+    text = create_logit_text(
+        "\n".join(f"b_{name} = {{}}" for name in names[2:]),
+        "".join(f" + b_{name} * {name}" for name in names[2:]),
+    )
+    diaries = Diaries(trip_count * np.arange(resident_count + 1), columns)
+    for seed in range(4):
+        result = run_job(FitTask(text), diaries, 1.0, seed)
+        assert (result.spent_share < 0.1) == is_stopped
+        assert any("needs an epsilon" in text for text in result.estimate.warnings) == is_stopped
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_mode_with_30_users_gets_an_interval_that_covers(seed):
+    """Noise hides so few users, so the interval has no lower limit."""
+    generator, trip_count = np.random.default_rng(0), RESIDENT_COUNT * TRIP_COUNT
+    columns = generate_binary_diaries().columns
+    utilities = [0 * columns["time"], 0.3 - 0.8 * columns["time"], np.full(trip_count, -6.2)]
+    choices = np.argmax(utilities + generator.gumbel(size=(3, trip_count)), axis=0)
+    assert 25 <= np.sum(choices == 2) <= 35
+    text = create_logit_text("asc_rare = {}") + '2.utility = "asc_rare"'
+    result = run_job(FitTask(text), replace_columns(choice=1.0 * choices), 1.0, seed)
+    assert np.abs((result.parameters - [0.3, -0.8, 0, 0]) / result.standard_errors)[:3].max() < 3
+    lower, upper = result.estimate.intervals[3]
+    assert lower is None and -6.2 < upper < -2
 
 
 def test_weights_give_the_weighted_estimate():

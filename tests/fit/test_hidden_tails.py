@@ -52,7 +52,7 @@ def generate_long_diaries():
     return generate_population(spec, 1)[1]
 
 
-@pytest.mark.parametrize(("proposer", "seed_count"), [("newton", 4), ("surrogate", 2)])
+@pytest.mark.parametrize(("proposer", "seed_count"), [("newton", 4), ("surrogate", 3)])
 def test_misspecified_logit_with_long_diaries_covers_its_capped_estimate(proposer, seed_count):
     results = [fit_long_diaries(proposer, seed) for seed in range(seed_count)]
     capped = fit_capped_estimate(CITY_LOGIT_TEXT, generate_long_diaries(), results[0])

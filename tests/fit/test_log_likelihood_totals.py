@@ -5,7 +5,7 @@ import pytest
 
 from benchmarks.accuracy.harness import InProcessNodes, run_job
 from choiceledger.model.diaries import Diaries
-from tests.fit.binary_logits import LOGIT_TASK, fit_pooled_logit
+from tests.fit.binary_logits import LOGIT_TASK
 
 
 def run_fits(lengths, seeds):
@@ -29,7 +29,8 @@ def compute_capped_total(diaries, parameters, cap):
     columns, lengths = diaries.columns, np.diff(diaries.offsets)
     utilities = parameters[0] + parameters[1] * columns["time"] + parameters[2] * columns["cost"]
     values = columns["choice"] * utilities - np.logaddexp(0, utilities)
-    rows = np.column_stack([np.add.reduceat(values, diaries.offsets[:-1]), -np.log(2) * lengths])
+    owners = np.repeat(np.arange(len(lengths)), lengths)
+    rows = np.column_stack([np.bincount(owners, values, len(lengths)), -np.log(2) * lengths])
     return sum_capped_rows(rows, cap)[0]
 
 
@@ -47,5 +48,10 @@ def test_log_likelihood_is_the_capped_total_with_a_few_very_long_diaries():
 
 def test_log_likelihood_includes_the_minority_who_have_trips():
     results, diaries = run_fits(30 * (np.arange(6000) < 1100), range(12))
-    values, noises = np.transpose([item.estimate.statistics["log_likelihood"] for item in results])
-    assert np.abs((values - fit_pooled_logit(diaries).log_likelihood) / noises).max() < 3.5
+    totals = [item.estimate.statistics["log_likelihood"] for item in results]
+    caps = np.array([item.estimate.statistics["log_likelihood_cap"][0] for item in results])
+    for result, (value, noise), cap in zip(results, totals, caps, strict=True):
+        expected = compute_capped_total(diaries, result.parameters, cap)
+        assert value == pytest.approx(expected, abs=3.5 * noise)
+    # The norm of a diary's two log-likelihoods is about 27.
+    assert np.median(caps) > 27

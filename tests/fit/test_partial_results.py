@@ -20,7 +20,6 @@ from tests.fit.test_information import (
     create_collinear_case,
     run_fit_on_repeated_trips,
 )
-from tests.fit.test_known_issues import expect_failure
 
 WEAK_NEST_CASE = NonlinearCase(
     LINEAR_TRUTH | {"b_age": -0.01, "theta": 0.7}, LINEAR_TERMS, "b_age * (age - 49)"
@@ -124,7 +123,7 @@ def test_coefficient_is_usable_beside_a_refuted_nest(monkeypatch):
     assert_no_wrong_parameter(result, expected)
 
 
-@expect_failure(reason="noise hides the nest's information")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="noise hides the nest's information")
 def test_weak_nest_gets_an_estimate():
     results = [run_fit_on_copies(WEAK_NEST_CASE, seed, 2, 2)[0] for seed in range(6)]
     assert all(np.isfinite(x.standard_errors[-1]) or x.spent_share < 2 / 3 for x in results)

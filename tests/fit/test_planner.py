@@ -70,13 +70,17 @@ def test_fit_continues_after_a_leader_took_another_branch(job, diaries):
     assert np.abs((result.parameters - job.parameters) / job.standard_errors).max() < 2
 
 
-@pytest.mark.parametrize("step_index", [0, -1])
-def test_numerical_error_is_logged_and_reported(job, caplog, step_index):
+@pytest.mark.parametrize("block_name", [b"unit_histograms", b"log_likelihoods"])
+def test_numerical_error_is_logged_and_reported(job, caplog, block_name):
+    """These are the first and the last release that a fit reads."""
+    step_index = [block_name in step.plan.statistic for step in job.steps].index(True)
     planner = create_planner(TASK, job.context)
     for step in job.steps[:step_index]:
         assert planner.record_result(step).progress < 1
     step = job.steps[step_index]
     estimate = planner.record_result(replace(step, sums=step.sums * 1e300))
+    for step in job.steps[step_index + 1 :]:
+        estimate = estimate if estimate.progress == 1 else planner.record_result(step)
     assert estimate.progress == 1 and not estimate.converged
     assert estimate.warnings[0].startswith("stopped by a numerical error")
     assert "FloatingPointError" in caplog.text

@@ -26,7 +26,7 @@ from choiceledger.fit.pooling import PooledDerivatives, merge_measurements
 from choiceledger.fit.population_changes import is_hessian_outdated
 from choiceledger.fit.scaling import Mask, Scales, create_unusable_block
 from choiceledger.fit.schedule import LAST_MOVE_ATTEMPT_COUNT, EstimationSchedule
-from choiceledger.fit.separation import find_separated_parameters
+from choiceledger.fit.separation import Limits, find_separated_parameters
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import MIN_DRAW_COUNT
 from choiceledger.fit.tuning import TUNING
@@ -36,6 +36,7 @@ from choiceledger.queries.absence import (
     compute_outage_ratios,
 )
 from choiceledger.queries.blocks import Block, Release, add_replicates, split_replicates
+from choiceledger.queries.intervals import replace_intervals
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate
 
@@ -78,6 +79,7 @@ def estimate_optimum(
     allocation = allocate_first_round(search_hessian, session.precision.hessian_error)
     measurements: list[Measurement] = []
     is_separated, is_tested = np.zeros(len(point), bool), False
+    limits: Limits = {}
     while True:
         inference = yield from _run_round(
             session, scales, point, basis, schedule, allocation, measurements, search_hessian
@@ -94,6 +96,9 @@ def estimate_optimum(
             is_free = ~inference.is_at_bound & [x is not None for x in estimate.standard_errors]
             ratios = yield from measure_information_ratios(session, scales, inference, is_free)
             estimate = convert_inference(session, scales, inference, is_separated, ratios)
+            # A limit holds only if the other parameters are known.
+            if limits and estimate.standard_errors.count(None) == is_separated.sum():
+                estimate = replace_intervals(estimate, limits)
             return Estimation(
                 inference, estimate, measurements, is_separated, ratios, changed_share
             )
@@ -105,7 +110,7 @@ def estimate_optimum(
         basis = _whiten_scores(scales, inference.derivatives, power)
         if schedule.is_separation_test_due and not is_tested:
             is_tested = True
-            is_separated = yield from find_separated_parameters(
+            is_separated, limits = yield from find_separated_parameters(
                 session, scales, inference, schedule.reserved_step_count
             )
         point = _choose_next_point(scales, inference, len(measurements) == 1, is_separated)

@@ -5,10 +5,10 @@ import math
 import msgspec
 
 from choiceledger.fit.diagnostics import advise_epsilon
+from choiceledger.fit.funding import compute_budget_deficit
 from choiceledger.fit.measurements import count_iterations
 from choiceledger.fit.optimizer import (
     can_steer_by_products,
-    compute_budget_deficit,
     is_hessian_slow,
 )
 from choiceledger.fit.session import FitSession
@@ -72,11 +72,10 @@ def forecast_fit(task: FitTask, context: JobContext) -> Forecast:
     round_count = _TYPICAL_SEARCH_ROUND_COUNT + TUNING.estimation_round_count
     step_count = _TYPICAL_OTHER_ITERATION_COUNT + round_count * count_iterations(session, True)
     warnings = []
-    # A resident's whitened Hessian has a norm from sqrt(size), with many trips, to size, with one.
-    if (deficit := compute_budget_deficit(session, size, math.sqrt(size))) > 1:
+    if (deficit := compute_budget_deficit(session, trip_count=math.inf)) > 1:
         advice = advise_epsilon(context.rho_units, deficit)
-        warnings.append(f"the fit will probably be too noisy to interpret; {advice}")
-    elif (deficit := compute_budget_deficit(session, size, size)) > 1 / 4:
+        warnings.append(f"the fit will stop at once, as too noisy to interpret; {advice}")
+    elif (deficit := compute_budget_deficit(session, trip_count=1)) > 1 / 4:
         advice = advise_epsilon(context.rho_units, deficit)
         warnings.append(f"the fit may fail if diaries have only a few trips; then {advice}")
     if task.iteration_count is not None and task.iteration_count < step_count:

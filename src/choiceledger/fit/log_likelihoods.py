@@ -13,8 +13,8 @@ from choiceledger.queries.blocks import Release
 from choiceledger.queries.clipped_mean import ClippedMean, estimate_clipped_mean
 from choiceledger.queries.intervals import INTERVAL_Z
 
-# The knots reach 512 times the mean diary. Each one above the cap adds noise.
-LAYER_COUNT = 10
+# The knots reach 128 times the mean diary. Each one above the cap adds noise.
+LAYER_COUNT = 8
 # The residents beyond the cap, in standard deviations of the noise in their count.
 _CAPPED_NOISE_RATIO = 2
 

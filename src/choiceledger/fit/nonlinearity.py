@@ -5,6 +5,7 @@ unit. For most parameters such a move is dozens of standard errors. For a rare m
 along a mixed logit's ridge, it is a few. So a measurement is discounted in those directions alone.
 """
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -15,7 +16,7 @@ from choiceledger.fit.tuning import TUNING
 from choiceledger.queries.radial_code import FloatArray
 
 # The measurements span at least that much of a wider interval, so they show any further fall.
-_MAX_LOG_RATIO = 0.5
+_MAX_LOG_RATIO = math.log(2)
 
 
 @dataclass(frozen=True)

@@ -6,7 +6,6 @@ that is measured here enters the reported estimate.
 
 import itertools
 import math
-import statistics
 from collections import deque
 from dataclasses import dataclass, replace
 
@@ -18,6 +17,7 @@ from choiceledger.fit.basis import (
     create_outer_product_block,
     create_score_block,
 )
+from choiceledger.fit.funding import compute_hessian_share
 from choiceledger.fit.information import count_information_iterations
 from choiceledger.fit.matrices import transform_release
 from choiceledger.fit.measurements import Measurement, count_iterations, measure_move
@@ -31,8 +31,6 @@ from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
 
-# A fit that cannot succeed stops before it has spent more than this.
-_MAX_UNDERFUNDED_SHARE = 1 / 4
 # Most of the budget must be left for the estimate.
 _MAX_SEARCH_SHARE = 1 / 3
 # The rest of the search's share pays for three Hessians.
@@ -50,14 +48,12 @@ class SearchResult:
     """Where the estimation starts.
 
     Attributes:
-        budget_deficit: the factor by which the budget is too small to go on, if above 1.
         hessian: along the axes of basis, if the search arrived where it was measured.
         is_regular: whether it arrived by outer products, so that the point should hardly move.
     """
 
     point: FloatArray
     basis: WhiteningBasis
-    budget_deficit: float = 0.0
     hessian: Release | None = None
     is_regular: bool = False
 
@@ -76,7 +72,7 @@ def search_optimum(
     # The mean of t random matrices of rank 1 has a squared norm near size + size**2 / t.
     hessian_norm = min(math.sqrt(size + size**2 / scales.trip_count), size)
     basis = WhiteningBasis(scales.basis, np.ones(size), hessian_norm)
-    budget = _SearchBudget(session, scales, hessian_norm, max_share)
+    budget = _SearchBudget(session, scales, max_share)
     point, basis = yield from _approach_optimum(session, scales, point, basis, budget)
     for round_index in itertools.count():
         blocks = budget.start_round(basis)
@@ -92,15 +88,13 @@ def search_optimum(
         # In a first basis that is far too short, every move is short.
         if is_preliminary and (is_done or (is_at_rest and round_index > 0)):
             return SearchResult(point, basis)
-        if (deficit := budget.check_funding(surrogate, is_done)) > 1:
-            return SearchResult(point, basis, deficit)
         if is_done:
             point = yield from _use_spare_iterations(session, scales, surrogate)
             if not has_arrived:
                 return SearchResult(point, basis)
             transform = start.basis.convert_step(basis.axes.T)
             hessian = transform_release(start.releases["hessian"], transform)
-            return SearchResult(point, basis, 0.0, hessian, budget.has_used_products)
+            return SearchResult(point, basis, hessian, budget.has_used_products)
         if not _is_short(scales, basis, point - surrogate.centre):
             # A Hessian costs too much to measure after a long move that may be rejected.
             point = surrogate.centre
@@ -182,12 +176,6 @@ def has_spare_iterations(session: FitSession, has_hessian: bool = True) -> bool:
     return session.remaining_step_count >= count + count_information_iterations(session)
 
 
-def compute_budget_deficit(session: FitSession, size: int, hessian_norm: float) -> float:
-    """Return the share that a usable Hessian needs, over the most that it can have."""
-    share = _compute_hessian_share(session, size, min(max(hessian_norm, math.sqrt(size)), size))
-    return share / (TUNING.max_hessian_share * (1 - _MAX_UNDERFUNDED_SHARE))
-
-
 def can_steer_by_products(session: FitSession, size: int) -> bool:
     """Return whether outer products save time and are affordable, if the diaries are long."""
     share = compute_product_share(session, size, TUNING.max_hessian_error)
@@ -205,23 +193,13 @@ def compute_product_share(session: FitSession, size: int, error: float) -> float
     return session.compute_share(clip_norm, error)
 
 
-def _compute_hessian_share(session: FitSession, size: int, norm: float) -> float:
-    """Return the share that gives the first layer the error that a search round aims for."""
-    clip_norm = TUNING.hessian_knot * norm * math.sqrt((size + 1) / 2)
-    return session.compute_share(clip_norm, TUNING.search_hessian_error)
-
-
 class _SearchBudget:
     """Decides what the search's iterations cost, and whether the job can pay for more."""
 
-    def __init__(
-        self, session: FitSession, scales: Scales, min_hessian_norm: float, max_share: float
-    ) -> None:
-        self._session, self._scales, self._min_hessian_norm = session, scales, min_hessian_norm
+    def __init__(self, session: FitSession, scales: Scales, max_share: float) -> None:
+        self._session, self._scales = session, scales
         self._size, self._max_share = len(scales.start), max_share
         self._share = session.precision.min_round_share / TUNING.round_share_growth
-        # The norm is predicted too high and too low in alternate rounds.
-        self._recent_norms: deque[float] = deque(maxlen=2)
         self.has_used_products = False
 
     @property
@@ -257,7 +235,7 @@ class _SearchBudget:
         """Return the blocks of a round's first measurement. Each round costs more than the last."""
         size, norm = self._size, basis.hessian_norm
         self._share = min(self._share * TUNING.round_share_growth, TUNING.max_round_share)
-        hessian_share = max(_compute_hessian_share(self._session, size, norm), self._share)
+        hessian_share = max(compute_hessian_share(self._session, size, norm), self._share)
         # After the products, a precise first Hessian may be the only one.
         hessian_share = min(1 if self.has_used_products else hessian_share, TUNING.max_round_share)
         scalar_share = TUNING.scalar_share * hessian_share
@@ -280,16 +258,3 @@ class _SearchBudget:
         session = self._session
         is_spent = session.spent_share > self._max_share
         return is_spent or not has_spare_iterations(session, has_hessian)
-
-    def check_funding(self, surrogate: Surrogate, is_done: bool) -> float:
-        """Return the budget deficit, or 0 if this round does not decide it.
-
-        Norms grow as the basis improves, so the decision waits as long as it may.
-        """
-        self._recent_norms.append(max(surrogate.basis.hessian_norm, self._min_hessian_norm))
-        margin = _MAX_UNDERFUNDED_SHARE - self._session.spent_share
-        if margin < 0 or (margin > 3 * TUNING.max_round_share and not is_done):
-            return 0.0
-        norm = statistics.fmean(self._recent_norms)
-        # A Hessian that is not whitened is not yet at its full norm.
-        return compute_budget_deficit(self._session, self._size, norm) * (2 - surrogate.is_whitened)

@@ -17,6 +17,7 @@ from choiceledger.fit.estimation import (
     is_repetition_useful,
     repeat_estimation,
 )
+from choiceledger.fit.funding import compute_budget_deficit
 from choiceledger.fit.given_starts import check_given_start
 from choiceledger.fit.ladders import create_null_parameters
 from choiceledger.fit.log_likelihoods import compute_fit_statistics
@@ -57,15 +58,15 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
 
     if diagnostics.has_unusable_trips(scales.unusable) and not scales.is_scale_known.any():
         return stop_early("too few usable trips to estimate: {} (stopped early)")
+    if (deficit := compute_budget_deficit(session, scales.trip_count, scales.active_fraction)) > 1:
+        advice = diagnostics.advise_epsilon(session.context.rho_units, deficit)
+        return stop_early(f"{_TOO_NOISY} (stopped early; {advice})")
     scales = yield from check_given_start(session, scales)
     scales = yield from search_linear_parameters(session, scales)
     search = yield from search_optimum(session, scales)
-    if session.atlas and search.budget_deficit <= 1:
+    if session.atlas:
         search = yield from search_rivals(session, session.atlas, scales, search)
         scales, search = align_coordinates(session, session.atlas, scales, search)
-    if search.budget_deficit > 1:
-        advice = diagnostics.advise_epsilon(session.context.rho_units, search.budget_deficit)
-        return stop_early(f"{_TOO_NOISY} (stopped early; {advice})")
     scales, point, basis = scales.straighten_coordinates(search.point, search.basis)
     search = replace(search, point=point, basis=basis)
     estimation = yield from estimate_optimum(session, scales, search)

@@ -144,6 +144,14 @@ class ResidentStatistics:
         return np.clip(means - penalties, 0, 1) - 1 / 2
 
     @property
+    def slopes(self) -> FloatArray:
+        count = next(block.size for block in self.statistic.blocks if block.name == "slopes")
+        lengths = np.array(self.statistic.step_lengths)[:, None]
+        gains = self._values.differences[:, 1 : 1 + count].reshape(len(self.rows), len(lengths), -1)
+        slopes: FloatArray = self.weight[..., None] * np.diff(gains, prepend=0) / lengths
+        return slopes.clip(-1, 1)
+
+    @property
     def log_likelihoods(self) -> FloatArray:
         values = self._values
         fitted = values.log_likelihoods + values.differences[:, self._probes.centre_index]

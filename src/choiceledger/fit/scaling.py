@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from choiceledger.fit.basis import WhiteningBasis
 from choiceledger.fit.coordinates import Coordinates
+from choiceledger.fit.funding import DECIDING_COUNT_SHARE, compute_budget_deficit
 from choiceledger.fit.ladders import (
     LONG_LADDER_LENGTH,
     SHORT_LADDER_LENGTH,
@@ -259,8 +260,10 @@ def _measure_attributes(
     # This is enough to find every attribute that is not rare.
     share = session.compute_share(math.sqrt(size), 1 / (size * compute_peak_threshold(1.0)))
     share = min(max(share, TUNING.min_round_share / 2), TUNING.scale_share)
+    is_deciding = compute_budget_deficit(session, trip_count=1) > 1
+    count_share = DECIDING_COUNT_SHARE if is_deciding else share * TUNING.scalar_share
     blocks = [
-        Block("trip_count", 1, 1.0, share * TUNING.scalar_share, SCALAR_LAYER_COUNT),
+        Block("trip_count", 1, 1.0, count_share, SCALAR_LAYER_COUNT),
         Block("is_active", 1, 1.0, share * TUNING.scalar_share),
         create_unusable_block(share * TUNING.scalar_share),
     ]

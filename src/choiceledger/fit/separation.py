@@ -19,18 +19,24 @@ from choiceledger.queries.blocks import Block
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import CANDIDATE_COUNT
 
+# The 95% intervals, by parameter index.
+Limits = dict[int, tuple[float, float]]
+
 # Of the remaining budget. Each query tests only what the cheaper ones left in doubt.
 SEPARATION_QUERY_SHARES = (1 / 64, 1 / 8, 1 / 2, 1 / 2)
 # Per query, the chance that noise passes for residents who oppose a drift.
 _QUERY_LEVELS = (3e-5, 7e-5, 2e-4, 7e-4)
 # The last query seldom reverses a higher p-value, so it is not worth its cost.
 _MAX_OPEN_P_VALUE = 0.1
+# The query for one-sided intervals: its part of the remaining budget, the steps of each parameter's
+# path toward zero, and the chance that noise passes for a loss at any of them.
+_LIMIT_QUERY_SHARE, _PATH_STEP_COUNT, _LIMIT_LEVEL = 1 / 3, 6, 0.025
 
 
 def find_separated_parameters(
     session: FitSession, scales: Scales, inference: Inference, reserved_step_count: int
-) -> Procedure[Mask]:
-    """Return the parameters whose drift no detectable resident opposes."""
+) -> Procedure[tuple[Mask, Limits]]:
+    """Return the parameters whose drift no detectable resident opposes, and their finite limits."""
     steps, penalties = _propose_steps(scales, inference)
     is_joint, is_unopposed = np.count_nonzero(steps, axis=1) > 1, np.ones(len(steps), bool)
     totals, precision, p_values = np.zeros(len(steps)), 0.0, np.zeros(len(steps))
@@ -59,7 +65,43 @@ def find_separated_parameters(
         is_unopposed[is_joint] = is_unopposed[is_joint].all()
     # A parameter that is separated on its own explains the joint steps.
     is_single = is_unopposed & ~is_joint
-    return np.asarray(steps[is_single if is_single.any() else is_unopposed].any(axis=0))
+    is_separated = np.asarray(steps[is_single if is_single.any() else is_unopposed].any(axis=0))
+    # Parameters that diverge together have no limits of their own, and an atlas changes the units.
+    if is_single.any() and session.remaining_step_count > reserved_step_count and not session.atlas:
+        return is_separated, (yield from _measure_finite_limits(session, scales, is_separated))
+    return is_separated, {}
+
+
+def _measure_finite_limits(
+    session: FitSession, scales: Scales, is_separated: Mask
+) -> Procedure[Limits]:
+    """Return one-sided intervals, each with the other parameters held.
+
+    The likelihood is concave, so its maximum lies before a step toward zero that clearly loses.
+    """
+    indices = np.flatnonzero(is_separated)[: (CANDIDATE_COUNT - 1) // _PATH_STEP_COUNT]
+    values, fractions = session.incumbent[indices], np.linspace(0, 1, _PATH_STEP_COUNT + 1)[1:]
+    ends = np.clip(0, scales.lower[indices], scales.upper[indices])
+    paths = values[:, None] + np.outer(ends - values, fractions)
+    changes = np.zeros((*paths.shape, len(is_separated)))
+    changes[np.arange(len(indices)), :, indices] = paths - values[:, None]
+    changes = np.resize(changes, (CANDIDATE_COUNT - 1, len(is_separated)))
+    # The spare candidates only complete the iteration.
+    changes[paths.size :] *= np.linspace(0.99, 0.9, len(changes) - paths.size)[:, None]
+    lengths = np.abs(ends - values) / (_PATH_STEP_COUNT * scales.units[indices])
+    share = _LIMIT_QUERY_SHARE * session.remaining_share
+    block = Block("slopes", paths.size, math.sqrt(_PATH_STEP_COUNT), share)
+    statistic = FitStatistic((block,), step_lengths=tuple(lengths.tolist()))
+    releases, _ = yield from session.run_query(statistic, session.incumbent + changes)
+    slopes, noise = releases["slopes"].sum_layers()
+    is_losing = scipy.special.ndtr(slopes / noise) < _LIMIT_LEVEL / _PATH_STEP_COUNT
+    return {
+        int(index): (-math.inf, path[flags][0]) if value < 0 else (path[flags][0], math.inf)
+        for index, value, path, flags in zip(
+            indices, values, paths, is_losing.reshape(paths.shape), strict=True
+        )
+        if flags.any()
+    }
 
 
 def _propose_steps(scales: Scales, inference: Inference) -> tuple[FloatArray, FloatArray]:

@@ -55,6 +55,8 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
             root of the usable trips.
         positive_gains: for each penalty, the mean gain of every len(gain_penalties)-th candidate
             minus that penalty, clipped to [0, 1], minus a half.
+        slopes: the candidates are paths of equal steps from the incumbent, one for each of
+            step_lengths. Each step's gain over its length, clipped to [-1, 1].
     Blocks of probes:
         hessian: the negated second differences along the axes.
         score: the first differences along the axes, divided by score_scales.
@@ -83,6 +85,7 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
     ladder_limits: tuple[float, ...] = ()
     has_null_incumbent: bool = True
     gain_penalties: tuple[float, ...] = ()
+    step_lengths: tuple[float, ...] = ()
     has_linear_weights: bool = False
     log_gain_range: float = 1.0
     pair_lengths: tuple[float, ...] = ()

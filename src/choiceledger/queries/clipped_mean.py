@@ -30,8 +30,8 @@ _EXCESS_LEVEL = 1e-3
 _CAPPED_NOISE_RATIO = 1 / 2
 # The exponents of a hidden tail, from one without a mean to an abrupt end.
 _TAIL_INDICES = np.geomspace(3 / 4, 16, 24)
-# Their prior is lognormal about the last measured exponent, above a uniform floor.
-_INDEX_LOG_STDDEV, _INDEX_FLOOR = 0.3, 0.1
+# Their prior is lognormal about a little more than the last measured one, above a uniform floor.
+_INDEX_INCREASE, _INDEX_LOG_STDDEV, _INDEX_FLOOR = 1 / 2, 0.3, 0.1
 # The sine of the angle by which the hidden layers turn from the last detected one.
 _TURN_SINE = 3 / 4
 # The most undetected layers below a cap at a given share, since that share would show in them.
@@ -288,7 +288,7 @@ def _compute_log_priors(masses: FloatArray, code: RadialCode) -> FloatArray:
     """Masses that have not begun to fall, as in a bulk or a separate group, favour no exponent."""
     if len(masses) < 2 or masses[-2] <= code.knots[1] * masses[-1]:
         return np.zeros(len(_TAIL_INDICES))
-    index = math.log(masses[-2] / masses[-1], code.knots[1]) + 0.5
+    index = math.log(masses[-2] / masses[-1], code.knots[1]) + _INDEX_INCREASE
     deviations = np.log(_TAIL_INDICES / index) / _INDEX_LOG_STDDEV
     log_priors: FloatArray = np.log(np.exp(-(deviations**2) / 2) + _INDEX_FLOOR)
     return log_priors

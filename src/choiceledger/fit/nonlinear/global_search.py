@@ -143,7 +143,7 @@ def _search_rival(
     norm = math.sqrt(max(distance, _MIN_DISTANCE))
     pairs = np.array([reference, parameters])
     [gain], noise = yield from measure_pairs(session, pairs, norm, norm**2 / 16)
-    if gain < 0 or rival.budget_deficit > 1:
+    if gain < 0:
         rival, first, second = search, second, first
     atlas.keep_patch(second)
     if abs(gain) < CRITICAL_Z * noise:
