@@ -291,7 +291,7 @@ def run_seed(options, seed):
         for method in options.methods:
             nodes = AbsentNodes(task, diaries, scenario, method, seed, options)
             result = run_job(task, nodes, options.epsilon, seed, offline_fraction=0)
-            values, standard_errors = result.parameters, result.standard_errors
+            values, standard_errors = result.parameters, result.all_resident_errors
             if tables := result.estimate.tables:
                 [row] = [row for row in tables[0].rows if reference.keys() & row.keys]
                 # The reference is for all residents, so the error is that of their interval.

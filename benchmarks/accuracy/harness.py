@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from choiceledger.analysis.registry import create_planner, describe_task
 from choiceledger.analysis.resident_vectors import VectorSource, create_vector_source
+from choiceledger.fit.matrices import unpack_triangle
 from choiceledger.model.diaries import Diaries
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.privacy.clipping import sum_clipped_vectors
@@ -48,6 +49,14 @@ class HarnessResult:
     def standard_errors(self) -> NDArray[np.float64]:
         """NaN where the estimate has none."""
         return np.array(self.estimate.standard_errors, float)
+
+    @property
+    def all_resident_errors(self) -> NDArray[np.float64]:
+        """The standard errors for all eligible residents, those of an outage included."""
+        if not self.estimate.outage_covariance:
+            return self.standard_errors
+        covariance = unpack_triangle(np.frombuffer(self.estimate.outage_covariance, "<f8"))
+        return np.sqrt(self.standard_errors**2 + np.diag(covariance))
 
     @property
     def spent_share(self) -> float:

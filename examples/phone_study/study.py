@@ -11,6 +11,7 @@ availability from zones and skims when `local up` imports them.
 
 import argparse
 import itertools
+import math
 from pathlib import Path
 
 from choiceledger import Client
@@ -84,15 +85,21 @@ def run_study(client, output_directory, epsilons=EPSILONS):
     table.write_file(output_directory / "specifications.tex")
     print_section("Eight specifications", table)
 
-    best = min(restricted.values(), key=lambda model: model.bic_difference)
+    # A small budget leaves most differences in BIC unresolved. So keep the terms that it resolves:
+    # those whose Wald statistic, which allows for the noise, exceeds the BIC's penalty.
+    def compute_penalized_statistic(model):
+        penalty = math.log(general.job.cohort_size) * model.test.degrees_of_freedom
+        return model.test.statistic - penalty
+
+    best = min(restricted.values(), key=compute_penalized_statistic)
     model_path = GENERAL_MODEL
-    if best.bic_difference < 0:
+    if compute_penalized_statistic(best) < 0:
         model_path = output_directory / "final.toml"
         best.write_model(model_path)
     final = client.fit(
         model_path, start_from="general", sample="estimation", **get_options("final")
     )
-    print_section("The specification with the lowest BIC", final)
+    print_section("The chosen specification", final)
     hour = final.compute_ratio("b_time", "b_cost", scale=6)
     print_section("Dollars an hour", f"{hour.estimate:.2f} ({hour.lower:.2f} to {hour.upper:.2f})")
 

@@ -29,8 +29,16 @@ def test_dropping_a_term_conditions_the_others_on_it(fit):
     assert (result.estimates["asc"], result.standard_errors["asc"]) == (0, 0)
     assert result.test.statistic == pytest.approx(1.5**2)
     assert result.test.p_value == pytest.approx(2 * stats.norm.sf(1.5))
-    assert result.bic_difference == pytest.approx(1.5**2 - np.log(1000))
     assert result.is_accurate
+
+
+def test_criteria_are_unresolved_without_the_hessian(fit):
+    result = fit.restrict(drop="asc")
+    assert result.summary().count("unresolved") == 2
+    assert (result.to_dict()["aic_difference"], result.to_dict()["aic_interval"]) == (
+        None,
+        [-2, None],
+    )
 
 
 def test_equating_terms_is_generalized_least_squares(fit):

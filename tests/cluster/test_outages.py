@@ -48,6 +48,25 @@ def test_paused_jobs_go_on_when_told_to_or_when_the_node_returns(cluster):
     assert {query["unreachable_count"] for query in cluster.list_queries(table_id)} == {500}
 
 
+def test_fit_in_an_outage_has_a_second_interval_for_everyone(cluster):
+    cluster.kill_processes("node-0")
+    budget = "--purpose", PURPOSE, "--epsilon", 100
+    limits = "--outage-limit", 40, "--outage-tolerance", 40
+    fit = cluster.run_json("fit", cluster.model_path, *budget, *limits)
+    cluster.start_processes("node-0")
+    assert "66.7% of the eligible residents whose nodes answered" in fit["estimand"]
+    for parameter in fit["parameters"].values():
+        everyone = parameter["all_residents"]
+        assert everyone["lower"] < parameter["lower"] < parameter["upper"] < everyone["upper"]
+    assert "For all eligible residents" in cluster.run_command("job", "show", fit["job_id"]).stdout
+
+    # A later analysis includes the residents that the fit missed, so it takes the wider errors.
+    calibrated = cluster.run_json("calibrate", fit["job_id"], *budget)["parameters"]["b_time"]
+    everyone = fit["parameters"]["b_time"]["all_residents"]
+    expected = pytest.approx(everyone["upper"] - everyone["lower"], rel=0.01)
+    assert calibrated["upper"] - calibrated["lower"] == expected
+
+
 def test_job_that_would_refuse_most_residents_runs_only_on_request(cluster):
     arguments = ["tabulate", "share choice", "--purpose", PURPOSE, "--epsilon", 5000]
     assert "--allow-refusals" in get_error_line(cluster.run_command(*arguments))

@@ -50,7 +50,7 @@ def create_diaries(region_count, first_row=0, district_count=RESIDENT_COUNT):
 
 def compute_z_scores(result, model_text, diaries):
     expected = fit_pooled(parse_model(model_text), diaries, thread_count=1).estimates
-    return np.abs(result.parameters - expected) / result.standard_errors
+    return np.abs(result.parameters - expected) / result.all_resident_errors
 
 
 class DepartingNodes(InProcessNodes):

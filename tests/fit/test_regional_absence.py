@@ -7,6 +7,8 @@ from benchmarks.accuracy.harness import run_job
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.dictionary.tasks import resolve_task
 from choiceledger.model.diaries import Diaries
+from choiceledger.model.pooled import fit_pooled
+from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import (
     Classification,
     FitTask,
@@ -41,7 +43,7 @@ def fit_with_terms(terms, create_nodes, dictionary=None):
     diaries.columns["age"] = np.random.default_rng(1).normal(5, 1, diaries.trip_count)
     task = resolve_task(FitTask(text), dictionary)
     result = run_job(task, create_nodes(task, diaries, 600), 3.0, 0, offline_fraction=0)
-    return result.standard_errors, compute_z_scores(result, text, diaries)
+    return result.all_resident_errors, compute_z_scores(result, text, diaries)
 
 
 @with_either_absence
@@ -123,12 +125,16 @@ def test_weighted_count_covers_a_region_that_holds_all_of_the_large_weights(
     assert covers_all_residents(trips, weights[is_selected].sum())
 
 
-@pytest.mark.xfail(strict=True, reason="nothing bounds how far missing diaries move an optimum")
-def test_fit_covers_a_region_that_is_far_from_all_other_residents():
+@pytest.mark.parametrize("create_nodes", [OutageNodes, OrdinaryAbsenceNodes])
+def test_fit_covers_those_who_answered_however_far_a_missing_region_is(create_nodes):
     task, diaries = FitTask(MODEL_TEXT), create_diaries(0)
     diaries.columns["time"][: 600 * TRIP_COUNT] *= -10
-    result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
-    assert (compute_z_scores(result, MODEL_TEXT, diaries) < 1.96).all()
+    result = run_job(task, create_nodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
+    answered = diaries.select_residents(np.arange(600, RESIDENT_COUNT))
+    expected = fit_pooled(parse_model(MODEL_TEXT), answered, thread_count=1)
+    assert (np.abs(result.parameters - expected.estimates) < 1.96 * result.standard_errors).all()
+    if create_nodes is OutageNodes:
+        assert (result.standard_errors < result.all_resident_errors / 1.5).all()
 
 
 @with_either_absence

@@ -114,26 +114,28 @@ class Plan(msgspec.Struct, frozen=True):
     reserved_count: int = 0
 
 
-class ParameterEstimate(msgspec.Struct, frozen=True):
-    """One parameter of a fit.
-
-    Attributes:
-        standard_error: None until it is known, and for a parameter that is undetermined.
-        lower, upper: the 95% interval, which need not be symmetric. None is an unbounded side.
-    """
-
-    estimate: float
-    standard_error: float | None
-    lower: float | None = None
-    upper: float | None = None
-
-
 class AllResidentsInterval(msgspec.Struct, frozen=True):
     """The 95% interval for all eligible residents, absent ones included, if assumption holds."""
 
     lower: float
     upper: float
     assumption: str
+
+
+class ParameterEstimate(msgspec.Struct, frozen=True):
+    """One parameter of a fit.
+
+    Attributes:
+        standard_error: None until it is known, and for a parameter that is undetermined.
+        lower, upper: the 95% interval, which need not be symmetric. None is an unbounded side.
+        all_residents: None unless absent residents may differ from those that the interval is for.
+    """
+
+    estimate: float
+    standard_error: float | None
+    lower: float | None = None
+    upper: float | None = None
+    all_residents: AllResidentsInterval | None = None
 
 
 class Statistic(msgspec.Struct, frozen=True):
@@ -250,6 +252,14 @@ class JobStatus(JobSummary, frozen=True):
     diary_version: int | None = None
 
 
+class QuadraticDetails(msgspec.Struct, frozen=True):
+    """The fields of `model.likelihood_ratios.QuadraticModel`, in the order of job.parameters."""
+
+    inverse_hessian: list[list[float | None]]
+    noise_covariance: list[list[float | None]]
+    hessian_error: float
+
+
 class JobDetails(msgspec.Struct, frozen=True):
     """A job with the parts that are too large for every read.
 
@@ -258,6 +268,7 @@ class JobDetails(msgspec.Struct, frozen=True):
         covariance: in the order of job.parameters; empty until a fit has finished.
         task: the task as the ledger records it.
         columns: the definitions of the job's columns, with their units, as of its submission.
+        quadratic: the shape of a finished fit's log-likelihood, if the fit recorded it.
     """
 
     job: JobStatus
@@ -267,6 +278,7 @@ class JobDetails(msgspec.Struct, frozen=True):
     institution: str = ""
     task: dict[str, Any] = {}
     columns: tuple[ColumnDefinition, ...] = ()
+    quadratic: QuadraticDetails | None = None
 
 
 class StepSummary(msgspec.Struct, frozen=True):

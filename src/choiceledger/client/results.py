@@ -24,6 +24,11 @@ from choiceledger.client.restrictions import (
     list_skewed_moves,
     restrict_estimate,
 )
+from choiceledger.model.likelihood_ratios import (
+    LikelihoodRatio,
+    QuadraticModel,
+    estimate_likelihood_ratio,
+)
 from choiceledger.model.restrictions import RestrictionError
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.intervals import compute_interval
@@ -210,6 +215,11 @@ class FitResult(JobResult, ModelEstimates):
             errors, linear_errors, out=np.ones_like(errors), where=linear_errors > 0
         )
         covariance = np.outer(factors, factors) * self._linear_covariance
+        self._quadratic = details.quadratic and QuadraticModel(
+            np.array(details.quadratic.inverse_hessian, np.float64),
+            np.array(details.quadratic.noise_covariance, np.float64),
+            details.quadratic.hessian_error,
+        )
         ModelEstimates.__init__(self, job, details.model, values, covariance)
         self.standard_errors = dict(zip(job.parameters, errors.tolist(), strict=True))
 
@@ -234,8 +244,10 @@ class RestrictedResult(ModelEstimates):
     Attributes:
         test: the Wald test of all the restrictions together.
         individual_tests: the Wald test of each restriction alone.
-        aic_difference, bic_difference: this model's criterion minus the fit's, with the Wald
-            statistic in place of the likelihood ratio. Negative favours this model.
+        aic_difference, bic_difference: this model's criterion minus the fit's. Negative favours
+            this model. They are NaN if the fit did not record its Hessian.
+        aic_interval, bic_interval: their 95% intervals. One that contains 0 leaves the criterion
+            unresolved. The upper end is infinite if the restrictions are rejected.
         is_accurate: whether the estimates stand in for a fit of this model. If not, warnings says
             why. The tests hold in either case.
     """
@@ -250,9 +262,13 @@ class RestrictedResult(ModelEstimates):
             restrict_estimate(model, fit._values, fit._covariance, [equation]).test
             for equation in restrictions
         )
-        statistic, removed_count = self.test.statistic, self.test.degrees_of_freedom
-        self.aic_difference = statistic - 2 * removed_count
-        self.bic_difference = statistic - math.log(fit.job.cohort_size) * removed_count
+        ratio, removed_count = LikelihoodRatio(), self.test.degrees_of_freedom
+        if fit._quadratic:
+            ratio = estimate_likelihood_ratio(estimate, fit._quadratic)
+        self.aic_difference, self.aic_interval = ratio.compute_criterion(2 * removed_count)
+        self.bic_difference, self.bic_interval = ratio.compute_criterion(
+            math.log(fit.job.cohort_size) * removed_count
+        )
         inaccuracies = list_inaccuracies(
             model, dataclasses.replace(estimate, test=self.test), self.individual_tests
         )
@@ -269,10 +285,10 @@ class RestrictedResult(ModelEstimates):
     def summary(self) -> str:
         """Return the status, warnings, tests and estimates as text."""
         status = "accurate" if self.is_accurate else "INACCURATE: do not use these estimates"
-        criteria = f"AIC {self.aic_difference:+.1f}, BIC {self.bic_difference:+.1f}"
         facts = [
             ("Derived from", f"job {self.job.job_id}, at no charge"),
-            ("Criteria", f"{criteria}; negative favours the restricted model"),
+            ("AIC difference", _format_criterion(self.aic_difference, *self.aic_interval)),
+            ("BIC difference", _format_criterion(self.bic_difference, *self.bic_interval)),
             ("Verdict", status),
             *(("WARNING", text) for text in self.warnings),
         ]
@@ -304,11 +320,20 @@ class RestrictedResult(ModelEstimates):
         """Return what `job restrict --json` prints."""
         names = (
             *("restrictions", "test", "individual_tests", "aic_difference", "bic_difference"),
-            *("is_accurate", "warnings", "parameters"),
+            *("aic_interval", "bic_interval", "is_accurate", "warnings", "parameters"),
         )
-        fields = {name: msgspec.to_builtins(getattr(self, name)) for name in names}
-        return {"job_id": self.job.job_id, **fields}
+        fields = {"job_id": self.job.job_id} | {name: getattr(self, name) for name in names}
+        # JSON has null for NaN and for an infinite end.
+        return msgspec.json.decode(msgspec.json.encode(fields), type=dict[str, Any])
 
     def _require_usable(self) -> None:
         if not self.is_accurate:
             raise JobError(f"{self.warnings[0]}; fit the restricted model to get its estimates")
+
+
+def _format_criterion(value: float, lower: float, upper: float) -> str:
+    if math.isnan(value):
+        return "unresolved, because the fit did not record its Hessian; use `compare`"
+    interval = f"{lower:+.1f} to {upper:+.1f}" if upper < math.inf else f"above {lower:+.1f}"
+    favoured = "favours the fit" if lower > 0 else "favours the restricted model"
+    return f"{value:+.1f} (95%: {interval}), {'unresolved' if lower <= 0 <= upper else favoured}"

@@ -9,17 +9,17 @@ import scipy
 
 from choiceledger.fit.convergence import INTERVAL_Z, check_convergence
 from choiceledger.fit.inference import Inference
+from choiceledger.fit.matrices import pack_triangle
 from choiceledger.fit.nonlinearity import widen_covariance
 from choiceledger.fit.partial_results import compute_partial_factors
 from choiceledger.fit.scaling import LOGNORMAL_UTILITY_RANGE, Mask, Scales
 from choiceledger.fit.session import FitSession
 from choiceledger.fit.tuning import TUNING
-from choiceledger.model.formulas import compute_sandwich_covariance
 from choiceledger.model.structure import Model
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_rho_units_to_epsilon
 from choiceledger.queries.blocks import Release
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import Estimate
+from choiceledger.queries.records import Estimate, QuadraticRecord
 
 # Smaller shares of unusable trips are reported without a warning.
 _MAX_UNUSABLE_SHARE = 0.01
@@ -99,19 +99,40 @@ def convert_inference(
     factors = inference.compute_flat_side_ratios() * partial_factors
     factors /= np.where(is_on_ridge, 1, np.minimum(information_ratios, 1))
     factors[is_unknown] = 1
-    covariance = widen_covariance(inference.covariance, factors)
-    factors = _compute_interval_factors(scales, point, np.sqrt(np.diag(covariance)))
-    covariance = compute_sandwich_covariance(np.diag(factors), covariance)
-    covariance[is_unknown] = covariance[:, is_unknown] = np.nan
+
+    def convert_covariance(matrix: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return matrix widened and in reported units, and the derivatives of those units."""
+        matrix = widen_covariance(matrix, factors)
+        derivatives = _compute_interval_factors(scales, point, np.sqrt(np.diag(matrix)))
+        derivatives[is_unknown] = np.nan
+        return np.outer(derivatives, derivatives) * matrix, derivatives
+
+    covariance, derivatives = convert_covariance(inference.covariance)
+    outage_covariance, quadratic = b"", None
+    # A weight's scale and an atlas's coordinates are not those of the reported log-likelihood.
+    if not (session.atlas or model.weight_column):
+        products = np.outer(derivatives, derivatives)
+        errors = inference.derivatives.negative_hessian.compute_relative_errors()
+        quadratic = QuadraticRecord(
+            pack_triangle(products * inference.inverse_hessian),
+            pack_triangle(products * inference.sampling_covariance),
+            float(np.median(errors)),
+        )
+    # Profile intervals are not sums of variances, so a nonlinear fit keeps the wider ones.
+    if inference.outage_covariance.any() and not session.atlas:
+        answered, _ = convert_covariance(inference.covariance - inference.outage_covariance)
+        covariance, outage_covariance = answered, pack_triangle(covariance - answered)
     return Estimate(
         progress=1.0,
         converged=not is_failed.any(),
         standard_errors=tuple(
             None if math.isnan(item) else math.sqrt(item) for item in np.diag(covariance)
         ),
-        covariance=covariance[np.tril_indices(len(point))].astype("<f8").tobytes(),
+        covariance=pack_triangle(covariance),
         warnings=tuple(warnings),
-        statistics=_list_uncapped_differences(model, inference, factors, ~is_unknown),
+        statistics=_list_uncapped_differences(model, inference, derivatives, ~is_unknown),
+        outage_covariance=outage_covariance,
+        quadratic=quadratic,
     )
 
 

@@ -36,7 +36,9 @@ class Inference:
         newton_point: where the damped Newton step ends. point stops at the trust region's edge.
         unprojected_point: newton_point before its projection onto the points that an atlas has.
         drift: from the first measurement's centre to newton_point.
-        sampling_errors: the part of standard_errors that a non-private fit would have too.
+        sampling_covariance: the part of covariance that a non-private fit would have too.
+        outage_covariance: the part for residents who were in an outage during every measurement.
+        inverse_hessian: the inverse of the negative Hessian of all residents' log-likelihood.
         noise_errors: the part from privacy noise, clipping and the quadratic model. The rest is
             from absent nodes and departures.
         conditional_errors: each parameter's standard error if the others were known.
@@ -56,7 +58,9 @@ class Inference:
     drift: FloatArray
     covariance: FloatArray
     standard_errors: FloatArray
-    sampling_errors: FloatArray
+    sampling_covariance: FloatArray
+    outage_covariance: FloatArray
+    inverse_hessian: FloatArray
     noise_errors: FloatArray
     conditional_errors: FloatArray
     active_fractions: FloatArray
@@ -65,6 +69,10 @@ class Inference:
     uncapped_shift_noise: FloatArray
     optimality_gap: tuple[float, float]
     noise_ratio: float
+
+    @property
+    def sampling_errors(self) -> FloatArray:
+        return np.sqrt(np.diag(self.sampling_covariance))
 
     def compute_flat_side_ratios(self) -> FloatArray:
         """Return the distance to the end of each interval's flatter side, over its half-width.
@@ -127,9 +135,15 @@ def infer_optimum(
         compute_sandwich_covariance(unit_steps, hessian.floor_matrix()), scales.nonzero_fractions
     )
     active_fractions = active_fractions.clip(max=scales.active_fraction * group_fractions)
-    covariance += derivatives.node_absence.compute_covariance(
-        unit_covariance, basis.axes @ inverse * basis.score_scales, active_fractions
+    absence = derivatives.node_absence
+    lasting_share = min(item.releases["score"].absence.outage_share for item in measurements)
+    absence_covariance, answered_covariance = (
+        replace(absence, outage_share=max(share, 0.0)).compute_covariance(
+            unit_covariance, basis.axes @ inverse * basis.score_scales, active_fractions
+        )
+        for share in (absence.outage_share, absence.outage_share - lasting_share)
     )
+    covariance += absence_covariance
     covariance = allow_for_outdated_hessian(
         covariance,
         unit_covariance,
@@ -152,7 +166,9 @@ def infer_optimum(
         drift=centre + step - measurements[0].centre,
         covariance=covariance,
         standard_errors=errors,
-        sampling_errors=np.sqrt(np.diag(unit_covariance) / resident_count),
+        sampling_covariance=unit_covariance / resident_count,
+        outage_covariance=absence_covariance - answered_covariance,
+        inverse_hessian=compute_sandwich_covariance(basis.axes, inverse) / resident_count,
         noise_errors=np.sqrt(
             np.diag(compute_sandwich_covariance(basis.axes @ inverse, noise_covariance))
         ),

@@ -80,6 +80,11 @@ class MatrixEstimate:
         return relative_errors
 
 
+def pack_triangle(matrix: FloatArray) -> bytes:
+    """Return the lower triangle by rows, as an `Estimate` records a symmetric matrix."""
+    return matrix[np.tril_indices(len(matrix))].astype("<f8").tobytes()
+
+
 def unpack_triangle(values: FloatArray) -> FloatArray:
     """Return the symmetric matrix whose lower triangle, by rows, is values."""
     size = math.isqrt(2 * len(values))

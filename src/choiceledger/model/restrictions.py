@@ -34,11 +34,18 @@ class WaldTest(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class RestrictedEstimate:
-    """Arrays follow model.parameters. A parameter that the restrictions fix has variance 0."""
+    """Arrays follow model.parameters. A parameter that the restrictions fix has variance 0.
+
+    Attributes:
+        residuals: for each independent restriction, how far the fit is from satisfying it.
+        residual_loadings: shape (restriction_count, parameter_count), their derivatives.
+    """
 
     values: FloatArray
     covariance: FloatArray
     test: WaldTest
+    residuals: FloatArray
+    residual_loadings: FloatArray
 
 
 def impose_restrictions(
@@ -89,7 +96,9 @@ def impose_restrictions(
     statistic = float(residuals @ precision @ residuals)
     p_value = _compute_p_value(statistic, len(basis), bool(is_boundary.any()))
     test = WaldTest(description, statistic, len(basis), p_value)
-    return RestrictedEstimate(restricted_values, restricted_covariance, test)
+    loadings = np.zeros((len(basis), len(values)))
+    loadings[:, is_free] = basis / errors
+    return RestrictedEstimate(restricted_values, restricted_covariance, test, residuals, loadings)
 
 
 def _solve_constraints(matrix: FloatArray, targets: FloatArray) -> tuple[FloatArray, FloatArray]:

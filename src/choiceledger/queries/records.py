@@ -234,6 +234,20 @@ class QueryPlan(_Record, frozen=True, omit_defaults=True):
         return np.frombuffer(self.candidates, "<f4").reshape(-1, self.parameter_count)
 
 
+class QuadraticRecord(_Record, frozen=True):
+    """The shape of a fit's log-likelihood. Matrices are packed as `Estimate.covariance`.
+
+    Attributes:
+        inverse_hessian: the inverse of the negative Hessian of all residents' log-likelihood.
+        sampling_covariance: the part of the covariance that a non-private fit would have too.
+        hessian_error: the Hessian's relative error along a typical direction.
+    """
+
+    inverse_hessian: bytes
+    sampling_covariance: bytes
+    hessian_error: float
+
+
 class Estimate(_Record, frozen=True, omit_defaults=True):
     """Everything that a read reports about a step, besides the incumbent itself.
 
@@ -250,6 +264,8 @@ class Estimate(_Record, frozen=True, omit_defaults=True):
         intervals: empty, or per parameter the 95% interval, in which None is an unbounded side.
             One without a finite side is symmetric if the parameter has a standard error.
         estimand: names the quantity that the intervals cover.
+        outage_covariance: what covariance must gain to hold for the residents of an outage too.
+        quadratic: the shape of a fit's log-likelihood near the estimate.
     """
 
     progress: float
@@ -263,6 +279,8 @@ class Estimate(_Record, frozen=True, omit_defaults=True):
     usable_resident_count: tuple[float, float] | None = None
     intervals: tuple[tuple[float | None, float | None], ...] = ()
     estimand: str = ""
+    outage_covariance: bytes = b""
+    quadratic: QuadraticRecord | None = None
 
 
 @dataclass(frozen=True)

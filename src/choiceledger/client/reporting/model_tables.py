@@ -210,7 +210,9 @@ def _list_summary_cells(model: ModelEstimates) -> dict[str, _Cell]:
         parameter_count -= model.test.degrees_of_freedom
         cells["Wald statistic"] = _Cell(model.test.statistic, f"{model.test.statistic:.1f}")
         cells["p-value"] = _Cell(model.test.p_value, format_p_value(model.test.p_value))
-        cells["BIC difference"] = _Cell(model.bic_difference, f"{model.bic_difference:.1f}")
+        cells["BIC difference"] = _Cell("unresolved", "unresolved")
+        if model.bic_interval[0] > 0 or model.bic_interval[1] < 0:
+            cells["BIC difference"] = _Cell(model.bic_difference, f"{model.bic_difference:.1f}")
     else:
         status = tables.describe_convergence(job)
         if is_resolved("log_likelihood", job):

@@ -122,10 +122,25 @@ def format_job(job: JobStatus, truth: Mapping[str, float] | None = None) -> str:
             for row, (name, parameter) in zip(rows[1:], job.parameters.items(), strict=True):
                 row.append(format_number(truth[name], parameter.standard_error))
         sections.append(format_table(rows))
+        sections += _format_all_residents(job.parameters)
     for table in create_result_tables(job):
         text = format_table(table.rows, table.text_column_count)
         sections.append("\n".join([table.title, text, *table.footnotes]))
     return "\n\n".join(sections)
+
+
+def _format_all_residents(parameters: Mapping[str, ParameterEstimate]) -> list[str]:
+    """Return a section with the intervals that allow for an outage's residents, if any does."""
+    rows, note = [("Parameter", "95% lower", "95% upper")], ""
+    for name, parameter in parameters.items():
+        if interval := parameter.all_residents:
+            lower, upper = (
+                format_number(limit, parameter.standard_error)
+                for limit in (interval.lower, interval.upper)
+            )
+            rows.append((name, lower, upper))
+            note = f"These hold if {interval.assumption}."
+    return [f"For all eligible residents\n{format_table(rows)}\n{note}"] if note else []
 
 
 def format_submission_time(job: JobSummary) -> str:

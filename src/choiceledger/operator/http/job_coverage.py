@@ -69,8 +69,9 @@ def list_coverage_warnings(job: Job, coverage: api.Coverage) -> list[str]:
     elif outage_share * math.sqrt(most_count) > 1:
         warnings.append(
             f"unusual absence: up to {outage_share:.1%} of the eligible residents were missing in "
-            "a way that the presence histories do not predict, so the intervals are widened. "
-            "Repeat the job when they are back, or when new nodes have run for a day"
+            "a way that the presence histories do not predict, so the intervals for all eligible "
+            "residents are widened. Repeat the job when they are back, or when new nodes have run "
+            "for a day"
         )
     if coverage.not_expected > tolerance:
         warnings.append(
@@ -92,7 +93,7 @@ def _describe_allowance(job: Job) -> str:
     return (
         "The release that ran this job did not widen its intervals, so they may not cover",
         "The intervals are widened to cover at most",
-        "The intervals are widened to cover at most twice",
+        "The intervals for all eligible residents are widened to cover at most twice",
     )[job.rules.outage_deviation_count]
 
 

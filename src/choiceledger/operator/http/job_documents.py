@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from choiceledger.api import jobs as api
 from choiceledger.dictionary.records import Dictionary
@@ -15,7 +16,7 @@ from choiceledger.model.recorded_correlations import list_implied_pairs
 from choiceledger.operator.http.job_coverage import create_coverage, list_coverage_warnings
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 from choiceledger.privacy.units import RHO_UNIT
-from choiceledger.queries.intervals import compute_interval
+from choiceledger.queries.intervals import INTERVAL_Z, compute_interval
 from choiceledger.queries.records import CalibrationTask, Estimate, FitTask
 from choiceledger.queries.results import (
     Estimand,
@@ -77,17 +78,12 @@ def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
     step = job.steps[-1] if job.steps else None
     parameters = {}
     if values := get_parameters(job):
-        names = job.submission.parameter_names
-        standard_errors = estimate.standard_errors or (None,) * len(names)
-        intervals = estimate.intervals or ((None, None),) * len(names)
-        parameters = {
-            name: api.ParameterEstimate(value, error, *compute_interval(name, value, error, pair))
-            for name, value, error, pair in zip(
-                names, values, standard_errors, intervals, strict=True
-            )
-        }
-    warnings = estimate.warnings
+        parameters = _collect_parameters(estimate, job.submission.parameter_names, values)
+    warnings, estimand = estimate.warnings, estimate.estimand
     if coverage := create_coverage(job):
+        if estimand and coverage.unreachable and isinstance(job.submission.task, FitTask):
+            share = 1 - coverage.unreachable
+            estimand += f", for the {share:.1%} of the eligible residents whose nodes answered"
         warnings = (*list_coverage_warnings(job, coverage), *warnings)
     if job.missing_column_count:
         warnings += (describe_missing_columns(job.missing_column_count),)
@@ -110,7 +106,7 @@ def create_status(job: Job, step_hash: bytes) -> api.JobStatus:
         usable_resident_count=api.Statistic(*usable_count) if usable_count else None,
         tables=estimate.tables,
         coverage=coverage,
-        estimand=estimate.estimand,
+        estimand=estimand,
         diary_version=(step and job.population.diary_version) or None,
     )
 
@@ -126,16 +122,27 @@ def create_details(
     if only_dictionary:
         columns = tuple(only_dictionary.find_column(item.name) or item for item in columns)
     task = job.submission.task
-    triangle = np.frombuffer((job.estimate or _NO_ESTIMATE).covariance, "<f8")
+    estimate = job.estimate or _NO_ESTIMATE
     return api.JobDetails(
         create_status(job, step_hash),
         get_model_text(job),
-        unpack_triangle(triangle).tolist(),
+        _unpack_matrix(estimate.covariance).tolist(),
         job.submission.researcher,
         job.submission.institution,
         msgspec.to_builtins(task),
         columns,
+        create_quadratic_details(estimate),
     )
+
+
+def create_quadratic_details(estimate: Estimate) -> api.QuadraticDetails | None:
+    if not (record := estimate.quadratic):
+        return None
+    noise = _unpack_matrix(estimate.covariance) - _unpack_matrix(record.sampling_covariance)
+    if estimate.outage_covariance:
+        noise += _unpack_matrix(estimate.outage_covariance)
+    inverse_hessian = _unpack_matrix(record.inverse_hessian)
+    return api.QuadraticDetails(inverse_hessian.tolist(), noise.tolist(), record.hessian_error)
 
 
 def create_step_page(job: Job, first_step: int, max_step_count: int) -> api.StepPage:
@@ -162,6 +169,36 @@ def create_step_page(job: Job, first_step: int, max_step_count: int) -> api.Step
     return api.StepPage(
         job.submission.parameter_names, steps, next_step if next_step <= len(job.steps) else None
     )
+
+
+def _unpack_matrix(triangle: bytes) -> NDArray[np.float64]:
+    return unpack_triangle(np.frombuffer(triangle, "<f8"))
+
+
+def _collect_parameters(
+    estimate: Estimate, names: Sequence[str], values: Sequence[float]
+) -> dict[str, api.ParameterEstimate]:
+    errors = estimate.standard_errors or (None,) * len(names)
+    intervals = estimate.intervals or ((None, None),) * len(names)
+    variances = np.diag(_unpack_matrix(estimate.outage_covariance)).tolist() or [0] * len(names)
+    parameters = {}
+    for name, value, error, recorded, variance in zip(
+        names, values, errors, intervals, variances, strict=True
+    ):
+        lower, upper = compute_interval(name, value, error, recorded)
+        all_residents = None
+        if variance > 0 and lower is not None and upper is not None:
+            margin = INTERVAL_Z * math.sqrt(variance)
+            wider = (
+                value - math.hypot(value - lower, margin),
+                value + math.hypot(upper - value, margin),
+            )
+            limits = compute_interval(name, value, error, wider)
+            all_residents = api.AllResidentsInterval(
+                limits[0] or 0.0, wider[1], describe_absence_assumption("fit")
+            )
+        parameters[name] = api.ParameterEstimate(value, error, lower, upper, all_residents)
+    return parameters
 
 
 def _collect_statistics(estimate: Estimate, kind: str) -> dict[str, api.Statistic]:

@@ -160,8 +160,12 @@ def _get_fitted_model(call: Call, job_id: str) -> records.FittedModel:
     check_units(job_id, columns, state.dictionary)
     shortfall = estimate.statistics.get("log_likelihood_shortfall", (0.0, 0.0))
     values = tuple(get_parameters(job))
+    covariance = estimate.covariance
+    if estimate.outage_covariance:  # The analysis may include the residents that the fit missed.
+        parts = covariance, estimate.outage_covariance
+        covariance = np.add(*(np.frombuffer(part, "<f8") for part in parts)).tobytes()
     fit = records.FittedModel(
-        model_text, values, shortfall, estimate.covariance, job_id, job.steps[-1].cohort_size
+        model_text, values, shortfall, covariance, job_id, job.steps[-1].cohort_size
     )
     if fit.covariance and estimate.standard_errors:
         errors = np.sqrt(np.diag(unpack_covariance(fit)).clip(0))
