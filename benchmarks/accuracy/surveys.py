@@ -161,6 +161,12 @@ def run_trial(name, resident_count, seed, epsilon, use_cluster, overrides):
     }
 
 
+def is_within_forecast(record):
+    """Return whether the range of `plan` holds the fit's median width."""
+    lower, upper = record.get("forecast", (math.nan, math.nan))
+    return lower <= np.median(record["widths"]) <= upper
+
+
 def summarize_trials(records):
     """Error ratios and widths are medians over the specifications of their own medians."""
     converged = [item for item in records if item["converged"]]
@@ -177,6 +183,7 @@ def summarize_trials(records):
         z = [np.abs(np.divide(item["errors"], item["widths"])) for item in converged]
         summary += f", width {compute_median(converged, lambda item: item['widths']):.2f}"
         summary += f", coverage {np.mean([np.mean(item < INTERVAL_Z) for item in z]):6.1%}"
+        summary += f", in forecast {np.mean(list(map(is_within_forecast, converged))):4.0%}"
         summary += f", gross errors {sum(item.max() > GROSS_ERROR_Z for item in z)}"
     return summary + f", warned {sum(bool(item['warnings']) for item in converged)}"
 
@@ -226,7 +233,11 @@ def main(
                 for name in () if ablation else names:
                     selected = [item for item in records if item["name"] == name]
                     click.echo(f"{count:7} {name:32} {summarize_trials(selected)}")
-                    counts |= count_covering_fits(selected, compute_estimand(name, count, epsilon))
+                    shifts = compute_estimand(name, count, epsilon)
+                    counts |= (coverages := count_covering_fits(selected, shifts))
+                    if shares := [x / total for x, total in coverages.values() if total]:
+                        text = f"covers the capped estimate {np.mean(shares):6.1%}"
+                        click.echo(f"{'':40} {text}, at worst {min(shares):.0%}")
                 click.echo(f"{count:7} {ablation or 'all':32} {summarize_trials(records)}")
                 if output_file and not ablation:
                     output_file.writelines(json.dumps(record) + "\n" for record in records)

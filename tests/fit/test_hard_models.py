@@ -305,5 +305,5 @@ def test_zero_standard_deviation_converges_with_many_residents():
 def test_fit_without_usable_trips_stops_early_and_says_so():
     diaries = replace_columns(choice=np.full(RESIDENT_COUNT * TRIP_COUNT, 7.0))
     result = run_job(LOGIT_TASK, diaries, 1.0, 0)
-    assert result.estimate.warnings[0].startswith("too few usable trips")
+    assert result.estimate.warnings[0].startswith("too few residents have usable trips")
     assert result.spent_share < 0.1

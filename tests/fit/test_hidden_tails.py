@@ -106,8 +106,8 @@ def test_interval_covers_the_capped_estimate_with_ten_extreme_residents(seed):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_interval_allows_for_a_group_of_outliers_that_no_single_layer_shows(seed):
-    """The 90 outliers exceed the 60 capped residents, so they move the capped estimate too."""
-    diaries = create_outliers(90)
+    """The 110 outliers exceed the 80 capped residents, so they move the capped estimate too."""
+    diaries = create_outliers(110)
     result = run_job(LOGIT_TASK, diaries, 1.0, seed)
     errors = np.abs(result.parameters - fit_pooled_logit(diaries).estimates)
     assert not (errors > INTERVAL_Z * result.standard_errors).any()

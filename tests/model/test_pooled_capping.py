@@ -69,7 +69,7 @@ def test_cap_removes_an_outliers_influence_on_a_mixed_logit():
 
 
 @pytest.mark.parametrize(
-    ("epsilon", "resident_count", "expected"), [(1, 20_000, 60), (1, 752, 37), (100, 20_000, 1)]
+    ("epsilon", "resident_count", "expected"), [(1, 20_000, 80), (1, 752, 37), (100, 20_000, 2)]
 )
 def test_capped_count_follows_the_budget(epsilon, resident_count, expected):
     rho_units = convert_epsilon_to_rho_units(epsilon, 1e-7)

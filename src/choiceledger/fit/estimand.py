@@ -7,7 +7,8 @@ import math
 
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 
-_CAPPED_COUNT_AT_EPSILON_1 = 60
+# About the smallest separate group that a fit detects (journal/clipped-mean.md).
+_CAPPED_COUNT_AT_EPSILON_1 = 80
 _MIN_RESIDENTS_PER_CAPPED_RESIDENT = 20
 
 

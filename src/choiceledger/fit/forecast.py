@@ -20,8 +20,11 @@ from choiceledger.queries.records import FitTask, JobContext
 _TYPICAL_SEARCH_ROUND_COUNT = 3
 _TYPICAL_OTHER_ITERATION_COUNT = 10
 _TYPICAL_SCORE_SHARE = 0.6
-_TYPICAL_CLIP_NORM = 2.2
+_TYPICAL_CLIP_NORM = 2.4
 _TYPICAL_MIN_SHARE = 0.3
+# The upper end of the range. Real surveys have caps of up to 6 times the typical clip norm, and a
+# bias bound that exceeds the noise (journal/underfunded-fits.md).
+_HEAVY_BULK_RATIO, _HEAVY_TAIL_RATIO = 36.0, 2.5
 
 _NOTE = (
     "The error cannot be known in advance, because it depends on the most extreme diaries and a "
@@ -65,9 +68,8 @@ def forecast_fit(task: FitTask, context: JobContext) -> Forecast:
     variance /= share
     # With a tail index of 2, the last detectable layer has a squared knot near the cohort size
     # over sum_noise, so its variance is sum_noise times the sampling variance at any cohort size.
-    # About half of the coefficients have skewed scores, and so the allowance for a light tail.
-    allowance = min(variance, 9 / 16 * (1 + variance)) / 2
-    ratios = tuple(math.sqrt(1 + variance + x) for x in (allowance, max(allowance, sum_noise)))
+    heavy_variance = _HEAVY_BULK_RATIO * variance + _HEAVY_TAIL_RATIO * sum_noise
+    ratios = math.sqrt(1 + variance), math.sqrt(1 + heavy_variance)
 
     round_count = _TYPICAL_SEARCH_ROUND_COUNT + TUNING.estimation_round_count
     step_count = _TYPICAL_OTHER_ITERATION_COUNT + round_count * count_iterations(session, True)

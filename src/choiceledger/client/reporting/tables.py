@@ -197,8 +197,9 @@ def format_plan(plan: Plan) -> str:
             rows.append(("Precision", plan.precision_note or ""))
         else:
             precision = (
-                f"standard errors {plan.standard_error_ratio:.2f} times those of a non-private "
-                f"fit, as in a survey of {plan.effective_resident_count:,} people"
+                f"standard errors {plan.standard_error_ratio:.2f} to "
+                f"{plan.heavy_tail_error_ratio or plan.standard_error_ratio:.2f} times those of a "
+                f"non-private fit, as in a survey of up to {plan.effective_resident_count:,} people"
             )
             rows.append(("Spending", f"about {plan.budget_share:.0%} of this job's budget"))
             rows += [("Precision", precision), ("", plan.precision_note or "")]
