@@ -9,6 +9,7 @@ in that order (`numpy.packbits`), so each node's part of a batch is a whole numb
 A field is added at the end of a message, with a default. An earlier release ignores it.
 """
 
+import zlib
 from typing import Annotated
 
 import msgspec
@@ -305,6 +306,7 @@ class CommittedQuery(msgspec.Struct, frozen=True, array_like=True):
     job_payload is empty for a node that holds the entry with job_hash. open_predecessor_index is
     that of the job's oldest open query if it precedes this one, and otherwise 0. Answers and
     partial sums are packed in word_format. version_index selects among a node's retained_versions.
+    checksum is the leader's result of compute_checksum.
     """
 
     view_id: bytes
@@ -317,11 +319,17 @@ class CommittedQuery(msgspec.Struct, frozen=True, array_like=True):
     word_format: WordFormat = UNPACKED_FORMAT
     calibration: WeightCalibration = WeightCalibration()
     version_index: int = 0
+    checksum: int | None = None
 
     @property
     def oldest_open_index(self) -> int:
         """The job's queries below this index need no more answers."""
         return self.open_predecessor_index or self.index
+
+    def compute_checksum(self, entry: QueryOpened) -> int:
+        """Cover what decides a node's vectors. Those of a corrupt query would pass their checks."""
+        fields = entry, self.job_payload, self.calibration, self.version_index
+        return zlib.crc32(encode_message(fields))
 
     def split_candidates(self) -> tuple["CommittedQuery", bytes]:
         """Return the query and the packed_candidates of a NodeQuery."""

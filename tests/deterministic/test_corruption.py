@@ -11,7 +11,7 @@ import pytest
 from choiceledger.ledger import entries
 from choiceledger.ledger.faults import FaultKind
 from choiceledger.ledger.jobs import Job, JobState
-from choiceledger.protocol import FaultNotice
+from choiceledger.protocol import FaultNotice, NodeQuery
 from tests.deterministic import bit_flips
 from tests.deterministic.bit_flips import SITES, arm_flips
 from tests.deterministic.flip_run import run_flip
@@ -39,6 +39,12 @@ def finish_job(system: System, job: Job) -> None:
 
 def break_process(system: System, site_name: str, process_name: str = ""):
     return arm_flips(system, site_name, Random(0), math.inf, process_name=process_name)
+
+
+def flip_sign(value, _random):
+    content = bytearray(value)
+    content[7] ^= 128
+    return bytes(content) if isinstance(value, bytes) else np.frombuffer(content, value.dtype)
 
 
 def list_faults(system: System) -> list[tuple[str, str]]:
@@ -111,6 +117,43 @@ def test_nodes_leave_a_faulty_relay(site_name):
     assert get_quarantined_names(system) == {"relay-0"}
     assert {node.relay.name for node in system.nodes} == {"relay-1"}
     assert job.steps[-1].node_count == len(system.nodes)
+
+
+@pytest.mark.parametrize(
+    "site_name", ["leader: unmasked sum", "leader: planner's input", "leader: proposed step"]
+)
+def test_another_leader_makes_the_step_that_a_faulty_one_cannot(site_name):
+    system = start_system()
+    leader = system.wait_for_leader()
+    # The highest bit of the first word is never harmless.
+    flip = mock.patch.object(bit_flips, "flip_bit", flip_sign)
+    with flip, break_process(system, site_name, leader.name):
+        finish_job(system, submit_job(system))
+    assert list_faults(system) == [(leader.name, FaultKind.LEADER)] * 2
+    assert system.wait_for_leader() is not leader
+
+
+def test_node_declines_a_query_whose_candidates_were_corrupted():
+    """The promise checker would find the sums of other candidates."""
+    system = start_system()
+    send_message = system.send_message
+
+    def corrupt_query(sender, recipient, message):
+        if (
+            isinstance(message, NodeQuery)
+            and not list_faults(system)
+            and recipient.name == "node-0"
+        ):
+            payload = message.query.payload.replace(b"\0\0\x80\x3f", b"\0\0\x80\x7e", 1)
+            assert payload != message.query.payload
+            query = msgspec.structs.replace(message.query, payload=payload)
+            message = msgspec.structs.replace(message, query=query)
+        send_message(sender, recipient, message)
+
+    system.send_message = corrupt_query
+    system.promises.record_flip("node-0", "")
+    finish_job(system, submit_job(system))
+    assert list_faults(system)[0] == ("node-0", FaultKind.TRANSFER)
 
 
 def test_last_relay_stays_in_use():

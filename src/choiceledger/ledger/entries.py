@@ -341,7 +341,10 @@ class AbsentNodesListed(_Record, frozen=True):
 
 
 class FaultRecorded(_Record, frozen=True):
-    """A check has found a fault of the node, relay or operator with name. kind is a FaultKind."""
+    """A check has found a fault of the node, relay or operator with name. kind is a FaultKind.
+
+    query_index is the last applied index if the leader has failed in an attempt to make a step.
+    """
 
     name: str
     kind: str

@@ -31,7 +31,7 @@ class FaultKind(StrEnum):
 _DESCRIPTIONS: dict[str, str] = {
     FaultKind.ANSWER: "its own check found a corrupt sum, noise or mask",
     FaultKind.KNOWN_ANSWER: "it computed a wrong result for the known-answer diary",
-    FaultKind.TRANSFER: "an answer was corrupted between a node's check and its relay's",
+    FaultKind.TRANSFER: "a query or an answer was corrupted between a relay and a node",
     FaultKind.PARTIAL_SUM: "its sum of answers was corrupt",
     FaultKind.MASK_SHARE: "its share of a mask was corrupt",
     FaultKind.LEADER: "as the leader, it corrupted a sum",

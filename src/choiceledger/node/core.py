@@ -295,6 +295,10 @@ class NodeCore:
         ):
             self._send(_create_decline(message))
             return
+        if committed.checksum not in (None, message.query.compute_checksum(entry)):
+            self._send(FaultReport(FaultKind.TRANSFER, committed.index))
+            self._send(_create_decline(message))
+            return
         accepted = readiness.session.accepted_indices.setdefault(entry.job_id, AcceptedIndices())
         accepted.add_index(committed.index, committed.oldest_open_index)
         queries[committed.index] = _Query(message, entry, readiness)

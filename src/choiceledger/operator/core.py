@@ -142,7 +142,7 @@ class OperatorCore:
         self._planners = PlannerCache(
             self.ledger, environment.workers[WorkerKind.PLANNER], self._report_own_fault
         )
-        self._fault_log = OwnFaultLog(self.ledger)
+        self._fault_log = OwnFaultLog(self.ledger, environment.read_wall_clock_ms)
         self._snapshot_server = SnapshotServer(
             self.ledger, environment.snapshot_store, environment.send_to_operator
         )
@@ -315,7 +315,7 @@ class OperatorCore:
     def _report_own_fault(self, query_index: int) -> None:
         logger.error("The sums of query %d reached this operator's planner corrupt", query_index)
         if self._tasks:
-            self._tasks.faults.record_own_fault(query_index)
+            self._tasks.faults.record_own_fault()
 
     def _read_agreed_time_ms(self) -> int | None:
         """During a replay, the state's members are not those whose clocks count."""

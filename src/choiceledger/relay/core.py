@@ -55,7 +55,7 @@ _NO_VIEW = View(0, b"", ())
 _ISOLATED_VIEW = View(0, b"", (), is_isolated=True)
 # Every operator sends an OperatorList every 2 s.
 _OPERATOR_TIMEOUT_MS = 3000
-# Corrupt answers from two nodes within this time count against the relay.
+# Corrupt transfers with two nodes within this time count against the relay.
 _COMMON_CAUSE_WINDOW_MS = 3_600_000
 
 
@@ -106,7 +106,7 @@ class RelayCore:
         self._aggregations: dict[bytes, Aggregation] = {}
         self._oldest_open_indices: dict[str, int] = {}
         self._stragglers: dict[str, Stragglers] = {}
-        # The sender and the time of the latest corrupt answer.
+        # The node and the time of the latest corrupt transfer.
         self._last_corruption = "", -math.inf
 
     def advance_clock(self, now_ms: float) -> None:
@@ -153,6 +153,8 @@ class RelayCore:
                 self._set_mirrored(name, node.timing.needs_mirror)
             case HistoryRequest():
                 self._send_to_leader(replace(message, node_name=name))
+            case FaultReport(FaultKind.TRANSFER):
+                self._report_corrupt_transfer(name, message.query_index)
             case FaultReport() if message.kind in (FaultKind.ANSWER, FaultKind.KNOWN_ANSWER):
                 self._send_to_leader(replace(message, node_name=name))
             case SyncRequest():
@@ -319,7 +321,7 @@ class RelayCore:
     def _handle_answer(self, name: str, answer: NodeAnswer) -> None:
         aggregation = self._aggregations.get(answer.query_hash)
         if aggregation and aggregation.is_corrupt(name, answer):
-            self._report_corrupt_answer(name, aggregation.batch.query.index)
+            self._report_corrupt_transfer(name, aggregation.batch.query.index)
             if aggregation.admit_repeat(name):
                 self._send_query(name, aggregation.pending[name].query)
                 return
@@ -335,12 +337,12 @@ class RelayCore:
         if aggregation:
             self._report_if(aggregation.add_answer(name, answer), aggregation)
 
-    def _report_corrupt_answer(self, name: str, query_index: int) -> None:
-        """The node checked the answer too, so the fault is in either's memory since then.
+    def _report_corrupt_transfer(self, name: str, query_index: int) -> None:
+        """A corrupt query or answer may be due to the node's memory or to the relay's.
 
         A faulty relay would otherwise have its nodes quarantined one by one.
         """
-        logger.warning("The answer of node %s to query %d is corrupt", name, query_index)
+        logger.warning("Query %d, or its answer, is corrupt at node %s", query_index, name)
         (last_name, last_ms), now_ms = self._last_corruption, self._clock.elapsed_ms
         is_own_fault = name != last_name and now_ms < last_ms + _COMMON_CAUSE_WINDOW_MS
         self._last_corruption = name, now_ms

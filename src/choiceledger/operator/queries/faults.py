@@ -33,8 +33,8 @@ def describe_history(name: str, history: FaultHistory) -> str:
 class OwnFaultLog:
     """Logs the faults that the ledger records against this operator, whoever leads."""
 
-    def __init__(self, ledger: LocalLedger) -> None:
-        self._ledger = ledger
+    def __init__(self, ledger: LocalLedger, read_wall_clock_ms: Callable[[], int]) -> None:
+        self._ledger, self._read_wall_clock_ms = ledger, read_wall_clock_ms
         self._logged_count = 0
 
     def tick(self) -> None:
@@ -42,7 +42,8 @@ class OwnFaultLog:
         history = self._ledger.state.faults.histories.get(name)
         if history and history.fault_count != self._logged_count:
             self._logged_count = history.fault_count
-            logger.error("%s", describe_history(name, history))
+            if self._read_wall_clock_ms() < history.repeat_deadline_ms:
+                logger.error("%s", describe_history(name, history))
 
 
 class FaultRecorder:
@@ -66,8 +67,13 @@ class FaultRecorder:
         if self._ledger.state.faults.is_new_fault(name, query_index):
             self._kinds.setdefault((name, query_index), kind)
 
-    def record_own_fault(self, query_index: int) -> None:
-        self.record_fault(self._ledger.replica.name, FaultKind.LEADER, query_index)
+    def record_own_fault(self, query_index: int | None = None) -> None:
+        """Without query_index, each attempt counts, as it must where a query cannot end otherwise.
+
+        The leader is then quarantined, and another one makes the step.
+        """
+        index = query_index or self._ledger.state.applied_index
+        self.record_fault(self._ledger.replica.name, FaultKind.LEADER, index)
 
     def handle_report(self, relay_name: str, report: FaultReport) -> None:
         if not report.node_name or report.node_name in self._ledger.state.registry.nodes_by_name:

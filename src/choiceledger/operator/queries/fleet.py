@@ -90,7 +90,7 @@ class Fleet:
         self._relays: dict[str, _Relay] = {}
         self._assignments: dict[str, Assignment] = {}
         self._assigned_revision: _Revision | None = None
-        self._excluded_relay_names = frozenset[str]()
+        self._quarantined_names = self._excluded_relay_names = frozenset[str]()
         self._padded_rosters: dict[int, tuple[int, NDArray[np.intp]]] = {}
         # By node name: when a node that is not ready was last heard, and when one was last slow.
         self._heard_ms: dict[str, float] = {}
@@ -150,7 +150,7 @@ class Fleet:
         for name, relay in list(self._relays.items()):
             if now_ms > relay.heard_ms + relay.silence.timeout_ms:
                 self.remove_relay(name)
-        self._exclude_quarantined_relays()
+        self._apply_quarantines()
         if now_ms >= self._view_sent_ms + _VIEW_INTERVAL_MS:
             self._broadcast_view()
             self._update_summary(self.summary.ready_node_count, self.summary.ready_resident_count)
@@ -294,9 +294,12 @@ class Fleet:
     def _record_heard_time(self, name: str, heard_ms: float) -> None:
         self._heard_ms[name] = max(heard_ms, self._heard_ms.get(name, heard_ms))
 
-    def _exclude_quarantined_relays(self) -> None:
-        """They stay in use while there is no other relay. Their sums are checked all the same."""
+    def _apply_quarantines(self) -> None:
+        """A node counts as silent from then on. A relay stays in use while there is no other."""
         names = self._ledger.state.faults.quarantined_names
+        for name in names - self._quarantined_names:
+            self._record_heard_time(name, self._ledger.now_ms)
+        self._quarantined_names = names
         self._excluded_relay_names = names if self._relays.keys() - names else frozenset()
         for name in self._relays.keys() & self._excluded_relay_names:
             self.remove_relay(name)

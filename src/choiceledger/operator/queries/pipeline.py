@@ -98,6 +98,8 @@ class QueryPipeline:
         self._opened_ms = 0.0
         # When the next query may open, unless more nodes become ready before.
         self._resume_ms = 0.0
+        # When a step may be proposed again after a corrupt one, so that those cannot fill the log.
+        self._unmask_ms = 0.0
 
     def record_reply(self, relay_name: str, reply: QueryProgress | PartialSum) -> None:
         for run in self._runs.values():
@@ -142,8 +144,8 @@ class QueryPipeline:
                 logger.error("Entry %d is invalid: %s", outcome.index, outcome.message)
                 self.invalid_message = outcome.message
             elif outcome.error is ErrorCode.CORRUPT:
-                assert isinstance(entry, entries.CohortSealed | entries.StepCommitted)
-                self._context.faults.record_own_fault(entry.query_index)
+                self._context.faults.record_own_fault()
+                self._unmask_ms = self._ledger.now_ms + _MIN_BACKOFF_MS
 
         self.proposed_index = self._ledger.propose(entry, record_outcome)
         return self.proposed_index
@@ -349,7 +351,8 @@ class QueryPipeline:
         """Propose and return the query's step, once its shares and its planner's result are in."""
         shares, planners = self._runs[query.index].shares, self._context.planners
         assert shares is not None
-        if shares.is_complete and planners.is_computing(job):
+        is_planning = shares.is_complete and planners.is_computing(job)
+        if is_planning or self._ledger.now_ms < self._unmask_ms:
             return None
         if sums := shares.unmask_sum(job, seal):
             if step := planners.create_step(job, sums, time_ms):

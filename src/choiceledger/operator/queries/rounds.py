@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Callable
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from choiceledger.ledger.absences import Absences, classify_absences
@@ -106,6 +107,7 @@ class SumCollection:
             calibration,
             version_index=job.population.version_index,
         )
+        committed = replace(committed, checksum=committed.compute_checksum(query.entry))
         self._unanswered: dict[str, QueryBatch] = {}
         for relay_name, assignment in self._assignments.items():
             self._unanswered[relay_name] = batch = QueryBatch(
@@ -226,7 +228,7 @@ class SumCollection:
     def _is_intact(self, relay_name: str, partial: PartialSum) -> bool:
         batch = self._unanswered[relay_name]
         sizes = len(partial.has_answered), len(partial.included)
-        if sizes != (len(batch.nodes), len(batch.eligibility)):
+        if sizes != (len(batch.nodes), len(batch.eligibility)) or max(partial.has_answered) > 1:
             return False
         nodes = itertools.compress(batch.nodes, partial.has_answered)
         checksum = compute_session_checksum([session_index for _, session_index, _ in nodes])

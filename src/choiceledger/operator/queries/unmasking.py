@@ -103,7 +103,7 @@ class ShareCollection:
         """Return why `unmask_sum` will give no result, or an empty string."""
         has_timed_out = self._unreachable_tick_count >= _SHARE_TIMEOUT_TICK_COUNT
         if self._recomputation_count:
-            is_final = has_timed_out or not self._awaited
+            is_final = not self._has_new_shares and (has_timed_out or not self._awaited)
             return "the check words do not match the sums" if is_final else ""
         is_lost = has_timed_out or not all(self._awaited.values())
         return "the mask keys are lost" if is_lost else ""
@@ -157,19 +157,32 @@ class ShareCollection:
         """Return the sums of the job's sealed query, or None while no valid ones are known."""
         if self._has_new_shares and all(self._shares.values()):
             masked_sum = self._read_masked_sum(seal)
-            for attempt, shares in enumerate(self._generate_choices()):
+            for shares in self._generate_choices():
                 rows = np.frombuffer(b"".join(shares), "<u8").reshape(len(shares), -1)
                 sums = self._extend_signs(masked_sum - rows.sum(axis=0)).tobytes()
                 if has_valid_check_words(job, sums):
-                    if attempt or self._recomputation_count:
-                        self._record_faults(shares)
+                    self._record_faults(shares)
                     return sums
+                if not self._is_difference(sums, masked_sum, rows):
+                    self._faults.record_own_fault()
+                    return None
             self._has_new_shares = False
         if not self._awaited and self._recomputation_count < _MAX_RECOMPUTATION_COUNT:
             self._recomputation_count += 1
             self._awaited = {key: list(names) for key, names in self._holders.items() if names}
             self._request_awaited_shares()
         return None
+
+    def _is_difference(
+        self, sums: bytes, masked_sum: NDArray[np.uint64], shares: NDArray[np.uint64]
+    ) -> bool:
+        """Check the leader's own subtraction, whose failure must not void a query."""
+        words, word_format = np.frombuffer(sums, "<i8"), derive_word_format(self._query)
+        bit_count = word_format.shift + 8 * word_format.byte_count
+        errors = words.view(np.uint64) + shares.sum(axis=0) - masked_sum
+        errors[: word_format.packed_count] <<= 64 - bit_count
+        signs = words[: word_format.packed_count] >> (bit_count - 1)
+        return not errors.any() and bool(((signs == 0) | (signs == -1)).all())
 
     def _read_masked_sum(self, seal: Seal) -> NDArray[np.uint64]:
         """Read the seal from the log if the state's copy of it has become corrupt."""
@@ -188,6 +201,8 @@ class ShareCollection:
         """Yield one share per key: the most common, then the newest without each operator's."""
         candidates = [shares[::-1] for shares in self._shares.values()]
         yield [Counter(s.words for s in shares).most_common(1)[0][0] for shares in candidates]
+        if not self._recomputation_count:
+            return
         for name in ("", *self._query.operator_keys):
             yield [
                 next((s for s in shares if s.sender_name != name), shares[0]).words
@@ -195,16 +210,16 @@ class ShareCollection:
             ]
 
     def _record_faults(self, valid_shares: list[bytes]) -> None:
-        """If every share is right, the leader's own subtraction has failed."""
         names = {
             share.sender_name if zlib.crc32(share.words) == share.crc else ""
             for shares, valid in zip(self._shares.values(), valid_shares, strict=True)
             for share in shares
-            if self._extend_signs(
+            if share.words is not valid
+            and self._extend_signs(
                 np.frombuffer(share.words, "<u8") - np.frombuffer(valid, "<u8")
             ).any()
         }
-        for name in sorted(names) or [""]:
+        for name in sorted(names):
             if name:
                 self._faults.record_fault(name, FaultKind.MASK_SHARE, self._query.index)
             else:
