@@ -3,7 +3,7 @@
     python -m tests.deterministic.flip_benchmark --seeds 1000:2000 --processes 3
 
 A job that commits a wrong sum, blames a process that had no part in it, or does not finish, fails.
-A flip without a recorded fault was harmless, like one in a bit that packing drops.
+Most flips without a recorded fault have no effect, like one in a bit that packing drops.
 """
 
 import multiprocessing
@@ -13,7 +13,7 @@ import click
 
 from tests.deterministic.flip_run import FlipResult, run_flip
 
-_COLUMNS = "flips", "named", "named sender", "harmless", "repeated query", "cost budget"
+_COLUMNS = "flips", "named", "named sender", "unrecorded", "repeated query", "cost budget"
 
 
 def try_flip(seed: int) -> FlipResult | str:
