@@ -34,6 +34,7 @@ from choiceledger.privacy.word_packing import WordFormat, choose_word_format, su
 from choiceledger.protocol import (
     AnswerCounts,
     CommittedQuery,
+    NodeQuery,
     OperatorToRelay,
     PartialSum,
     QueryBatch,
@@ -107,7 +108,8 @@ class SumCollection:
             calibration,
             version_index=job.population.version_index,
         )
-        committed = replace(committed, checksum=committed.compute_checksum(query.entry))
+        checksum = committed.compute_checksum(NodeQuery(committed, 0, b"").decode_entry())
+        committed = replace(committed, checksum=checksum)
         self._unanswered: dict[str, QueryBatch] = {}
         for relay_name, assignment in self._assignments.items():
             self._unanswered[relay_name] = batch = QueryBatch(
