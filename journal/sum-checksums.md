@@ -122,4 +122,6 @@ nodes repeats the query. The sites are this project's choice, and a simulation h
 - **That a first version which lost no budget to 1,000 single flips was finished.** A leader that fails every time was not covered. Wrong subtractions looked like a wrong sealed sum,
   and voided a good one. A corrupt step was proposed again without end, and counted as one fault, because it was one query. The leader now checks its subtraction, and each failed attempt counts.
 - **That the path starts at the clipped vector.** A flipped bit in a relay's copy of the candidates gives wrong vectors with valid checksums on 128 nodes. Queries now carry a CRC.
+- **That any two flips are found.** The simulation flipped bit 63 of a node's sum and bit 63 of its mask's checksum, and they cancelled, as any two at bit 63 do. Packing drops that bit of a
+  sum, so the result stays right. In the inner checksum, it would void the query.
 - **That the dropped high bits could be computed from the rounded words.** A flip high in a rounding error would then cancel in the outer checksum, and fail only after the seal.

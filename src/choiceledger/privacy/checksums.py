@@ -2,8 +2,9 @@
 
 A *checked vector* is its words followed by their checksum, so a sum of checked vectors is one too.
 The weights are odd, so any change of one word changes the checksum, even at bit 63. They are
-distinct, so two flipped bits below bit 44 cannot cancel either. Any other accidental change passes
-with a probability of about 2**-20 at most. The weights are public: nothing here stops a forgery.
+distinct, so two flipped bits below bit 44 cannot cancel either. More flips, of which the lowest is
+at bit b, pass with a probability of about 2**-min(20, 63 - b). So any two at bit 63 cancel, but
+packing drops such bits. The weights are public: nothing here stops a forgery.
 See journal/sum-checksums.md.
 """
 
