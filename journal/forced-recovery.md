@@ -105,6 +105,6 @@ Jobs of format 4 were resumed by any leader, so theirs are always void. The stat
 
 ## Earlier releases
 
-Released code cannot be fixed, so three known issues became upgrade steps, with a refusal wherever this release can tell. A report without a lease now counts as an ended lease. A restored job of format 1 or 2 withholds the
+Released code cannot be fixed, so three known issues became upgrade steps, with a refusal wherever this release can tell. A report that omits the lease now counts as an ended lease. At first any disk without a lease did, and 2 of 500 new seeds then stalled: an operator that has just joined or been rebuilt has none yet either. A restored job of format 1 or 2 withholds the
 epoch keys like one of format 3: its hold was thought to have no end, but cancelling it is one. A child process already refused a parent of another release. Refusing every peer before format 4 was rejected, because it would stop a rolling upgrade
 half way and refuse revocations meanwhile. Images that all run an earlier release, and reach no present operator, meet no code of this one.

@@ -7,6 +7,7 @@ import pytest
 
 from choiceledger.consensus.leases import LEASE_DURATION_HOURS, MINORITY_DELAY_MS
 from choiceledger.consensus.membership import MembershipError
+from choiceledger.consensus.messages import RecoveryReport
 from tests.consensus.helpers import change_members, replace_operator, start_cluster
 from tests.consensus.test_restored_disks import (
     check_restored_minority_waits,
@@ -115,16 +116,14 @@ def test_disk_rebuilt_after_an_upgrade_does_not_start_a_wait_for_leases():
 
 
 def test_memberships_that_ended_under_an_earlier_release_are_not_waited_for():
-    """The disks keep a lease, as `store_initial_lease` derives one from a recent log."""
     cluster = start_leased_cluster(3)
-    cluster.skipped_ms += MINORITY_DELAY_MS  # The simulated clocks start at 0.
     replace_operator(cluster, cluster.members[2])
     cluster.run_for(1000)
     for operator in cluster.members:
         state, entries = operator.disk.image
-        state = msgspec.structs.replace(state, epoch_times_ms=None)
+        state = msgspec.structs.replace(state, lease_time_ms=None, epoch_times_ms=None)
         operator.restore_disk(DiskImage(state, entries))
-    cut_power(cluster, 0)
+    cut_power(cluster, MINORITY_DELAY_MS)
     assert propose_names(cluster, "AD", successor_name="E")
 
 
@@ -191,9 +190,18 @@ def test_one_expired_lease_does_not_block_the_recovery_from_a_power_cut(count, h
 
 
 def test_images_without_a_lease_do_not_recover_from_one_another():
-    """They report as an earlier release does, which derives no lease from the log."""
+    """They report as a release without leases does, which omits that field."""
     cluster = start_leased_cluster(3)
+    send_message = cluster.send_message
+
+    def send_earlier_report(sender, recipient, message):
+        if isinstance(message.body, RecoveryReport) and message.body.has_lease_expired is None:
+            fields = msgspec.structs.astuple(message.body)[:-1]
+            message = msgspec.structs.replace(message, body=("RecoveryReport", *fields))
+        send_message(sender, recipient, message)
+
     founders, (state, entries) = cluster.members, cluster.members[0].disk.image
     grow_cluster(cluster, 7, is_vouched=False)
     image = DiskImage(msgspec.structs.replace(state, lease_time_ms=None), entries)
+    cluster.send_message = send_earlier_report
     check_restored_minority_waits(cluster, founders, image)

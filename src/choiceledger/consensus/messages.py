@@ -80,7 +80,8 @@ class RecoveryRequest(_Body, frozen=True):
 class RecoveryReport(_Body, frozen=True):
     """Describes the sender's durable log. membership is None if the log is empty.
 
-    has_lease_expired is None if the disk holds no lease.
+    has_lease_expired is None if the disk holds no lease yet. A release without leases omits it, and
+    its disk may be an image of any age.
     """
 
     is_recovered: bool
@@ -90,7 +91,7 @@ class RecoveryReport(_Body, frozen=True):
     survey_round: int = 0
     is_stale: bool = False
     commit_index: int = 0
-    has_lease_expired: bool | None = None
+    has_lease_expired: bool | None = True
 
 
 class FetchRequest(_Body, frozen=True):

@@ -189,7 +189,7 @@ class Recovery:
                 "administrator vouches for a majority of disks"
             )
         if _have_most_leases_expired(reports, membership):
-            expired_names = tuple(n for n in membership.names if _has_lease_expired(reports[n]))
+            expired_names = tuple(n for n in membership.names if reports[n].has_lease_expired)
             if all(report.position.last_index <= GENESIS_INDEX for report in reports.values()):
                 return expired_names, (
                     f"no leader for over {LEASE_DURATION_HOURS} h since `consortium create`, so "
@@ -352,15 +352,8 @@ def _list_needed_empty_logs(
     return [] if is_complete and not is_majority(empty_names, membership) else empty_names
 
 
-def _has_lease_expired(report: RecoveryReport) -> bool | None:
-    """A log without a lease, as an earlier release reports, may be an image of any age."""
-    if report.has_lease_expired is None and report.position.last_index > GENESIS_INDEX:
-        return True
-    return report.has_lease_expired
-
-
 def _have_most_leases_expired(reports: dict[str, RecoveryReport], membership: Membership) -> bool:
-    expiries = [_has_lease_expired(reports[name]) for name in membership.names]
+    expiries = [reports[name].has_lease_expired for name in membership.names]
     return expiries.count(True) > expiries.count(False)
 
 
