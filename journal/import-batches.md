@@ -68,20 +68,20 @@ with one file the combination is refused, because the host then expects an addit
 
 ## Speed
 
-The inputs of `benchmarks/compute/import_diaries.py`, on two cores of a busy machine. Old and new alternated five times; each cell has the median and the worst run.
+The inputs of `benchmarks/compute/import_diaries.py`, on two cores of an idle AMD EPYC. Old and new alternated three times; the seconds are the median and the worst run, and the memory is the highest peak.
 
 | Import | Before, s | After, s | Before, MiB | After, MiB |
 |---|---|---|---|---|
-| 1,000,000 trips, long CSV | 7.6, 9.6 | 7.7, 9.3 | 509 | 487 |
-| Wide CSV | 4.6, 5.8 | 4.2, 5.2 | 367 | 394 |
-| Wide Parquet | 2.9, 4.2 | 3.2, 3.8 | 458 | 471 |
-| The same file again | 6.5, 6.6 | 6.3, 7.7 | 638 | 621 |
-| 300,000 trips, OpenPATH | 10.5, 11.2 | 9.5, 10.8 | 314 | 310 |
-| The same file again | 14.2, 15.2 | 13.2, 15.8 | 464 | 456 |
+| 1,000,000 trips, long CSV | 6.9, 7.1 | 6.3, 6.4 | 474 | 481 |
+| Wide CSV | 4.2, 4.5 | 3.5, 3.6 | 391 | 401 |
+| Wide Parquet | 2.4, 2.5 | 2.2, 2.3 | 452 | 481 |
+| The same file again | 5.3, 5.7 | 4.8, 4.9 | 659 | 688 |
+| 300,000 trips, OpenPATH | 10.4, 10.8 | 9.9, 9.9 | 311 | 319 |
+| The same file again | 12.6, 12.9 | 11.4, 11.8 | 465 | 454 |
 
-Every difference is within the spread of the runs. Replacing a batch skips the comparison, so the Parquet file takes 3.0 s in place of 6.8 s, and 4.3 s as a second batch (three runs each).
+On a busy machine, five runs each gave medians from 10% faster to 9% slower. Replacing a batch skips the comparison, so there the Parquet file takes 3.0 s in place of 6.8 s, and 4.3 s as a second batch (three runs each).
 
-The first version was 3 to 27% slower. It parsed each OpenPATH time once more, for its local day. Four savings in the reader made up for that: plain ASCII cells skip normalization, a resident's identifier is parsed once for each file,
+On that machine, the first version was 3 to 27% slower. It parsed each OpenPATH time once more, for its local day. Four savings in the reader made up for that: plain ASCII cells skip normalization, a resident's identifier is parsed once for each file,
 the hash of earlier releases is computed only if the store has hashes, and their paddings only for columns with numbers. Their separate gains were below the noise, and are not known. A cache of parsed departures cost 43 MiB and was removed.
 
 ## What remains
