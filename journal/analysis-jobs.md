@@ -1,5 +1,7 @@
 # Private tables, forecasts and tests
 
+The bounds and allowances below were later [replaced by named caps](analysis-estimands.md).
+
 ## Ratios of sums
 
 Every table and forecast is a ratio of sums over residents, whose contributions grow with diaries of

@@ -29,6 +29,7 @@ from tests.analysis.support import (
     compute_coverage,
     compute_rows,
     create_fit,
+    index_rows,
     run_analysis,
     run_seeds,
 )
@@ -230,13 +231,17 @@ def test_scenario_or_term_with_values_for_few_residents_is_withheld(member_count
     assert (rows["b_fee"].note, rows["b_rain"].note) == ("" if has_value else "withheld", "")
 
 
-@pytest.mark.xfail(strict=True, reason="a term that is 0 for most residents takes no count")
-def test_term_that_concerns_few_residents_is_withheld():
-    travel = Travel(2000)
+def test_term_that_concerns_few_residents_is_protected_by_noise():
+    """It takes no count. At epsilon 1, its result says less than those residents' trips would."""
+    travel = Travel(20_000)
     travel.draw_choices()
-    travel.columns["zone"] = 3.0 * (travel.owners < 100)
+    zone = travel.columns["zone"] = 3.0 * (travel.owners < 100)
+    _, covariance = travel.fit_logit({"transit": zone == 3})
     task = ScreeningTask((travel.create_fit(),), {"b": {"transit": "zone == 3"}})
-    assert not compute_rows(task, travel.diaries)
+    assert compute_rows(task, travel.diaries)["b"].value is not None
+    for estimate in run_seeds(task, travel.diaries, 5):
+        row = index_rows(estimate).get("b")
+        assert row is None or row.value is None or row.noise > np.sqrt(covariance[-1, -1])
 
 
 def create_fee_survey(**definition):
@@ -313,7 +318,7 @@ def test_availabilities_in_separate_columns_need_the_minimum_count():
         run_analysis(resolve_task(FitTask(text), None), travel.diaries, 100)
 
 
-def test_ordinary_outliers_give_none_of_many_means_the_margin_of_long_diaries():
+def test_ordinary_outliers_widen_many_equal_means_alike():
     travel = Travel(trip_count=8)
     travel.columns["distance"][travel.owners < 150] = 200
     names = [f"distance_{index}" for index in range(12)]

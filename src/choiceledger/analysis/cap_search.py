@@ -19,6 +19,7 @@ import numpy as np
 from choiceledger.analysis.handlers import Query, QuerySequence
 from choiceledger.analysis.norms import estimate_quantile, get_share_noise
 from choiceledger.model.arithmetic import clip_values
+from choiceledger.privacy.units import QUANTIZED_NORM
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.intervals import INTERVAL_Z
 from choiceledger.queries.radial_code import FloatArray
@@ -41,7 +42,7 @@ _MAX_LOCATED_WORD, _FINAL_FACTOR, _MAX_LOCATION_COUNT = 0.45, 2.5, 4
 # about four times the main query's noise.
 _MIN_INCLUDED_SCORE = 2.6
 _FALSE_ALARM_RATE = 0.01
-# In residents. Rounding moves a count by less.
+# In residents. A smaller noise would let a fraction of one resident pass for a group.
 _MIN_NOISE = 0.1
 # In standard deviations of the norms' noise, the numbers of residents beyond the first bound and
 # beyond two quantiles. A power law through those quantiles gives the bound.
@@ -67,7 +68,7 @@ class SearchEffort(NamedTuple):
 
 
 DEFAULT_EFFORT = SearchEffort(1.7, 0.1, 6, 2.3)
-# It finds 30 residents in place of 45 at epsilon 1, for 33% of the budget in place of 16%.
+# It finds 30 residents in place of 45 at epsilon 1, for about 35% of the budget in place of 21%.
 HIGH_EFFORT = SearchEffort(1.25, 0.04, 9, 0.8)
 
 
@@ -172,4 +173,6 @@ def _count_residents(
     for name, release in answer.releases.items():
         [offset], noise = release.sum_layers()
         counts[name] = answer.cohort_size * (float(offset) + 0.5)
-    return counts, math.hypot(answer.cohort_size * noise, _MIN_NOISE)
+    # All ordinary residents round their word the same way.
+    rounding = math.sqrt(len(blocks)) / QUANTIZED_NORM
+    return counts, math.hypot(answer.cohort_size * math.hypot(noise, rounding), _MIN_NOISE)

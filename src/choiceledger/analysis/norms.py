@@ -14,6 +14,7 @@ from choiceledger.queries.radial_code import FloatArray
 MIN_SIGNAL_RATIO = 4
 
 _FIRST_NORM_KNOT, _NORM_LAYER_COUNT, _NORM_KNOT_RATIO = 2.0**-20, 24, 4.0
+# In standard deviations of its noise, the lowest value at which a layer of norms is read.
 _MAX_NEGATIVE_SCORE = 2.0
 # Each layer above a cap adds 7% to the noise.
 _SPARE_LAYER_COUNT = 2

@@ -17,7 +17,7 @@ from choiceledger.analysis.handlers import (
     run_group,
 )
 from choiceledger.analysis.models import merge_column_names, parse_expression, select_columns
-from choiceledger.analysis.noise_forecast import TableForecast, forecast_noise
+from choiceledger.analysis.noise_forecast import forecast_noise
 from choiceledger.analysis.ratio_queries import count_max_words, validate_size
 from choiceledger.analysis.ratio_sums import (
     COHORT_NAME,
@@ -46,7 +46,7 @@ from choiceledger.queries.records import (
     TabulationTask,
     Weight,
 )
-from choiceledger.queries.results import ResultTable
+from choiceledger.queries.results import NoiseForecast, ResultTable
 
 _MAX_EXPECTED_WEIGHT = 1024.0
 # The clip bounds of a smaller range, and their squares, could underflow.
@@ -111,7 +111,7 @@ class Tabulation(Analysis):
         last_answer = answers[-1] if answers else None
         return rows.create_estimate(tables, last_answer, rows.list_cap_warnings(caps))
 
-    def forecast_noise(self, context: JobContext) -> list[TableForecast]:
+    def forecast_noise(self, context: JobContext) -> list[NoiseForecast]:
         forecasts = []
         for group in self._groups:
             ratios = [

@@ -49,6 +49,28 @@ class ResultTable(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknow
     estimands: dict[str, Estimand] = {}
 
 
+class NoiseForecast(msgspec.Struct, frozen=True):
+    """The expected noise of one kind of statistic in a table, from public facts alone.
+
+    It is for segments of equal size, and for a filter that keeps every resident.
+
+    Attributes:
+        min_segment_size: the residents that a segment needs, or its statistics may be withheld.
+        noise: the standard deviation of each statistic's noise, for typical diaries.
+        low_noise, high_noise: the same for equal diaries, and for very unequal ones.
+        unit: that of the three figures of noise.
+    """
+
+    table: str
+    statistic: str
+    segment_count: int
+    min_segment_size: int
+    noise: float
+    low_noise: float
+    high_noise: float
+    unit: str
+
+
 def get_prefix(name: str) -> str:
     """Return the first part of a statistic's name, such as share for share.transit[rain=1]."""
     return name.partition("[")[0].partition(".")[0]

@@ -3,7 +3,7 @@
 import msgspec
 
 from choiceledger.analysis.tabulation import Tabulation
-from choiceledger.api.tabulations import NoiseForecast, TabulationPlan, TabulationPlanRequest
+from choiceledger.api.tabulations import TabulationPlan, TabulationPlanRequest
 from choiceledger.ledger.consent import DataUse
 from choiceledger.operator.http.dictionary_routes import check_task
 from choiceledger.operator.http.job_plans import create_plan
@@ -38,6 +38,5 @@ async def plan_tabulation(call: Call) -> TabulationPlan:
         )
         if plan.cohort_size < count * size
     )
-    tables = tuple(NoiseForecast(*item) for item in forecasts)
-    result = TabulationPlan(**msgspec.structs.asdict(plan), tables=tables)
+    result = TabulationPlan(**msgspec.structs.asdict(plan), tables=tuple(forecasts))
     return msgspec.structs.replace(result, warnings=warnings)
