@@ -117,6 +117,9 @@ The totals differ by under 0.1%, but the standard error of the CPU figure is 2.7
 No result was wrong. The unrecorded flips are in bits that packing drops, or in a float's bits below one unit, except for two that marked an ineligible resident. A relay takes that for stale consent, and leaves the node out. A flip in a relay's stored answer leaves that node out, which among six
 nodes repeats the query. The sites are this project's choice, and a simulation has no flips in Python's own objects.
 
+The random simulation mixes flips with crashes, partitions and lost disks. In 210 new seeds with 1,570 flips, no sum was wrong and no query was void for its checksum. In one seed, a leader with a
+flip in its comparison of two equal shares blamed their sender. Equal bytes now end the comparison first.
+
 ## Wrong guesses
 
 - **That a first version which lost no budget to 1,000 single flips was finished.** A leader that fails every time was not covered. Wrong subtractions looked like a wrong sealed sum,

@@ -214,7 +214,7 @@ class ShareCollection:
             share.sender_name if zlib.crc32(share.words) == share.crc else ""
             for shares, valid in zip(self._shares.values(), valid_shares, strict=True)
             for share in shares
-            if share.words is not valid
+            if share.words != valid
             and self._extend_signs(
                 np.frombuffer(share.words, "<u8") - np.frombuffer(valid, "<u8")
             ).any()
