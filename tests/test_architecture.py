@@ -72,6 +72,13 @@ def test_imports_point_downward(component):
     assert imported - {component} <= ALLOWED_IMPORTS[component]
 
 
+@pytest.mark.parametrize("component", ["model", "dictionary", "fit", "analysis", "node"])
+def test_names_are_compared_only_through_their_keys(component):
+    """A file's suffix is no name, and neither is a cell's text, which values.py parses."""
+    paths = [path for path in SOURCE.glob(f"{component}/**/*.py") if path.name != "values.py"]
+    assert [path for path in paths if re.search(r"(?<!suffix)\.casefold", path.read_text())] == []
+
+
 @pytest.mark.parametrize("component", ["consensus", "ledger"])
 def test_replicated_logic_has_no_clock_or_network(component):
     imported = {module.split(".")[0] for module in list_imports(component)}

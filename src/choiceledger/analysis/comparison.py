@@ -46,6 +46,7 @@ from choiceledger.model.expressions import Column
 from choiceledger.model.families import create_likelihood
 from choiceledger.model.restrictions import impose_restrictions
 from choiceledger.model.specification import Model, ModelError, parse_model
+from choiceledger.names import compute_name_key
 from choiceledger.queries.blocks import Block, compute_sum_noise
 from choiceledger.queries.clipped_mean import ClippedMean, estimate_clipped_mean
 from choiceledger.queries.radial_code import FloatArray
@@ -245,9 +246,9 @@ class Comparison(Analysis):
 
 
 def _describe_sample(model: Model) -> object:
-    labels = [alternative.labels[-1].casefold() for alternative in sort_alternatives(model)]
-    weight = (model.weight_column or "").casefold(), model.max_weight
-    return model.choice_column.casefold(), model.filter, weight, labels
+    labels = [compute_name_key(alternative.labels[-1]) for alternative in sort_alternatives(model)]
+    weight = compute_name_key(model.weight_column or ""), model.max_weight
+    return compute_name_key(model.choice_column), model.filter, weight, labels
 
 
 def _create_sum_blocks(costs: dict[str, float], bounds: dict[str, float]) -> tuple[Block, ...]:

@@ -26,6 +26,7 @@ from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import CONDITION_OPERATORS, Column, Number, Operation
 from choiceledger.model.prediction import ChoicePredictor, Scenario, TripPredictions
 from choiceledger.model.specification import Model, ModelError
+from choiceledger.names import compute_name_key
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import ElasticityTask, Estimate, JobContext
 
@@ -90,14 +91,14 @@ def _validate_columns(model: Model, columns: tuple[str, ...]) -> None:
         raise ModelError("elasticities need at least one column")
     validate_changed_columns(model, columns)
     differentiable_names = {
-        leaf.name.casefold()
+        compute_name_key(leaf.name)
         for alternative in model.alternatives
         for expression in alternative.utility.values()
         for leaf in iterate_leaves(expression, CONDITION_OPERATORS)
         if isinstance(leaf, Column)
     }
     for name in columns:
-        if name.casefold() not in differentiable_names:
+        if compute_name_key(name) not in differentiable_names:
             raise ModelError(
                 f"column {name!r} appears only in conditions, so it has no elasticity; "
                 "predict a scenario that changes it instead"

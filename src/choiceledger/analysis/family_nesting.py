@@ -17,6 +17,7 @@ from choiceledger.analysis.nesting import (
     sort_alternatives,
 )
 from choiceledger.model.structure import Model, Parameter
+from choiceledger.names import compute_name_key
 from choiceledger.queries.radial_code import FloatArray
 
 # The values at which a parameter of each kind drops out of a model.
@@ -59,7 +60,7 @@ def find_family_restrictions(
 
 def _split_model(model: Model) -> tuple[Model, dict[Hashable, Parameter]]:
     """Return the standard rest, and the other parameters. A nest's is keyed by the nest's modes."""
-    labels = [alternative.labels[-1].casefold() for alternative in model.alternatives]
+    labels = [compute_name_key(alternative.labels[-1]) for alternative in model.alternatives]
     nests = [nest for outermost in model.nests for nest in outermost.subtree]
     extras: dict[Hashable, Parameter] = {}
     coefficients = []

@@ -29,6 +29,7 @@ from choiceledger.model.expressions import (
 )
 from choiceledger.model.formulas import transform_normals
 from choiceledger.model.prediction import Scenario, TripPredictions
+from choiceledger.names import NameKey, compute_name_key
 from choiceledger.queries.radial_code import FloatArray
 
 # By the suffix of a scenario's statistics: ".NAME", or "" for the unnamed scenario.
@@ -120,17 +121,19 @@ class ModeQuantity(Measure):
         super().__init__(scenarios, list(amounts.values()))
         modes = list(amounts)
         self._name, self._indexes = name, list(map(analysis.alternative_names.index, modes))
-        columns = [set(map(str.casefold, iterate_column_names(item))) for item in self.expressions]
+        columns = [
+            set(map(compute_name_key, iterate_column_names(item))) for item in self.expressions
+        ]
         # By scenario, the indexes among modes of those whose amounts it changes.
         self._surcharged = {
             suffix: [
                 index
                 for index, names in enumerate(columns)
-                if has_surcharges and not names.isdisjoint(map(str.casefold, scenario))
+                if has_surcharges and not names.isdisjoint(map(compute_name_key, scenario))
             ]
             for suffix, scenario in scenarios.items()
         }
-        minima = {column.casefold(): lower for column, (lower, _) in column_ranges.items()}
+        minima = {compute_name_key(column): lower for column, (lower, _) in column_ranges.items()}
         is_positive = all(_is_never_negative(item, minima) for item in self.expressions)
         limits = (0.0, math.inf) if is_positive else UNLIMITED
         cost = _RECORDED_QUANTITY_COST if scenarios else 1.0
@@ -206,13 +209,13 @@ class ConsumerSurplus(Measure):
         }
 
 
-def _is_never_negative(expression: Expression, minima: Mapping[str, float]) -> bool:
+def _is_never_negative(expression: Expression, minima: Mapping[NameKey, float]) -> bool:
     """Return False unless the columns' minima and the operators clearly exclude negative values."""
     match expression:
         case Number():
             return expression.value >= 0
         case Column():
-            return minima.get(expression.name.casefold(), -1) >= 0
+            return minima.get(compute_name_key(expression.name), -1) >= 0
         case Operation() if expression.operator not in CONDITION_OPERATORS:
             return expression.operator in _POSITIVE_OPERATORS and all(
                 _is_never_negative(item, minima) for item in expression.operands

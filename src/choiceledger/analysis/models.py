@@ -24,6 +24,7 @@ from choiceledger.model.expressions import (
 )
 from choiceledger.model.specification import IDENTIFIER_COLUMNS, Model, ModelError, parse_model
 from choiceledger.model.weights import WEIGHT_SUFFIX
+from choiceledger.names import compute_name_key
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import FittedModel, Weight
 
@@ -79,7 +80,7 @@ def has_selection(model: Model) -> bool:
         name
         for alternative in model.alternatives
         if alternative.available
-        for name in set(map(str.casefold, iterate_column_names(alternative.available)))
+        for name in set(map(compute_name_key, iterate_column_names(alternative.available)))
     )
     return (
         model.filter is not None
@@ -138,10 +139,12 @@ def parse_expression(text: str, location: str, model: Model | None = None) -> Ex
 
 def resolve_modes(model: Model, location: str, items: Mapping[str, _Value]) -> dict[str, _Value]:
     """Return items, whose keys name alternatives in any letter case, with the model's spelling."""
-    modes = {alternative.name.casefold(): alternative.name for alternative in model.alternatives}
+    modes = {
+        compute_name_key(alternative.name): alternative.name for alternative in model.alternatives
+    }
     resolved = {}
     for name, value in items.items():
-        if not (mode := modes.get(name.casefold())):
+        if not (mode := modes.get(compute_name_key(name))):
             expected = ", ".join(modes.values())
             raise ModelError(f"{location}: unknown alternative {name!r}; expected {expected}")
         if mode in resolved:
@@ -164,15 +167,19 @@ def merge_column_names(
     """Return names and the columns of expressions, once each. An identifier raises ModelError."""
     merged = [*names, *(name for item in expressions for name in iterate_column_names(item))]
     for name in merged:
-        if name.casefold() in IDENTIFIER_COLUMNS:
+        if compute_name_key(name) in IDENTIFIER_COLUMNS:
             raise ModelError(f"an analysis cannot use the identifier column {name!r}")
     return tuple(dict.fromkeys(merged))
 
 
 def select_columns(diaries: Diaries, column_names: Iterable[str]) -> Diaries:
     """Return diaries with only the named columns and their copies for weights, loaded."""
-    keys = {name.casefold() + suffix for name in column_names for suffix in ("", WEIGHT_SUFFIX)}
-    columns = {name: diaries.columns[name] for name in diaries.columns if name.casefold() in keys}
+    keys = {
+        compute_name_key(name) + suffix for name in column_names for suffix in ("", WEIGHT_SUFFIX)
+    }
+    columns = {
+        name: diaries.columns[name] for name in diaries.columns if compute_name_key(name) in keys
+    }
     return dataclasses.replace(diaries, columns=columns)
 
 
@@ -189,14 +196,14 @@ def validate_changed_columns(
         for leaf in iterate_leaves(expression)
         if not isinstance(leaf, Number)
     ]
-    folded_names = [name.casefold() for name in names]
+    folded_names = [compute_name_key(name) for name in names]
     for name in names:
-        uses = [leaf for leaf in leaves if leaf.name.casefold() == name.casefold()]
+        uses = [leaf for leaf in leaves if compute_name_key(leaf.name) == compute_name_key(name)]
         if not uses:
             raise ModelError(f"column {name!r} is in no utility or availability of the model")
         if any(isinstance(leaf, LabelMatch) for leaf in uses):
             raise ModelError(f"column {name!r} holds text; only numeric columns can change")
-        if folded_names.count(name.casefold()) > 1:
+        if folded_names.count(compute_name_key(name)) > 1:
             raise ModelError(f"column {name!r} is given twice")
 
 

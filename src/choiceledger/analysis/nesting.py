@@ -18,6 +18,7 @@ from choiceledger.model.diaries import Diaries
 from choiceledger.model.expressions import Number
 from choiceledger.model.formulas import transform_normals
 from choiceledger.model.structure import Alternative, Coefficient, Model
+from choiceledger.names import compute_name_key
 from choiceledger.queries.radial_code import FloatArray
 
 _TRIP_COUNT = 8192
@@ -66,7 +67,9 @@ def find_restrictions(
 
 
 def sort_alternatives(model: Model) -> list[Alternative]:
-    return sorted(model.alternatives, key=lambda alternative: alternative.labels[-1].casefold())
+    return sorted(
+        model.alternatives, key=lambda alternative: compute_name_key(alternative.labels[-1])
+    )
 
 
 def _restrict_locations(

@@ -12,6 +12,7 @@ from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import Column
 from choiceledger.model.structure import normalize_label
+from choiceledger.names import compute_name_key
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Classification
 
@@ -35,7 +36,7 @@ class Segmentation:
                 f"{', '.join(self.column_names)} have {self.segment_count:,} combinations; "
                 f"the limit is {MAX_CELL_COUNT:,}"
             )
-        if len(set(map(str.casefold, self.column_names))) < len(classifications):
+        if len(set(map(compute_name_key, self.column_names))) < len(classifications):
             raise ModelError(f"a table uses a column twice: {', '.join(self.column_names)}")
         self.keys = list(itertools.product(*self._labels))
         name_bytes = max(len(self.format_name("", each).encode()) for each in range(len(self.keys)))
@@ -108,9 +109,9 @@ def validate_titles(titles: Sequence[str]) -> None:
     """Raise ModelError if a job has no tables, too many, or two with one title."""
     if not 1 <= len(titles) <= MAX_TABLE_COUNT:
         raise ModelError(f"a job has 1 to {MAX_TABLE_COUNT} tables, not {len(titles)}")
-    keys = [title.casefold() for title in titles]
+    keys = [compute_name_key(title) for title in titles]
     for title in titles:
-        if keys.count(title.casefold()) > 1:
+        if keys.count(compute_name_key(title)) > 1:
             raise ModelError(
                 f"the table {title!r} is given twice; tables that differ only in their classes "
                 "need separate jobs"

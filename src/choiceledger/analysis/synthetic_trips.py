@@ -17,6 +17,7 @@ from choiceledger.model.expressions import (
     Operation,
     iterate_column_names,
 )
+from choiceledger.names import compute_name_key
 from choiceledger.queries.radial_code import FloatArray
 
 # Of the base 2 logarithm of a synthetic value about a number: at it, beside it, or far from it.
@@ -43,9 +44,11 @@ def generate_trips(
         leaves = list(iterate_leaves(term))
         for leaf in leaves:
             if isinstance(leaf, LabelMatch):
-                labels[leaf.name.casefold()].add(leaf.label)
+                labels[compute_name_key(leaf.name)].add(leaf.label)
             elif isinstance(leaf, Column):
-                numbers[leaf.name.casefold()] |= {x.value for x in leaves if isinstance(x, Number)}
+                numbers[compute_name_key(leaf.name)] |= {
+                    x.value for x in leaves if isinstance(x, Number)
+                }
     columns = {}
     for name, values in numbers.items():
         exponents = generator.normal(size=trip_count) * generator.choice(_SCALES, trip_count)
@@ -96,7 +99,7 @@ def _find_thresholds(terms: Iterable[Expression]) -> defaultdict[str, set[float]
     """Return the values of each column at which a branch changes, if all other columns are 1."""
     roots = defaultdict[str, set[float]](set)
     for difference in dict.fromkeys(x for term in terms for x in _iterate_branch_tests(term)):
-        names = set(map(str.casefold, iterate_column_names(difference)))
+        names = set(map(compute_name_key, iterate_column_names(difference)))
         for name in names:
             roots[name].update(_find_roots(difference, name, names))
     return roots

@@ -4,6 +4,7 @@ import csv
 import re
 
 from choiceledger.model.errors import ModelError
+from choiceledger.names import compute_name_key
 from choiceledger.queries.records import Classification, TableDefinition, TableStatistic
 
 MAX_TEXT_LENGTH = 4096
@@ -27,7 +28,7 @@ def parse_table(text: str) -> TableDefinition:
             f"table {text!r} does not start with count, share, histogram or mean, "
             "as in 'share choice by purpose'"
         )
-    statistic, rest, variable = _STATISTICS[match[1].casefold()], match[2], None
+    statistic, rest, variable = _STATISTICS[compute_name_key(match[1])], match[2], None
     if statistic != "count":
         if not rest or _BY_KEYWORD.match(rest):
             raise ModelError(f"table {text!r} names no column after {match[1]!r}")

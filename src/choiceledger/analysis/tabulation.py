@@ -36,6 +36,7 @@ from choiceledger.model.diaries import Diaries
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import ONE, Column
 from choiceledger.model.weights import compute_trip_weights
+from choiceledger.names import compute_name_key
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import (
     MAX_WORD_COUNT,
@@ -66,7 +67,7 @@ class Tabulation(Analysis):
         self._weight = (task.weight.column, task.weight.maximum) if task.weight else (None, 1.0)
         self._filter = ONE if task.filter is None else parse_expression(task.filter, "filter")
         self._tables = [_create_table(definition, task.weight) for definition in task.tables]
-        titles = [table.title.casefold() for table in self._tables]
+        titles = [compute_name_key(table.title) for table in self._tables]
         for index, definition in enumerate(task.tables):
             is_ambiguous = titles.count(titles[index]) > 1
             if is_ambiguous and definition.statistic == "mean" and definition.variable:

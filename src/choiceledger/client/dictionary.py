@@ -9,6 +9,7 @@ from choiceledger.api import dictionary as api
 from choiceledger.client.connection import Connection, create_anonymous_context
 from choiceledger.client.reporting.formatting import format_table
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
+from choiceledger.names import compute_name_key
 from choiceledger.transport import credentials
 
 if TYPE_CHECKING:
@@ -98,7 +99,7 @@ def format_columns(document: api.ColumnsDocument) -> str:
 def _list_columns(document: api.ColumnsDocument) -> list[tuple[ColumnDefinition, float]]:
     shares, dictionary = document.resident_shares, document.dictionary
     columns = dictionary.columns if dictionary else map(ColumnDefinition, shares)
-    return [(column, shares.get(column.name.casefold(), 0.0)) for column in columns]
+    return [(column, shares.get(compute_name_key(column.name), 0.0)) for column in columns]
 
 
 def _format_values(column: ColumnDefinition) -> str:

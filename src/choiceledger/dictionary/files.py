@@ -18,6 +18,7 @@ from choiceledger.dictionary.naming import (
 )
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary, Mode
 from choiceledger.dictionary.validation import MAX_DICTIONARY_BYTES, validate_dictionary
+from choiceledger.names import compute_name_key
 
 DICTIONARY_FILE_NAME = "dictionary.toml"
 
@@ -61,7 +62,7 @@ def create_dictionary(table: Mapping[str, Any]) -> Dictionary:
     )
     choice_name = normalize_column_name(file.choice_column)
     tables = file.columns
-    if modes and choice_name.casefold() not in names:
+    if modes and compute_name_key(choice_name) not in names:
         tables = {choice_name: {"description": "The chosen mode"}, **tables}
     columns = tuple(
         _create_column(normalize_column_name(name), fields, modes, choice_name)
@@ -78,7 +79,9 @@ def format_dictionary(dictionary: Dictionary) -> str:
     table["modes"] = {mode.pop("name"): {"description": "", **mode} for mode in table["modes"]}
     columns = {}
     for column, fields in zip(dictionary.columns, table["columns"], strict=True):
-        if dictionary.modes and column.name.casefold() == dictionary.choice_column.casefold():
+        if dictionary.modes and compute_name_key(column.name) == compute_name_key(
+            dictionary.choice_column
+        ):
             del fields["type"], fields["labels"]
         blanks = {"description": "", "unit": ""} if column.type == "number" else {"description": ""}
         name = fields.pop("name")
@@ -89,11 +92,11 @@ def format_dictionary(dictionary: Dictionary) -> str:
 def _create_column(
     name: str, fields: dict[str, Any], modes: Sequence[Mode], choice_name: str
 ) -> ColumnDefinition:
-    key, mode_names = name.casefold(), [mode.name for mode in modes]
+    key, mode_names = compute_name_key(name), [mode.name for mode in modes]
     defaults: dict[str, Any] = {"mode": find_column_mode(key, mode_names)}
-    if modes and key == choice_name.casefold():
+    if modes and key == compute_name_key(choice_name):
         defaults = {"type": "category", "labels": mode_names}
-    elif key in (mode.availability.casefold() for mode in modes if mode.availability):
+    elif key in (compute_name_key(mode.availability) for mode in modes if mode.availability):
         defaults = {"type": "indicator"}
     elif isinstance(fields.get("labels"), list):
         defaults["type"] = "category"

@@ -32,6 +32,7 @@ from choiceledger.model.expressions import (
 from choiceledger.model.labels import get_label_table
 from choiceledger.model.specification import check_choice_is_unread, parse_model
 from choiceledger.model.structure import Alternative, Model
+from choiceledger.names import compute_name_key
 
 _MIN_DATE_SECONDS = 1e8
 _DAY_SECONDS = 86_400
@@ -91,7 +92,7 @@ def select_constraints(
 def list_column_labels(dictionary: Dictionary | None) -> dict[str, tuple[str, ...]]:
     """Return all values of each indicator and category, by the column's name in lower case."""
     return {
-        column.name.casefold(): column.labels or ("0", "1")
+        compute_name_key(column.name): column.labels or ("0", "1")
         for column in (dictionary.columns if dictionary else ())
         if (column.labels or column.type == "indicator") and not column.unavailable_values
     }
@@ -122,7 +123,7 @@ def check_expression(expression: Expression, dictionary: Dictionary) -> None:
             name, literal = comparison[0], format_label(comparison[1])
             column = get_column(name, dictionary)
             # A trip without a choice is never used, so a filter such as choice != 0 is harmless.
-            is_choice = name.casefold() == dictionary.choice_column.casefold()
+            is_choice = compute_name_key(name) == compute_name_key(dictionary.choice_column)
             if not (is_choice and compute_label_key(literal) in column.missing_values):
                 _check_label(literal, column)
         case Operation(_, operands):
@@ -176,8 +177,10 @@ def _check_model(model: Model, dictionary: Dictionary) -> None:
 
 def _find_availability_names(dictionary: Dictionary) -> dict[str, str]:
     """Return mode key -> the name of the indicator that is its availability by convention."""
-    names = {
-        each.name.casefold(): each.name for each in dictionary.columns if each.type == "indicator"
+    names: dict[str, str] = {
+        compute_name_key(each.name): each.name
+        for each in dictionary.columns
+        if each.type == "indicator"
     }
     return {mode: names[key] for mode, key in find_availability_keys(names).items()}
 
@@ -187,13 +190,13 @@ def _check_unused_availability(model: Model, dictionary: Dictionary) -> None:
     unused_names = {
         mode: name
         for mode, name in _find_availability_names(dictionary).items()
-        if name.casefold() not in map(str.casefold, model.column_names)
+        if compute_name_key(name) not in map(compute_name_key, model.column_names)
         and all(name != each.availability for each in dictionary.modes)
     }
     for alternative in model.alternatives:
         expressions = () if alternative.available else alternative.utility.values()
         for name in itertools.chain.from_iterable(map(iterate_column_names, expressions)):
-            if mode := find_column_mode(name.casefold(), unused_names):
+            if mode := find_column_mode(compute_name_key(name), unused_names):
                 raise ModelError(
                     f"alternative {alternative.name!r} reads {name} but not {unused_names[mode]}; "
                     f'add available = "{unused_names[mode]}", or available = 1 if it always is'
@@ -208,20 +211,20 @@ def _list_implied_conditions(alternative: Alternative, dictionary: Dictionary) -
     conventional_names = _find_availability_names(dictionary)
     name = (mode and mode.availability) or conventional_names.get(format_mode_key(alternative.name))
     stated_names = iterate_column_names(alternative.available) if alternative.available else ()
-    is_implied = name and name.casefold() not in map(str.casefold, stated_names)
+    is_implied = name and compute_name_key(name) not in map(compute_name_key, stated_names)
     tested_names = set(_iterate_tested_names(alternative.available))
     return ([f"`{name}`"] if is_implied else []) + [
         f"`{column.name}` < 1e30"
         for column in dictionary.columns
         if column.unavailable_values and mode and column.mode == mode.name
-        if column.name.casefold() not in tested_names
+        if compute_name_key(column.name) not in tested_names
     ]
 
 
 def _iterate_tested_names(condition: Expression | None) -> Iterator[str]:
     """Yield the columns, in lower case, whose no-service codes already make condition false."""
     if condition and (name := match_service_test(condition)):
-        yield name.casefold()
+        yield compute_name_key(name)
     elif isinstance(condition, Operation) and condition.operator == "logical_and":
         for operand in condition.operands:
             yield from _iterate_tested_names(operand)

@@ -4,6 +4,8 @@ import re
 import unicodedata
 from collections.abc import Iterable
 
+from choiceledger.names import compute_name_key
+
 _AVAILABILITY_WORD = "(?:available|availability|avail|av)"
 _AVAILABILITY_KEY = re.compile(f"{_AVAILABILITY_WORD}_(.+)|(.+)_{_AVAILABILITY_WORD}")
 
@@ -15,7 +17,7 @@ def normalize_column_name(name: str) -> str:
 
 def compute_column_key(name: str) -> str:
     """Return the key by which a column is looked up."""
-    return normalize_column_name(name).casefold()
+    return compute_name_key(normalize_column_name(name))
 
 
 def find_column_mode(key: str, modes: Iterable[str]) -> str | None:
@@ -36,7 +38,7 @@ def format_label(label: str | float) -> str:
 
 def format_mode_key(label: str) -> str:
     """Return the mode as it is spelled in column keys."""
-    return "_".join(label.casefold().split())
+    return compute_name_key(label).replace(" ", "_")
 
 
 def find_availability_keys(keys: Iterable[str]) -> dict[str, str]:

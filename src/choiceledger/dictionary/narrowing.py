@@ -3,15 +3,16 @@
 import math
 
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
+from choiceledger.names import compute_name_key
 
 
 def find_narrowed_columns(old: Dictionary | None, new: Dictionary) -> set[str]:
     """Return the case-folded names of the columns of new that may reject a trip of old."""
-    old_columns = {item.name.casefold(): item for item in old.columns} if old else {}
+    old_columns = {compute_name_key(item.name): item for item in old.columns} if old else {}
     return {
         key
         for column in new.columns
-        if (key := column.name.casefold()) not in old_columns
+        if (key := compute_name_key(column.name)) not in old_columns
         or not _permits_all_values(column, old_columns[key])
     }
 

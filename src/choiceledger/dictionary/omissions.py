@@ -7,6 +7,7 @@ from choiceledger.dictionary.records import Dictionary
 from choiceledger.model.costs import list_expressions
 from choiceledger.model.expressions import Expression, Operation, iterate_column_names
 from choiceledger.model.structure import Model
+from choiceledger.names import compute_name_key
 
 # By operator, the operands for which some finite values give no finite result.
 _PARTIAL_OPERANDS = {
@@ -19,7 +20,7 @@ def can_omit_trips(model: Model, dictionary: Dictionary | None, narrowed_columns
     """Return whether a trip may lack a value, have an undefined term or choose another mode."""
     if any(map(_can_be_undefined, list_expressions(model.alternatives))):
         return True
-    if narrowed_columns & {name.casefold() for name in model.column_names}:
+    if narrowed_columns & {compute_name_key(name) for name in model.column_names}:
         return True
     if dictionary is None:
         return False
@@ -28,13 +29,13 @@ def can_omit_trips(model: Model, dictionary: Dictionary | None, narrowed_columns
     if len(model.alternatives) < len(modes) or any(x.optional or x.missing_values for x in columns):
         return True
     # A no-service code only removes its mode, unless another mode reads it or under two remain.
-    coded_modes = {x.name.casefold(): x.mode for x in columns if x.unavailable_values}
+    coded_modes = {compute_name_key(x.name): x.mode for x in columns if x.unavailable_values}
     is_read_elsewhere = any(
-        coded_modes[name.casefold()] != alternative.name
+        coded_modes[compute_name_key(name)] != alternative.name
         for alternative in model.alternatives
         for expression in list_expressions([alternative])
         for name in iterate_column_names(expression)
-        if name.casefold() in coded_modes
+        if compute_name_key(name) in coded_modes
     )
     unconditional_count = sum(x.available is None for x in model.alternatives)
     return is_read_elsewhere or (bool(coded_modes) and unconditional_count < 2)

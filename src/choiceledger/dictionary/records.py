@@ -7,6 +7,8 @@ from typing import Literal
 
 import msgspec
 
+from choiceledger.names import compute_name_key
+
 ColumnType = Literal["number", "indicator", "category", "date", "text"]
 
 
@@ -72,5 +74,7 @@ class Dictionary(_Record, frozen=True):
 
     def find_column(self, name: str) -> ColumnDefinition | None:
         """Return the column with this name in any letter case."""
-        key = name.casefold()
-        return next((column for column in self.columns if column.name.casefold() == key), None)
+        key = compute_name_key(name)
+        return next(
+            (column for column in self.columns if compute_name_key(column.name) == key), None
+        )

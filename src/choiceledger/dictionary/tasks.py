@@ -54,7 +54,9 @@ def resolve_task(
         return replace(
             task,
             can_omit_trips=can_omit_trips(model, dictionary, narrowed_columns),
-            continuous_columns=tuple(x.name.casefold() for x in columns if _is_continuous(x)),
+            continuous_columns=tuple(
+                compute_name_key(x.name) for x in columns if _is_continuous(x)
+            ),
             column_ranges={
                 compute_name_key(x.name): _get_range(x) for x in columns if model.nonlinear_names
             },
@@ -223,7 +225,8 @@ def _add_column_domains(
 ) -> records.ComparisonTask:
     names = (name for fit in task.fits for name in parse_model(fit.model_text).column_names)
     columns = {
-        item.name.casefold(): item for item in filter(None, map(dictionary.find_column, names))
+        compute_name_key(item.name): item
+        for item in filter(None, map(dictionary.find_column, names))
     }
     labels = {key: x for key, x in list_column_labels(dictionary).items() if key in columns}
     ranges = {key: (x.minimum, x.maximum) for key, x in columns.items() if x.type == "number"}

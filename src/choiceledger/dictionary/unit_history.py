@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
+from choiceledger.names import compute_name_key
 
 
 @dataclass
@@ -17,7 +18,7 @@ class UnitHistory:
     def record_dictionary(self, dictionary: Dictionary, log_index: int) -> None:
         for column in dictionary.columns:
             if column.unit:
-                changes = self.changes.setdefault(column.name.casefold(), [])
+                changes = self.changes.setdefault(compute_name_key(column.name), [])
                 if not changes or changes[-1][1] != column.unit:
                     changes.append((log_index, column.unit))
 
@@ -28,5 +29,5 @@ class UnitHistory:
         return [replace(x, unit=x.unit or self._find_unit(x.name, log_index)) for x in columns]
 
     def _find_unit(self, name: str, log_index: int) -> str:
-        changes = self.changes.get(name.casefold(), [(0, "")])
+        changes = self.changes.get(compute_name_key(name), [(0, "")])
         return next((unit for index, unit in changes[::-1] if index < log_index), changes[0][1])

@@ -2,6 +2,8 @@
 
 from fractions import Fraction
 
+from choiceledger.names import compute_name_key
+
 # For each quantity: the names of a unit -> its size.
 _QUANTITIES = (
     {
@@ -32,7 +34,7 @@ def compute_unit_factor(unit: str | float, target_unit: str) -> Fraction:
         return Fraction(str(unit))
     source_unit, _, stated_target = unit.partition(" to ")
     for target in (target_unit, stated_target):
-        if target and source_unit.casefold() == target.casefold():
+        if target and compute_name_key(source_unit) == compute_name_key(target):
             return Fraction(1)
         for sizes in _QUANTITIES:
             source_size, target_size = _find_size(sizes, source_unit), _find_size(sizes, target)
@@ -59,6 +61,6 @@ def list_unit_factors() -> list[float]:
 
 
 def _find_size(sizes: dict[str, Fraction], unit: str) -> Fraction | None:
-    name = unit.strip().casefold()
+    name = compute_name_key(unit.strip())
     singular = name.removesuffix("s") if len(name) > 2 else name
     return next((size for names, size in sizes.items() if singular in names.split()), None)

@@ -9,6 +9,7 @@ from choiceledger.dictionary.errors import DictionaryError, suggest_name
 from choiceledger.dictionary.naming import normalize_column_name
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.model.specification import IDENTIFIER_COLUMNS
+from choiceledger.names import compute_name_key
 
 MAX_DICTIONARY_BYTES = 256 * 1024
 MAX_LABEL_COUNT = 256
@@ -25,9 +26,9 @@ def validate_dictionary(dictionary: Dictionary) -> None:
     mode_names = tuple(mode.name for mode in dictionary.modes)
     keys: set[str] = set()
     for column in dictionary.columns:
-        if column.name.casefold() in keys:
+        if compute_name_key(column.name) in keys:
             raise DictionaryError(f"column {column.name!r} is defined twice")
-        keys.add(column.name.casefold())
+        keys.add(compute_name_key(column.name))
         if problem := _check_names(column, mode_names) or _check_values(column):
             raise DictionaryError(f"column {column.name!r}: {problem}")
     choice = dictionary.find_column(dictionary.choice_column)
@@ -42,7 +43,7 @@ def validate_dictionary(dictionary: Dictionary) -> None:
 
 def _check_availability(name: str | None, dictionary: Dictionary) -> str | None:
     indicators = [column.name for column in dictionary.columns if column.type == "indicator"]
-    if name is None or name.casefold() in map(str.casefold, indicators):
+    if name is None or compute_name_key(name) in map(compute_name_key, indicators):
         return None
     return f"availability = {name!r} is not an indicator column{suggest_name(name, indicators)}"
 
@@ -59,7 +60,7 @@ def _check_names(column: ColumnDefinition, mode_names: tuple[str, ...]) -> str |
     name = column.name
     if not name or "`" in name or name != normalize_column_name(name):
         return "a name must not be empty, or contain a space or a backtick"
-    if name.casefold() in IDENTIFIER_COLUMNS:
+    if compute_name_key(name) in IDENTIFIER_COLUMNS:
         return "an identifier is not a diary column; remove it"
     if column.mode is not None and column.mode not in mode_names:
         return f"unknown mode {column.mode!r}{suggest_name(column.mode, mode_names)}"

@@ -24,6 +24,7 @@ from choiceledger.model.expressions import (
 )
 from choiceledger.model.identification import expand_expression
 from choiceledger.model.structure import Model
+from choiceledger.names import compute_name_key
 from choiceledger.queries.radial_code import FloatArray
 
 # It keeps the correlations of collinear terms invertible.
@@ -74,7 +75,7 @@ def group_terms(model: Model, continuous_columns: Collection[str]) -> TermGroups
         terms |= product_terms[name]
         if terms and not coefficient.location.is_fixed:
             index = model.parameter_names.index(coefficient.location.name)
-            names = [set(map(str.casefold, iterate_column_names(term))) for term in terms]
+            names = [set(map(compute_name_key, iterate_column_names(term))) for term in terms]
             columns = (set.union(*names) - set.intersection(*names)).union(continuous_columns)
             factors = (Counter(_list_continuous_factors(term, columns)) for term in terms)
             by_factors[frozenset(frozenset(item.items()) for item in factors)].append(index)
@@ -112,7 +113,7 @@ def _list_product_terms(model: Model) -> dict[str, frozenset[Expression]]:
 
 def _list_continuous_factors(term: Expression, columns: Collection[str]) -> list[Expression]:
     if isinstance(term, Column):
-        return [Column(term.name.casefold())] * (term.name.casefold() in columns)
+        return [term] * (term.key in columns)
     if not isinstance(term, Operation) or term.operator in CONDITION_OPERATORS:
         return []
     operand_factors = [_list_continuous_factors(item, columns) for item in term.operands]

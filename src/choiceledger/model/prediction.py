@@ -28,6 +28,7 @@ from choiceledger.model.families.nested import compute_log_probabilities
 from choiceledger.model.families.nonlinear import evaluate_term
 from choiceledger.model.formulas import UNAVAILABLE_UTILITY, apply_to_parameters, compute_softmax
 from choiceledger.model.structure import Model
+from choiceledger.names import compute_name_key
 
 Array = NDArray[np.float64]
 Flags = NDArray[np.bool]
@@ -204,8 +205,8 @@ def _remove_service_tests(condition: Expression) -> Expression:
 
 
 def _is_changed(expression: Expression, scenario: Scenario) -> bool:
-    names = map(str.casefold, iterate_column_names(expression))
-    return not set(map(str.casefold, scenario)).isdisjoint(names)
+    names = map(compute_name_key, iterate_column_names(expression))
+    return not set(map(compute_name_key, scenario)).isdisjoint(names)
 
 
 class _ScenarioEvaluator:
@@ -220,8 +221,10 @@ class _ScenarioEvaluator:
 
     def select_scenario(self, scenario: Scenario) -> _Evaluator:
         trips = self._trips
-        changed = {name.casefold(): self._change_column(name, x) for name, x in scenario.items()}
-        kept_names = [name for name in trips.columns if name.casefold() not in changed]
+        changed = {
+            compute_name_key(name): self._change_column(name, x) for name, x in scenario.items()
+        }
+        kept_names = [name for name in trips.columns if compute_name_key(name) not in changed]
         columns = {name: trips.columns[name] for name in kept_names} | changed
         labels = {name: trips.labels[name] for name in kept_names if name in trips.labels}
         reader = ColumnReader(

@@ -36,6 +36,7 @@ from choiceledger.model.families.nonlinear import evaluate_term, iterate_feature
 from choiceledger.model.formulas import Array, apply_to_parameters
 from choiceledger.model.identification import find_null_space_members
 from choiceledger.model.structure import Model
+from choiceledger.names import compute_name_key
 
 # Of trips, times the operations on each. This takes under a second.
 _MAX_ELEMENT_COUNT = 10_000_000
@@ -164,7 +165,7 @@ class _Variables:
 
     def substitute_expression(self, expression: Expression) -> Expression:
         """Return expression with a variable for each part that reads a column without labels."""
-        names = set(map(str.casefold, iterate_column_names(expression)))
+        names = set(map(compute_name_key, iterate_column_names(expression)))
         if names <= self._declared_labels.keys():
             self._labels |= {name: tuple(self._declared_labels[name]) for name in sorted(names)}
             return expression

@@ -202,7 +202,7 @@ def _parse_coefficient(name: str, value: object, defaults: Defaults | None) -> C
             kind = defaults.kind if defaults else "coefficient"
             parameter = _create_parameter(name, kind, _apply_defaults(table, defaults))
             return Coefficient(name, None, _mark_default_start(parameter, table), None)
-        distribution: Any = table.distribution.casefold()
+        distribution: Any = compute_name_key(table.distribution)
         if distribution not in _KINDS:
             raise ModelError(
                 f"unknown distribution {table.distribution!r}; expected {', '.join(_KINDS)}"
@@ -350,7 +350,7 @@ def _check_counts(coefficients: tuple[Coefficient, ...], alternative_count: int)
 
 def _check_names(model: Model) -> None:
     for name in model.column_names:
-        if name.casefold() in IDENTIFIER_COLUMNS:
+        if compute_name_key(name) in IDENTIFIER_COLUMNS:
             raise ModelError(f"a model cannot use the identifier column {name!r}")
     owners: dict[str | float, str] = {}
     for alternative in model.alternatives:

@@ -1,7 +1,6 @@
 """The parsed form of a model file."""
 
 import math
-import unicodedata
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field, replace
 from functools import cached_property
@@ -18,6 +17,7 @@ from choiceledger.model.expressions import (
     iterate_column_names,
     iterate_references,
 )
+from choiceledger.names import compute_name_key
 
 Distribution = Literal["normal", "lognormal", "negative_lognormal"]
 # No model file has a "position". It is a coordinate in which a fit searches a nonlinear term.
@@ -250,4 +250,4 @@ def normalize_label(label: str) -> str | float:
         number = math.nan
     if math.isfinite(number):
         return number
-    return " ".join(unicodedata.normalize("NFC", label).casefold().split())
+    return compute_name_key(label)

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from choiceledger.dictionary.errors import suggest_name
 from choiceledger.dictionary.records import Dictionary
+from choiceledger.names import compute_name_key
 from choiceledger.node.capacity import (
     FixedCapacity,
     check_diary_lengths,
@@ -187,7 +188,7 @@ def import_diaries(
         links.save_links(rekeyed_ids | {each.resident_id for each in merged if each.is_erased})
     guard.save_import(writer.import_counter, paths, not replace_trips, bool(batch_names))
     report, stored = merger.report, merger.stored
-    stored_keys = {column.name.casefold() for column in merger.describe_columns()}
+    stored_keys = {compute_name_key(column.name) for column in merger.describe_columns()}
     return ImportSummary(
         import_counter=writer.import_counter,
         resident_count=len(merged),

@@ -20,6 +20,7 @@ from choiceledger.dictionary.records import Dictionary
 from choiceledger.dictionary.violations import describe_violations
 from choiceledger.model.diaries import Diaries
 from choiceledger.model.specification import Model, parse_model
+from choiceledger.names import compute_name_key
 from choiceledger.node.inputs.drafting import draft_dictionary, explain_draft
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.plausibility import check_plausibility
@@ -50,7 +51,7 @@ def read_pooled_inputs(
     model = parse_model(resolve_model(model_text, dictionary))
     settings = dataclasses.replace(
         read_settings(mapping_path, dictionary),
-        checked_keys=frozenset(map(str.casefold, model.column_names)),
+        checked_keys=frozenset(map(compute_name_key, model.column_names)),
     )
     with ThreadPoolExecutor(thread_count or os.cpu_count()) as pool:
         tables = []

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
+from choiceledger.names import compute_name_key
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.store import StoreSnapshot
 from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from
@@ -94,5 +95,5 @@ def _identify_file(path: Path) -> tuple[str, int]:
 def _is_alphabetical(first: Path, second: Path) -> bool:
     """Return whether a shell may list first before second, in any locale."""
     names = [str(first), str(second)]
-    folded_names = ["".join(filter(str.isalnum, name.casefold())) for name in names]
+    folded_names = ["".join(filter(str.isalnum, compute_name_key(name))) for name in names]
     return names[0] <= names[1] or folded_names[0] <= folded_names[1]

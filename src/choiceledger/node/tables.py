@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from choiceledger.model.diaries import Diaries
+from choiceledger.names import compute_name_key
 from choiceledger.node.inputs.merger import TripMerger
 from choiceledger.node.inputs.profiles import FileProfile
 from choiceledger.node.inputs.settings import ImportSettings
@@ -49,7 +50,9 @@ def read_table(settings: ImportSettings, paths: Iterable[Path]) -> DiaryTable:
         trip_count = 0
         for group, _ in merger.merge_groups():
             for column, values in zip(columns, arrays, strict=True):
-                values[trip_count : trip_count + len(group)] = group.columns[column.name.casefold()]
+                values[trip_count : trip_count + len(group)] = group.columns[
+                    compute_name_key(column.name)
+                ]
             trip_counts += np.bincount(group.resident_rows, minlength=len(trip_counts))
             trip_count += len(group)
     diaries = create_diaries(trip_counts.tolist(), columns, lambda at: arrays[at][:trip_count])

@@ -16,6 +16,7 @@ from choiceledger.model.expressions import Column, Reference, iterate_column_nam
 from choiceledger.model.identification import expand_expression
 from choiceledger.model.specification import parse_model
 from choiceledger.model.structure import Alternative, Model
+from choiceledger.names import compute_name_key
 
 # Title -> numerator and denominator.
 Ratios = Mapping[str, tuple[str, str]]
@@ -46,7 +47,7 @@ class _Term(NamedTuple):
 
 def _is_cost(column: ColumnDefinition) -> bool:
     """Money that belongs to no mode, such as an income, is a cost only if its name says so."""
-    name = column.name.casefold()
+    name = compute_name_key(column.name)
     is_price = bool(column.mode or _PRICE_NAME.search(name)) and "income" not in name
     return is_price and bool(_CURRENCY.search(column.unit))
 
@@ -95,7 +96,7 @@ def find_values_of_time(model: Model, dictionary: Dictionary) -> list[tuple[str,
             # In willingness-to-pay space, the cost's coefficient cancels.
             numerators, denominators = time.names - cost.names, cost.names - time.names
             is_ratio = len(numerators) == 1 and len(denominators) <= 1
-            if is_ratio and re.fullmatch(pattern, time.column.unit.casefold()):
+            if is_ratio and re.fullmatch(pattern, compute_name_key(time.column.unit)):
                 numerator = f"{count * time.factor / cost.factor:.8g} * {min(numerators)}"
                 key = cost.column.unit, numerator, min(denominators, default="1")
                 columns.setdefault(key, {})[time.column.name] = None
@@ -110,13 +111,17 @@ def _list_proportional_terms(alternative: Alternative, dictionary: Dictionary) -
     terms, counts = [], Counter[str]()
     for coefficient, expression in alternative.utility.items():
         for monomial, factor in expand_expression(expression).items():
-            counts.update(x.casefold() for item, _ in monomial for x in iterate_column_names(item))
+            counts.update(
+                compute_name_key(x) for item, _ in monomial for x in iterate_column_names(item)
+            )
             references = {x for x, power in monomial if isinstance(x, Reference) and power == 1}
             names = frozenset([coefficient] if coefficient else [x.name for x in references])
             match [item for item in monomial if item[0] not in references]:
                 case [(Column(name), 1)] if names and (column := dictionary.find_column(name)):
                     terms.append(_Term(names, factor, column))
-    return [term for term in terms if term.factor and counts[term.column.name.casefold()] == 1]
+    return [
+        term for term in terms if term.factor and counts[compute_name_key(term.column.name)] == 1
+    ]
 
 
 def _create_row(fit: FitResult, title: str, texts: tuple[str, str]) -> Row:

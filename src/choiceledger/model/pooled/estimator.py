@@ -25,6 +25,7 @@ from choiceledger.model.pooled.optimizer import Optimum, SearchSpace, maximize_l
 from choiceledger.model.pooled.profiles import compute_error_factors
 from choiceledger.model.pooled.standard import formulate_standard_model
 from choiceledger.model.structure import Model
+from choiceledger.names import NameMap
 
 _INITIAL_RESIDENT_COUNT = 2000
 _DRAW_COUNTS = (64, 256, 1024, 4096, 16384)
@@ -181,10 +182,10 @@ def fit_pooled(
 
 def _load_columns(model: Model, diaries: Diaries, workers: Workers) -> Diaries:
     """Return diaries that hold the model's columns, so that each is loaded only once."""
-    known_names = {name.casefold(): name for name in diaries.columns}
-    if missing := [name for name in model.column_names if name.casefold() not in known_names]:
+    known_names = NameMap(diaries.columns, str)
+    if missing := [name for name in model.column_names if name not in known_names]:
         raise ModelError(f"{', '.join(map(repr, missing))}: neither a parameter nor a diary column")
-    names = sorted({known_names[name.casefold()] for name in model.column_names})
+    names = sorted({known_names[name] for name in model.column_names})
     columns = workers.map_batches("Loading columns", diaries.columns.__getitem__, names)
     return replace(diaries, columns=dict(zip(names, columns, strict=True)))
 

@@ -4,7 +4,7 @@ import collections
 import functools
 import math
 import re
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import TypeVar
@@ -23,6 +23,7 @@ from choiceledger.dictionary.naming import (
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.dictionary.units import compute_unit_factor
 from choiceledger.model.structure import normalize_label
+from choiceledger.names import compute_name_key
 from choiceledger.node.inputs.errors import InputError, InputProblems
 from choiceledger.node.inputs.identifiers import (
     SERIAL_NUMBER,
@@ -437,14 +438,14 @@ class DiaryFile:
         codes = self._missing_codes.get(self.source_keys[CHOICE_COLUMN], ())
         return None if normalize_label(text) in codes else self.parser.parse_text(text)
 
-    def _list_blank_labels(self, key: str) -> set[str]:
+    def _list_blank_labels(self, key: str) -> Set[str]:
         """Return the labels such as n/a that the dictionary has and the mapping does not blank."""
         definition, codes = self.find_definition(key), self.mapping.missing_values
-        labels = {label.casefold() for label in definition.labels} if definition else set()
-        return (labels & MISSING_TEXTS) - {"", *(str(code).casefold() for code in codes)}
+        labels = {compute_name_key(label) for label in definition.labels} if definition else set()
+        return (labels & MISSING_TEXTS) - {"", *(compute_name_key(str(code)) for code in codes)}
 
     def _parse_text(self, labels: Collection[str], text: str) -> str | None:
-        return text if text.casefold() in labels else self.parser.parse_text(text)
+        return text if compute_name_key(text) in labels else self.parser.parse_text(text)
 
     def _is_text(self, key: str) -> bool:
         """It must not depend on the column's kind so far, which any one cell can decide."""

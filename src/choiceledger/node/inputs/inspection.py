@@ -12,6 +12,7 @@ from choiceledger.dictionary.naming import compute_column_key, format_label
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.model.structure import normalize_label
 from choiceledger.model.weights import RELATIVE_TOLERANCE
+from choiceledger.names import compute_name_key
 from choiceledger.node.inputs.diary_files import DiaryFile
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.mapping import CHOICE_COLUMN
@@ -45,7 +46,7 @@ class FileInspector:
             if key in (TRIP_ID_COLUMN, DEPARTURE_COLUMN) or not settings.is_checked(key):
                 continue
             source_name, definition = file.get_source_name(key), settings.definitions.get(key)
-            is_verified = not verified_keys.isdisjoint((key, source_name.casefold()))
+            is_verified = not verified_keys.isdisjoint((key, compute_name_key(source_name)))
             self._profiles[key] = profile = ColumnProfile(
                 name, source_name, file.source_paths.get(key), definition, is_verified
             )

@@ -10,6 +10,7 @@ from choiceledger.dictionary.constraints import match_codes
 from choiceledger.dictionary.errors import suggest_name
 from choiceledger.dictionary.naming import find_availability_keys, find_column_mode, format_mode_key
 from choiceledger.model.structure import normalize_label
+from choiceledger.names import compute_name_key
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.mapping import CHOICE_COLUMN, LabelTable
 from choiceledger.node.inputs.settings import ImportSettings
@@ -41,8 +42,10 @@ class ModeColumns:
         # Mode key -> column key -> the values that make the mode unavailable.
         self._codes: dict[str | None, dict[str, tuple[float, ...]]] = {}
         for mode in settings.dictionary.modes if settings.dictionary else ():
-            if mode.availability and mode.availability.casefold() in keys:
-                self.availability_keys[format_mode_key(mode.name)] = mode.availability.casefold()
+            if mode.availability and compute_name_key(mode.availability) in keys:
+                self.availability_keys[format_mode_key(mode.name)] = compute_name_key(
+                    mode.availability
+                )
         for key in keys:
             if key in definitions and (mode_name := definitions[key].mode):
                 self._modes[key] = format_mode_key(mode_name)

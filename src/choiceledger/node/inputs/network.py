@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from choiceledger.dictionary.naming import compute_column_key, format_label
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.dictionary.units import compute_unit_factor
+from choiceledger.names import compute_name_key
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.mapping import NameList, Unit, list_names, read_settings_file
 from choiceledger.node.inputs.skim_codes import (
@@ -75,8 +76,8 @@ class Network:
         self.time_zone = self._find_time_zone(file)
         self._start_seconds, self._start_periods = self._order_periods(file.periods)
         modes = file.modes or self._infer_modes(file)
-        self.mode_columns = {
-            mode: {attribute.casefold(): f"{attribute}_{mode}" for attribute in attributes}
+        self.mode_columns: dict[str, dict[str, str]] = {
+            mode: {compute_name_key(attribute): f"{attribute}_{mode}" for attribute in attributes}
             for mode, attributes in modes.items()
         }
         # Stored column -> the name templates of its matrices, and its unit's factor.

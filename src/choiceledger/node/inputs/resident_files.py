@@ -11,6 +11,7 @@ import msgspec
 
 from choiceledger.dictionary.naming import compute_column_key, normalize_column_name
 from choiceledger.ledger.entries import Rule
+from choiceledger.names import compute_name_key
 from choiceledger.node.inputs.errors import InputError, InputProblems
 from choiceledger.node.inputs.identifiers import parse_identifier
 from choiceledger.node.inputs.table_files import MISSING_TEXTS, TableFile, format_location
@@ -112,7 +113,7 @@ def read_resident_ids(path: Path) -> list[str]:
 
 def _parse_optional_cell(parse: Callable[[str], _Value], text: str) -> _Value:
     """Read NA and the like as an empty cell. A failed formula may hide a restriction."""
-    if text.casefold() not in MISSING_TEXTS:
+    if compute_name_key(text) not in MISSING_TEXTS:
         return parse(text)
     if text.startswith("#"):
         raise ValueError(f"{text!r} is a spreadsheet's error; correct it, or empty the cell")
@@ -120,7 +121,7 @@ def _parse_optional_cell(parse: Callable[[str], _Value], text: str) -> _Value:
 
 
 def _parse_resident_id(text: str) -> str:
-    if text.casefold() in ("total", "totals", "sum"):
+    if compute_name_key(text) in ("total", "totals", "sum"):
         raise ValueError(f"{text!r} is not a resident; remove the row of totals")
     if len(text) > MAX_RESIDENT_ID_LENGTH or text.startswith(FORMULA_PREFIXES):
         raise ValueError(

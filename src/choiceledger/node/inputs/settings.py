@@ -10,6 +10,7 @@ import msgspec
 from choiceledger.dictionary.constraints import compute_label_key
 from choiceledger.dictionary.naming import compute_column_key, find_availability_keys
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
+from choiceledger.names import compute_name_key
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.mapping import (
     POPULATION_MAPPING,
@@ -40,17 +41,17 @@ class ImportSettings:
 
     def is_checked(self, name: str) -> bool:
         """Return whether a stored column is inspected and kept."""
-        if self.checked_keys is None or name.casefold() in self.checked_keys:
+        if self.checked_keys is None or compute_name_key(name) in self.checked_keys:
             return True
         # A dictionary that is yet to be drafted may imply any availability column.
-        is_known = self.dictionary is None or name.casefold() in self.definitions
-        return is_known and bool(find_availability_keys([name.casefold()]))
+        is_known = self.dictionary is None or compute_name_key(name) in self.definitions
+        return is_known and bool(find_availability_keys([compute_name_key(name)]))
 
     @cached_property
     def definitions(self) -> dict[str, ColumnDefinition]:
         """The dictionary's columns by key."""
         columns = self.dictionary.columns if self.dictionary else ()
-        return {column.name.casefold(): column for column in columns}
+        return {compute_name_key(column.name): column for column in columns}
 
 
 def holds_text(definition: ColumnDefinition | None) -> bool:

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from choiceledger.dictionary.errors import suggest_name
 from choiceledger.dictionary.naming import compute_column_key, format_label
+from choiceledger.names import compute_name_key
 from choiceledger.node.inputs.errors import InputError
 from choiceledger.node.inputs.table_files import TableFile
 from choiceledger.node.inputs.values import ColumnEncoder, ValueParser
@@ -60,10 +61,10 @@ def _read_omx(
         )
     _require_zones(path, zones, [zone_id in positions for zone_id in zones.indices])
     order = [positions[zone_id] for zone_id in zones.indices]
-    by_key = {name.casefold(): dataset for name, dataset in datasets.items()}
+    by_key = {compute_name_key(name): dataset for name, dataset in datasets.items()}
     matrices = {}
     for name in datasets if names is None else names:
-        dataset = by_key.get(name.casefold())
+        dataset = by_key.get(compute_name_key(name))
         if dataset is None or dataset.dtype.kind not in "biuf":
             raise InputError(f"{path} has no matrix {name!r}{suggest_name(name, datasets)}")
         dtype = np.promote_types(dataset.dtype, np.float32)

@@ -23,6 +23,7 @@ import pyarrow.parquet
 from numpy.typing import NDArray
 
 from choiceledger.dictionary.naming import compute_column_key, normalize_column_name
+from choiceledger.names import compute_name_key
 from choiceledger.node.inputs.errors import InputError
 
 MAX_COLUMN_COUNT = 2048
@@ -265,7 +266,7 @@ class TableFile:
         self.column_names: dict[str, str] = {}
         self.column_indices: dict[str, int] = {}
         for index, name in enumerate(map(normalize_column_name, self._header)):
-            key = name.casefold()
+            key = compute_name_key(name)
             if key in self.column_names:
                 raise InputError(f"{path} has two columns named {name}")
             if key and not key.startswith(("__index_level_", "unnamed:_")):

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from choiceledger.dictionary.errors import suggest_name
 from choiceledger.model.structure import normalize_label
+from choiceledger.names import compute_name_key
 from choiceledger.node.inputs.errors import InputError
 
 ZoneId = str | float
@@ -82,14 +83,14 @@ class Zones:
         return self._zone_indices.take(features)
 
     def _read_identifiers(self, features: list[_Feature], name: str | None) -> list[ZoneId]:
-        tables = [
-            {key.casefold(): value for key, value in (feature.properties or {}).items()}
+        tables: list[dict[str, object]] = [
+            {compute_name_key(key): value for key, value in (feature.properties or {}).items()}
             for feature in features
         ]
         # A feature's own id is often just its position, so it is used only on request.
-        if name and name.casefold() == "id" and "id" not in tables[0]:
+        if name and compute_name_key(name) == "id" and "id" not in tables[0]:
             tables = [{"id": feature.id} for feature in features]
-        candidates = [name.casefold()] if name else _IDENTIFIER_PROPERTIES
+        candidates = [compute_name_key(name)] if name else _IDENTIFIER_PROPERTIES
         key = next((key for key in candidates if key in tables[0]), candidates[0])
         for number, table in enumerate(tables, 1):
             if table.get(key) is None:
