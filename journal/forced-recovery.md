@@ -56,6 +56,8 @@ A rule change is sent at the next tick. While a job is active, spending goes out
 | Applying all returns | 13.8 s, 45 MB | 4.1 s, 18 MB |
 | Longest such entry | 188 ms | 68 ms |
 
+Three more runs of the first column gave 0.56 to 0.57%, ticks of up to 12 ms, and 11.6 to 12.8 s and 46 MB for the returns, with a longest entry of 167 to 179 ms.
+
 The large nodes showed that saving after every page encoded the whole file 13 times per round, at 6 ms each. A node now saves after the last page, or after one with a rule change.
 The leader appends only a statement that changes something, so a vouch for intact disks adds nothing to the log.
 
@@ -74,7 +76,7 @@ A change that reached no node, and the charges since a node's last page. `operat
 and so can charge one query that was never released. An audit cannot check the returned amounts, because their seals are gone.
 
 **Tests.** `tests/ledger/test_resident_histories.py` compares random restores with what really happened. In `tests/deterministic/test_returned_histories.py`, a backup is taken amid random faults, and the nodes restart and lose frames while
-they return. Its first 120 other seeds gave 8 failures, all in the checker, which had never replayed a restored log with jobs in it. They then passed. `test_nodes_and_a_surviving_log_return_what_a_backup_lacks` runs real processes.
+they return. Its first 120 other seeds gave 8 failures, all in the checker, which had never replayed a restored log with jobs in it. They then passed, as did 200 new seeds after the last fix. `test_nodes_and_a_surviving_log_return_what_a_backup_lacks` runs real processes.
 
 ## A sealed query
 
