@@ -54,5 +54,5 @@ fits without a filter, and analyses of under about 1,400 residents, took no coun
 | One more word, appended to the first query by a wrapper | It must rescale the moves and the blocks of a plan that it does not own |
 | **The first query's existing count, and a second one only within 1.5 standard deviations of 500 (chosen)** | No change for an ordinary fit |
 
-That existing count includes a usable trip with only one available mode. So a fit can still pass with residents who have no choice, if separate columns remove each other mode. Analyses count only trips with a choice.
+That count had included trips with only one available mode, so separate availability columns could still select a few residents. It now takes a resident whose null log-likelihood is negative, which needs a choice.
 A term that concerns few residents takes no count either: no rule on formulas finds every such term, and the noise protects them.

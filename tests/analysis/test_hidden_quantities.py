@@ -306,7 +306,6 @@ def test_widened_range_needs_no_count():
     assert not find_narrowed_columns(narrow, wide)
 
 
-@pytest.mark.xfail(strict=True, reason="only one column in all modes but one leads to the count")
 def test_availabilities_in_separate_columns_need_the_minimum_count():
     travel, text = Travel(2000), format_model()
     travel.draw_choices()
@@ -314,8 +313,9 @@ def test_availabilities_in_separate_columns_need_the_minimum_count():
     for mode in MODES[1:]:
         travel.columns[f"can_{mode}"] = 1.0 * (travel.owners < 100)
         text = text.replace(f"{mode} = {{ code", f'{mode} = {{ available = "can_{mode}", code')
-    with pytest.raises(JobStoppedError, match="too few residents"):
-        run_analysis(resolve_task(FitTask(text), None), travel.diaries, 100)
+    estimate = run_analysis(resolve_task(FitTask(text), None), travel.diaries, 100)
+    assert "clearly below the minimum of 500" in estimate.warnings[0]
+    assert not any(estimate.standard_errors)
 
 
 def test_ordinary_outliers_widen_many_equal_means_alike():

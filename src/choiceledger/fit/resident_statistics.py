@@ -78,7 +78,7 @@ class ResidentStatistics:
 
     @property
     def is_active(self) -> FloatArray:
-        return np.minimum(self.trip_count, 1)
+        return (self.likelihood.null_log_likelihoods[self.rows, None] < 0).astype(np.float64)
 
     @property
     def unusable(self) -> FloatArray:

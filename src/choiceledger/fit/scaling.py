@@ -63,7 +63,7 @@ class Scales:
         term_groups: the parameters whose terms may share a reference group.
         basis: a guess of the axes, as columns, along which the mean negative Hessian is I.
         trip_count: the mean over the cohort.
-        active_fraction: the share of the cohort that has usable trips, erring high.
+        active_fraction: the share of the cohort that has a usable trip with a choice, erring high.
         active, unusable: the releases of the blocks `is_active` and `unusable`.
         atlas: the session's.
     """

@@ -41,8 +41,8 @@ class FitStatistic(msgspec.Struct, frozen=True, tag="fit/4", omit_defaults=True)
     """The blocks of one query. A candidate's *gain* is its log-likelihood minus the incumbent's.
 
     Blocks that use no candidate:
-        trip_count, weight, is_active: the resident's usable trips, weight, and whether any trip is
-            usable.
+        trip_count, weight, is_active: the resident's usable trips, weight, and whether any of them
+            has more than one available alternative.
         unusable: the share of the trips that the model cannot use, and whether the filter leaves
             any trip, each minus a half.
     Blocks of distant candidates:

@@ -8,5 +8,5 @@ EXACT_THRESHOLD = MINIMUM_RESIDENT_COUNT - 0.5
 SUFFICIENT_MARGIN, SHORTFALL_MARGIN = 1.5, 3.5
 SHORTFALL_REASON = (
     f"their noised count is clearly below the minimum of {MINIMUM_RESIDENT_COUNT}; the other "
-    "diaries are empty, or have no trip that the model can use"
+    "diaries are empty, or have no trip with a choice that the model can use"
 )
