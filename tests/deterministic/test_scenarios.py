@@ -228,6 +228,24 @@ def test_new_leader_resumes_a_search_query_and_commits_a_step_within_three_secon
     assert sorted(scoring_names) == [node.name for node in system.nodes]
 
 
+@pytest.mark.parametrize(("scoring_time_ms", "timeout_ms"), [(100, 3000), (2500, 3000 + 2500)])
+@pytest.mark.parametrize("delay_ms", [0, 50])
+def test_new_leader_repeats_a_query_that_feeds_the_result_at_no_charge(
+    scoring_time_ms, timeout_ms, delay_ms
+):
+    """A slow query takes its scoring time once more than a resumed one."""
+    system = start_system(5)
+    system.draw_scoring_time_ms = lambda _: scoring_time_ms
+    job = submit_job(system, step_count=1, timeout_ms=10_000)
+    query = system.wait_until(lambda: job.query, "query")
+    system.run_for(delay_ms)
+    system.find_leader().crash()
+    system.wait_until(lambda: job.steps, "step", timeout_ms)
+    abandoned_indices = [each.query_index for each in system.list_entries(entries.QueryAbandoned)]
+    assert abandoned_indices == [query.index]
+    assert job.steps[0].spent_rho_units == query.entry.plan.rho_units
+
+
 @pytest.mark.parametrize("cause", ["node_restart", "relay_restart", "outage"])
 def test_new_leader_abandons_an_open_query_that_it_cannot_resume(cause):
     system = start_system(5)
@@ -279,9 +297,10 @@ def test_reelected_leader_ignores_a_delayed_sum_for_its_earlier_batch(system):
     assert job.steps[0].opened_index == batches[0].query.index
 
 
-def test_rollback_of_every_disk_does_not_unmask_a_query_again(system):
+@pytest.mark.parametrize("step_count", [1, 2], ids=["result query", "search query"])
+def test_rollback_of_every_disk_does_not_unmask_a_query_again(system, step_count):
     """The nodes cannot detect this rollback: the open query is the last entry that they saw."""
-    job = submit_job(system, step_count=2, timeout_ms=10_000)
+    job = submit_job(system, step_count=step_count, timeout_ms=10_000)
     query = system.wait_until(lambda: job.query, "query")
     system.run_for(10)
     disks = {operator: (operator.disk.image, operator.key) for operator in system.members}
