@@ -58,10 +58,9 @@ class Atlas:
         model: Model,
         trips: ReferenceTrips,
         shapes: FloatArray,
-        has_given_shape: bool,
         resident_count: int,
     ) -> None:
-        self.trips, self.shapes, self.has_given_shape = trips, shapes, has_given_shape
+        self.trips, self.shapes = trips, shapes
         self.reported_model = model
         self.unbounded_position = np.zeros(0)
         self.near_rivals: list[FloatArray] = []

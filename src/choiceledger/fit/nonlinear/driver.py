@@ -5,6 +5,7 @@ The fit has a session of its own, whose model looks linear. The outer session fo
 
 import math
 from collections.abc import Callable, Mapping
+from dataclasses import replace
 from functools import partial
 
 import msgspec
@@ -47,6 +48,8 @@ _PROBE_FACTORS = 1, 1 / 2, 1 / 4, 1 / 8
 def run_nonlinear_fit(run_fit: Fit, session: FitSession, task: FitTask) -> Procedure[Estimate]:
     """Run run_fit, in an atlas if the model has a nonlinear term with a free parameter."""
     model = session.model
+    given_values = _list_given_values(session, task)
+    model = model.replace_parameters(lambda x: replace(x, value=given_values.get(x.name, x.value)))
     utilities = find_member_utilities(model)
     if len(utilities.names) == utilities.linear_count:
         return (yield from run_fit(session, task))
@@ -58,14 +61,13 @@ def run_nonlinear_fit(run_fit: Fit, session: FitSession, task: FitTask) -> Proce
     if names := _find_redundant_names(trips):
         utilities = find_member_utilities(model, names)
         trips = _draw_usable_trips(session, utilities, columns, zero_fractions)
-    given_values = _list_given_values(session, task)
-    shapes, has_given_shape = choose_shapes(trips, session.generator, given_values)
+    shapes = choose_shapes(trips, session.generator, given_values)
     if names := (yield from find_ineffective_names(session, utilities, shapes[0])):
         return create_failed_estimate(model, _INEFFECTIVE.format(", ".join(names)))
     if not np.isfinite(trips.compute_contrasts(shapes[0])).any():
         yield from session.run_query(FitStatistic((create_unusable_block(TUNING.scale_share),)))
         return create_failed_estimate(model, _UNDEFINED)
-    atlas = Atlas(model, trips, shapes, has_given_shape, session.context.resident_count)
+    atlas = Atlas(session.model, trips, shapes, session.context.resident_count)
     inner = session.create_inner(atlas.model, atlas.convert_to_search(session.incumbent), atlas)
     estimate = yield from session.run_converted(
         run_fit(inner, _convert_task(session, task, atlas, given_values)),
@@ -102,7 +104,8 @@ def _list_given_values(session: FitSession, task: FitTask) -> dict[str, float]:
     model = session.model
     first = model.name_values(session.round_parameters(create_null_parameters(model)))
     given = {x.name: x.value for x in model.parameters if x.has_start and not x.is_default_start}
-    return given | {name: x for name, x in task.start_values.items() if first.get(name, x) != x}
+    starts = {x: task.start_values[x] for x in model.parameter_names if x in task.start_values}
+    return given | {name: value for name, value in starts.items() if first[name] != value}
 
 
 def _convert_task(

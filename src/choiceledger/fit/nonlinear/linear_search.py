@@ -28,7 +28,7 @@ def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[S
     """Return scales that start at the end of that search, where the atlas gets a chart."""
     atlas = session.atlas
     is_free = np.array([item.kind != "nest" for item in session.model.parameters])
-    if not atlas or atlas.is_flat or not atlas.trips.utilities.list_shaped_members():
+    if not atlas or not _needs_outer_members(atlas):
         if is_free.all() or not is_free.any():
             return scales
         point, axes = yield from _search_subspace(session, scales, is_free)
@@ -63,6 +63,16 @@ def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[S
     atlas.keep_patch(atlas.create_patch(problem.solve_outer(chart.anchor[None])[0][0], covariance))
     point[indices] = atlas.chart.origin
     return replace(scales, start=point, basis=axes, units=units)
+
+
+def _needs_outer_members(atlas: Atlas) -> bool:
+    """Return whether the surface is curved, or some inner member has no effect without them."""
+    utilities = atlas.trips.utilities
+    tangents = atlas.chart.trips.differentiate_contrasts(atlas.chart.anchor * ~utilities.is_outer)[
+        1
+    ]
+    is_linear = atlas.is_flat and tangents[~utilities.is_outer].any(axis=1).all()
+    return bool(utilities.list_shaped_members()) and not is_linear
 
 
 def _search_subspace(

@@ -38,13 +38,13 @@ def choose_branch(atlas: Atlas, search: SearchResult) -> SearchResult:
     is_branch &= losses < MAX_NEAR_FRACTION * chart.measure_nonlinear_variation()
     levels = np.log(np.maximum(losses, _EQUIVALENT_DISTANCE)).round(1)
     branches: dict[float, FloatArray] = {}
-    for index in np.lexsort((_count_reversals(atlas, values), levels)):
+    for index in np.lexsort((atlas.trips.utilities.count_reversals(values), levels)):
         is_new = levels[index] not in branches and len(branches) < _MAX_BRANCH_COUNT
         is_new &= is_branch[index] or losses[index] < _EQUIVALENT_DISTANCE
         if is_new and atlas.is_interior(values[index], covariance):
             branches[levels[index]] = values[index]
     shapes = np.array([chart.anchor, *branches.values()])
-    if index := np.argmin(_count_reversals(atlas, shapes)):
+    if index := np.argmin(atlas.trips.utilities.count_reversals(shapes)):
         atlas.keep_patch(atlas.create_patch(shapes[index], covariance))
         point = search.point.copy()
         point[atlas.indices] += atlas.chart.origin - chart.origin
@@ -99,10 +99,3 @@ def reject_near_rivals(
             if gain < min(lead - CRITICAL_Z * noise, 0):
                 continue
         atlas.unresolved_shapes.append(values)
-
-
-def _count_reversals(atlas: Atlas, values: FloatArray) -> FloatArray:
-    """Count the inner members whose signs are not those of a given start, or else positive."""
-    signs = np.where(atlas.has_given_shape & (atlas.shapes[0] < 0), -1, 1)
-    counts: FloatArray = (values * signs < 0) @ (1.0 * ~atlas.trips.utilities.is_outer)
-    return counts

@@ -24,24 +24,23 @@ _SECOND_LOOK_SHARE, _CRITICAL_Z = 0.05, 3.0
 
 def choose_shapes(
     trips: ReferenceTrips, generator: np.random.Generator, given_values: Mapping[str, float]
-) -> tuple[FloatArray, bool]:
-    """Return shapes, of which the first is the start, and whether that has the given inner members.
+) -> FloatArray:
+    """Return shapes, of which the first is the start.
 
-    It has them if they are fairly regular. Otherwise it is regular, with positive inner members.
+    That has the given inner members if they are fairly regular, and otherwise only their signs.
     """
     utilities = trips.utilities
     shapes = _scale_outer_members(trips, draw_shapes(trips, generator, _DRAW_COUNT))
     scores = _measure_regularity(trips, shapes)
     others = _select_diverse(trips, shapes[scores >= scores.max() - _MAX_SCORE_DEFICIT])
-    negative_counts = np.sum((shapes < 0) & ~utilities.is_outer, axis=1)
-    best = shapes[np.argmax(scores - _MAX_SCORE_DEFICIT * negative_counts)]
+    best = shapes[np.argmax(scores - _MAX_SCORE_DEFICIT * utilities.count_reversals(shapes))]
     given = np.array([given_values.get(item.name, np.nan) for item in utilities.parameters])
     if (is_given := ~utilities.is_outer & ~np.isnan(given)).any():
         start = np.where(is_given, utilities.convert_to_values(given), best)[None]
         start = _scale_outer_members(trips, start)
         if _measure_regularity(trips, start)[0] > scores.max() - 2 * _MAX_SCORE_DEFICIT:
-            return np.vstack([start, best, others]), True
-    return np.vstack([best, others]), False
+            return np.vstack([start, best, others])
+    return np.vstack([best, others])
 
 
 def find_ineffective_names(
@@ -65,7 +64,7 @@ def _select_diverse(trips: ReferenceTrips, shapes: FloatArray) -> FloatArray:
     """Order shapes so that each is the least correlated with the earlier ones of its signs."""
     rests = trips.remove_linear_part(np.nan_to_num(trips.compute_contrasts(shapes)))
     rests /= np.linalg.norm(rests, axis=1, keepdims=True).clip(1e-100)
-    counts = np.sum((shapes < 0) & ~trips.utilities.is_outer, axis=1)
+    counts = trips.utilities.count_reversals(shapes)
     similarities = np.abs(rests @ rests.T) - 0.01 * (counts[:, None] != counts)
     indices = [0]
     while len(indices) < min(_SHAPE_COUNT, len(shapes)):

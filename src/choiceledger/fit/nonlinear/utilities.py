@@ -100,6 +100,13 @@ class MemberUtilities:
         indices: list[int] = np.flatnonzero(self.is_outer & self.conflicts.any(axis=1)).tolist()
         return indices
 
+    def count_reversals(self, values: FloatArray) -> NDArray[np.int64]:
+        """Count the inner members whose signs are not those of their starts, or else positive."""
+        starts = self.convert_to_values(np.array([item.value for item in self.parameters]))
+        is_reversed = np.where(starts < 0, values > 0, values < 0) & ~self.is_outer
+        counts: NDArray[np.int64] = is_reversed.sum(axis=-1)
+        return counts
+
     def insert_values(self, parameters: FloatArray, values: FloatArray) -> FloatArray:
         """Return a copy of the model's parameters for each set of the members' values."""
         result = parameters + np.zeros((*values.shape[:-1], 1))
