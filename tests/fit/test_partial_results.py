@@ -5,13 +5,14 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from benchmarks.accuracy.nonlinear_models import compute_z_scores
+from benchmarks.accuracy.nonlinear_models import compute_intervals, compute_z_scores
 from benchmarks.cases.nonlinear_models import (
     UNMATCHED_CASES,
     NonlinearCase,
     create_case,
     draw_settings,
 )
+from choiceledger.fit.convergence import check_convergence
 from choiceledger.fit.partial_results import compute_partial_factors
 from tests.fit.nonlinear_fits import assert_no_wrong_parameter, run_fit_on_copies
 from tests.fit.test_information import (
@@ -72,17 +73,6 @@ def test_negative_start_gives_no_wrong_parameter_at_a_declared_bound(lower):
     assert_no_wrong_parameter(*run_fit_on_copies(case, 200_017, diary_length, 6, **tables))
 
 
-def test_coefficient_beside_a_refuted_nest_allows_for_the_drift(monkeypatch):
-    def compute_with_drift(session, scales, inference, is_refuted):
-        inference = replace(inference, drift=20 * inference.standard_errors)
-        return compute_partial_factors(session, scales, inference, is_refuted)
-
-    monkeypatch.setattr("choiceledger.fit.information._MIN_BOUNDED_RATIO", 100)
-    error = run_fit_on_copies(WEAK_NEST_CASE, 0, 4, 6)[0].standard_errors[-2]
-    monkeypatch.setattr("choiceledger.fit.diagnostics.compute_partial_factors", compute_with_drift)
-    assert run_fit_on_copies(WEAK_NEST_CASE, 0, 4, 6)[0].standard_errors[-2] > 5 * error
-
-
 def test_given_start_keeps_an_exponent_whose_maximum_is_at_its_upper_bound():
     term = "b_time * time_{0} + b * (cost_{0} / 4) ** p"
     case = NonlinearCase({"b_time": -0.08, "b": -0.5, "p": 5.0}, term)
@@ -114,16 +104,34 @@ def test_undetermined_nest_withholds_the_coefficients_of_its_members():
     )
 
 
-def test_coefficient_is_usable_beside_a_refuted_nest(monkeypatch):
-    monkeypatch.setattr("choiceledger.fit.information._MIN_BOUNDED_RATIO", 100)
+def test_weak_nest_gets_an_estimate():
+    for seed in range(6):
+        result, expected = run_fit_on_copies(WEAK_NEST_CASE, seed, 2, 2)
+        assert np.isfinite(compute_intervals(result)).all(), result.estimate.warnings
+        assert_no_wrong_parameter(result, expected)
+
+
+@pytest.fixture
+def undetermined_nest(monkeypatch):
+    def check_without_nest(*arguments):
+        status = check_convergence(*arguments)
+        return replace(status, is_undetermined=np.arange(len(status.is_moving)) == 6)
+
+    monkeypatch.setattr("choiceledger.fit.diagnostics.check_convergence", check_without_nest)
+
+
+@pytest.mark.usefixtures("undetermined_nest")
+def test_coefficient_is_usable_beside_an_undetermined_nest_and_allows_for_the_drift(monkeypatch):
+    def compute_with_drift(model, inference):
+        return compute_partial_factors(
+            model, replace(inference, drift=20 * inference.standard_errors)
+        )
+
     result, expected = run_fit_on_copies(WEAK_NEST_CASE, 0, 4, 6)
-    assert "theta (the search stopped on a curved ridge" in result.estimate.warnings[0]
+    assert "at this epsilon: theta (" in result.estimate.warnings[0]
     assert result.standard_errors[-2] < 0.003
     assert np.isnan(np.delete(result.standard_errors, -2)).all()
     assert_no_wrong_parameter(result, expected)
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="noise hides the nest's information")
-def test_weak_nest_gets_an_estimate():
-    results = [run_fit_on_copies(WEAK_NEST_CASE, seed, 2, 2)[0] for seed in range(6)]
-    assert all(np.isfinite(x.standard_errors[-1]) or x.spent_share < 2 / 3 for x in results)
+    monkeypatch.setattr("choiceledger.fit.diagnostics.compute_partial_factors", compute_with_drift)
+    drifting_result, _ = run_fit_on_copies(WEAK_NEST_CASE, 0, 4, 6)
+    assert drifting_result.standard_errors[-2] > 5 * result.standard_errors[-2]

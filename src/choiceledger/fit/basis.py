@@ -61,9 +61,8 @@ def create_hessian_block(basis: WhiteningBasis, share: float) -> Block:
     return _create_matrix_block("hessian", basis, TUNING.hessian_knot * basis.hessian_norm, share)
 
 
-def create_outer_product_block(basis: WhiteningBasis, share: float, axis_count: int = 0) -> Block:
-    """axis_count is the number of axes along which the scores vary, if not all."""
-    first_knot = 2 * (axis_count or len(basis.axes))
+def create_outer_product_block(basis: WhiteningBasis, share: float) -> Block:
+    first_knot = 2 * len(basis.axes)
     return _create_matrix_block("score_outer_product", basis, first_knot, share)
 
 

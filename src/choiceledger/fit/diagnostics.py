@@ -33,7 +33,7 @@ _ON_RIDGE = (
     "not converged: {} (the search stopped on a curved ridge, along which the likelihood does not "
     "fall; check that the data can identify these parameters, and give them other start values)"
 )
-_WITHHELD = "not separable from a failed nest or nonlinear term: {} (the others are usable)"
+_WITHHELD = "not separable from a failed nest: {} (the others are usable)"
 _WRONG_SIGN = "{} tends to zero, so its sign is probably wrong: it should be {}"
 _UNSCALED = (
     "too few residents have the attribute to find its unit: {} (check that it is not always zero, "
@@ -68,8 +68,8 @@ def convert_inference(
     is_on_ridge = np.broadcast_to(information_ratios, len(point)) == 0
     partial_factors = np.ones(len(point))
     is_nest = [item.kind == "nest" for item in model.parameters]
-    if is_on_ridge.any() or (is_undetermined & is_nest).any():
-        partial_factors = compute_partial_factors(session, scales, inference, is_on_ridge)
+    if (is_undetermined & is_nest).any():
+        partial_factors = compute_partial_factors(model, inference)
     # Without a variance, a coefficient of the wrong sign falls until it fails the test itself.
     is_falling = (inference.drift < -1 / 2) & _find_varying_mus(model)
     is_wrong_sign, warnings = _diagnose_signs(
@@ -93,7 +93,11 @@ def convert_inference(
             )
 
     # A parameter that is still moving would take the others with it.
-    is_unknown = is_failed | (is_unconverged & ~is_wrong_sign).any() | np.isinf(partial_factors)
+    is_unknown = (
+        is_failed
+        | (is_unconverged & ~is_wrong_sign | is_on_ridge).any()
+        | np.isinf(partial_factors)
+    )
     if (is_withheld := is_unknown & ~is_failed).any() and not is_unknown.all():
         warnings.append(_WITHHELD.format(", ".join(compress(model.parameter_names, is_withheld))))
     factors = inference.compute_flat_side_ratios() * partial_factors

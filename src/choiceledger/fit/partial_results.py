@@ -1,15 +1,13 @@
-"""Finds the parameters that remain usable beside a nest or a nonlinear term that has failed.
+"""Finds the parameters that remain usable beside a nest whose parameter is not determined.
 
-Such a term's ridge is much longer than the Hessian claims, and it bends. A parameter is usable if
-it can take no part in that ridge, and is nearly uncorrelated with all the parameters that can.
+Its ridge is much longer than the Hessian claims, and it bends. A parameter is usable if it can take
+no part in that ridge, and is nearly uncorrelated with all the parameters that can.
 """
 
 import numpy as np
 
 from choiceledger.fit.inference import Inference
-from choiceledger.fit.information import find_curved_parameters
-from choiceledger.fit.scaling import Mask, Scales
-from choiceledger.fit.session import FitSession
+from choiceledger.fit.scaling import Mask
 from choiceledger.fit.tuning import TUNING
 from choiceledger.model.expressions import iterate_column_names
 from choiceledger.model.structure import Model
@@ -19,18 +17,9 @@ from choiceledger.queries.radial_code import FloatArray
 _RIDGE_ERROR_FACTOR = 4.0
 
 
-def compute_partial_factors(
-    session: FitSession, scales: Scales, inference: Inference, is_refuted: Mask
-) -> FloatArray:
-    """Return the factor that widens each usable parameter's standard error, or infinity.
-
-    is_refuted marks the parameters that failed the information test.
-    """
-    model = session.model
+def compute_partial_factors(model: Model, inference: Inference) -> FloatArray:
+    """Return the factor that widens each usable parameter's standard error, or infinity."""
     is_on_ridge, is_level = _find_ridge_parameters(model)
-    is_distribution_refuted = (is_refuted & ~find_curved_parameters(model)).any()
-    if is_distribution_refuted:
-        return np.full(len(is_on_ridge), np.inf)
     axes, hessian = inference.derivatives.basis.axes, inference.derivatives.negative_hessian
     roots = axes @ hessian.vectors / np.sqrt(hessian.floor_values())
     roots /= np.linalg.norm(roots, axis=1, keepdims=True)
@@ -55,9 +44,10 @@ def _find_ridge_parameters(model: Model) -> tuple[Mask, Mask]:
             own_names = set(iterate_column_names(expression))
             if name and index in nested_indexes:
                 names.add(name)
-            elif name and not own_names and (model.nonlinear_names or model.nests):
+            elif name and not own_names:
                 constant_names.add(name)
-    is_on_ridge = _find_coefficient_parameters(model, names) | find_curved_parameters(model)
+    is_on_ridge = _find_coefficient_parameters(model, names)
+    is_on_ridge |= [item.is_dimensionless for item in model.parameters]
     return is_on_ridge, _find_coefficient_parameters(model, constant_names)
 
 

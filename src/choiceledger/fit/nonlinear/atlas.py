@@ -30,7 +30,9 @@ _MAX_MARGIN = 0.01
 _RETREAT_FRACTIONS = 0, 1 / 8, 1 / 4, 1 / 2, 3 / 4, 7 / 8, 1
 _MAX_PATCH_COUNT = 16
 _TURN_STEP = 1e-3
+# A smaller turn of the tangent plane leaves the estimation in its chart.
 _MIN_TURN = 0.2
+_MAX_TERM_DECREASE = 2.0
 
 # In radians, the most by which one move may turn the tangent plane.
 _MAX_TURN = 0.9
@@ -77,9 +79,13 @@ class Atlas:
         }
         self._stddev_indices, self._stddev_members = [*stddevs], [*stddevs.values()]
         self.is_converted = np.isin(range(len(names)), [*self.indices, *stddevs])
+        random_names = {item.name for item in model.random_coefficients}
+        self._random_members = [i for i, x in enumerate(utilities.names) if x in random_names]
         self._margin = min(_MAX_MARGIN, 1 / math.sqrt(resident_count))
         chart = create_aligned_chart(trips, shapes[0])
-        self._patches = [Patch(chart, self._measure_terms(chart, chart.anchor))]
+        self._patches = [
+            Patch(chart, self._measure_terms(chart, chart.anchor, self._stddev_members))
+        ]
         self.patch, self._solutions = self._patches[0], [shapes[0]]
         self.is_flat = not (chart.measure_normal_distances(shapes) > _MAX_REACHED_LOSS).any()
         self.model = self._create_search_model(model)
@@ -158,7 +164,11 @@ class Atlas:
         starts = np.vstack([chart.anchor, values[np.argsort(losses)[:_START_COUNT]]])
         values, losses = problems.select_problems(np.zeros(len(starts), int)).solve(starts, 20)
         losses[1:] = losses[1:] / _LOSS_RATIO + self._margin**2
-        best = self._retreat(problems, covariance, values[0], values[np.argmin(losses)])
+        trials = self._list_retreats(problems, values[0], values[np.argmin(losses)])
+        # A random coefficient whose term nearly vanishes has probes too long for its draws.
+        sizes = self._measure_terms(chart, trials, self._random_members)
+        is_gradual = (sizes > sizes[-1] / _MAX_TERM_DECREASE).all(axis=1)
+        best = self._choose_usable(trials[is_gradual], covariance)
         patch = self.create_patch(best, covariance)
         self.patch, self._patches = patch, [*self._patches[-_MAX_PATCH_COUNT:], patch]
         return self.move_point(point, patch.chart.origin, covariance)
@@ -200,7 +210,7 @@ class Atlas:
         positions = point[None, self.indices]
         problems = self.chart.create_problems(positions, self.compute_root(covariance))
         [values], _ = problems.solve(self._find_starts(positions))
-        values = self._retreat(problems, covariance, values)
+        values = self._choose_usable(self._list_retreats(problems, values), covariance)
         is_held = np.zeros(len(point), bool)
         is_held[self.indices] = (values == self.trips.utilities.bounds).any(axis=0)
         return self._move_members(point, values, covariance), is_held
@@ -233,24 +243,31 @@ class Atlas:
         self._solutions = [*self._solutions[-3:], values]
         return self.move_point(point, self.chart.compute_positions(values), covariance)
 
-    def _retreat(
-        self, problem: LeastSquares, covariance: FloatArray, values: FloatArray, *others: FloatArray
+    def _list_retreats(
+        self, problem: LeastSquares, values: FloatArray, *others: FloatArray
     ) -> FloatArray:
-        """Return the first usable shape of others, values, and those from there to the anchor."""
+        """Return others, values, and shapes from there to the anchor, with solved outer members."""
         chart, fractions = self.chart, np.array(_RETREAT_FRACTIONS)[:, None]
         sizes = np.abs(values) ** (1 - fractions) * np.abs(chart.anchor) ** fractions
         between = values + fractions * (chart.anchor - values)
         has_sign = np.sign(values) == np.sign(chart.anchor)
         trials = np.vstack([*others, np.where(has_sign, np.sign(values) * sizes, between)])
         trials, losses = problem.select_problems(np.zeros(len(trials), int)).solve_outer(trials)
-        usable = (
-            item
-            for item in trials[:-1][np.isfinite(losses[:-1])]
+        defined: FloatArray = trials[
+            np.isfinite(losses) | (np.arange(len(trials)) == len(trials) - 1)
+        ]
+        return defined
+
+    def _choose_usable(self, trials: FloatArray, covariance: FloatArray) -> FloatArray:
+        """Return the first usable one of trials, or else the last."""
+        chart = self.chart
+        for values in trials[:-1]:
             # The measured gradient says nothing of directions outside the tangent plane.
-            if chart.measure_turn(item) < _MAX_TURN and self._has_margin(chart, item, covariance)
-        )
-        best: FloatArray = next(usable, trials[-1])
-        return best
+            if chart.measure_turn(values) < _MAX_TURN and self._has_margin(
+                chart, values, covariance
+            ):
+                return np.asarray(values)
+        return np.asarray(trials[-1])
 
     def _has_margin(self, chart: Chart, values: FloatArray, covariance: FloatArray) -> bool:
         """Test the directions in which the inner members change fastest."""
@@ -274,18 +291,18 @@ class Atlas:
         starts: FloatArray = values[np.argmin(distances, axis=1)]
         return starts
 
-    def _measure_terms(self, chart: Chart, values: FloatArray) -> FloatArray:
-        """Return the size of what multiplies each coefficient with a scaled standard deviation."""
-        if not self._stddev_members:
+    def _measure_terms(self, chart: Chart, values: FloatArray, members: list[int]) -> FloatArray:
+        """Return the size of what multiplies each of members."""
+        if not members:
             return np.ones((*values.shape[:-1], 0))
-        tangents = chart.trips.differentiate_contrasts(values)[1][..., self._stddev_members, :]
+        tangents = chart.trips.differentiate_contrasts(values)[1][..., members, :]
         sizes: FloatArray = np.sqrt(tangents**2 @ chart.weights)
         return sizes.clip(1 / MAX_MAGNITUDE, MAX_MAGNITUDE)
 
     def _compute_stddev_factors(self, values: FloatArray) -> FloatArray:
-        chart = self.chart
-        ratios = self._measure_terms(chart, values) / self._measure_terms(chart, chart.anchor)
-        return self.patch.stddev_factors * ratios
+        chart, members = self.chart, self._stddev_members
+        sizes = self._measure_terms(chart, values, members)
+        return self.patch.stddev_factors * sizes / self._measure_terms(chart, chart.anchor, members)
 
     def _create_search_model(self, model: Model) -> Model:
         """The bounds of a member, or of a scaled standard deviation, are curved in a chart."""
