@@ -84,3 +84,15 @@ def test_varying_exponent_at_a_small_epsilon_has_no_wrong_parameter():
     diaries = case.generate_diaries(8000, 5, 0)
     result = run_job(FitTask(case.format_model()), diaries, 0.8, 0)
     assert_no_wrong_parameter(result, case.maximize_likelihood(diaries)[0])
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("term", ["b * (age + m) ** k", "b * exp(-((distance - m) / k) ** 2)"])
+def test_term_without_an_effect_leaves_the_other_parameters_their_intervals(term, seed):
+    truth = {"b_cost": -0.4, "b_time": -0.08, "b": 0.0, "m": 4.0, "k": 2.0}
+    case = NonlinearCase(truth, "b_cost * cost_{0} + b_time * time_{0}", term)
+    result = run_job(FitTask(case.format_model()), case.generate_diaries(8000, 4, seed), 2.0, seed)
+    assert not result.estimate.converged
+    assert "asc_bike, b, m, k (no shape of the term has a detectable" in result.estimate.warnings[0]
+    assert (result.standard_errors[[0, 1, 3, 4]] < [0.05, 0.05, 0.02, 0.005]).all()
+    assert_no_wrong_parameter(result, [*case.values.values()], max_z_score=3.5)

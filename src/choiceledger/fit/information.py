@@ -25,6 +25,7 @@ from choiceledger.queries.radial_code import FloatArray
 _CURVED_KINDS = "sd", "mu", "sigma", "nest", "correlation", "position"
 # A lower ratio of the detected outer products widens an interval no further.
 _MIN_DETECTED_RATIO = 0.15
+_MIN_CHART_RATIO, _CRITICAL_Z = 0.3, 3.0
 
 
 def count_information_iterations(session: FitSession) -> int:
@@ -66,7 +67,18 @@ def measure_information_ratios(
     if derivatives.score.relative_cap > 2:
         # The scores' measured tail holds what the outer products lack.
         ratio = 1.0
+    elif session.atlas and detected + _CRITICAL_Z * _compute_noise(inference) < _MIN_CHART_RATIO:
+        # Without a tail nothing is hidden, and no widening makes up for a stalled search.
+        ratio = 0.0
     return np.where(is_tested, ratio * (possible >= TUNING.min_information_ratio), 1.0)
+
+
+def _compute_noise(inference: Inference) -> float:
+    """Return the noise in an entry of the estimation's whitened outer products."""
+    derivatives = inference.derivatives
+    releases = [item.releases["score_outer_product"] for item in derivatives.hessian_measurements]
+    noise = sum(item.noise[0] ** -2 for item in releases) ** -0.5
+    return float(noise * derivatives.basis.score_scales.max() ** 2)
 
 
 def _find_curved_parameters(model: Model) -> Mask:

@@ -63,6 +63,9 @@ def run_fit(session: FitSession, task: FitTask) -> Procedure[Estimate]:
         return stop_early(f"{_TOO_NOISY} (stopped early; {advice})")
     scales = yield from check_given_start(session, scales)
     scales = yield from search_linear_parameters(session, scales)
+    if session.atlas and session.atlas.is_undetected.any():
+        # The driver runs the fit again, with the shapes of those terms held.
+        return stop_early(diagnostics.UNCONVERGED)
     search = yield from search_optimum(session, scales)
     if session.atlas:
         search = yield from search_rivals(session, session.atlas, scales, search)

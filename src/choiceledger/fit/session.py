@@ -12,6 +12,7 @@ from typing import TypeVar
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from choiceledger.fit.nonlinear.atlas import Atlas
 from choiceledger.fit.precision import Precision, choose_precision
@@ -173,6 +174,25 @@ class FitSession:
         )
         self.remaining_step_count -= 1
         return decode_blocks(decode_statistic(result.plan.statistic).blocks, result), result
+
+    def run_subspace(
+        self,
+        procedure: Procedure[_Result],
+        inner: "FitSession",
+        is_free: NDArray[np.bool],
+        held_values: FloatArray,
+    ) -> Procedure[_Result]:
+        """Run a procedure of inner, which has only the parameters that is_free flags."""
+
+        def expand_plan(plan: QueryPlan) -> QueryPlan:
+            candidates = np.tile(held_values.astype("<f4"), (len(plan.get_candidates()), 1))
+            candidates[:, is_free] = plan.get_candidates()
+            candidates[0] = self.incumbent
+            return msgspec.structs.replace(
+                plan, candidates=candidates.tobytes(), parameter_count=len(is_free)
+            )
+
+        return self.run_converted(procedure, inner, expand_plan, lambda values: values[is_free])
 
     def run_converted(
         self,

@@ -65,6 +65,7 @@ class Atlas:
         self.trips, self.shapes = trips, shapes
         self.reported_model = model
         self.unbounded_position = np.zeros(0)
+        self.is_undetected = np.zeros(shapes.shape[1], bool)
         self.near_rivals: list[FloatArray] = []
         self.unresolved_shapes: list[FloatArray] = []
         utilities, names = trips.utilities, model.parameter_names
@@ -131,7 +132,7 @@ class Atlas:
         utilities, position = self.trips.utilities, point[self.indices]
         [values] = self._find_starts(position[None])
         is_held = (values == utilities.bounds).any(axis=0)
-        is_held &= np.allclose(self.chart.compute_positions(values), position, 1e-6, 1e-6)
+        is_held &= np.allclose(self.chart.compute_positions(values), position, 1e-5, 1e-5)
         result = parameters.copy()
         result[self.indices] = np.where(
             is_held, utilities.convert_to_parameters(values), result[self.indices]

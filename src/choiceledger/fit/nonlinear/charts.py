@@ -21,6 +21,9 @@ _CALIBRATION_STEP_COUNT = 12
 # Relative to the mean weight, so that a poor Hessian leaves many rows in use.
 _WEIGHT_RANGE = 1e-3, 10.0
 _JITTER = 1e-12
+# A term is centred if the linear members leave less than this fraction of its squared norm.
+_MAX_CENTRED_FRACTION = 0.15
+# Of the distance from the tangent plane, in the loss of a search's move.
 _NORMAL_WEIGHT = 0.5
 
 
@@ -104,17 +107,21 @@ class Chart:
         cosines = np.linalg.svdvals(first * self.weights @ second.T)
         return float(np.arccos(min(cosines[-1], 1)))
 
-    def measure_nonlinear_variation(self) -> float:
-        """Return the squared distance from the anchor's contrasts to the linear members' span."""
+    def measure_nonlinear_variation(self, other: FloatArray | None = None) -> float:
+        """Return the squared distance from the anchor's contrasts to the linear members' span.
+
+        With other, the contrasts of those values are subtracted first.
+        """
+        contrasts = self.contrasts - (0 if other is None else self.trips.compute_contrasts(other))
         linear = self.frame[: self.trips.utilities.linear_count, self.is_used]
-        fitted = self.contrasts @ _compute_projector(linear, self.weights) @ linear
-        return float((self.contrasts - fitted) ** 2 @ self.weights)
+        fitted = contrasts @ _compute_projector(linear, self.weights) @ linear
+        return float((contrasts - fitted) ** 2 @ self.weights)
 
 
 def create_aligned_chart(
     trips: ReferenceTrips, anchor: FloatArray, weights: FloatArray | None = None
 ) -> Chart:
-    """A linear member's coordinate is its value plus what it can replace of the nonlinear terms.
+    """A linear member's coordinate is its value, plus what it replaces of the centred terms.
 
     Along each other coordinate, one unit changes a typical contrast by 1. While the inner members
     keep their values, so do their coordinates, and an outer member's is a multiple of its value.
@@ -129,8 +136,10 @@ def create_aligned_chart(
     has_own_term = ~is_outer & (errors**2 @ fractions < _JITTER * (own**2 @ fractions))
     frame[has_own_term] = own[has_own_term]
     linear, terms, is_term = frame[:count], frame[count:], is_outer | has_own_term
-    if not is_term.all():
-        terms -= terms @ _compute_projector(linear, fractions) @ linear
+    # Centring would spread a rare or heavy-tailed attribute over all residents.
+    rests = terms - terms @ _compute_projector(linear, fractions) @ linear
+    is_centred = rests**2 @ fractions < _MAX_CENTRED_FRACTION * (terms**2 @ fractions)
+    terms[is_centred] = rests[is_centred]
     terms[:] = _normalize_rows(terms, fractions)[0]
     ordered = np.vstack([frame[is_term], frame[~is_term]])
     frame[~is_term] = _orthonormalize_tangents(ordered, int(is_term.sum()), fractions)

@@ -7,6 +7,7 @@ import math
 from collections.abc import Callable, Mapping
 from dataclasses import replace
 from functools import partial
+from itertools import compress
 
 import msgspec
 import numpy as np
@@ -24,6 +25,7 @@ from choiceledger.fit.nonlinear.shapes import draw_shapes
 from choiceledger.fit.nonlinear.starts import choose_shapes, find_ineffective_names
 from choiceledger.fit.nonlinear.typical_values import measure_columns, measure_zero_fractions
 from choiceledger.fit.nonlinear.utilities import MemberUtilities, find_member_utilities
+from choiceledger.fit.nonlinear.weak_terms import report_held_shapes
 from choiceledger.fit.scaling import create_unusable_block
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import FitStatistic, decode_statistic
@@ -45,15 +47,20 @@ _UNDEFINED = (
 _PROBE_FACTORS = 1, 1 / 2, 1 / 4, 1 / 8
 
 
-def run_nonlinear_fit(run_fit: Fit, session: FitSession, task: FitTask) -> Procedure[Estimate]:
+def run_nonlinear_fit(
+    run_fit: Fit,
+    session: FitSession,
+    task: FitTask,
+    columns: Mapping[str, ColumnDistribution] | None = None,
+) -> Procedure[Estimate]:
     """Run run_fit, in an atlas if the model has a nonlinear term with a free parameter."""
     model = session.model
     given_values = _list_given_values(session, task)
-    model = model.replace_parameters(lambda x: replace(x, value=given_values.get(x.name, x.value)))
     utilities = find_member_utilities(model)
     if len(utilities.names) == utilities.linear_count:
         return (yield from run_fit(session, task))
-    columns = yield from measure_columns(session, utilities, task.column_ranges)
+    if columns is None:
+        columns = yield from measure_columns(session, utilities, task.column_ranges)
     zero_fractions = yield from measure_zero_fractions(
         session, draw_reference_trips(utilities, columns, {})
     )
@@ -75,7 +82,23 @@ def run_nonlinear_fit(run_fit: Fit, session: FitSession, task: FitTask) -> Proce
         partial(_convert_plan, atlas=atlas, session=session),
         atlas.convert_to_search,
     )
-    return convert_estimate(atlas, estimate, inner.incumbent, session.incumbent)
+    if not atlas.is_undetected.any():
+        return convert_estimate(atlas, estimate, inner.incumbent, session.incumbent)
+    # The first stage has moved the other parameters, and left the inner members at shapes[0].
+    held_values = utilities.insert_values(session.incumbent, shapes[0])
+    is_held = atlas.is_undetected & ~utilities.is_outer
+    is_free = ~np.isin(range(len(held_values)), np.array(atlas.indices)[is_held])
+    values = dict(zip(model.parameter_names, held_values.tolist(), strict=True))
+    held_names = {item.name for item in compress(utilities.parameters, is_held)}
+    held_model = session.model.replace_parameters(
+        lambda x: replace(x, is_fixed=True, value=values[x.name]) if x.name in held_names else x
+    )
+    inner = session.create_inner(held_model, session.incumbent[is_free], None)
+    starts = dict(zip(held_model.parameter_names, inner.incumbent.tolist(), strict=True))
+    task = msgspec.structs.replace(task, start_values=starts, start_covariance=b"")
+    procedure = run_nonlinear_fit(run_fit, inner, task, columns)
+    estimate = yield from session.run_subspace(procedure, inner, is_free, held_values)
+    return report_held_shapes(atlas, estimate, is_free)
 
 
 def _draw_usable_trips(

@@ -13,19 +13,15 @@ import numpy as np
 
 from choiceledger.fit.nonlinear.atlas import Atlas
 from choiceledger.fit.nonlinear.comparisons import (
-    PAIR_COUNT,
-    STEP_LENGTH,
-    compute_term_steps,
     measure_pairs,
 )
 from choiceledger.fit.nonlinear.near_rivals import CRITICAL_Z, MAX_NEAR_FRACTION, choose_branch
+from choiceledger.fit.nonlinear.scans import MAX_TERM_COUNT, scan_shapes
 from choiceledger.fit.optimizer import SearchResult, has_spare_iterations, search_optimum
 from choiceledger.fit.scaling import Scales
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.queries.radial_code import FloatArray
 
-# A scan that is divided among more terms has too few shapes for each.
-_MAX_TERM_COUNT = 6
 # A rival's slope is at least this fraction of that of the search's own shape.
 _MIN_SLOPE_RATIO = 0.65
 # A squared whitened distance. The search's own error would decide between nearer shapes.
@@ -41,7 +37,7 @@ def search_rivals(
     atlas.freeze_chart(search.point)
     if atlas.is_flat:
         return search
-    for find_rival in (_scan_shapes, _reverse_terms):
+    for find_rival in (_find_distant_shape, _reverse_terms):
         if has_spare_iterations(session) and session.spent_share < _MAX_SPENT_SHARE:
             start = yield from find_rival(session, atlas, scales, search)
             if start is not None:
@@ -49,51 +45,24 @@ def search_rivals(
     return choose_branch(atlas, search)
 
 
-def _scan_shapes(
+def _find_distant_shape(
     session: FitSession, atlas: Atlas, scales: Scales, search: SearchResult
 ) -> Procedure[FloatArray | None]:
-    """Return the values of the most promising rival, if there is one.
-
-    Each pair of candidates removes one term from the search's point, and adds a little of another
-    shape. The first pair of each term has the search's own shape.
-    """
+    """Return the values of the most promising rival in a scan, if there is one."""
     chart, utilities = atlas.chart, atlas.trips.utilities
-    if not (terms := utilities.list_shaped_members()[:_MAX_TERM_COUNT]):
+    if not (terms := utilities.list_shaped_members()[:MAX_TERM_COUNT]):
         return None
-    owners = np.resize(np.arange(len(terms)), PAIR_COUNT)
-    members = np.take(terms, owners).tolist()
-    is_redrawn = utilities.conflicts[members] & ~utilities.is_outer
-    # Terms that share an inner member change with it, so they are removed together.
-    is_removed = (is_redrawn @ utilities.conflicts & utilities.is_outer)[:, terms]
-    steps = compute_term_steps(
-        chart.trips, chart.weights, chart.anchor + 0 * is_redrawn[: len(terms)], terms
-    )
-    divisors = np.diag(steps[:, terms])
-    bases = (
-        chart.anchor
-        - is_removed * chart.anchor[terms] / np.where(divisors, divisors, np.inf) @ steps
-    )
-    is_redrawn[: len(terms)] = False
-    bases = np.where(is_redrawn, np.resize(atlas.shapes, bases.shape), bases)
-    bases[:, terms] *= ~is_removed
-    steps = compute_term_steps(chart.trips, chart.weights, bases, members)
-    # Without standard deviations, the many distant candidates need no draws.
-    has_draws = [item.is_standard_deviation for item in session.model.parameters]
-    parameters = np.where(has_draws, 0, search.point)
-    pairs = utilities.insert_values(parameters, np.array([bases, bases + STEP_LENGTH * steps]))
     variation = chart.measure_nonlinear_variation()
-    norm = STEP_LENGTH * math.sqrt(PAIR_COUNT * np.mean(search.basis.score_scales**2))
-    gains, noise = yield from measure_pairs(session, pairs, norm, STEP_LENGTH * variation**0.5 / 8)
-
-    rivals = bases + gains[:, None] / STEP_LENGTH * steps
+    scan = yield from scan_shapes(session, atlas, search, terms, math.sqrt(variation) / 8)
+    rivals, slopes, own_slopes = scan.optima, scan.slopes, scan.slopes[scan.owners]
     is_rival = (np.clip(rivals, *utilities.bounds) == rivals).all(axis=1)
-    is_rival &= np.abs(gains) > np.maximum(_MIN_SLOPE_RATIO * np.abs(gains[owners]), 3 * noise)
+    is_rival &= np.abs(slopes) > np.maximum(_MIN_SLOPE_RATIO * np.abs(own_slopes), 3 * scan.noise)
     is_rival &= np.isfinite(chart.compute_positions(rivals)).all(axis=1)
     # A chain from a shape of the search's own basin returns to the search's contrasts.
     losses = chart.create_distance_problems(is_rival.sum()).solve(rivals[is_rival], 20)[1]
     is_rival[is_rival] = np.isfinite(losses) & (losses > MAX_NEAR_FRACTION * variation)
     # The basins of one sign are mostly joined, but those of two signs only through a term of 0.
-    merits = is_rival * np.abs(gains) * (1 + (np.sign(gains) != np.sign(gains[owners])))
+    merits = is_rival * np.abs(slopes) * (1 + (np.sign(slopes) != np.sign(own_slopes)))
     return rivals[np.argmax(merits)] if is_rival.any() else None
 
 
@@ -104,7 +73,7 @@ def _reverse_terms(
     chart, utilities = atlas.chart, atlas.trips.utilities
     covariance = search.basis.axes @ search.basis.axes.T
     rivals: list[FloatArray] = []
-    for member in utilities.list_shaped_members()[:_MAX_TERM_COUNT]:
+    for member in utilities.list_shaped_members()[:MAX_TERM_COUNT]:
         problems = chart.create_distance_problems(len(atlas.shapes))
         side = int(chart.anchor[member] > 0)
         problems.bounds[:, side, member] = np.clip(0, *utilities.bounds[:, member])
@@ -112,7 +81,7 @@ def _reverse_terms(
         values, losses = problems.solve(shapes, 2)
         is_rival = (losses > _MIN_DISTANCE) & (losses < chart.measure_nonlinear_variation() / 2)
         order = [x for x in np.argsort(losses) if is_rival[x] and values[x, member]]
-        interior = (x for x in values[order[:_MAX_TERM_COUNT]] if atlas.is_interior(x, covariance))
+        interior = (x for x in values[order[:MAX_TERM_COUNT]] if atlas.is_interior(x, covariance))
         rivals += islice(interior, 1)
     if not rivals:
         return None

@@ -7,17 +7,17 @@ and the Hessian along the shape is mostly that gradient times the surface's curv
 from dataclasses import fields, replace
 from typing import Any
 
-import msgspec
 import numpy as np
 
+from choiceledger.fit.basis import WhiteningBasis
 from choiceledger.fit.coordinates import Coordinates
 from choiceledger.fit.nonlinear.atlas import Atlas
 from choiceledger.fit.nonlinear.reference_trips import Mask
+from choiceledger.fit.nonlinear.weak_terms import strengthen_weak_terms
 from choiceledger.fit.optimizer import SearchResult, search_optimum
 from choiceledger.fit.scaling import Scales
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.queries.radial_code import FloatArray
-from choiceledger.queries.records import QueryPlan
 
 _MAX_SHARE = 0.12
 # In whitened units. The inner members of a smaller term have too little effect to be charted.
@@ -31,7 +31,7 @@ def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[S
     if not atlas or not _needs_outer_members(atlas):
         if is_free.all() or not is_free.any():
             return scales
-        point, axes = yield from _search_subspace(session, scales, is_free)
+        point, axes, _ = yield from _search_subspace(session, scales, is_free)
         return replace(scales, start=point, basis=axes)
     chart, utilities = atlas.chart, atlas.trips.utilities
     indices, shaped = np.array(atlas.indices), utilities.list_shaped_members()
@@ -48,7 +48,7 @@ def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[S
         upper=limits[1],
         start=np.clip(scales.start, *limits),
     )
-    point, axes = yield from _search_subspace(session, bounded, is_free)
+    point, axes, score_scale = yield from _search_subspace(session, bounded, is_free)
     # An inner member's axis has the unit, and about the information, of its terms' outer members.
     units, stddevs = scales.units.copy(), 1 / np.linalg.norm(np.linalg.inv(axes), axis=0)
     positions, floors = point[indices[shaped]], _MIN_TERM_SIZE * stddevs[indices[shaped]]
@@ -62,7 +62,9 @@ def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[S
     problem = chart.create_problems(point[None, indices], atlas.compute_root(covariance))
     atlas.keep_patch(atlas.create_patch(problem.solve_outer(chart.anchor[None])[0][0], covariance))
     point[indices] = atlas.chart.origin
-    return replace(scales, start=point, basis=axes, units=units)
+    basis = WhiteningBasis(axes, np.full(len(point), score_scale), len(point))
+    search = yield from strengthen_weak_terms(session, atlas, scales, SearchResult(point, basis))
+    return replace(scales, start=search.point, basis=axes, units=units)
 
 
 def _needs_outer_members(atlas: Atlas) -> bool:
@@ -77,8 +79,12 @@ def _needs_outer_members(atlas: Atlas) -> bool:
 
 def _search_subspace(
     session: FitSession, scales: Scales, is_free: Mask
-) -> Procedure[tuple[FloatArray, FloatArray]]:
-    """Search the parameters that is_free flags, with the others at their starts."""
+) -> Procedure[tuple[FloatArray, FloatArray, float]]:
+    """Search the parameters that is_free flags, with the others at their starts.
+
+    Returns:
+        The point and the axes of all parameters, and the scores' standard deviation along those.
+    """
     names = {x for x, flag in zip(session.model.parameter_names, is_free, strict=True) if flag}
     model = session.model.replace_parameters(lambda x: replace(x, is_fixed=x.name not in names))
     arrays: dict[str, Any] = {
@@ -95,19 +101,11 @@ def _search_subspace(
     inner = session.create_inner(model, incumbent[is_free], None)
     inner_scales = replace(scales, coordinates=coordinates, atlas=None, **arrays)
 
-    def expand_plan(plan: QueryPlan) -> QueryPlan:
-        candidates: FloatArray = np.tile(scales.start, (len(plan.get_candidates()), 1))
-        candidates[:, is_free] = plan.get_candidates()
-        candidates[0] = session.incumbent
-        return msgspec.structs.replace(
-            plan, candidates=candidates.astype("<f4").tobytes(), parameter_count=len(is_free)
-        )
-
     procedure = search_optimum(inner, inner_scales, _MAX_SHARE, is_preliminary=True)
-    search = yield from session.run_converted(procedure, inner, expand_plan, lambda x: x[is_free])
+    search = yield from session.run_subspace(procedure, inner, is_free, scales.start)
     point, axes = scales.start.copy(), np.diag(np.linalg.norm(scales.basis, axis=1))
     point[is_free], axes[np.ix_(is_free, is_free)] = search.point, search.basis.axes
-    return point, axes
+    return point, axes, float(search.basis.score_scales.mean())
 
 
 def align_coordinates(

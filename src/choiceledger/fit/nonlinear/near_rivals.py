@@ -38,13 +38,15 @@ def choose_branch(atlas: Atlas, search: SearchResult) -> SearchResult:
     is_branch &= losses < MAX_NEAR_FRACTION * chart.measure_nonlinear_variation()
     levels = np.log(np.maximum(losses, _EQUIVALENT_DISTANCE)).round(1)
     branches: dict[float, FloatArray] = {}
-    for index in np.lexsort((atlas.trips.utilities.count_reversals(values), levels)):
+    for index in np.lexsort(
+        (atlas.trips.utilities.count_reversals(values, atlas.shapes[0]), levels)
+    ):
         is_new = levels[index] not in branches and len(branches) < _MAX_BRANCH_COUNT
         is_new &= is_branch[index] or losses[index] < _EQUIVALENT_DISTANCE
         if is_new and atlas.is_interior(values[index], covariance):
             branches[levels[index]] = values[index]
     shapes = np.array([chart.anchor, *branches.values()])
-    if index := np.argmin(atlas.trips.utilities.count_reversals(shapes)):
+    if index := np.argmin(atlas.trips.utilities.count_reversals(shapes, atlas.shapes[0])):
         atlas.keep_patch(atlas.create_patch(shapes[index], covariance))
         point = search.point.copy()
         point[atlas.indices] += atlas.chart.origin - chart.origin

@@ -27,7 +27,7 @@ def choose_shapes(
 ) -> FloatArray:
     """Return shapes, of which the first is the start.
 
-    That has the given inner members if they are fairly regular, and otherwise only their signs.
+    That has the given inner members if they are fairly regular, and otherwise the usual signs.
     """
     utilities = trips.utilities
     shapes = _scale_outer_members(trips, draw_shapes(trips, generator, _DRAW_COUNT))

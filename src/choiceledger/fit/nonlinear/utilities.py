@@ -100,10 +100,17 @@ class MemberUtilities:
         indices: list[int] = np.flatnonzero(self.is_outer & self.conflicts.any(axis=1)).tolist()
         return indices
 
-    def count_reversals(self, values: FloatArray) -> NDArray[np.int64]:
-        """Count the inner members whose signs are not those of their starts, or else positive."""
-        starts = self.convert_to_values(np.array([item.value for item in self.parameters]))
-        is_reversed = np.where(starts < 0, values > 0, values < 0) & ~self.is_outer
+    def count_reversals(
+        self, values: FloatArray, start: FloatArray | None = None
+    ) -> NDArray[np.int64]:
+        """Count the inner members whose signs differ from start's, by default the usual ones.
+
+        Those are positive, except where a lognormal distribution or a default start is negative.
+        """
+        if start is None:
+            defaults = [item.value * item.is_default_start for item in self.parameters]
+            start = self.convert_to_values(np.array(defaults))
+        is_reversed = np.where(start < 0, values > 0, values < 0) & ~self.is_outer
         counts: NDArray[np.int64] = is_reversed.sum(axis=-1)
         return counts
 
