@@ -28,6 +28,10 @@ _MAX_REACHED_LOSS = 1e-15
 _MAX_MARGIN = 0.01
 # The fractions of the way to the anchor by which a point may retreat from that edge.
 _RETREAT_FRACTIONS = 0, 1 / 8, 1 / 4, 1 / 2, 3 / 4, 7 / 8, 1
+# Relative to its size, a value this near a bound is at the bound.
+_BOUND_TOLERANCE = 1e-6
+# Of the normalized tangents. Below it, float32 cannot tell the members apart.
+_MIN_SINGULAR_VALUE = 1e-6
 _MAX_PATCH_COUNT = 16
 _TURN_STEP = 1e-3
 # A smaller turn of the tangent plane leaves the estimation in its chart.
@@ -131,12 +135,12 @@ class Atlas:
         """Return the parameters of point exactly at the bounds that its projection reached."""
         utilities, position = self.trips.utilities, point[self.indices]
         [values] = self._find_starts(position[None])
-        is_held = (values == utilities.bounds).any(axis=0)
+        lower, upper = utilities.bounds
+        bounds = np.where(values - lower < upper - values, lower, upper)
+        is_held = np.isclose(values, bounds, _BOUND_TOLERANCE, 0)
         is_held &= np.allclose(self.chart.compute_positions(values), position, 1e-5, 1e-5)
-        result = parameters.copy()
-        result[self.indices] = np.where(
-            is_held, utilities.convert_to_parameters(values), result[self.indices]
-        )
+        result, limits = parameters.copy(), utilities.convert_to_parameters(bounds)
+        result[self.indices] = np.where(is_held, limits, result[self.indices])
         return result
 
     def is_interior(self, values: FloatArray, covariance: FloatArray) -> bool:
@@ -276,6 +280,8 @@ class Atlas:
         jacobian = chart.trips.differentiate_contrasts(values)[1] @ chart.projector @ root
         norms = np.linalg.norm(jacobian, axis=1, keepdims=True)
         if not (np.isfinite(norms).all() and norms.all()):
+            return False
+        if np.linalg.svdvals(jacobian / norms)[-1] < _MIN_SINGULAR_VALUE:
             return False
         gradients = np.linalg.pinv(jacobian / norms).T[is_inner]
         steps = gradients / np.linalg.norm(gradients, axis=1, keepdims=True) @ np.linalg.inv(root)

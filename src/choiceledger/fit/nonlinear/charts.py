@@ -208,7 +208,7 @@ def _calibrate_weights(frame: FloatArray, is_used: Mask, target: FloatArray) -> 
     target = target / np.outer(norms, norms)
     scale = np.trace(target) / len(target)
     for _ in range(_CALIBRATION_STEP_COUNT):
-        solved = np.linalg.solve(rows * weights @ rows.T + _JITTER * np.eye(len(rows)), rows)
+        solved = np.linalg.pinv(rows * weights @ rows.T, _JITTER, hermitian=True) @ rows
         ratios = (np.sum(target / scale @ solved * solved, axis=0) + _JITTER) / (
             np.sum(rows * solved, axis=0) + _JITTER
         )

@@ -57,12 +57,18 @@ class LeastSquares:
             best += np.arange(len(indices))
             gains = losses[indices] - trial_losses[best]
             is_better = gains > 0
+            # Only a shorter added step can lead on through 0, toward the edge of a domain.
+            is_blocked = np.isinf(trial_losses[: len(indices)])
             values[indices[is_better]] = trials[best[is_better]]
             losses[indices[is_better]] = trial_losses[best[is_better]]
             dampings[indices] = np.where(
-                is_better, dampings[indices] / 10, np.maximum(dampings[indices] * 10, 1e-3)
+                is_better & ~is_blocked,
+                dampings[indices] / 10,
+                np.maximum(dampings[indices] * 10, 1e-3),
             )
-            is_active[indices] = np.abs(gains) > _RELATIVE_TOLERANCE * losses[indices]
+            is_active[indices] = is_blocked | (
+                np.abs(gains) > _RELATIVE_TOLERANCE * losses[indices]
+            )
             is_active &= (losses > _ZERO_LOSS) & (dampings < _MAX_DAMPING)
         return values, losses
 

@@ -24,6 +24,8 @@ CRITICAL_Z = 2.0
 _MAX_BRANCH_COUNT = 3
 # A squared whitened distance below which two shapes are one function.
 _EQUIVALENT_DISTANCE = 1e-9
+# The search's own branch is kept against one that is farther away.
+_MAX_TIED_DISTANCE = 0.02
 # In whitened units, and relative to a correlation of 1.
 _PROBE_LENGTH, _PRODUCT_NOISE = 0.005, 0.1
 
@@ -46,7 +48,9 @@ def choose_branch(atlas: Atlas, search: SearchResult) -> SearchResult:
         if is_new and atlas.is_interior(values[index], covariance):
             branches[levels[index]] = values[index]
     shapes = np.array([chart.anchor, *branches.values()])
-    if index := np.argmin(atlas.trips.utilities.count_reversals(shapes, atlas.shapes[0])):
+    is_distant = [chart.measure_distance(x, chart.anchor) > _MAX_TIED_DISTANCE for x in shapes]
+    counts = atlas.trips.utilities.count_reversals(shapes, atlas.shapes[0])
+    if index := np.argmin(np.where(is_distant, np.inf, counts)):
         atlas.keep_patch(atlas.create_patch(shapes[index], covariance))
         point = search.point.copy()
         point[atlas.indices] += atlas.chart.origin - chart.origin

@@ -93,6 +93,12 @@ def convert_estimate(
         standard_errors=tuple(x if math.isfinite(x) else None for x in errors.tolist()),
         covariance=covariance[np.tril_indices(len(point))].astype("<f8").tobytes(),
         warnings=(*estimate.warnings, *new_warnings),
+        # A statistic of one coordinate does not describe the parameter of that name.
+        statistics={
+            name: value
+            for name, value in estimate.statistics.items()
+            if name.partition(".")[2] not in compress(model.parameter_names, atlas.is_converted)
+        },
     )
     pairs = {int(x): (intervals[0, x], intervals[1, x]) for x in np.flatnonzero(atlas.is_converted)}
     return replace_intervals(estimate, pairs)

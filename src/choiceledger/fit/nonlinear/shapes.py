@@ -84,6 +84,9 @@ class _Drawer:
                 self.assign_values(dividend, size * self._measure_size(divisor))
             case Operation("exp", (Reference(name),)):
                 self.assign_value(name, np.log(np.abs(self._factors[name]) * size))
+            case Operation("power" | "boxcox", (base, exponent)):
+                self.assign_values(base, np.ones_like(size))
+                self.assign_values(exponent, np.full_like(size, 1 / _LOGARITHM_SIZE))
             case Operation(_, operands):
                 for operand in operands:
                     self.assign_values(operand, np.ones_like(size))

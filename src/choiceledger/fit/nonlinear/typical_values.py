@@ -153,6 +153,9 @@ def _observe_pairs(
     values = shapes[defined_counts.argmax(axis=0), np.arange(PAIR_COUNT)]
     # Small terms saturate no probability, so that a gain is proportional to the change in utility.
     values *= np.where(utilities.is_outer, _NEGLIGIBLE_FACTOR, 1)
+    # An offset that suits too large a magnitude would hide its column, so some are far smaller.
+    is_scaled = ~utilities.is_outer & [item.kind != "exponent" for item in utilities.parameters]
+    values *= np.where(is_scaled & (session.generator.random(values.shape) < 1 / 4), 1 / 30, 1)
     members = session.generator.permutation(np.arange(utilities.linear_count, values.shape[1]))
     is_halved = np.eye(values.shape[1], dtype=bool)[np.resize(members, PAIR_COUNT)]
     pairs = np.array([values, np.where(is_halved, values / 2, values)])

@@ -6,6 +6,7 @@ of every other parameter. Either another shape has an effect, or the fit holds t
 
 import math
 from dataclasses import replace
+from itertools import compress
 
 import msgspec
 import numpy as np
@@ -100,14 +101,17 @@ def report_held_shapes(atlas: Atlas, estimate: Estimate, is_free: Mask) -> Estim
         )
     errors[~is_known] = covariance[~is_known] = covariance[:, ~is_known] = np.nan
     recorded = dict(zip(np.flatnonzero(is_free), estimate.intervals, strict=False))
-    names = ", ".join(np.array(model.parameter_names)[~is_known])
+    names = [*compress(model.parameter_names, ~is_known)]
     estimate = msgspec.structs.replace(
         estimate,
         converged=False,
         standard_errors=tuple(None if math.isnan(x) else x for x in errors.tolist()),
         covariance=covariance[np.tril_indices(len(errors))].astype("<f8").tobytes(),
         intervals=tuple(recorded.get(index, (None, None)) for index in np.arange(len(errors))),
-        warnings=(_UNDETECTED.format(names), *estimate.warnings),
+        statistics={
+            x: y for x, y in estimate.statistics.items() if x.partition(".")[2] not in names
+        },
+        warnings=(_UNDETECTED.format(", ".join(names)), *estimate.warnings),
     )
     limits = np.array([model.lower_bounds, model.upper_bounds]).T.tolist()
     return replace_intervals(estimate, {int(x): limits[x] for x in np.flatnonzero(~is_known)})
