@@ -13,7 +13,7 @@ from benchmarks.cases.nonlinear_models import (
     draw_settings,
 )
 from choiceledger.fit.convergence import check_convergence
-from choiceledger.fit.partial_results import compute_partial_factors
+from choiceledger.model.defaults import MIN_NEST_PARAMETER
 from tests.fit.nonlinear_fits import assert_no_wrong_parameter, run_fit_on_copies
 from tests.fit.test_information import (
     LINEAR_TERMS,
@@ -98,7 +98,7 @@ def test_bell_curve_reaches_its_global_maximum(tables):
     )
 
 
-def test_undetermined_nest_withholds_the_coefficients_of_its_members():
+def test_undetermined_nest_leaves_no_coefficient_of_its_members_wrong():
     forms, units, diary_length, _ = draw_settings(11)
     assert_no_wrong_parameter(
         *run_fit_on_copies(create_case(forms, units, 11), 11, diary_length, 2)
@@ -112,27 +112,19 @@ def test_weak_nest_gets_an_estimate():
         assert_no_wrong_parameter(result, expected)
 
 
-@pytest.fixture
-def undetermined_nest(monkeypatch):
-    def check_without_nest(*arguments):
-        status = check_convergence(*arguments)
+def test_intervals_beside_an_undetermined_nest_hold_for_its_whole_range(monkeypatch):
+    def check_without_nest(*arguments, has_held_nest=False):
+        status = check_convergence(*arguments, has_held_nest)
         return replace(status, is_undetermined=np.arange(len(status.is_moving)) == 6)
 
+    converged_result, expected = run_fit_on_copies(WEAK_NEST_CASE, 0, 4, 6)
     monkeypatch.setattr("choiceledger.fit.diagnostics.check_convergence", check_without_nest)
-
-
-@pytest.mark.usefixtures("undetermined_nest")
-def test_coefficient_is_usable_beside_an_undetermined_nest_and_allows_for_the_drift(monkeypatch):
-    def compute_with_drift(model, inference):
-        return compute_partial_factors(
-            model, replace(inference, drift=20 * inference.standard_errors)
-        )
-
-    result, expected = run_fit_on_copies(WEAK_NEST_CASE, 0, 4, 6)
-    assert "at this epsilon: theta (" in result.estimate.warnings[0]
-    assert result.standard_errors[-2] < 0.003
-    assert np.isnan(np.delete(result.standard_errors, -2)).all()
+    result, _ = run_fit_on_copies(WEAK_NEST_CASE, 0, 4, 6)
+    assert not result.estimate.converged
+    assert "theta (its interval is its whole range" in result.estimate.warnings[0]
+    assert result.estimate.intervals[-1] == pytest.approx((MIN_NEST_PARAMETER, 1))
+    ratios = result.standard_errors / converged_result.standard_errors
+    # b_cost is proportional to theta, and b_age is outside the nest.
+    assert ratios[result.parameter_names.index("b_cost")] > 2
+    assert ratios[result.parameter_names.index("b_age")] < 1.5
     assert_no_wrong_parameter(result, expected)
-    monkeypatch.setattr("choiceledger.fit.diagnostics.compute_partial_factors", compute_with_drift)
-    drifting_result, _ = run_fit_on_copies(WEAK_NEST_CASE, 0, 4, 6)
-    assert drifting_result.standard_errors[-2] > 5 * result.standard_errors[-2]

@@ -34,7 +34,7 @@ class ConvergenceStatus:
 
 
 def check_convergence(
-    scales: Scales, inference: Inference, is_separated: Mask
+    scales: Scales, inference: Inference, is_separated: Mask, has_held_nest: bool = False
 ) -> ConvergenceStatus:
     # Collinearity does not enlarge a parameter's error given the others; a flat likelihood does.
     is_flat = inference.conditional_errors > TUNING.max_conditional_error * scales.units
@@ -44,7 +44,9 @@ def check_convergence(
     is_flat |= inference.sampling_errors**2 + inference.noise_errors**2 > unit_variances
     # No basis follows a longer ridge, so the curvature along it is noise.
     is_flat |= unit_variances > (MAX_AXIS_LENGTH * scales.units) ** 2
-    is_undetermined = is_flat | _find_unresolved(inference.derivatives) | is_separated
+    is_undetermined = (
+        is_flat | _find_unresolved(inference.derivatives, has_held_nest) | is_separated
+    )
     is_undetermined |= _find_diverging(scales, inference)
     # An undetermined parameter may be any number of standard errors off, and takes others with it.
     roots = basis.axes @ hessian.vectors / np.sqrt(hessian.floor_values() * unit_variances[:, None])
@@ -98,13 +100,16 @@ def _find_diverging(scales: Scales, inference: Inference) -> Mask:
     return is_diverging & ~scales.is_logarithmic
 
 
-def _find_unresolved(derivatives: PooledDerivatives) -> Mask:
+def _find_unresolved(derivatives: PooledDerivatives, has_held_nest: bool) -> Mask:
     """Find the parameters along which the Hessian does not stand clear of its noise."""
     hessian = derivatives.negative_hessian
     is_unresolved = hessian.compute_relative_errors() > TUNING.max_hessian_error
     is_unresolved |= (
         scipy.special.ndtr(-hessian.values / hessian.resolutions) > TUNING.significance_level
     )
+    if has_held_nest:
+        # The fit is reported as not converged, and its errors include the Hessian's noise.
+        is_unresolved = hessian.values < INTERVAL_Z * hessian.resolutions
     loadings = (derivatives.basis.axes @ hessian.vectors) ** 2
     is_affected: Mask = loadings @ is_unresolved > TUNING.max_hessian_error**2 * loadings.sum(1)
     return is_affected

@@ -11,13 +11,14 @@ from choiceledger.fit.convergence import INTERVAL_Z, check_convergence
 from choiceledger.fit.inference import Inference
 from choiceledger.fit.matrices import pack_triangle
 from choiceledger.fit.nonlinearity import widen_covariance
-from choiceledger.fit.partial_results import compute_partial_factors
 from choiceledger.fit.scaling import LOGNORMAL_UTILITY_RANGE, Mask, Scales
 from choiceledger.fit.session import FitSession
 from choiceledger.fit.tuning import TUNING
+from choiceledger.fit.undetermined_nests import hold_nests
 from choiceledger.model.structure import Model
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_rho_units_to_epsilon
 from choiceledger.queries.blocks import Release
+from choiceledger.queries.intervals import replace_intervals
 from choiceledger.queries.radial_code import FloatArray
 from choiceledger.queries.records import Estimate, QuadraticRecord
 
@@ -33,7 +34,10 @@ _ON_RIDGE = (
     "not converged: {} (the search stopped on a curved ridge, along which the likelihood does not "
     "fall; check that the data can identify these parameters, and give them other start values)"
 )
-_WITHHELD = "not separable from a failed nest: {} (the others are usable)"
+_UNDETERMINED_NEST = (
+    "not identified by these data at this epsilon: {} (its interval is its whole range, and the "
+    "other intervals allow for that; raise epsilon to narrow them)"
+)
 _WRONG_SIGN = "{} tends to zero, so its sign is probably wrong: it should be {}"
 _UNSCALED = (
     "too few residents have the attribute to find its unit: {} (check that it is not always zero, "
@@ -62,25 +66,27 @@ def convert_inference(
 
     information_ratios is the result of `measure_information_ratios`.
     """
-    model, point, errors = session.model, inference.point, inference.standard_errors
+    model, point = session.model, inference.point
     status = check_convergence(scales, inference, is_separated)
-    is_undetermined, is_unconverged = status.is_undetermined, status.is_moving
+    is_held = status.is_undetermined & [item.kind == "nest" for item in model.parameters]
+    if is_held.any():
+        inference = hold_nests(scales, inference, is_held)
+        status = check_convergence(scales, inference, is_separated, has_held_nest=True)
+    errors = inference.standard_errors
+    is_undetermined, is_unconverged = status.is_undetermined & ~is_held, status.is_moving & ~is_held
     is_on_ridge = np.broadcast_to(information_ratios, len(point)) == 0
-    partial_factors = np.ones(len(point))
-    is_nest = [item.kind == "nest" for item in model.parameters]
-    if (is_undetermined & is_nest).any():
-        partial_factors = compute_partial_factors(model, inference)
     # Without a variance, a coefficient of the wrong sign falls until it fails the test itself.
     is_falling = (inference.drift < -1 / 2) & _find_varying_mus(model)
     is_wrong_sign, warnings = _diagnose_signs(
         model, scales, point, is_undetermined | is_unconverged | is_falling
     )
-    is_failed = is_undetermined | is_unconverged | is_wrong_sign | is_on_ridge
+    is_failed = is_undetermined | is_unconverged | is_wrong_sign | is_on_ridge | is_held
     shifts = np.abs([inference.outlier_shift, inference.uncapped_shift]).max(axis=0)
     # Such residents also widen the interval, so a large shift counts however wide that is.
     is_sensitive = shifts > INTERVAL_Z * np.minimum(errors, scales.units / 8)
     for is_affected, template in [
         (is_undetermined & ~is_wrong_sign, _UNIDENTIFIED),
+        (is_held, _UNDETERMINED_NEST),
         (is_unconverged & ~is_wrong_sign, UNCONVERGED),
         (is_on_ridge, _ON_RIDGE),
         (is_failed & ~scales.is_scale_known, _UNSCALED),
@@ -93,14 +99,8 @@ def convert_inference(
             )
 
     # A parameter that is still moving would take the others with it.
-    is_unknown = (
-        is_failed
-        | (is_unconverged & ~is_wrong_sign | is_on_ridge).any()
-        | np.isinf(partial_factors)
-    )
-    if (is_withheld := is_unknown & ~is_failed).any() and not is_unknown.all():
-        warnings.append(_WITHHELD.format(", ".join(compress(model.parameter_names, is_withheld))))
-    factors = inference.compute_flat_side_ratios() * partial_factors
+    is_unknown = is_failed | (is_unconverged & ~is_wrong_sign | is_on_ridge).any()
+    factors = inference.compute_flat_side_ratios()
     factors /= np.where(is_on_ridge, 1, np.minimum(information_ratios, 1))
     factors[is_unknown] = 1
 
@@ -113,8 +113,8 @@ def convert_inference(
 
     covariance, derivatives = convert_covariance(inference.covariance)
     outage_covariance, quadratic = b"", None
-    # A weight's scale and an atlas's coordinates are not those of the reported log-likelihood.
-    if not (session.atlas or model.weight_column):
+    # With a weight, an atlas or a held nest, the Hessian is not that of the reported parameters.
+    if not (session.atlas or model.weight_column or is_held.any()):
         products = np.outer(derivatives, derivatives)
         errors = inference.derivatives.negative_hessian.compute_relative_errors()
         quadratic = QuadraticRecord(
@@ -126,7 +126,7 @@ def convert_inference(
     if inference.outage_covariance.any() and not session.atlas:
         answered, _ = convert_covariance(inference.covariance - inference.outage_covariance)
         covariance, outage_covariance = answered, pack_triangle(covariance - answered)
-    return Estimate(
+    estimate = Estimate(
         progress=1.0,
         converged=not is_failed.any(),
         standard_errors=tuple(
@@ -138,6 +138,8 @@ def convert_inference(
         outage_covariance=outage_covariance,
         quadratic=quadratic,
     )
+    ranges = {int(x): (scales.lower[x], scales.upper[x]) for x in np.flatnonzero(is_held)}
+    return replace_intervals(estimate, ranges)
 
 
 def _list_uncapped_differences(
