@@ -7,10 +7,10 @@ from benchmarks.accuracy.nonlinear_models import compute_intervals, compute_z_sc
 from choiceledger.queries.records import FitTask
 
 
-def run_fit_on_copies(case, seed, diary_length, copy_count, epsilon=1.0, **tables):
+def run_fit_on_copies(case, seed, diary_length, copy_count, epsilon=1.0, ranges=(), **tables):
     """Return a fit of copy_count copies of 3,000 diaries, and their independent maximum."""
     diaries = case.generate_diaries(3000, diary_length, seed)
-    task = FitTask(case.format_model(**tables))
+    task = FitTask(case.format_model(**tables), column_ranges=dict(ranges))
     nodes = ResampledNodes(task, diaries, np.tile(np.arange(3000), copy_count), seed)
     return run_job(task, nodes, epsilon, seed), case.maximize_likelihood(diaries)[0]
 

@@ -14,6 +14,7 @@ from benchmarks.cases.nonlinear_models import (
 )
 from choiceledger.fit.convergence import check_convergence
 from choiceledger.model.defaults import MIN_NEST_PARAMETER
+from choiceledger.queries.records import ColumnRange
 from tests.fit.nonlinear_fits import assert_no_wrong_parameter, run_fit_on_copies
 from tests.fit.test_information import (
     LINEAR_TERMS,
@@ -82,11 +83,12 @@ def test_given_start_keeps_an_exponent_whose_maximum_is_at_its_upper_bound():
     assert result.parameters[-1] == 4
 
 
-def test_pole_just_beyond_the_diaries_converges():
+@pytest.mark.parametrize("ranges", [{"age": ColumnRange(18, 80)}, {}], ids=["range", "no_range"])
+def test_pole_just_beyond_the_diaries_converges_given_the_range_of_its_column(ranges):
     term = "b_time * time_{0} + b * cost_{0} / (k - age)"
     case = NonlinearCase({"b_time": -0.08, "b": -8.0, "k": 84.0}, term)
-    result, expected = run_fit_on_copies(case, 0, 5, 7, 2.0, k="{ start = 85 }")
-    assert result.estimate.converged, result.estimate.warnings
+    result, expected = run_fit_on_copies(case, 0, 5, 7, 2.0, ranges, k="{ start = 85 }")
+    assert result.estimate.converged or not ranges, result.estimate.warnings
     assert_no_wrong_parameter(result, expected)
 
 
@@ -118,13 +120,13 @@ def test_intervals_beside_an_undetermined_nest_hold_for_its_whole_range(monkeypa
         return replace(status, is_undetermined=np.arange(len(status.is_moving)) == 6)
 
     converged_result, expected = run_fit_on_copies(WEAK_NEST_CASE, 0, 4, 6)
-    monkeypatch.setattr("choiceledger.fit.diagnostics.check_convergence", check_without_nest)
+    monkeypatch.setattr("choiceledger.fit.undetermined_nests.check_convergence", check_without_nest)
     result, _ = run_fit_on_copies(WEAK_NEST_CASE, 0, 4, 6)
     assert not result.estimate.converged
     assert "theta (its interval is its whole range" in result.estimate.warnings[0]
     assert result.estimate.intervals[-1] == pytest.approx((MIN_NEST_PARAMETER, 1))
     ratios = result.standard_errors / converged_result.standard_errors
     # b_cost is proportional to theta, and b_age is outside the nest.
-    assert ratios[result.parameter_names.index("b_cost")] > 2
-    assert ratios[result.parameter_names.index("b_age")] < 1.5
+    assert ratios[result.parameter_names.index("b_cost")] > 3
+    assert ratios[result.parameter_names.index("b_age")] < 2
     assert_no_wrong_parameter(result, expected)

@@ -79,7 +79,8 @@ def test_coefficient_of_a_nearly_logarithmic_power_has_a_skewed_interval(seed):
     assert result.estimate.warnings[0].startswith(
         ("skewed interval: b (", "unbounded interval: b (")
     )
-    assert_no_wrong_parameter(result, [*case.values.values()])
+    # b is proportional to 1 / p, so its z-score is overstated beyond the end of its interval.
+    assert_no_wrong_parameter(result, [*case.values.values()], max_z_score=4)
     assert result.standard_errors[-1] < 0.1
 
 

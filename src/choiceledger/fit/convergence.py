@@ -23,6 +23,8 @@ _MAX_STEP_ERRORS = 3
 # A parameter is saturated above this variance of the scores, over the curvature times the trips,
 # and this standard error in whitened units.
 _MAX_VARIANCE_RATIO, _MAX_STRAIGHT_ERROR = 8.0, 0.2
+# The logarithm of the factor by which the curvature may fall along the path in a chart.
+_MAX_CHART_CURVATURE_LOSS = 2.5
 
 
 @dataclass(frozen=True)
@@ -95,8 +97,13 @@ def _find_diverging(scales: Scales, inference: Inference) -> Mask:
         values.append(squares @ hessian.values)
         variances.append(2 * squares @ hessian.variances @ squares)
     has_vanished = sum(values) < INTERVAL_Z * np.sqrt(sum(variances))
-    has_vanished &= inference.derivatives.measure_curvature_loss(inference.drift) > 2
+    loss = inference.derivatives.measure_curvature_loss(inference.drift)
+    has_vanished &= loss > 2
     is_diverging: Mask = has_vanished & (np.abs(inference.drift) > scales.units)
+    if scales.atlas and loss > _MAX_CHART_CURVATURE_LOSS:
+        # The chart stretches ever more along this path, so short steps do not show an end.
+        indices = scales.atlas.indices
+        is_diverging[indices] |= (np.abs(inference.drift) > 2 * scales.units)[indices]
     return is_diverging & ~scales.is_logarithmic
 
 

@@ -7,14 +7,14 @@ import msgspec
 import numpy as np
 import scipy
 
-from choiceledger.fit.convergence import INTERVAL_Z, check_convergence
+from choiceledger.fit.convergence import INTERVAL_Z
 from choiceledger.fit.inference import Inference
 from choiceledger.fit.matrices import pack_triangle
 from choiceledger.fit.nonlinearity import widen_covariance
 from choiceledger.fit.scaling import LOGNORMAL_UTILITY_RANGE, Mask, Scales
 from choiceledger.fit.session import FitSession
 from choiceledger.fit.tuning import TUNING
-from choiceledger.fit.undetermined_nests import hold_nests
+from choiceledger.fit.undetermined_nests import check_with_nests
 from choiceledger.model.structure import Model
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_rho_units_to_epsilon
 from choiceledger.queries.blocks import Release
@@ -67,11 +67,8 @@ def convert_inference(
     information_ratios is the result of `measure_information_ratios`.
     """
     model, point = session.model, inference.point
-    status = check_convergence(scales, inference, is_separated)
-    is_held = status.is_undetermined & [item.kind == "nest" for item in model.parameters]
-    if is_held.any():
-        inference = hold_nests(scales, inference, is_held)
-        status = check_convergence(scales, inference, is_separated, has_held_nest=True)
+    is_nest = np.array([item.kind == "nest" for item in model.parameters])
+    inference, status, is_held = check_with_nests(scales, inference, is_separated, is_nest)
     errors = inference.standard_errors
     is_undetermined, is_unconverged = status.is_undetermined & ~is_held, status.is_moving & ~is_held
     is_on_ridge = np.broadcast_to(information_ratios, len(point)) == 0

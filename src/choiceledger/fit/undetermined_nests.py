@@ -8,6 +8,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from choiceledger.fit.convergence import ConvergenceStatus, check_convergence
 from choiceledger.fit.inference import Inference
 from choiceledger.fit.scaling import Mask, Scales
 from choiceledger.model.formulas import compute_sandwich_covariance
@@ -19,7 +20,25 @@ _HOLDING_CURVATURE_RATIO = 1e4
 _BEND_FACTOR = 1.25
 
 
-def hold_nests(scales: Scales, inference: Inference, is_held: Mask) -> Inference:
+def check_with_nests(
+    scales: Scales, inference: Inference, is_separated: Mask, is_nest: Mask
+) -> tuple[Inference, ConvergenceStatus, Mask]:
+    """Return the inference and its status, and the nest parameters that are held in them.
+
+    Determined ones are held too, if that alone gives every other parameter an interval.
+    """
+    status = check_convergence(scales, inference, is_separated)
+    is_held = is_nest & status.is_undetermined
+    if is_nest.any() and status.is_undetermined.any():
+        is_tried = is_held if is_held.any() else is_nest
+        held = _hold_nests(scales, inference, is_tried)
+        held_status = check_convergence(scales, held, is_separated, has_held_nest=True)
+        if is_held.any() or not held_status.is_undetermined[~is_tried].any():
+            return held, held_status, is_tried
+    return inference, status, is_held
+
+
+def _hold_nests(scales: Scales, inference: Inference, is_held: Mask) -> Inference:
     """Return the inference given the parameters in is_held, with errors for their whole range."""
     basis, hessian = inference.derivatives.basis, inference.derivatives.negative_hessian
     inverse, held_axes = hessian.compose_matrix(1 / hessian.floor_values()), basis.axes[is_held]
@@ -46,6 +65,7 @@ def hold_nests(scales: Scales, inference: Inference, is_held: Mask) -> Inference
             ]
         ),
     )
+    noise_variances = np.diag(covariance - sampling_covariance).clip(0, inference.noise_errors**2)
     shifts = slopes * distances * _BEND_FACTOR / INTERVAL_Z
     covariance += shifts @ shifts.T
     holding_curvature = _HOLDING_CURVATURE_RATIO * held_axes.T @ precision @ held_axes
@@ -60,5 +80,5 @@ def hold_nests(scales: Scales, inference: Inference, is_held: Mask) -> Inference
         standard_errors=np.sqrt(np.diag(covariance)),
         sampling_covariance=sampling_covariance,
         outage_covariance=outage_covariance,
-        noise_errors=np.where(is_held, 0, inference.noise_errors),
+        noise_errors=np.where(is_held, 0, np.sqrt(noise_variances)),
     )

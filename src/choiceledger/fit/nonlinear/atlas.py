@@ -32,6 +32,8 @@ _RETREAT_FRACTIONS = 0, 1 / 8, 1 / 4, 1 / 2, 3 / 4, 7 / 8, 1
 _BOUND_TOLERANCE = 1e-6
 # Of the normalized tangents. Below it, float32 cannot tell the members apart.
 _MIN_SINGULAR_VALUE = 1e-6
+_MAX_MEMBER_GROWTH = 1e4
+_MAX_NEW_SINGULAR_FRACTION = 0.05
 _MAX_PATCH_COUNT = 16
 _TURN_STEP = 1e-3
 # A smaller turn of the tangent plane leaves the estimation in its chart.
@@ -173,6 +175,14 @@ class Atlas:
         # A random coefficient whose term nearly vanishes has probes too long for its draws.
         sizes = self._measure_terms(chart, trials, self._random_members)
         is_gradual = (sizes > sizes[-1] / _MAX_TERM_DECREASE).all(axis=1)
+        # Far toward a limiting shape, the members grow without bound and the likelihood is flat.
+        limits = _MAX_MEMBER_GROWTH * np.abs([trials[-1], self.shapes[0]]).max(axis=0)
+        is_gradual &= (np.abs(trials) <= limits)[:, self.trips.utilities.list_shaped_members()].all(
+            1
+        )
+        # The diaries' extremes lie beyond the reference trips', so a singularity is neared slowly.
+        fractions = [chart.trips.find_singular_rows(item).mean() for item in trials]
+        is_gradual &= np.less_equal(fractions, fractions[-1] + _MAX_NEW_SINGULAR_FRACTION)
         best = self._choose_usable(trials[is_gradual], covariance)
         patch = self.create_patch(best, covariance)
         self.patch, self._patches = patch, [*self._patches[-_MAX_PATCH_COUNT:], patch]

@@ -20,6 +20,7 @@ _MAX_DERIVATIVE_RATIO = 10.0
 _CALIBRATION_STEP_COUNT = 12
 # Relative to the mean weight, so that a poor Hessian leaves many rows in use.
 _WEIGHT_RANGE = 1e-3, 10.0
+_MAX_CURVATURE_RATIO = 30.0
 _JITTER = 1e-12
 # A term is centred if the linear members leave less than this fraction of its squared norm.
 _MAX_CENTRED_FRACTION = 0.15
@@ -206,6 +207,9 @@ def _calibrate_weights(frame: FloatArray, is_used: Mask, target: FloatArray) -> 
     weights = is_used / is_used.sum()
     rows, norms = _normalize_rows(frame, weights)
     target = target / np.outer(norms, norms)
+    # A column whose typical value is far too small must not decide every weight.
+    factors = np.minimum(_MAX_CURVATURE_RATIO * np.median(np.diag(target)) / np.diag(target), 1)
+    target = target * np.sqrt(np.outer(factors, factors))
     scale = np.trace(target) / len(target)
     for _ in range(_CALIBRATION_STEP_COUNT):
         solved = np.linalg.pinv(rows * weights @ rows.T, _JITTER, hermitian=True) @ rows

@@ -13,7 +13,7 @@ from choiceledger.fit.basis import WhiteningBasis
 from choiceledger.fit.coordinates import Coordinates
 from choiceledger.fit.nonlinear.atlas import Atlas
 from choiceledger.fit.nonlinear.reference_trips import Mask
-from choiceledger.fit.nonlinear.weak_terms import strengthen_weak_terms
+from choiceledger.fit.nonlinear.weak_terms import MAX_WEAK_SIZE, strengthen_weak_terms
 from choiceledger.fit.optimizer import SearchResult, search_optimum
 from choiceledger.fit.scaling import Scales
 from choiceledger.fit.session import FitSession, Procedure
@@ -49,6 +49,11 @@ def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[S
         start=np.clip(scales.start, *limits),
     )
     point, axes, score_scale = yield from _search_subspace(session, bounded, is_free)
+    sizes = np.abs(point) * np.linalg.norm(np.linalg.inv(axes), axis=0)
+    if (sizes[indices[shaped]] < MAX_WEAK_SIZE).any():
+        # The gradient that a rough search leaves would pass for the effect of a weak term.
+        bounded = replace(bounded, start=point, basis=axes)
+        point, axes, score_scale = yield from _search_subspace(session, bounded, is_free)
     # An inner member's axis has the unit, and about the information, of its terms' outer members.
     units, stddevs = scales.units.copy(), 1 / np.linalg.norm(np.linalg.inv(axes), axis=0)
     positions, floors = point[indices[shaped]], _MIN_TERM_SIZE * stddevs[indices[shaped]]

@@ -29,6 +29,8 @@ _AT_EDGE = (
 # In standard errors, the most by which an estimate may stop short of the edge of the surface.
 _MAX_EDGE_DISTANCE = 3.0
 _MAX_NORMAL_Z = 6.0
+# Far from the estimate, the quadratic model cannot rank two losses within this ratio.
+_MAX_RIVAL_LOSS_RATIO = 1.5
 # The reference trips are not the diaries, so this fraction of a change outside the tangent plane
 # may really lie along any direction within it.
 _LEAKAGE = 0.25
@@ -113,6 +115,8 @@ def _profile_members(
     errors = errors * np.where(is_logarithm, np.abs(values), 1)
     position, root = atlas.unbounded_position, atlas.compute_root(covariance)
     if np.isclose(values, utilities.bounds, 1e-6, 0).any():
+        if _has_rival_at_bound(atlas, values, position, root):
+            return np.outer([-np.inf, np.inf], np.ones(len(values))), False
         # As for a linear coefficient, the interval is centred on the bound that holds the estimate.
         position = atlas.chart.compute_positions(values)
     problem = atlas.chart.create_problems(position[None], root)
@@ -148,3 +152,16 @@ def _profile_members(
     )
     converted = np.where(is_open, np.copysign(np.inf, converted), converted)
     return np.sort(converted, axis=0), bool(own_loss - losses[0] < _MAX_EDGE_DISTANCE**2)
+
+
+def _has_rival_at_bound(
+    atlas: Atlas, values: FloatArray, position: FloatArray, root: FloatArray
+) -> bool:
+    """Return whether a distant part of the surface is about as near to position as values are."""
+    starts = np.vstack([values, atlas.shapes, -atlas.shapes])
+    problem = atlas.chart.create_problems(np.tile(position, (len(starts), 1)), root)
+    minima, losses = problem.solve(starts)
+    offsets = (atlas.chart.compute_positions(minima) - atlas.chart.compute_positions(values)) @ root
+    is_distant = np.vecdot(offsets, offsets) > losses[0] + _MAX_EDGE_DISTANCE**2
+    is_rival = is_distant & (losses < _MAX_RIVAL_LOSS_RATIO * losses[0])
+    return bool(losses[0] > _MAX_EDGE_DISTANCE**2 and is_rival.any())

@@ -39,6 +39,8 @@ from choiceledger.queries.records import ColumnRange
 # Per query, the standard deviation of the logarithms of the magnitudes that its candidates suit.
 # A query is skipped if the dictionary already gives every magnitude twice as precisely.
 _QUERY_STDDEVS = 5.0, 2.0, 0.7
+# Each query is repeated for every so many groups of columns.
+_QUERY_GROUP_COUNT = 6
 # The priors of the logarithms of a column's relative spread, and of a factor on all gains.
 _SPREAD_STDDEV, _FACTOR_STDDEV = 0.35, 0.3
 # The simulation's own error, relative to the releases' root mean square.
@@ -95,7 +97,7 @@ def measure_columns(
 
     unknowns, observations, generator = np.zeros(len(stddevs)), [], session.generator
     limits = [x for x in _QUERY_STDDEVS if x < 2 * max(uncertainties, default=0)]
-    for limit in limits:
+    for limit in np.repeat(limits, -(-len(groups) // _QUERY_GROUP_COUNT)).tolist():
         widths = np.minimum(stddevs, limit) * (np.arange(len(stddevs)) < len(groups))
         trips = draw_trips(unknowns + widths * generator.normal(size=(PAIR_COUNT, len(widths))))
         observations.append((yield from _observe_pairs(session, trips, 2 + limit)))

@@ -26,7 +26,7 @@ _UNDETECTED = (
     "effect; the other intervals are for one fixed shape)"
 )
 # A term of a smaller whitened size may have the wrong shape, or no effect at all.
-_MAX_WEAK_SIZE = 0.25
+MAX_WEAK_SIZE = 0.25
 # In whitened units, the noise that the scan and the test of its best shape aim for.
 _SCAN_NOISE, _TEST_NOISE = 0.03, 0.008
 _CRITICAL_Z = 3.0
@@ -48,7 +48,7 @@ def strengthen_weak_terms(
         is_inner &= utilities.conflicts @ is_term
         is_tested |= is_inner
         size = chart.measure_nonlinear_variation(chart.anchor * ~is_term) ** 0.5
-        if size > _MAX_WEAK_SIZE or not has_spare_iterations(session):
+        if size > MAX_WEAK_SIZE or not has_spare_iterations(session):
             continue
         terms = np.flatnonzero(is_term)[:MAX_TERM_COUNT].tolist()
         scan = yield from scan_shapes(session, atlas, search, terms, _SCAN_NOISE)
