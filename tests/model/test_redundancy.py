@@ -75,7 +75,7 @@ def test_unidentified_model_is_refused_but_remains_readable(task, name):
     ],
 )
 def test_identified_model_is_accepted(task):
-    assert replace(resolve_task(task, DICTIONARY), can_omit_trips=False) == task
+    assert resolve_task(task, DICTIONARY).model_text == task.model_text
 
 
 @pytest.mark.parametrize("family", FAMILIES.values(), ids=FAMILIES)

@@ -160,6 +160,10 @@ def _has_rival_at_bound(
     """Return whether a distant part of the surface is about as near to position as values are."""
     starts = np.vstack([values, atlas.shapes, -atlas.shapes])
     problem = atlas.chart.create_problems(np.tile(position, (len(starts), 1)), root)
+    # A chain that may cross 0 jumps back to values from any start.
+    utilities = atlas.trips.utilities
+    is_kept = np.stack([starts > 0, starts < 0], axis=1) & ~utilities.is_outer
+    problem.bounds[:] = np.where(is_kept, np.clip(0, *utilities.bounds), problem.bounds)
     minima, losses = problem.solve(starts)
     offsets = (atlas.chart.compute_positions(minima) - atlas.chart.compute_positions(values)) @ root
     is_distant = np.vecdot(offsets, offsets) > losses[0] + _MAX_EDGE_DISTANCE**2
