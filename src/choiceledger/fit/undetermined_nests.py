@@ -1,7 +1,7 @@
 """Gives the other parameters intervals that hold for any value of an undetermined nest parameter.
 
-A nest parameter is bounded, and the other estimates follow it along a ridge whose direction is known
-even where noise hides the curvature along it.
+A nest parameter is bounded, and the other estimates follow it along a ridge whose direction is
+known even where noise hides the curvature along it.
 """
 
 from dataclasses import replace
