@@ -6,9 +6,9 @@ import pytest
 from benchmarks.accuracy import absence
 
 
-def run_methods(task, scenario):
+def run_methods(task, scenario, seed=0):
     arguments = ["--task", task, "--scenarios", scenario, "--methods", "none", "weights"]
-    records = absence.run_seed(absence.create_parser().parse_args(arguments), seed=0)
+    records = absence.run_seed(absence.create_parser().parse_args(arguments), seed)
     assert all(record["converged"] for record in records)
     return [np.array([each[key][0] for each in records]) for key in ("errors", "standard_errors")]
 
@@ -23,9 +23,11 @@ def test_weights_remove_the_bias_from_offline_residents(task):
 
 @pytest.mark.parametrize("task", ["table", "fit"])
 def test_replicates_widen_the_interval_when_unreliable_nodes_differ(task):
-    errors, standard_errors = run_methods(task, "unreliable")
-    assert standard_errors[1] > 2 * standard_errors[0]
-    assert abs(errors[1]) < 3 * standard_errors[1]
+    """The widening follows the absent nodes that a seed draws, so one seed says little."""
+    errors, standard_errors = np.stack([run_methods(task, "unreliable", x) for x in range(3)], 1)
+    ratios = standard_errors[:, 1] / standard_errors[:, 0]
+    assert ratios.min() > 1.5 and ratios.mean() > 4
+    assert (abs(errors[:, 1]) < 2 * standard_errors[:, 1]).all()
 
 
 def test_count_of_trips_is_that_of_all_eligible_residents():

@@ -20,6 +20,7 @@ import pandas as pd
 from scipy.stats import binom, norm
 
 from tests.history.history import History, Violations
+from tests.history.observations import read_outage_variances
 from tests.history.replay import Job, Replay
 
 POPULATION_DIRECTORY_NAME = "population"
@@ -55,7 +56,10 @@ def compute_z_scores(history: History, replay: Replay) -> dict[str, dict[str, fl
             compute_pooled_estimates(history, replay, job_id),
             replay.jobs[job_id].steps[-1],
         )
-        errors = np.array(step.entry.payload.estimate["standard_errors"], float)
+        estimate = step.entry.payload.estimate
+        variances = np.array(estimate["standard_errors"], float) ** 2
+        # The pooled fit includes the residents of an outage.
+        errors = np.sqrt(variances + read_outage_variances(estimate, len(variances)))
         scores = np.subtract(step.parameters, list(pooled.values())) / errors
         return dict(zip(pooled, scores.tolist(), strict=True))
 

@@ -13,6 +13,10 @@ import math
 from collections.abc import Sequence
 from statistics import NormalDist
 from typing import Any
+from unittest.mock import ANY
+
+import numpy as np
+import pytest
 
 from tests.history.arithmetic import matches_epsilon
 from tests.history.history import History, Request, Violations
@@ -207,6 +211,13 @@ class _Locator:
         return ranges
 
 
+def read_outage_variances(estimate: dict[str, Any], parameter_count: int) -> np.ndarray:
+    """Return what each parameter's variance gains in its interval for all eligible residents."""
+    triangle = np.frombuffer(estimate.get("outage_covariance", b""), "<f8")
+    diagonal = np.cumsum(np.arange(1, parameter_count + 1)) - 1
+    return triangle[diagonal] if len(triangle) else np.zeros(parameter_count)
+
+
 def _describe_step(job: Job, step_number: int) -> dict[str, Any] | None:
     if step_number == 0:
         return {"commit_index": job.entry.index, "parameters": {}}
@@ -216,6 +227,7 @@ def _describe_step(job: Job, step_number: int) -> dict[str, Any] | None:
     estimate = step.entry.payload.estimate
     errors = estimate.get("standard_errors") or [None] * len(names)
     intervals = estimate.get("intervals") or [(None, None)] * len(names)
+    variances = read_outage_variances(estimate, len(names))
     return {
         "commit_index": step.entry.index,
         "progress": estimate["progress"],
@@ -224,19 +236,39 @@ def _describe_step(job: Job, step_number: int) -> dict[str, Any] | None:
         "participation": step.cohort_size / step.eligible_count,
         "parameters": {
             name: _describe_parameter(name, *fields)
-            for name, *fields in zip(names, step.parameters, errors, intervals, strict=True)
+            for name, *fields in zip(
+                names, step.parameters, errors, intervals, variances, strict=True
+            )
             if job.entry.payload.task["type"] == "fit"
         },
     }
 
 
 def _describe_parameter(
-    name: str, value: float, error: float | None, interval: Sequence[float | None]
-) -> dict[str, float | None]:
+    name: str,
+    value: float,
+    error: float | None,
+    interval: Sequence[float | None],
+    outage_variance: float,
+) -> dict[str, Any]:
     lower, upper = interval
+    quantile, is_deviation = NormalDist().inv_cdf(0.975), name.endswith((".sd", ".sigma"))
     if error is not None and lower is None and upper is None:
-        margin = NormalDist().inv_cdf(0.975) * error
-        lower, upper = value - margin, value + margin
-    if name.endswith((".sd", ".sigma")):
+        lower, upper = value - quantile * error, value + quantile * error
+    if is_deviation:
         lower = max(lower or 0.0, 0.0)
-    return {"estimate": value, "standard_error": error, "lower": lower, "upper": upper}
+    all_residents = None
+    if outage_variance > 0 and None not in (lower, upper):
+        sides = np.hypot([value - lower, upper - value], quantile * math.sqrt(outage_variance))
+        all_residents = {
+            "lower": pytest.approx(max(value - sides[0], 0 if is_deviation else -math.inf)),
+            "upper": pytest.approx(value + sides[1]),
+            "assumption": ANY,
+        }
+    return {
+        "estimate": value,
+        "standard_error": error,
+        "lower": lower,
+        "upper": upper,
+        "all_residents": all_residents,
+    }
