@@ -53,6 +53,7 @@ Writing the consent column once for the whole move, instead of for each row, too
   between them was 0.201 ± 0.002 for 0.45. Any diary that is shorter than saved now keeps the node out, and a correction costs one confirmation.
 - A resident whom the host erased just before a rename stayed on the revoked node as an outage, since the erasure might have removed only a copy. Every job then waited two minutes for one person.
   They now count as erased, but a move that lists them still takes them elsewhere: a final erasure would let one wrong declaration end half a node's participation for good.
+- The new headings of the coverage first kept the largest count that two older ones had reached. Residents who were removed from a job and then retired counted twice, 33% for 20%. Each resident is now classified anew at every query.
 - Before, a move waited until no open query included its residents. They are now eligible throughout, so it could wait for ever. It ends those queries instead, which is free.
 
 ## Limits

@@ -197,6 +197,43 @@ def test_every_consenting_resident_is_under_one_heading():
     assert eligible_count + sum(expected.values()) == 1506
 
 
+@pytest.mark.parametrize("first_heading", ["not_expected", "missing_column"])
+@pytest.mark.parametrize("heading", ["retired", "erased", "joined_late"])
+def test_residents_who_change_their_heading_in_mid_job_count_once(ledger, first_heading, heading):
+    if first_heading == "missing_column":
+        ledger.apply_statement(0, entries.DiariesImported(2, ("choice",)))
+    ledger.submit_job()
+    ledger.run_step()
+    if first_heading == "not_expected":
+        limits, node_indices = entries.NO_OUTAGE_LIMITS, encode_indices(np.array([0]))
+        ledger.commit_entry(entries.OutageLimitsSet("job", "lab", limits, limits, node_indices))
+    run_next_step(ledger)
+    assert getattr(create_coverage(ledger.get_job()), first_heading) == 0.25
+    if heading == "erased":
+        ledger.apply_statement(0, entries.DiariesErased(tuple(ledger.state.consent.get_roster(0))))
+    revoke_first_node(ledger)
+    if heading == "retired":
+        ledger.retire_residents(0)
+    elif heading == "joined_late":
+        start_new_node(ledger, 2)
+        counter = ledger.state.registry.nodes[0].import_counter
+        assert accept_move(ledger, 0, import_counter=counter) is None
+    run_next_step(ledger)
+    coverage = create_coverage(ledger.get_job())
+    assert (getattr(coverage, heading), getattr(coverage, first_heading)) == (0.25, 0)
+
+
+def test_refused_resident_who_is_then_retired_counts_once(ledger):
+    ledger.grant_consent(0, allowance=1)
+    ledger.submit_job()
+    ledger.run_step()
+    revoke_first_node(ledger)
+    ledger.retire_residents(0)
+    run_next_step(ledger)
+    coverage = create_coverage(ledger.get_job())
+    assert (coverage.refused, coverage.retired) == (0, 0.25)
+
+
 def test_job_keeps_the_version_of_its_first_paid_query(running):
     ledger = running
     for import_counter in (2, 3):

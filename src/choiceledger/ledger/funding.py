@@ -144,21 +144,20 @@ class Funding:
         resident must fund the job's unsealed queries as well as query_rho_units.
         """
         consenting, exclusions = self._compute_job_consent(job, time_ms)
-        total_count = _count(consenting) + sum(exclusions)
-        erased_count, retired_count, missing_column_count, unexpected_count = exclusions
+        if job.rules.declares_moves:
+            exclusions = self._count_nonmembers(job, consenting, exclusions)
+        elif job.is_population_fixed:
+            # Residents whose node has since gained the columns, or returned, are still left out.
+            exclusions = exclusions._replace(
+                missing_column_count=max(exclusions.missing_column_count, job.missing_column_count),
+                unexpected_count=max(exclusions.unexpected_count, job.unexpected_count),
+            )
         if job.is_population_fixed:
             consenting &= extend_column(job.population.members, len(consenting))
-            # Residents whose node has since gained the columns, or returned, are still left out.
-            missing_column_count = max(missing_column_count, job.missing_column_count)
-            unexpected_count = max(unexpected_count, job.unexpected_count)
-        job.missing_column_count, job.unexpected_count = missing_column_count, unexpected_count
+        _, _, job.missing_column_count, job.unexpected_count = exclusions
         if job.rules.fixes_population:
             job.population.members = consenting
         job.consenting_count = _count(consenting)
-        if job.rules.declares_moves:
-            job.population.erased_count, job.population.retired_count = erased_count, retired_count
-            total_count -= erased_count + retired_count + missing_column_count + unexpected_count
-            job.population.joined_count = max(0, total_count - job.consenting_count)
         job.extend_columns(len(consenting))
         funded = consenting.copy()
         if job.rules.funds_whole_job:
@@ -219,6 +218,23 @@ class Funding:
         eligible[np.asarray(job.refused.to_array(), np.intp)] = False
         resident_nodes = self._consent["node_index"]
         return np.bincount(resident_nodes[eligible], minlength=len(self._registry.nodes))
+
+    def _count_nonmembers(
+        self, job: Job, consenting: NDArray[np.bool_], exclusions: Exclusions
+    ) -> Exclusions:
+        """Add those who could be asked by now to the counts, so that everyone is in exactly one."""
+        population = job.population
+        population.erased_count, population.retired_count, _, _ = exclusions
+        if not job.is_population_fixed:
+            availability = self._registry.get_node_availability(job.use.column_names)
+            population.columnless_nodes = create_bitmap(np.flatnonzero(availability))
+            return exclusions
+        rows = np.flatnonzero(consenting & ~extend_column(population.members, len(consenting)))
+        count = _count(
+            np.isin(self._consent["node_index"][rows], list(population.columnless_nodes))
+        )
+        population.joined_count = len(rows) - count
+        return exclusions._replace(missing_column_count=exclusions.missing_column_count + count)
 
     def _compute_job_consent(self, job: Job, time_ms: int) -> tuple[NDArray[np.bool_], Exclusions]:
         retaining_nodes = job.population.retained_counters if job.is_population_fixed else ()

@@ -33,7 +33,9 @@ class Population:
         changed_count: a running total of the residents who left or whose diaries may have changed.
             The difference between two queries bounds how many residents they disagree on.
         erased_count, retired_count: those of Exclusions.
+        refused_count: the members whom the latest query refused. Those who have left are not.
         joined_count: the consenting residents who became available after the first charge.
+        columnless_nodes: those that lacked a column of the job at its first charge.
         version_index: the log index as of which the job reads the diaries, or 0.
         diary_version: the registry's at version_index, or 0 once a node has had to read another.
         retained_counters: by node index, the import counter of the store that the job reads, if
@@ -46,7 +48,9 @@ class Population:
     changed_count: int = 0
     erased_count: int = 0
     retired_count: int = 0
+    refused_count: int = 0
     joined_count: int = 0
+    columnless_nodes: BitMap = field(default_factory=BitMap)
     version_index: int = 0
     diary_version: int = 0
     retained_counters: dict[int, int] = field(default_factory=dict)

@@ -95,6 +95,7 @@ class QueryTable:
         for earlier_query in job.queries:
             earlier_query.eligible = extend_column(earlier_query.eligible, len(eligible))
         population = job.population
+        population.refused_count = job.consenting_count - eligible_count
         if job.is_population_fixed:
             population.count_changes(eligible, self._consent["node_index"], self._registry)
         elif job.rules.retains_diary_versions:

@@ -24,12 +24,13 @@ def create_coverage(job: Job) -> api.Coverage | None:
         "joined_late": population.joined_count,
     }
     consenting_count = max(1, job.consenting_count + sum(counts.values()))
+    refused_count = population.refused_count if job.rules.declares_moves else len(job.refused)
     return api.Coverage(
         included=1 - offline - late - unreachable,
         offline=offline,
         late=late,
         unreachable=unreachable,
-        refused=min(1.0, len(job.refused) / consenting_count),
+        refused=min(1.0, refused_count / consenting_count),
         **{name: count / consenting_count for name, count in counts.items()},
     )
 
