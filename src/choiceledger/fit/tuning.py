@@ -77,7 +77,7 @@ class Tuning:
 
     # The share of the residents whom the estimate caps, over the estimand's. Too low a cap gives a
     # bias, and too high a one only noise, which the interval includes (journal/clipped-mean.md).
-    capped_share_ratio: float = 0.4
+    capped_share_ratio: float = 0.5
     # A layer with less signal than this multiple of its noise is marginal.
     marginal_signal_ratio: float = 4.0
 
