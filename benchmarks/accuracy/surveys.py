@@ -121,10 +121,10 @@ def count_covering_fits(records, shifts):
     } | count_covering_ratios(records, shifts)
 
 
-def run_trial(name, resident_count, seed, epsilon, use_cluster, overrides):
+def run_trial(name, resident_count, seed, epsilon, use_cluster, overrides, proposer="surrogate"):
     vars(TUNING).update(asdict(Tuning(**overrides)))
     survey, reference = load_specification(name)
-    task, count = FitTask(survey.format_model()), reference.respondent_count
+    task, count = FitTask(survey.format_model(), proposer=proposer), reference.respondent_count
     generator = np.random.default_rng(seed)
     if use_cluster:
         respondents = generator.integers(count, size=resident_count)
@@ -194,6 +194,7 @@ def summarize_trials(records):
 @click.option("--seeds", "seed_count", default=40)
 @click.option("--first-seed", default=0)
 @click.option("--epsilon", default=1.0)
+@click.option("--proposer", type=click.Choice(["surrogate", "newton"]), default="surrogate")
 @click.option("--cluster", "use_cluster", is_flag=True, help="Start a local cluster for each fit.")
 @click.option("--processes", "process_count", default=os.cpu_count())
 @click.option(
@@ -209,6 +210,7 @@ def main(
     seed_count,
     first_seed,
     epsilon,
+    proposer,
     use_cluster,
     process_count,
     ablations,
@@ -225,7 +227,7 @@ def main(
             overrides = {key: json.loads(value) for key, value in settings}
             for count in resident_counts:
                 trials = [
-                    (name, count, seed, epsilon, use_cluster, overrides)
+                    (name, count, seed, epsilon, use_cluster, overrides, proposer)
                     for name in names
                     for seed in seeds
                 ]

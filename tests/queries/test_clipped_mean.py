@@ -69,6 +69,17 @@ def test_interval_covers_the_mean_with_a_given_share_capped(kind):
     assert 1 / 2 < np.median([item.cap for item in estimates]) / cap < 2
 
 
+def test_bias_along_a_given_direction_shows_a_group_that_no_layer_does():
+    vectors = draw_vectors("lognormal", 30)
+    vectors[:70] = 12 * np.eye(30)[5]
+    cap = np.sort(np.linalg.norm(vectors, axis=1))[-81]
+    estimates = estimate_means(vectors, capped_share=40 / RESIDENT_COUNT)
+    errors = np.abs([x.values - winsorize(vectors, cap) for x in estimates])
+    biases = np.array([x.measure_biases(np.eye(30)) for x in estimates])
+    assert np.mean(biases[:, 5] > 0) > 0.5 and np.mean(biases[:, 6:] > 0) < 0.1
+    assert np.mean(errors < 1.96 * np.hypot([x.error for x in estimates], biases), axis=0)[5] > 0.87
+
+
 def test_exact_mean_counts_a_hidden_group_for_the_cap():
     vectors = np.ones((RESIDENT_COUNT, 1))
     vectors[:20] = 32

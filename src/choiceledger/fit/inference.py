@@ -15,6 +15,7 @@ from choiceledger.fit.newton import (
     solve_newton_step,
 )
 from choiceledger.fit.nonlinear.atlas import Atlas
+from choiceledger.fit.nonlinearity import widen_covariance
 from choiceledger.fit.pooling import PooledDerivatives, pool_measurements
 from choiceledger.fit.population_changes import allow_for_outdated_hessian, is_hessian_outdated
 from choiceledger.fit.scaling import Mask, Scales
@@ -155,6 +156,8 @@ def infer_optimum(
         # The convergence test then permits a long last step, over which the Hessian may change.
         covariance += np.outer(step, step) / 4
     score_loadings = basis.axes @ inverse @ score_axes
+    biases = score.mean.measure_biases(score_loadings)
+    covariance = widen_covariance(covariance, np.sqrt(1 + biases**2 / np.diag(covariance)))
     errors = np.sqrt(np.diag(covariance))
     return Inference(
         derivatives=derivatives,

@@ -36,6 +36,8 @@ _INDEX_INCREASE, _INDEX_LOG_STDDEV, _INDEX_FLOOR = 1 / 2, 0.3, 0.1
 _TURN_SINE = 3 / 4
 # The most undetected layers below a cap at a given share, since that share would show in them.
 _MAX_HIDDEN_LAYER_COUNT = 2
+# In standard deviations of its noise, the shrinkage from which a direction has a measured bias.
+_BIAS_THRESHOLD = 2.0
 # The positions between two knots at which the tail is integrated.
 _SEGMENT_FRACTIONS = (np.arange(8) + 1 / 2) / 8
 
@@ -49,6 +51,8 @@ class ClippedMean:
         direction: the unit vector of the outermost detected layer.
         directional_noise: the noise's standard deviation along direction, and across it.
         directional_bias: likewise the bias bound.
+        shrinkage: the estimate for a tail that may point any one way, minus values.
+        shrinkage_noise: its standard deviation along direction, and across it.
         capped_share: the measured share of the residents whose norm exceeds cap.
         layer_count: the layers up to the last in which residents were detected; 0 for pure noise.
         excess: the uncapped mean minus values if that is significant, and otherwise zeros.
@@ -59,6 +63,8 @@ class ClippedMean:
     direction: FloatArray
     directional_noise: FloatArray
     directional_bias: FloatArray
+    shrinkage: FloatArray
+    shrinkage_noise: FloatArray
     cap: float
     capped_share: float
     layer_count: int
@@ -94,6 +100,19 @@ class ClippedMean:
         matrix: FloatArray = (along - across) * np.outer(self.direction, self.direction)
         matrix[np.diag_indices_from(matrix)] += across
         return matrix
+
+    def measure_biases(self, loadings: FloatArray) -> FloatArray:
+        """Return the bias of each of loadings @ values, as far as it stands out of the noise.
+
+        bias_bound is right on average over the directions. A test along one given direction
+        detects a group that is too small for a test over all of them.
+        """
+        along, across = self.shrinkage_noise**2
+        variances = (along - across) * (loadings @ self.direction) ** 2
+        variances += across * np.vecdot(loadings, loadings)
+        squares = (loadings @ self.shrinkage) ** 2 - _BIAS_THRESHOLD**2 * variances
+        biases: FloatArray = np.sqrt(squares.clip(0))
+        return biases
 
     def _project_squares(self, pair: FloatArray) -> FloatArray:
         along, across = pair**2
@@ -148,7 +167,7 @@ def estimate_clipped_mean(
     if is_exact:
         cap = float(code.knots[_count_layers(code, cap) - 1])
         exact_weights = np.linalg.solve(code.code_words, code.knots.clip(max=cap))
-        pairs = [(exact_weights, 0.0)] * 2
+        pairs = [(exact_weights, 0.0)] * 3
     else:
         turned = _TURN_SINE / math.sqrt(size) * tail.coherences
         is_required = np.arange(layer_count) < min_count
@@ -159,15 +178,18 @@ def estimate_clipped_mean(
                 np.where(is_required, 1, factors * tail.shares) / noise,
                 tail.probabilities,
             )
-            for factors in (tail.coherences, turned)
+            for factors in (tail.coherences, turned, 1)
         ]
-    weights, biases = map(np.array, zip(*pairs, strict=True))
+    weights, biases = map(np.array, zip(*pairs[:2], strict=True))
+    changes = pairs[2][0] - weights
     excess, excess_noise = _measure_excess(weights, layers, noise, tail, code)
     return ClippedMean(
         values=unit * _combine_layers(weights, layers, tail.direction),
         direction=tail.direction,
         directional_noise=unit * noise * np.linalg.norm(weights, axis=1),
         directional_bias=unit * noise * biases,
+        shrinkage=unit * _combine_layers(changes, layers, tail.direction),
+        shrinkage_noise=unit * noise * np.linalg.norm(changes, axis=1),
         cap=unit * cap,
         capped_share=capped_share,
         layer_count=tail.layer_count,

@@ -1,0 +1,85 @@
+# One estimator of a clipped mean
+
+This replaces the Kalman filter of [estimator.md](estimator.md), the five widening factors of [bug-fits-stop-short.md](bug-fits-stop-short.md),
+[bug-tail-in-few-parameters.md](bug-tail-in-few-parameters.md) and [bug-group-of-outliers-undetected.md](bug-group-of-outliers-undetected.md), and the analyses' own tests of layers.
+`docs/estimation.md` has the figures on fresh seeds. Everything here is from tuning runs: ten multinomial specifications with 16 to 40 seeds below 330, and nine synthetic
+populations. Error and width are geometric means, in sampling standard errors. With 30 seeds, the worst of 100 coefficients covers about 85% by chance alone.
+
+## The problem
+
+Intervals were 1.7 to 2.4 times the errors. The filter's prior allowed for a tail in every fit, and each bug that it missed had added a factor.
+Yet three known issues remained, in which an interval was compared with the uncapped optimum, which no private method can follow.
+
+## The design
+
+A weighted sum of the layers counts a resident by a known function of the norm. Its noise is exact, and its bias is a sum over the residents, who can be counted.
+So the weights come from one ridge regression, and the variance is the noise plus the bias bound. A release of the norms in the same code replaces the histogram of four bins.
+
+A plain sum of layers is no clipping: a resident with norm s beyond knot r counts for r √(r / s). Exact clipping is also linear in the layers, and each higher knot adds 0.17 r² to its variance.
+With 11 knots that is 1.5 times the noise, so only totals and tables use it.
+
+## What each part gains
+
+Cells are width / mean coverage / the worst coefficient's coverage of the capped estimate, with 20,000 residents. Rows in one group share their recorded releases.
+
+| Change | Result | Kept |
+|---|---|---|
+| The posterior mean of the tail, exponents from 1.5 | 2.72 / 92% / 37% | |
+| The root mean square over the exponents | 3.07 / 93% / 40% | Yes |
+| Exponents from 0.75 | 4.07 / 98% / 52% | Yes. Swissmetro's masses fall by only half from one knot to the next |
+| The measured share of residents who point one way | 3.57 / 97% / 57% | Yes. It also cut the error from 2.89 to 2.60 |
+| Adding the knots' biases in quadrature | 2.89 / 95% / 48% | No |
+| Before the next three | 3.23 / 97% / 68% | |
+| The curvature at the interval's midpoint | 3.37 / 97% / 83% | Yes. `optima_rich`'s distance coefficient went from 68% to 91% |
+| Fieller's interval for the Hessian's error | 3.43 / 98% / 77% | No |
+| A third derivative of 5, not 0.5, in the pooling | 3.26 / 97% / 73% | Yes, in proportion to the cap. The largest error fell from 11 to 5 standard errors |
+| Before the next two | 3.39 / 96% / 77% | |
+| The hidden layers' whole length as evidence, not only one direction | 3.23 / 96% / 77% | Yes |
+| A cap at most one knot beyond the detected ones | 2.84 / 95% / 73% | Two knots were kept |
+| With 80 capped residents, a cap aimed at 32, 48, 64 and 80 | 3.16, 2.95, 2.77 and 2.62; worst 92%, 89%, 86% and 86% | 40 |
+
+A tenth of a round's budget for the norms gave an error of 2.85 and 163 of 168 converged fits, against 3.00 and 158 with 6%, and 2.98 and 143 with 3%.
+
+## The number of capped residents
+
+It was 60 at epsilon 1. With 50,000 residents, one Swissmetro respondent has 66 copies. They then decide the capped estimate, but a test in 15 dimensions cannot detect them,
+and a coefficient covered in 2 of 6 fits, once 8.2 standard errors off. The named quantity was not measurable. On the same 546 fits:
+
+| Capped residents | 60 | 80 | 100 | 130 |
+|---|---|---|---|---|
+| Mean coverage, 20,000 residents | 97.2% | 98.2% | 98.0% | 97.9% |
+| The worst coefficient | 81% | 86% | 80% | 78% |
+| The largest error, 50,000 residents | 8.2 | 3.4 | 3.4 | 3.4 |
+
+Beyond 80, the estimand caps `canada`'s 74 bus riders, and leaves the value that generated the data. A separate group of 80 to about 110 can still go unnoticed.
+
+## What failed
+
+- **The tail's directions from the Hessian's outer layers**, as the filter had them: 3.19 against 3.23, with the same coverage.
+- **Nearly unbiased weights.** With a quarter of the ridge penalty's root, the error rose from 2.68 to 3.10, and the worst coverage from 77% to 83%.
+- **Dropping the least likely 5% of the tails**: 6% less width, and 47% for Swissmetro's time coefficient.
+- **Removing the damping, or the halving of noisy moves**: 152 and 149 of 168 fits converged, against 158.
+
+## Wrong guesses
+
+- I discarded a test of the shrinkage along each parameter's own direction, because it added 9% to the width of the ten specifications and no coverage. The first run on fresh seeds (from 730000) then rejected
+  `mtc`'s `b_wkempden_bike` with 200,000 residents, at 23 of 38. Its 80 copies of two cyclists stand 4 standard deviations out along that parameter, and not at all in 26 dimensions.
+  With a threshold of 2 standard deviations the test costs 3%, and took that coefficient from 74% to 94% on tuning seeds, and `mtc_small`'s worst from 81% to 94%. The manual's run is a second one.
+- I first took a hidden layer only as a lower limit of its mass. The noise of the empty layers then favoured the heaviest tail, and one clean fit in ten had 1.5 times the usual width.
+  It also hid that Swissmetro's coverage depended on that error.
+- I blamed `optima_rich`'s distance coefficient on the clipping. Its pooled Hessian was twice the true one along that ridge, which falls by a factor of three over the interval.
+- The allowance for an absent node had been calibrated with the widening included. Without it, a reference district was 2.1 standard errors off, so a node now counts as an outage from 40% of a value's residents, not 50%.
+
+## The totals
+
+A log-likelihood cannot include 150 diaries of 400 trips that noise hides, and three corrections had guessed at their size. It is now the exact total with a stated cap.
+With 1% of the budget the cap is at about 200 residents.
+
+## What remains
+
+- The width misses its target. It is set by the count of the residents near the cap, whose noise is about 50 for a count of 80. The prototype carried that count in a clipped vector's unused norm, at no cost,
+  which needs a cap that is fixed in advance. A last knot near the cap, chosen after the first rounds, would also make the clipping exact.
+- The scores get 45% to 70% of the budget, and the limit assumes 70%.
+- If 0.4% of the costs are misreported tenfold, about 70 residents lie just below the detection limit. Their coefficient covered the capped estimate in 30 of 36 fits when 60 were capped.
+- A rare mode's random constant with two trips a resident had standard errors of 0.7 to 4.1 in six fits (before: 0.7 to 7.1, and one failure). `test_narrow_normal_coefficients_are_estimated_from_two_trips_each` shows it.
+- A Hessian that the search measured without the slowest tenth can be a ninth too large. That leaves a coverage of at least 93.7%, so its factor was removed without a substitute.
