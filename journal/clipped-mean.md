@@ -70,6 +70,14 @@ Beyond 80, the estimand caps `canada`'s 74 bus riders, and leaves the value that
 - I blamed `optima_rich`'s distance coefficient on the clipping. Its pooled Hessian was twice the true one along that ridge, which falls by a factor of three over the interval.
 - The allowance for an absent node had been calibrated with the widening included. Without it, a reference district was 2.1 standard errors off, so a node now counts as an outage from 40% of a value's residents, not 50%.
 
+## A distant group
+
+A test with a toll that 120 of 12,000 residents pay found a regression. Noise hides that attribute's unit, so its holders' scores are 100 times the others'. Once they were detected,
+the cap rose to their norm and multiplied every parameter's noise: the cost coefficient had a standard error of 0.04 to 0.3 or none in 9 of 12 fits, where 0.006 is possible.
+If a unit is unknown, such a group is now left out of the estimate, and its significant shift counts as a bias, of at most one unit. The standard error was then at most 0.012 in 18 of 24 fits.
+Without that limit, the shift along a parameter with no curvature reached the others through the Hessian's noise, and 10 of 18 stayed above 0.04. In 3 of 24 the cost coefficient was undetermined,
+and in one the toll's coefficient was 4.2 standard errors off, since only the holders with short diaries showed. Correcting the unit from the group's norm would remove the cause.
+
 ## The totals
 
 A log-likelihood cannot include 150 diaries of 400 trips that noise hides, and three corrections had guessed at their size. It is now the exact total with a stated cap.

@@ -9,6 +9,7 @@ from scipy.stats import norm
 
 from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.cases.populations import CASES, MISSPECIFIED_MODELS
+from choiceledger.fit import inference
 from choiceledger.fit.convergence import INTERVAL_Z
 from choiceledger.model.diaries import Diaries
 from choiceledger.queries.records import FitTask
@@ -112,3 +113,25 @@ def test_interval_allows_for_a_group_of_outliers_that_no_single_layer_shows(seed
     errors = np.abs(result.parameters - fit_pooled_logit(diaries).estimates)
     assert not (errors > INTERVAL_Z * result.standard_errors).any()
     assert any(text.startswith("sensitive to a few extreme") for text in result.estimate.warnings)
+
+
+def test_large_attribute_of_a_few_residents_leaves_the_other_parameters_precise():
+    """Noise hides the unit of an attribute that 130 residents have, so their scores are distant."""
+    generator, columns = np.random.default_rng(0), generate_binary_diaries().columns
+    tolls = generator.uniform(2, 8, len(columns["cost"]))
+    diaries = replace_columns(toll=tolls * (np.arange(len(tolls)) < 130 * TRIP_COUNT))
+    task = FitTask(create_logit_text("b_toll = {}", " + b_toll * toll"))
+    results = [run_job(task, diaries, 1.5, seed) for seed in range(8)]
+    errors = np.nan_to_num([result.standard_errors for result in results], nan=np.inf)
+    assert (np.abs([result.parameters[3] for result in results]) < 3.5 * errors[:, 3]).all()
+    assert np.median(errors[:, 2]) < 4 * fit_pooled_logit(diaries).standard_errors[2]
+
+
+def test_detectable_difference_of_the_uncapped_estimate_is_reported(monkeypatch):
+    """By default nearly every detectable group is larger than the capped count."""
+    monkeypatch.setattr(inference, "count_capped_residents", lambda *_: 1000)
+    result = run_job(LOGIT_TASK, create_outliers(200), 1.0, 0)
+    difference, noise = result.estimate.statistics["uncapped_difference.b_cost"]
+    assert result.parameters[2] < -0.3 and difference > 2 * noise
+    clean = run_job(LOGIT_TASK, generate_binary_diaries(), 1.0, 0).estimate
+    assert not any(name.startswith("uncapped") for name in clean.statistics)

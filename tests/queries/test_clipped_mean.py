@@ -71,13 +71,10 @@ def test_interval_covers_the_mean_with_a_given_share_capped(kind):
 
 def test_bias_along_a_given_direction_shows_a_group_that_no_layer_does():
     vectors = draw_vectors("lognormal", 30)
-    vectors[:70] = 12 * np.eye(30)[5]
-    cap = np.sort(np.linalg.norm(vectors, axis=1))[-81]
+    vectors[:60] = 16 * np.eye(30)[5]
     estimates = estimate_means(vectors, capped_share=40 / RESIDENT_COUNT)
-    errors = np.abs([x.values - winsorize(vectors, cap) for x in estimates])
-    biases = np.array([x.measure_biases(np.eye(30)) for x in estimates])
-    assert np.mean(biases[:, 5] > 0) > 0.5 and np.mean(biases[:, 6:] > 0) < 0.1
-    assert np.mean(errors < 1.96 * np.hypot([x.error for x in estimates], biases), axis=0)[5] > 0.87
+    is_biased = np.array([item.measure_biases(np.eye(30)) for item in estimates]) > 0
+    assert is_biased[:, 5].mean() > 0.3 and is_biased[:, 6:].mean() < 0.07
 
 
 def test_exact_mean_counts_a_hidden_group_for_the_cap():

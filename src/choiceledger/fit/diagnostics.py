@@ -149,7 +149,7 @@ def _list_uncapped_differences(
         for name, (shift, noise) in compress(
             zip(model.parameter_names, pairs.tolist(), strict=True), is_usable
         )
-        if abs(shift) > INTERVAL_Z * noise
+        if shift
     }
 
 

@@ -45,7 +45,7 @@ class Inference:
         conditional_errors: each parameter's standard error if the others were known.
         active_fractions: the fraction of the residents who determine each parameter.
         outlier_shift: how far a separate group of extreme residents has moved the estimate.
-        uncapped_shift: the uncapped estimate minus point, or zeros if noise hides that.
+        uncapped_shift: the uncapped estimate minus point, to first order; 0 where noise hides that.
         optimality_gap: the mean and standard deviation of the amount by which noise leaves the
             log-likelihood at the estimate below its maximum.
         noise_ratio: the error from privacy noise over the sampling error.
@@ -156,7 +156,13 @@ def infer_optimum(
         # The convergence test then permits a long last step, over which the Hessian may change.
         covariance += np.outer(step, step) / 4
     score_loadings = basis.axes @ inverse @ score_axes
-    biases = score.mean.measure_biases(score_loadings)
+    shift = score_loadings @ score.mean.excess
+    shift_noise = np.linalg.norm(score_loadings, axis=1) * score.mean.excess_noise
+    shift *= np.abs(shift) > INTERVAL_Z * shift_noise
+    # A detectable excess may be of more residents than the estimand caps. Their gradient saturates
+    # within about a unit.
+    group_biases = shift / max(np.abs(shift / scales.units).max(), 1)
+    biases = np.hypot(score.mean.measure_biases(score_loadings), group_biases)
     covariance = widen_covariance(covariance, np.sqrt(1 + biases**2 / np.diag(covariance)))
     errors = np.sqrt(np.diag(covariance))
     return Inference(
@@ -178,8 +184,8 @@ def infer_optimum(
         conditional_errors=basis.compute_diagonal(precision) ** -0.5,
         active_fractions=active_fractions,
         outlier_shift=score_loadings @ score.compute_outlier_part(),
-        uncapped_shift=score_loadings @ score.mean.excess,
-        uncapped_shift_noise=np.linalg.norm(score_loadings, axis=1) * score.mean.excess_noise,
+        uncapped_shift=shift,
+        uncapped_shift_noise=shift_noise,
         optimality_gap=(float(np.trace(losses)) / 2, math.sqrt(np.trace(losses @ losses) / 2)),
         noise_ratio=math.sqrt(resident_count * score.variance / score_variance),
     )

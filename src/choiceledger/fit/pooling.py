@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 import scipy
@@ -103,7 +104,13 @@ def pool_measurements(
     offsets = basis.convert_step(np.array([item.centre for item in measurements]) - centre)
     distances = np.linalg.norm(offsets / basis.score_scales, axis=1)
     norms = pool_releases([item.releases["score_norm"] for item in measurements])
-    last_score = estimate_mean(measurements[-1].releases["score"], norms, capped_share)
+    estimate_score = partial(
+        estimate_mean,
+        norms=norms,
+        capped_share=capped_share,
+        has_unknown_unit=not scales.is_scale_known.all(),
+    )
+    last_score = estimate_score(measurements[-1].releases["score"])
     # A third moment of the whitened scores grows in proportion to their cap.
     third_derivative = TUNING.third_derivative * last_score.relative_cap
 
@@ -129,7 +136,7 @@ def pool_measurements(
         hessian_errors,
     )
     release, score_axes = _pool_scores(measurements, weights @ to_axes)
-    score, matrix = estimate_mean(release, norms, capped_share), hessian.floor_matrix()
+    score, matrix = estimate_score(release), hessian.floor_matrix()
     mean_weights = np.linalg.trace(weights) / len(centre)
     return PooledDerivatives(
         basis=basis,

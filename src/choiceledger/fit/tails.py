@@ -1,7 +1,7 @@
 """What a fit reads from a release of scores: their capped mean, and the residents in their tail."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -12,6 +12,8 @@ from choiceledger.queries.radial_code import FloatArray
 
 # The layers up to about twice the root mean square norm hold most residents (Chebyshev).
 BULK_LAYER_COUNT = 2
+# A separate group is distant if it ends in this layer or a later one. It shows in about that many.
+_DISTANT_LAYER_COUNT, _GROUP_LAYER_COUNT = 5, 4
 
 
 @dataclass(frozen=True)
@@ -85,10 +87,37 @@ class MeanEstimate:
 
 
 def estimate_mean(
-    release: Release, norms: Release | None = None, capped_share: float = 0.0
+    release: Release,
+    norms: Release | None = None,
+    capped_share: float = 0.0,
+    has_unknown_unit: bool = False,
 ) -> MeanEstimate:
-    """The release's first knot should be near the root mean square of the residents' norms."""
-    min_cap = release.knots[BULK_LAYER_COUNT - 1]
-    capped_share *= TUNING.capped_share_ratio
-    mean = estimate_clipped_mean(release, norms, capped_share=capped_share, min_cap=min_cap)
-    return MeanEstimate(mean, release)
+    """The release's first knot should be near the root mean square of the residents' norms.
+
+    With has_unknown_unit, a distant group is probably the few residents who have that attribute. A
+    cap at their norm would multiply the noise of every parameter, so they count only as the excess.
+    """
+
+    def estimate_from_layers(count: int | None) -> ClippedMean:
+        return estimate_clipped_mean(
+            _select_layers(release, count),
+            norms and _select_layers(norms, count),
+            capped_share=TUNING.capped_share_ratio * capped_share,
+            min_cap=release.knots[BULK_LAYER_COUNT - 1],
+        )
+
+    mean = estimate_from_layers(None)
+    if not has_unknown_unit or mean.layer_count < _DISTANT_LAYER_COUNT:
+        return MeanEstimate(mean, release)
+    lengths = np.linalg.norm(release.layers, axis=1) / release.noise
+    # An ordinary tail falls by more over two layers.
+    if lengths[mean.layer_count - 3] > 2 * lengths[mean.layer_count - 2 :].max():
+        return MeanEstimate(mean, release)
+    near = estimate_from_layers(max(mean.layer_count - _GROUP_LAYER_COUNT, BULK_LAYER_COUNT + 1))
+    total, noise = release.sum_layers(mean.layer_count)
+    near = replace(near, excess=total - near.values, excess_noise=noise)
+    return MeanEstimate(near, release)
+
+
+def _select_layers(release: Release, count: int | None) -> Release:
+    return Release(release.layers[:count], release.noise[:count], release.knots[:count])
