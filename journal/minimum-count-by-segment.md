@@ -54,5 +54,6 @@ fits without a filter, and analyses of under about 1,400 residents, took no coun
 | One more word, appended to the first query by a wrapper | It must rescale the moves and the blocks of a plan that it does not own |
 | **The first query's existing count, and a second one only within 1.5 standard deviations of 500 (chosen)** | No change for an ordinary fit |
 
-That count had included trips with only one available mode, so separate availability columns could still select a few residents. It now takes a resident whose null log-likelihood is negative, which needs a choice.
+The second count was first a query of one candidate, which broke the promise of 64 in every iteration. It now repeats the first query with one ladder.
+The count had included trips with only one available mode, so separate availability columns could still select a few residents. It now takes a resident whose null log-likelihood is negative, which needs a choice.
 A term that concerns few residents takes no count either: no rule on formulas finds every such term, and the noise protects them.

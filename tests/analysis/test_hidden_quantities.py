@@ -337,6 +337,7 @@ def test_empty_diaries_need_the_minimum_count(usable_count, epsilon):
     assert "clearly below the minimum of 500" in result.estimate.warnings[0]
     assert not result.estimate.converged and not any(result.estimate.standard_errors)
     assert not result.parameters.any() and not result.estimate.statistics
+    assert {len(step.plan.get_candidates()) for step in result.steps} == {64}
 
 
 def test_fit_of_exactly_500_usable_diaries_converges():

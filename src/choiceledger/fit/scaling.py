@@ -21,7 +21,9 @@ from choiceledger.fit.nonlinear.atlas import Atlas
 from choiceledger.fit.reference_groups import TermGroups, group_terms
 from choiceledger.fit.session import FitSession, Procedure
 from choiceledger.fit.statistics import FitStatistic
+from choiceledger.fit.stencils import Indices
 from choiceledger.fit.tuning import TUNING
+from choiceledger.fit.usable_count import FirstCount
 from choiceledger.model.structure import Model
 from choiceledger.queries.blocks import Block, Release
 from choiceledger.queries.radial_code import FloatArray
@@ -64,7 +66,8 @@ class Scales:
         basis: a guess of the axes, as columns, along which the mean negative Hessian is I.
         trip_count: the mean over the cohort.
         active_fraction: the share of the cohort that has a usable trip with a choice, erring high.
-        active, unusable: the releases of the blocks `is_active` and `unusable`.
+        active: what `usable_count` needs of the first query.
+        unusable: the release of that block.
         atlas: the session's.
     """
 
@@ -85,7 +88,7 @@ class Scales:
     basis: FloatArray
     trip_count: float
     active_fraction: float
-    active: Release
+    active: FirstCount
     unusable: Release
     atlas: Atlas | None = None
 
@@ -144,7 +147,7 @@ class Scales:
 
 def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
     model = session.model
-    stddevs, fractions, is_rare, releases = yield from _measure_attributes(session)
+    stddevs, fractions, is_rare, releases, probed = yield from _measure_attributes(session)
     relative_fractions, nonzero_fractions = fractions
     active_fraction = min(sum(map(abs, estimate_scalar(releases["is_active"]))), 1.0)
     trip_count = max(*estimate_scalar(releases["trip_count"]), active_fraction)
@@ -207,7 +210,7 @@ def measure_scales(session: FitSession, task: FitTask) -> Procedure[Scales]:
         basis=np.sqrt(variances)[:, None] * _decorrelate_parameters(model.parameter_names, task),
         trip_count=trip_count,
         active_fraction=active_fraction,
-        active=releases["is_active"],
+        active=FirstCount(releases["is_active"], probed),
         unusable=releases["unusable"],
         atlas=session.atlas,
     )
@@ -238,13 +241,14 @@ def _measure_mean_weight(
 
 def _measure_attributes(
     session: FitSession,
-) -> Procedure[tuple[FloatArray, FloatArray, Mask, dict[str, Release]]]:
+) -> Procedure[tuple[FloatArray, FloatArray, Mask, dict[str, Release], Indices]]:
     """Climb short ladders, and then long ones for the attributes that those did not find.
 
     Returns:
         Per parameter, its attribute's standard deviation; the fraction of residents who have it,
         in one row relative to the median attribute and in one relative to the common attributes;
-        and whether it is rare. Also the releases that describe the diaries' lengths.
+        and whether it is rare. Also the releases that describe the diaries' lengths, and the
+        parameters that had a ladder.
     """
     model, names = session.model, session.model.parameter_names
     # A standard deviation has the attribute of its coefficient's location, if that is free.
@@ -293,6 +297,7 @@ def _measure_attributes(
         np.where(has_attribute, fractions[:, positions], 1.0),
         has_attribute & is_rare[positions],
         releases,
+        probed,
     )
 
 
