@@ -191,14 +191,8 @@ class _Locator:
             return []
         job = self._replay.jobs.get(request.job_id)
         expected = job and _describe_step(job, status["step"])
-        # The replay does not model the second interval of a fit in an outage.
-        parameters = {
-            name: {key: value for key, value in fields.items() if key != "all_residents"}
-            for name, fields in status["parameters"].items()
-        }
-        reported = status | {"parameters": parameters}
         if not require(
-            expected and all(reported[name] == value for name, value in expected.items()),
+            expected and all(status[name] == value for name, value in expected.items()),
             "P5.value",
             f"{request} returned {status}; the replay gives {expected}",
         ):
