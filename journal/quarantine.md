@@ -26,4 +26,8 @@ Another cause of exclusion needs only to add to that set. The state machine does
 quarantined. So the relay blames itself when its previous such fault, within an hour, was with another node. Two faulty nodes on one relay can therefore get the relay quarantined, which only moves its nodes. A share that
 is corrupt on arrival counts against its sender, and one that changes later against the leader, which takes a CRC on arrival.
 
+**A choice of shares that passes need not be the right shares.** The first version blamed whoever differed from the first choice that passed. With a mask worker that flipped one bit in every word, a
+test on real processes then blamed both correct operators: the faulty one's errors in its two shares had cancelled. The sum was right. The leader now waits up to 3 s for all recomputed shares, and blames
+by the passing choice that the fewest operators contradict. If a holder stays away, it makes the step and blames nobody.
+
 A relay can get any node quarantined by reporting it. It could already leave that node out of every query, and parties that deviate from the protocol are outside the guarantee.

@@ -180,6 +180,25 @@ def test_other_holders_replace_the_shares_of_a_faulty_mask_worker(operator_count
     assert system.wait_for_leader() is not faulty
 
 
+@pytest.mark.parametrize("faulty_index", range(3))
+def test_errors_that_cancel_between_two_shares_blame_no_correct_holder(faulty_index):
+    """The flip adds 2**30 to one of the faulty operator's shares and takes it from the other, or
+    has the same sign in both, as the masks decide. A reinstatement keeps that operator in use.
+    """
+    system = start_system()
+    name = system.members[faulty_index].name
+    flip = mock.patch.object(bit_flips, "flip_bit", lambda w, _: np.r_[w[0] ^ 2**30, w[1:]])
+    with flip, break_process(system, "mask worker: sum", name):
+        for _ in range(6):
+            finish_job(system, submit_job(system, 2))
+            system.run_for(500)
+            if history := system.promises.reference.faults.histories.get(name):
+                system.commit_command(
+                    entries.QuarantineEnded(name, history.fault_count, "admin", 0)
+                )
+    assert set(list_faults(system)) == {(name, FaultKind.MASK_SHARE)}
+
+
 def test_paid_query_waits_for_the_only_other_holder_of_a_key():
     system = start_system()
     leader = system.wait_for_leader()

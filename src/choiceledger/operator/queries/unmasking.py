@@ -31,6 +31,8 @@ _SESSIONS_UNMASKED_PER_MS = 20
 # 5 minutes without any holder of a key. Ticks do not count a pause of this operator.
 _SHARE_TIMEOUT_TICK_COUNT = 15_000
 _MAX_RECOMPUTATION_COUNT = 2
+# How long a step waits for every recomputed share. Without all of them, nobody is blamed.
+_CONFIRMATION_TIMEOUT_MS = 3000
 
 
 class _Share(NamedTuple):
@@ -61,7 +63,7 @@ class ShareCollection:
         self.query_hash = query.hash
         self._ledger, self._send, self._query = ledger, send, query
         self._faults, self._word_count = faults, count_masked_words(job, query)
-        self._recomputation_count = 0
+        self._recomputation_count, self._confirmation_deadline_ms = 0, 0.0
         self._has_new_shares = False
         self._retry_ms: float | None = None
         self._unreachable_tick_count = 0
@@ -155,20 +157,27 @@ class ShareCollection:
 
     def unmask_sum(self, job: Job, seal: Seal) -> bytes | None:
         """Return the sums of the job's sealed query, or None while no valid ones are known."""
+        if self._awaited and self._ledger.now_ms < self._confirmation_deadline_ms:
+            return None
         if self._has_new_shares and all(self._shares.values()):
-            masked_sum = self._read_masked_sum(seal)
+            masked_sum, valid_sums, valid_choices = self._read_masked_sum(seal), None, []
             for shares in self._generate_choices():
                 rows = np.frombuffer(b"".join(shares), "<u8").reshape(len(shares), -1)
                 sums = self._extend_signs(masked_sum - rows.sum(axis=0)).tobytes()
                 if has_valid_check_words(job, sums):
-                    self._record_faults(shares)
-                    return sums
-                if not self._is_difference(sums, masked_sum, rows):
+                    valid_sums = sums
+                    valid_choices.append(shares)
+                elif not self._is_difference(sums, masked_sum, rows):
                     self._faults.record_own_fault()
                     return None
+            if valid_sums:
+                if self._recomputation_count and not self._awaited:
+                    self._record_faults(valid_choices)
+                return valid_sums
             self._has_new_shares = False
         if not self._awaited and self._recomputation_count < _MAX_RECOMPUTATION_COUNT:
             self._recomputation_count += 1
+            self._confirmation_deadline_ms = self._ledger.now_ms + _CONFIRMATION_TIMEOUT_MS
             self._awaited = {key: list(names) for key, names in self._holders.items() if names}
             self._request_awaited_shares()
         return None
@@ -209,8 +218,18 @@ class ShareCollection:
                 for shares in candidates
             ]
 
-    def _record_faults(self, valid_shares: list[bytes]) -> None:
-        names = {
+    def _record_faults(self, valid_choices: list[list[bytes]]) -> None:
+        """Blame the fewest operators: one's errors in two shares can cancel, and then pass too."""
+        names = min(map(self._find_dissenters, valid_choices), key=len)
+        for name in sorted(names):
+            if name:
+                self._faults.record_fault(name, FaultKind.MASK_SHARE, self._query.index)
+            else:
+                self._faults.record_own_fault(self._query.index)
+
+    def _find_dissenters(self, valid_shares: list[bytes]) -> set[str]:
+        """Return the senders of other shares. An empty name stands for the leader's copy."""
+        return {
             share.sender_name if zlib.crc32(share.words) == share.crc else ""
             for shares, valid in zip(self._shares.values(), valid_shares, strict=True)
             for share in shares
@@ -219,11 +238,6 @@ class ShareCollection:
                 np.frombuffer(share.words, "<u8") - np.frombuffer(valid, "<u8")
             ).any()
         }
-        for name in sorted(names):
-            if name:
-                self._faults.record_fault(name, FaultKind.MASK_SHARE, self._query.index)
-            else:
-                self._faults.record_own_fault(self._query.index)
 
     def _extend_signs(self, words: NDArray[np.uint64]) -> NDArray[np.int64]:
         return extend_signs(words, derive_word_format(self._query))
