@@ -78,6 +78,7 @@ def convert_estimate(
             )
             warnings = *estimate.warnings, _AT_EDGE.format(", ".join(names))
             estimate = msgspec.structs.replace(estimate, converged=False, warnings=warnings)
+            intervals[:, indices] = [[-np.inf], [np.inf]]
         sides = np.abs(intervals - parameters).max(axis=0) / INTERVAL_Z
         # The delta method's error ignores the bounds, as that of a linear coefficient does.
         errors[indices] = np.maximum(sides, errors)[indices]

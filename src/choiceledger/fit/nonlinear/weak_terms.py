@@ -1,11 +1,10 @@
 """Terms that have almost no effect at the shape from which a fit starts.
 
 The inner members of such a term cannot be searched, and probes along them would spoil the Hessian
-of every other parameter. Either another shape has an effect, or the fit holds the shape.
+of every other parameter. Unless some shape has an effect, the fit holds the shape.
 """
 
 import math
-from dataclasses import replace
 from itertools import compress
 
 import msgspec
@@ -32,11 +31,14 @@ _SCAN_NOISE, _TEST_NOISE = 0.03, 0.008
 _CRITICAL_Z = 3.0
 
 
-def strengthen_weak_terms(
+def find_undetected_terms(
     session: FitSession, atlas: Atlas, scales: Scales, search: SearchResult
-) -> Procedure[SearchResult]:
-    """Give each weak term its best shape. Record in atlas the members that have none."""
-    utilities, axes = atlas.trips.utilities, search.basis.axes
+) -> Procedure[None]:
+    """Record in atlas the members of the terms that have no effect with any shape.
+
+    The search does not start from the best shape, which a few extreme trips may have chosen.
+    """
+    utilities = atlas.trips.utilities
     is_random = np.isin(utilities.names, [x.name for x in session.model.random_coefficients])
     is_tested = utilities.is_outer.copy()
     for member in np.flatnonzero(~utilities.is_outer):
@@ -70,12 +72,6 @@ def strengthen_weak_terms(
             or (np.clip(values, *utilities.bounds) != values).any()
         ):
             atlas.is_undetected |= is_inner | is_term
-        elif np.isfinite(chart.compute_positions(values)).all():
-            atlas.keep_patch(atlas.create_patch(values, axes @ axes.T))
-            point = search.point.copy()
-            point[atlas.indices] = atlas.chart.origin
-            search = replace(search, point=point)
-    return search
 
 
 def report_held_shapes(atlas: Atlas, estimate: Estimate, is_free: Mask) -> Estimate:
