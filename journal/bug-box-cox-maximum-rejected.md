@@ -1,6 +1,6 @@
 # The information test rejects true maxima of Box-Cox terms
 
-Open. Found by an independent model tester; a regression from 840798c.
+Fixed by [charts](nonlinear-charts.md), with which London's case converged in 10 of 10 fits. Found by an independent model tester; a regression from 840798c.
 
 **How it showed.** `b * boxcox(t_walk, p)` on London's survey (17,673 residents, epsilon 1) converged
 in 17 of 17 fits at 840798c, all within 2.5 standard errors of an independent maximum. It now
@@ -25,7 +25,5 @@ have amplified the noise. The other axes' ratio of over 2 also multiplies the va
 are what rejects a search that stalled on a ridge, and there was no time to validate others against
 those cases. A shared power in a model of 6 parameters did not show the bug (6 of 6 converged).
 
-**Workaround.** Fix the power, or use a larger epsilon.
-
-**Test.** `test_power_shared_with_a_zero_coefficient_converges`, expected to fail. No test shows
+**Test.** `test_power_shared_with_a_zero_coefficient_converges`. No test shows
 London's case, which needs the survey.

@@ -1,5 +1,7 @@
 # A bound against the true sign gave a local maximum
 
+[Charts](nonlinear-charts.md) have since replaced the modules named here.
+
 A test of bounds had `w <= 0` in `b * (cost + w * time)`, with a positive true w. The fit ended `converged` at the bound.
 
 **Cause.** The feasible set is two cones that meet at b = 0. The likelihood is higher in the other one, toward b = 0 and an infinite w, so it has no maximum.

@@ -1,5 +1,7 @@
 # Noise let wrong fits pass the information test
 
+[Charts](nonlinear-charts.md) have since replaced the modules named here.
+
 Found in accuracy runs on the London survey: 3 of 24 fits of `b * km ** (p + q * female)` ended `converged`, 4.3 to 15.6 standard errors off.
 Synthetic diaries with repeated trips then showed the same for a plain power or decay beside a linear term: 5 of 64 fits were 5 to 11.6 off.
 

@@ -1,5 +1,7 @@
 # `exp(mu) * (V)` and `(V) / scale` spent their budget
 
+[Charts](nonlinear-charts.md) have since replaced the modules named here.
+
 An independent model tester found that these spellings of a model in willingness-to-pay space failed in 5 of 5 fits, although `b * (V)` converged.
 
 **Cause.** The scale counted as a parameter inside a function, so the other coefficients were not searched as products with it, and it started at a constant.

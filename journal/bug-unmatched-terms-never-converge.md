@@ -1,5 +1,7 @@
 # Nonlinear terms without a transform spent their budget
 
+[Charts](nonlinear-charts.md) have since replaced the modules named here.
+
 An independent model tester found that a logistic curve, `boxcox(cost + v * time, p)`, `x ** (p + q * z)` and `b * p * x ** p` failed the information test
 from default starts, after the whole budget was spent. Of 60 fits of 20 such terms (8,000 residents, epsilon 4), 14 converged, one of them 15 standard errors off.
 

@@ -1,5 +1,7 @@
 # A weak nest or nonlinear term cost every other estimate
 
+[Charts](nonlinear-charts.md) have since replaced the modules named here.
+
 Earlier accuracy runs had recorded it. If such a term failed, the fit had spent its budget, and no parameter had a standard error.
 
 **Fix.** `partial_results.py` keeps the parameters that can take no part in the term's ridge and are nearly uncorrelated with those that can, and widens them. These fits had no usable parameter before:

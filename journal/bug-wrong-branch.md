@@ -1,5 +1,7 @@
 # Nonlinear fits that converged on the wrong branch
 
+[Charts](nonlinear-charts.md) have since replaced the modules named here.
+
 An independent model tester fitted `b * time ** power` and `b * cost / (1 + k * income / 45000)` with default starts. They ended `converged` 27 to 305
 standard errors from the maximum. Willingness-to-pay models failed if costs were in cents or pesos. To see the whole kind, I wrote
 `benchmarks/cases/nonlinear_models.py`: twelve forms in random units, with a NumPy maximum. On seeds 0 to 71, 38 fits converged, and **27 had a parameter over 5 standard errors off**.
