@@ -21,6 +21,15 @@ Each entry records a design decision, the options and their measurements. Figure
 | [restricted-models](restricted-models.md) | Smaller models are derived from one fit at no charge, and marked inaccurate if rejected at p below 0.001 |
 | [analysis-jobs](analysis-jobs.md) | One procedure for ratios of sums serves every table and forecast. Ranges from the dictionary took an extreme appraisal from no coverage to at least 90% |
 | [client-commands](client-commands.md) | One fit and BIC choose among eight specifications, so a study fits in rho 0.157 instead of 2.01 |
+| [clipped-mean](clipped-mean.md) | One estimator of a clipped mean replaced the Kalman filter and five widening factors |
+| [underfunded-fits](underfunded-fits.md) | When a fit stops early, one-sided intervals, and the range that `plan` forecasts |
+| [joint-hessian-release](joint-hessian-release.md) | One query for a whole Hessian gained no accuracy, so tiles stay separate |
+| [nonlinear-charts](nonlinear-charts.md) | Charts on synthetic reference trips replaced a transform for each formula. Terms with two inner parameters converge; a negative power of a distance lost |
+| [undetermined-nests](undetermined-nests.md) | An undetermined nest parameter gets its range, and the other intervals allow for it. London's nest at epsilon 1.5 still rarely converges |
+| [analysis-estimands](analysis-estimands.md) | Each table has one cap, chosen before its last query, and its intervals cover the winsorized values |
+| [calibration-nearest-model](calibration-nearest-model.md) | A damped Newton step returns the nearest model and its gap, in place of proving that a target is reachable |
+| [restricted-criteria](restricted-criteria.md) | A restricted model's AIC and BIC come from the fit's Hessian, with intervals. The Wald statistic had the wrong sign a quarter of the time |
+| [two-intervals-in-an-outage](two-intervals-in-an-outage.md) | An interval is for the residents who answered, and a second one for everyone states its assumption |
 
 ## Privacy
 
@@ -31,6 +40,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [answer-padding](answer-padding.md) | A node sleeps until a deadline that it calibrates on a synthetic sample |
 | [design-arrays](design-arrays.md) | Design arrays take equal work for any diary values, at 7 ms a job instead of 3 |
 | [timing-review](timing-review.md) | The timing defences are measured against a bar of 3 points of advantage over chance |
+| [minimum-count-by-segment](minimum-count-by-segment.md) | The minimum of 500 applies to segments, and every job counts its usable residents |
 
 ## Data nodes
 
@@ -42,6 +52,11 @@ Each entry records a design decision, the options and their measurements. Figure
 | [node-memory](node-memory.md) | Loading kernels without the compiler, and SciPy lazily, cut a node from 265 to 130 MiB. The target for `metro` was missed |
 | [node-shards](node-shards.md) | A large node uses processes, since threads overran the padding: 0.43 s a query instead of 1.13 |
 | [node-disks](node-disks.md) | Erasure overwrites in place on a full disk. A backup reads one snapshot: 300 MiB in 3 s under writes |
+| [import-batches](import-batches.md) | The host names a batch; without a name, only identifiers and calendar days decide |
+| [declared-moves](declared-moves.md) | An administrator declares a move, and the saved trip counts prove it. A revoked node's residents are an outage until they are retired |
+| [diary-versions](diary-versions.md) | A job reads the stores of its first paid query, which nodes keep by a hard link |
+| [limits-of-a-draft](limits-of-a-draft.md) | Why a drafted dictionary cannot notice a shared unit or hide an extreme value |
+| [name-keys](name-keys.md) | Columns, modes and labels are compared through one key, and expressions are equal in any spelling |
 
 ## Queries and links
 
@@ -55,6 +70,10 @@ Each entry records a design decision, the options and their measurements. Figure
 | [slow-links](slow-links.md) | Slow links send each frame on two connections: 0.66 s to the last answer instead of 1.30 |
 | [outages](outages.md) | A job pauses beyond its outage limit. Without that, a fit converged 34 standard errors off |
 | [links](links.md) | Certificates are ECDSA P-256, and internal links check a role and a name instead of a host name |
+| [sum-checksums](sum-checksums.md) | Two linear checksums follow every sum. Of 1,000 flipped bits, none gave a wrong result or cost budget |
+| [quarantine](quarantine.md) | Who is blamed for a corrupt sum, when a machine is left out, and how it returns |
+| [known-answer-diary](known-answer-diary.md) | Fixed models with exact values catch a wrong build or processor |
+| [norm-proofs](norm-proofs.md) | Why nodes do not prove their norm bound |
 
 ## Operators and the ledger
 
@@ -68,6 +87,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [job-rules](job-rules.md) | Jobs are funded whole, queued and limited per researcher. One ledger entry switches the rules |
 | [ledger-export](ledger-export.md) | A hash chain, a signed head and a file checksum detect every single-byte change and truncation |
 | [health](health.md) | An operator is ready when a linearizable read succeeds on it |
+| [forced-recovery](forced-recovery.md) | Nodes return revocations, erasures and charges after a vouch, and no query is released for a second cohort |
 
 ## Clients and residents
 
@@ -78,6 +98,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [resident-page](resident-page.md) | Choices from a form on the ledger replace free text, which saved `2,5` as an allowance of 25 |
 | [input-variations](input-variations.md) | Files similar to those of the known wrong answers showed three more silent misreads |
 | [guide-walkthroughs](guide-walkthroughs.md) | A model followed each role's guide from a fresh installation, and the entry lists what failed |
+| [resident-page-reads](resident-page-reads.md) | The resident's page states a consent only from a current read |
 
 ## Testing and benchmarks
 
@@ -93,6 +114,7 @@ Each entry records a design decision, the options and their measurements. Figure
 | [second-release-performance](second-release-performance.md) | The measurements of release 0.2.0, with its missed targets |
 | [annealing-at-scale](annealing-at-scale.md) | On 12 node hosts, the default fit of `metro` takes 69 to 89 s, and `newton` 20 to 25 s |
 | [standard-setting](standard-setting.md) | On 486 one-core hosts, the default fit of `metro` takes 23 to 27 s against a target of 15. Its dependent moves take half |
+| [where-the-time-goes](where-the-time-goes.md) | With 2,000 production nodes the main job takes 47 to 50 s, 8 times its limit, mostly for padding |
 
 ## Bugs
 
@@ -267,6 +289,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One node with an old disk let a query be released for a second cohort](bug-one-old-node-releases-second-cohort.md)
 - [One cell decided how a column was stored for everyone](bug-one-value-decides-column-kind.md)
 - [A change of operators, or a vouch, discarded a sealed query](bug-operator-change-fails-job.md)
+- [A flipped Parquet bit was read as a value, and four kinds of survey file were refused](bug-ordinary-survey-files.md)
 - [Some ordinary files were refused](bug-ordinary-files-refused.md)
 - [A regional outage hid in ordinary churn](bug-outage-amid-churn.md)
 - [An outage was measured against all residents](bug-outage-of-concentrated-information.md)

@@ -133,6 +133,17 @@ def test_stored_caches_of_earlier_format_versions_are_ignored(tmp_path, version)
     assert CacheFiles(tmp_path).load_state() is None
 
 
+def test_stored_caches_of_format_version_4_load_and_continue(ledger, tmp_path):
+    """They hold the fixture's state with a sealed query. Replace them only with a new version."""
+    shutil.unpack_archive(Path(__file__).with_name("caches-4.zip"), tmp_path / "stored")
+    ledger.state = CacheFiles(tmp_path / "stored").load_state()
+    ledger.commit_entry(ledger.create_step("second"))
+    ledger.run_step("second", progress=1.0)
+    assert (ledger.spent[7], ledger.spent[599]) == (40, 0)
+    assert len(ledger.get_job().steps) == 2
+    assert ledger.find_participation(599).refusal.needed_rho_units == 60
+
+
 def test_caches_load(ledger, tmp_path):
     state = CacheFiles(tmp_path).load_state()
     assert state.applied_hash == ledger.state.applied_hash
