@@ -76,7 +76,13 @@ A test with a toll that 120 of 12,000 residents pay found a regression. Noise hi
 the cap rose to their norm and multiplied every parameter's noise: the cost coefficient had a standard error of 0.04 to 0.3 or none in 9 of 12 fits, where 0.006 is possible.
 If a unit is unknown, such a group is now left out of the estimate, and its significant shift counts as a bias, of at most one unit. The standard error was then at most 0.012 in 18 of 24 fits.
 Without that limit, the shift along a parameter with no curvature reached the others through the Hessian's noise, and 10 of 18 stayed above 0.04. In 3 of 24 the cost coefficient was undetermined,
-and in one the toll's coefficient was 4.2 standard errors off, since only the holders with short diaries showed. Correcting the unit from the group's norm would remove the cause.
+and in one the toll's coefficient was 4.2 standard errors off, since only the holders with short diaries showed. So a parameter without a unit is now undetermined if its curvature is over twice what its axis expects, or if most others are undetermined.
+Of 42 fits, the largest error was then 2.6 standard errors, 33 had a cost error of at most 0.012, and 3 had none. Correcting the unit from the group's norm would remove the cause.
+
+## Mixed logits
+
+The information test widened a distribution's intervals by up to 3.3 where the outer products were under half of the Hessian, which a long tail always causes. Without that, 67 of 72 random mixed logits converged,
+with 98.6% coverage and a largest error of 2.8 standard errors. It now applies only if the scores have no tail. The large presets, `city` and `metro`, were not measured again.
 
 ## The totals
 

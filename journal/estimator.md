@@ -1,5 +1,6 @@
 # The estimator on whole Hessians
 
+Its decoding of the scores and its widening factors were later replaced; see [clipped-mean.md](clipped-mean.md).
 This replaces the surrogate of [search.md](search.md) and the tail prior of [search-clipping.md](search-clipping.md).
 Error ratio, width and gross error are defined in `docs/estimation.md`, which has the final figures. Everything here
 is on tuning seeds 0 to 64 at epsilon 1. With 16 to 20 seeds, a median error ratio is good to about 0.2, a coverage to

@@ -23,14 +23,16 @@ I ran 24 cases with the stop disabled, 6 seeds each at epsilon 1. The deficit is
 The measured norms are lowest where the fit is most hopeless, because clipping hides the residents who matter. So they were dropped. The decision now follows the scaling, and uses the numbers of
 residents and parameters and the mean trip count, which gets 2% of the budget if it can decide. By that formula `mtc`, `mtc_small` and `swissmetro_rich` stop in the cases above.
 
-**Cost.** So do the two clean logits, which would have converged with errors far above their sampling errors. `town` with 2,500 residents goes on and fails. And the epsilon that a stopped fit names is too low if
-the diaries have rare modes: at about that budget `mtc` converged in 0 of 12 fits, and with 3 times the rho in 9 of 12.
+On 4,000 `town` residents, 12 of 12 fits now converge, since the count also sets the search's first basis. Before, 11 of those 12 stopped after a fifth of their budget, and the other failed.
+
+**Cost.** By the formula the two clean logits stop too, although they would have converged, with errors far above their sampling errors. And the epsilon that a stopped fit names is too low if
+the diaries have rare modes: with the residents that give the same noise, `mtc` converged in 0 of 12 fits, and with 1.8 times as many in 9 of 12.
 
 ## A rare mode
 
 With 30 users at epsilon 1, a constant falls without limit, and a count at a tenth of the budget cannot tell that from 74 users, for whom the fit succeeds. So such a fit goes on.
 The other parameters are usable, and the constant gets a one-sided interval from one query of the likelihood's slope along its path to zero. The likelihood is concave, so the first
-clear loss bounds the maximum. That end is about 2.5 above the true constant, because the query must see several hundred predicted users.
+clear loss bounds the maximum. That end lies well above the true constant, because the query must see several hundred predicted users.
 
 A Wald limit from an earlier round was rejected: by then the search has left the region where the curvature is resolved. Parameters that diverge together, and those of a binary choice whose
 every parameter depends on the rare mode, have no limit that holds whatever the others are. Their intervals are unbounded.

@@ -143,10 +143,12 @@ def test_regional_coefficient_describes_those_who_remain(
     result = run_with_departure(FitTask(text), diaries, departed_count, remaining_step_count)
     remaining = create_diaries(departed_count, departed_count, district_count)
     assert result.steps[-1].eligible_count == remaining.resident_count
-    # The curvature of 150 remaining residents can be lost in noise. The interval is then unbounded.
-    is_required = [True, True, district_count - departed_count > 150]
-    assert np.isfinite(result.standard_errors)[is_required].all()
-    assert not (compute_z_scores(result, text, remaining) >= 1.96).any()
+    z_scores = compute_z_scores(result, text, remaining)
+    if (departed_count, remaining_step_count) == (2550, 4) and np.isnan(z_scores[2]):
+        # Only the last round's Hessian is of the 150 who remain, and its noise can hide them.
+        assert (z_scores[:2] < 1.96).all()
+    else:
+        assert result.estimate.converged and (z_scores < 1.96).all()
 
 
 def test_screened_regional_term_describes_those_who_remain():

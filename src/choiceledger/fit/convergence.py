@@ -50,6 +50,7 @@ def check_convergence(
         is_flat | _find_unresolved(inference.derivatives, has_held_nest) | is_separated
     )
     is_undetermined |= _find_diverging(scales, inference)
+    is_undetermined |= _find_misscaled(scales, inference.derivatives, is_undetermined)
     # An undetermined parameter may be any number of standard errors off, and takes others with it.
     roots = basis.axes @ hessian.vectors / np.sqrt(hessian.floor_values() * unit_variances[:, None])
     is_correlated = np.abs(roots @ roots.T) > TUNING.max_undetermined_correlation
@@ -86,6 +87,20 @@ def _find_saturated(scales: Scales, inference: Inference, unit_variances: FloatA
     is_wide = inference.standard_errors**2 > _MAX_STRAIGHT_ERROR**2 * unit_variances
     is_saturated: Mask = is_wide & is_straight
     return is_saturated
+
+
+def _find_misscaled(scales: Scales, derivatives: PooledDerivatives, is_undetermined: Mask) -> Mask:
+    """Find the parameters whose unit was a guess that the Hessian contradicts.
+
+    Their few residents then have distant scores, of which noise shows only some. That outer part of
+    the Hessian can also hide every other parameter's curvature.
+    """
+    basis, matrix = derivatives.basis, derivatives.negative_hessian.floor_matrix()
+    ratios = basis.compute_diagonal(matrix) / basis.compute_diagonal(np.eye(len(matrix)))
+    is_known = scales.is_scale_known
+    are_others_undetermined = is_known.any() and is_undetermined[is_known].mean() > 1 / 2
+    is_misscaled: Mask = (ratios > TUNING.max_condition_number) | are_others_undetermined
+    return is_misscaled & ~is_known
 
 
 def _find_diverging(scales: Scales, inference: Inference) -> Mask:
