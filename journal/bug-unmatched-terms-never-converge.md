@@ -37,7 +37,7 @@ Those limits did not hold on new seeds. Of 24 fits of `b_km * km ** (p + q * fem
 from `pooled`, which itself gives that model's constants no errors. None of 24 fits with such an exponent on every travel time converged.
 The limits were [replaced](bug-noise-passes-information-test.md), and [scales of whole utilities](bug-group-scale-fails.md) no longer have their ridge measured.
 
-**Result.** See [Accuracy](../docs/estimation.md#nonlinear-models).
+**Result.** See [Accuracy](../docs/nonlinear-models.md#accuracy).
 
 **Still open.** On London (29,455 residents, epsilon 2, 13 or 14 parameters), terms with two inner parameters seldom converge. Steps by outer products are as much too short as misspecification inflates them, about threefold there.
 Writing `x ** (p + q * z)` as two transforms converged in 3 of 8 fits with an exponent on every travel time, and in none with one near 0.

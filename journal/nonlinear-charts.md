@@ -49,7 +49,20 @@ Each model changes a logit of 15 parameters. The dictionary gives each column's 
 
 The elasticity is a loss. Its maximum has p = -1.8, so trips of a few hundred metres determine it. The reference trips have no such
 distances, and treat cost as independent of distance. The failed fits end near the maximum, but their Hessian is not resolved.
-One that converged was 4.7 standard errors off.
+One that converged was 4.7 standard errors off. On 12 further seeds:
+
+| Variant | Converged | Largest error |
+|---|---|---|
+| The earlier transform | 12 | 1.4 |
+| Charts | 4 | 4.9 |
+| The model's tangent at its maximum, as a linear model | 12 | 1.9 |
+| One chart for the whole estimation | 5 | 2.2 |
+| Half the turn in a move | 3 | 1.9 |
+| 0 or 3 steps to weight the rows | 6, 9 | 2.4, 2.7 |
+| No row with over 2 or 4 times the mean leverage | 4, 2 | 3.1, 1.9 |
+| A limit of 1.5 times, with weights down to 1e-7 of the mean | 9 | 4.9 |
+
+So the chart is at fault, not the estimation. Reference trips with correlated columns are the next thing to try.
 
 ## Options
 
@@ -64,7 +77,7 @@ One that converged was 4.7 standard errors off.
 | 40 steps to weight the rows | Largest error 4.0 | 12 steps: 2.9 |
 | Keeping rows near a pole | A pole at 84 was estimated as 131 with an error of 2 | They are dropped |
 | Centring every term on the linear ones | Heavy-tailed attributes: 2 of 4 | Only nearly collinear terms: 4 of 4 |
-| Starting a weak term from the best shape of a scan | London's power of cost: 6 of 10 | Its regular shape: 12 of 15 |
+| Starting a weak term from the best shape of a scan | London's power of cost: 6 of 10 | Its regular shape: 12 of 15. Only a given start is replaced |
 | That, with a new linear search | Two converged fits were 13 and 28 errors off | No |
 | Any move toward a domain's edge | A shifted power left real trips undefined, which spoiled the Hessian | A move makes at most 5% more rows singular |
 

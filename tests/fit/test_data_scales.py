@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.harness import run_job
+from benchmarks.accuracy.nonlinear_models import compute_intervals
 from benchmarks.cases.families import FAMILIES
 from benchmarks.cases.nonlinear_models import FORMS, NonlinearCase, Units, create_case
 from choiceledger.model.diaries import Diaries
@@ -65,7 +66,8 @@ def test_nonlinear_fit_finds_the_independent_maximum_from_default_starts(name):
     result = run_job(FitTask(case.format_model()), diaries, 4.0, 0)
     assert result.estimate.converged, result.estimate.warnings
     assert np.abs((result.parameters - expected) / result.standard_errors).max() < 3
-    assert (result.standard_errors < 3 * expected_errors).all()
+    [widths] = np.diff(compute_intervals(result), axis=0)
+    assert (widths < 3 * 2 * 1.96 * expected_errors).all()
 
 
 @pytest.mark.parametrize("cost", ["cost - discount", "-discount + cost + toll"])

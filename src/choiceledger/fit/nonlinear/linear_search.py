@@ -13,7 +13,7 @@ from choiceledger.fit.basis import WhiteningBasis
 from choiceledger.fit.coordinates import Coordinates
 from choiceledger.fit.nonlinear.atlas import Atlas
 from choiceledger.fit.nonlinear.reference_trips import Mask
-from choiceledger.fit.nonlinear.weak_terms import MAX_WEAK_SIZE, find_undetected_terms
+from choiceledger.fit.nonlinear.weak_terms import MAX_WEAK_SIZE, strengthen_weak_terms
 from choiceledger.fit.optimizer import SearchResult, search_optimum
 from choiceledger.fit.scaling import Scales
 from choiceledger.fit.session import FitSession, Procedure
@@ -68,8 +68,8 @@ def search_linear_parameters(session: FitSession, scales: Scales) -> Procedure[S
     atlas.keep_patch(atlas.create_patch(problem.solve_outer(chart.anchor[None])[0][0], covariance))
     point[indices] = atlas.chart.origin
     basis = WhiteningBasis(axes, np.full(len(point), score_scale), len(point))
-    yield from find_undetected_terms(session, atlas, scales, SearchResult(point, basis))
-    return replace(scales, start=point, basis=axes, units=units)
+    search = yield from strengthen_weak_terms(session, atlas, scales, SearchResult(point, basis))
+    return replace(scales, start=search.point, basis=axes, units=units)
 
 
 def _needs_outer_members(atlas: Atlas) -> bool:

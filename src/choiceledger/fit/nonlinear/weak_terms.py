@@ -1,10 +1,11 @@
 """Terms that have almost no effect at the shape from which a fit starts.
 
 The inner members of such a term cannot be searched, and probes along them would spoil the Hessian
-of every other parameter. Unless some shape has an effect, the fit holds the shape.
+of every other parameter. Either another shape has an effect, or the fit holds the shape.
 """
 
 import math
+from dataclasses import replace
 from itertools import compress
 
 import msgspec
@@ -31,14 +32,15 @@ _SCAN_NOISE, _TEST_NOISE = 0.03, 0.008
 _CRITICAL_Z = 3.0
 
 
-def find_undetected_terms(
+def strengthen_weak_terms(
     session: FitSession, atlas: Atlas, scales: Scales, search: SearchResult
-) -> Procedure[None]:
-    """Record in atlas the members of the terms that have no effect with any shape.
+) -> Procedure[SearchResult]:
+    """Replace a given shape of a weak term by the best. Record the members that have none.
 
-    The search does not start from the best shape, which a few extreme trips may have chosen.
+    A default shape stays, because a few extreme trips may have chosen the best.
     """
-    utilities = atlas.trips.utilities
+    is_given = [x.has_start and not x.is_default_start for x in atlas.trips.utilities.parameters]
+    utilities, axes = atlas.trips.utilities, search.basis.axes
     is_random = np.isin(utilities.names, [x.name for x in session.model.random_coefficients])
     is_tested = utilities.is_outer.copy()
     for member in np.flatnonzero(~utilities.is_outer):
@@ -72,6 +74,12 @@ def find_undetected_terms(
             or (np.clip(values, *utilities.bounds) != values).any()
         ):
             atlas.is_undetected |= is_inner | is_term
+        elif (is_inner & is_given).any() and np.isfinite(chart.compute_positions(values)).all():
+            atlas.keep_patch(atlas.create_patch(values, axes @ axes.T))
+            point = search.point.copy()
+            point[atlas.indices] = atlas.chart.origin
+            search = replace(search, point=point)
+    return search
 
 
 def report_held_shapes(atlas: Atlas, estimate: Estimate, is_free: Mask) -> Estimate:
