@@ -40,8 +40,8 @@ Each model changes a logit of 15 parameters. The dictionary gives each column's 
 | The same nest | 3, 1.5 | 8 | 10 of 10 |
 | `boxcox(time_walk, p)` | 3, 1 | 0 | 10 of 10 |
 | One Box-Cox power for walking, cycling and driving | 4, 2 | 7 | 10 of 10 |
-| `b_cost * cost ** p` | 5, 2 | 5 | 12 of 15 |
-| `b_cost * cost * km ** p` | 5, 2 | 10 | 7 of 15 |
+| `b_cost * cost ** p` | 5, 2 | 5 | 6 of 10 |
+| `b_cost * cost * km ** p` | 5, 2 | 10 | 4 of 10 |
 | Times in willingness-to-pay space | 5, 2 | 10 | 10 of 10 |
 | `time_walk ** (p + q * female)` | 5, 2 | 0 | 10 of 10 |
 | `b / (1 + exp(k * (time_walk - m)))`, whose maximum is at infinity | 5, 2 | 0 | 1 of 10 |
@@ -49,7 +49,7 @@ Each model changes a logit of 15 parameters. The dictionary gives each column's 
 
 The elasticity is a loss. Its maximum has p = -1.8, so trips of a few hundred metres determine it. The reference trips have no such
 distances, and treat cost as independent of distance. The failed fits end near the maximum, but their Hessian is not resolved.
-One that converged was 4.7 standard errors off. On 12 further seeds:
+These variants kept the default shape after a scan, on 12 further seeds:
 
 | Variant | Converged | Largest error |
 |---|---|---|
@@ -77,8 +77,8 @@ So the chart is at fault, not the estimation. Reference trips with correlated co
 | 40 steps to weight the rows | Largest error 4.0 | 12 steps: 2.9 |
 | Keeping rows near a pole | A pole at 84 was estimated as 131 with an error of 2 | They are dropped |
 | Centring every term on the linear ones | Heavy-tailed attributes: 2 of 4 | Only nearly collinear terms: 4 of 4 |
-| Starting a weak term from the best shape of a scan | London's power of cost: 6 of 10 | Its regular shape: 12 of 15. Only a given start is replaced |
-| That, with a new linear search | Two converged fits were 13 and 28 errors off | No |
+| Keeping a weak term's default shape after a scan | London's power of cost: 12 of 15; its elasticity: 7 of 15. But a converged synthetic fit was 119 errors off | The scan's best shape |
+| A new linear search at the scan's best shape | Two converged fits were 13 and 28 errors off | No |
 | Any move toward a domain's edge | A shifted power left real trips undefined, which spoiled the Hessian | A move makes at most 5% more rows singular |
 
 Typical values were within a factor of e in 98% of 168 columns without a dictionary. With 11 groups of columns, one was 1,000 times

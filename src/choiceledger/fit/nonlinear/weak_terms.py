@@ -35,11 +35,7 @@ _CRITICAL_Z = 3.0
 def strengthen_weak_terms(
     session: FitSession, atlas: Atlas, scales: Scales, search: SearchResult
 ) -> Procedure[SearchResult]:
-    """Replace a given shape of a weak term by the best. Record the members that have none.
-
-    A default shape stays, because a few extreme trips may have chosen the best.
-    """
-    is_given = [x.has_start and not x.is_default_start for x in atlas.trips.utilities.parameters]
+    """Give each weak term its best shape. Record in atlas the members that have none."""
     utilities, axes = atlas.trips.utilities, search.basis.axes
     is_random = np.isin(utilities.names, [x.name for x in session.model.random_coefficients])
     is_tested = utilities.is_outer.copy()
@@ -74,7 +70,7 @@ def strengthen_weak_terms(
             or (np.clip(values, *utilities.bounds) != values).any()
         ):
             atlas.is_undetected |= is_inner | is_term
-        elif (is_inner & is_given).any() and np.isfinite(chart.compute_positions(values)).all():
+        elif np.isfinite(chart.compute_positions(values)).all():
             atlas.keep_patch(atlas.create_patch(values, axes @ axes.T))
             point = search.point.copy()
             point[atlas.indices] = atlas.chart.origin
