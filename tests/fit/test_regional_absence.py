@@ -134,7 +134,8 @@ def test_fit_covers_those_who_answered_however_far_a_missing_region_is(create_no
     expected = fit_pooled(parse_model(MODEL_TEXT), answered, thread_count=1)
     assert (np.abs(result.parameters - expected.estimates) < 1.96 * result.standard_errors).all()
     if create_nodes is OutageNodes:
-        assert (result.standard_errors < result.all_resident_errors / 1.5).all()
+        assert (result.standard_errors < 1.25 * expected.standard_errors).all()
+        assert (result.standard_errors < result.all_resident_errors / 2).all()
 
 
 @with_either_absence

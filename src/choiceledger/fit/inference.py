@@ -139,10 +139,10 @@ def infer_optimum(
     absence = derivatives.node_absence
     lasting_share = min(item.releases["score"].absence.outage_share for item in measurements)
     absence_covariance, answered_covariance = (
-        replace(absence, outage_share=max(share, 0.0)).compute_covariance(
+        each.compute_covariance(
             unit_covariance, basis.axes @ inverse * basis.score_scales, active_fractions
         )
-        for share in (absence.outage_share, absence.outage_share - lasting_share)
+        for each in (absence, absence.exclude_outage(lasting_share))
     )
     covariance += absence_covariance
     covariance = allow_for_outdated_hessian(

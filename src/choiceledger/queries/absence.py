@@ -8,8 +8,9 @@ The present nodes cannot show how far the region of an *outage* differs from the
 the error is a fixed multiple of the standard deviation between residents.
 """
 
+import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import scipy
@@ -105,6 +106,11 @@ class NodeAbsence:
         node_scale includes the part of outage_share that is on absent nodes.
         """
         return max(min(self.outage_share, self.node_scale), self.node_share)
+
+    def exclude_outage(self, share: float) -> "NodeAbsence":
+        """Return the absence in a population that lacks share, a part of outage_share."""
+        node_scale = math.sqrt(max(self.node_scale**2 - share**2, 0))
+        return replace(self, node_scale=node_scale, outage_share=max(self.outage_share - share, 0))
 
     def compute_variances(
         self, resident_variances: FloatArray, active_fractions: FloatArray | float = 1.0
