@@ -139,6 +139,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The information test rejects true maxima of Box-Cox terms](bug-box-cox-maximum-rejected.md)
 - [Fits that spend their budget without an estimate](bug-budget-spent-on-marginal-fits.md)
 - [A burst on a busy machine had its connections closed](bug-burst-closes-connections.md)
+- [The clipped mean's cap made large fits repeat their Hessians](bug-cap-repeats-hessians.md)
 - [A weighted `calibrate` accepted a target that a few large weights make unreachable](bug-calibrate-weighted-reachability.md)
 - [A weighted `calibrate` withheld reachable targets after the charge](bug-calibrate-withheld-reachable-target.md)
 - [A calibrated model was taken for a maximum](bug-calibrated-model-as-maximum.md)

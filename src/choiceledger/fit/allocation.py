@@ -16,8 +16,14 @@ from choiceledger.fit.matrices import estimate_matrix
 from choiceledger.fit.pooling import PooledDerivatives
 from choiceledger.fit.population_changes import is_hessian_outdated
 from choiceledger.fit.scaling import Scales
+from choiceledger.fit.stencils import create_stencils
 from choiceledger.fit.tuning import TUNING
 from choiceledger.queries.blocks import Block, Release
+from choiceledger.queries.records import CANDIDATE_COUNT
+
+# The cap of a heavy tail, relative to the bulk's knot. Diaries of unequal length alone put it above
+# the first, so a Hessian of several queries takes the second (journal/bug-cap-repeats-hessians.md).
+_HEAVY_TAIL_CAP, _TILED_HEAVY_TAIL_CAP = 2, 4
 
 
 @dataclass(frozen=True)
@@ -77,7 +83,9 @@ def allocate_round(
     # Outer products are shrunk toward their basis, and a heavy tail hides part of them.
     values = estimate_matrix(last.releases["score_outer_product"], trusts_basis=True).values
     is_whitened = values[-1] < TUNING.max_condition_number * values[0]
-    needs_products = derivatives.score.relative_cap > 2 or not is_whitened
+    is_tiled = len(create_stencils("second_differences", len(values), CANDIDATE_COUNT - 1)) > 1
+    max_cap = _TILED_HEAVY_TAIL_CAP if is_tiled else _HEAVY_TAIL_CAP
+    needs_products = derivatives.score.relative_cap > max_cap or not is_whitened
     if is_within_tolerance and not needs_products:
         return Allocation()
 
