@@ -13,6 +13,7 @@ is a high quantile, and diaries of unequal length alone exceed that. So all eigh
 | `canada`, `london_logit`, `mtc_small`, `swissmetro` | 3.0 to 17, and nearly always above 4.8 |
 
 **Fix.** The limit is 4 where a Hessian takes several queries. `metro` then converged in 35 steps. The limit was chosen from this table, with one seed for each row.
+In three alternating runs, `city` then took 34.8, 33.0 and 48.8 s to fit, against 36.2, 44.3 and 40.6 s for `4f6402e`.
 
 **What failed.** A limit of 4 for every model failed `test_fit_describes_the_diaries_after_a_late_import[3]`, with an error of 3.9 standard errors. A fifth of that test's diaries grow fivefold three steps
 before the end. The likely cause is that the allowance for an outdated Hessian assumes that curvature was lost, not gained, and that the repeated Hessians had hidden this. Small models keep the limit of 2, since a

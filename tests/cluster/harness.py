@@ -65,6 +65,18 @@ def wait_until(get_value: Callable[[], _Value], timeout_seconds: float = TIMEOUT
     return value
 
 
+def read_files(directory: Path) -> dict[Path, bytes]:
+    """Start again if a running process renames a file between the listing and the read."""
+
+    def read_listed_files() -> dict[Path, bytes]:
+        try:
+            return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+        except FileNotFoundError:
+            return {}
+
+    return wait_until(read_listed_files)
+
+
 class RunningCluster:
     """Processes are named operator-N, relay-N and after the diary files."""
 

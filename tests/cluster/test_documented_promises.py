@@ -14,7 +14,7 @@ from choiceledger.consensus.entries import Member
 from choiceledger.consortium import create_consortium
 from choiceledger.transport.credentials import read_key
 from choiceledger.transport.identity import Identity, Role
-from tests.cluster.harness import get_error_line, wait_until
+from tests.cluster.harness import get_error_line, read_files, wait_until
 from tests.cluster.population import PURPOSE, RESIDENT_COUNT
 from tests.history.checker import REVOCATION_DEADLINE_SECONDS
 from tests.transport.support import issue_expiring_credentials
@@ -36,8 +36,8 @@ def test_authority_key_is_in_no_other_directory(shared_cluster):
     key_path = shared_cluster.directory / "consortium" / "authority-key.pem"
     [_, *key_lines] = key_path.read_bytes().split(b"-----END PRIVATE KEY")[0].splitlines()
     key_text = b"\n".join(key_lines)
-    paths = [path for path in shared_cluster.directory.rglob("*") if path.is_file()]
-    assert [path for path in paths if key_text in path.read_bytes()] == [key_path]
+    contents = read_files(shared_cluster.directory)
+    assert [path for path, content in contents.items() if key_text in content] == [key_path]
 
 
 def test_https_rejects_an_expired_certificate_on_open_and_new_connections(shared_cluster, tmp_path):
