@@ -15,7 +15,7 @@ demo: .venv/.runtime
 # PYTHONDONTWRITEBYTECODE is set, every process of every cluster from compiling the same modules.
 test: .venv/.development
 	$(BIN)/python -m compileall -q src
-	$(BIN)/python -c 'from choiceledger.analysis.resident_vectors import warm_up; warm_up()'
+	$(BIN)/python -c 'from choiceledger.tasks.resident_vectors import warm_up; warm_up()'
 	$(BIN)/pytest --numprocesses "$$(nproc 2>/dev/null || echo 2)" \
 		--maxprocesses $(MAX_TEST_WORKERS) --dist loadfile
 

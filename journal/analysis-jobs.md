@@ -5,7 +5,7 @@ The bounds and allowances below were later [replaced by named caps](analysis-est
 ## Ratios of sums
 
 Every table and forecast is a ratio of sums over residents, whose contributions grow with diaries of
-private and very uneven length. One procedure serves them all (`analysis/ratios.py`). It sums
+private and very uneven length. One procedure serves them all (`tasks/ratios/estimator.py`). It sums
 residuals about a rough centre instead of numerators, and their squares for the standard errors. The
 squares need little budget: sampling error matters only in large segments, and there they are well
 measured.
@@ -91,7 +91,7 @@ of 400 in 57% of the runs, and 1/4 in 93%.
 Nodes difference their predictions along the columns of a square root of the fit's covariance, and
 the planner adds the squared gradients, less their noise. A standard error needs few digits, so each
 resident contributes a systematic sample of trips, one in a large cohort. It agrees with 512 draws from
-the covariance within 3% (`tests/analysis/test_prediction.py`).
+the covariance within 3% (`tests/tasks/test_prediction.py`).
 
 ## Testing a restriction
 

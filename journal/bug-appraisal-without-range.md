@@ -14,5 +14,5 @@ column and another are open.
 **Cost and limits.** Such jobs used to run. The check takes 0.4 to 1.2 s with four modes, and only if a range is open. A consortium that predates
 dictionaries kept the assumed limit at first, and so the same wrong intervals. It now gets the same refusal until it publishes one. That at first refused the repetition of an earlier release's job, so a used job identifier skips the check. The search remains a lower bound of a range.
 
-**Tests.** `test_result_without_a_limit_is_refused_before_any_charge` and the three after it in `tests/analysis/test_outliers.py`.
+**Tests.** `test_result_without_a_limit_is_refused_before_any_charge` and the three after it in `tests/tasks/test_outliers.py`.
 They replace a test that required a value for the first case.

@@ -11,4 +11,4 @@ without a diary file.
 
 **Cost.** An attribute that changes over time belongs in the diary files.
 
-**Test.** `test_new_attributes_are_checked_and_reach_stored_trips` in `tests/node/test_ambiguous_input.py`.
+**Test.** `test_new_attributes_are_checked_and_reach_stored_trips` in `tests/importer/test_ambiguous_input.py`.

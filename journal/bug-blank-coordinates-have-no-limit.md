@@ -8,4 +8,4 @@ Found by an independent model tester.
 
 **Fix.** They count as incomplete.
 
-**Test.** `test_blank_coordinates_count_as_incomplete_trips` in `tests/node/test_ambiguous_input.py`.
+**Test.** `test_blank_coordinates_count_as_incomplete_trips` in `tests/importer/test_ambiguous_input.py`.

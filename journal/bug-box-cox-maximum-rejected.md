@@ -8,7 +8,7 @@ converges in 2 of 11, with a standard error of p five times as large; at epsilon
 power that is shared with a term whose coefficient is 0 failed in 5 of 10 fits on synthetic data, and
 in 0 of 6 at 840798c. The failures spend the whole budget.
 
-**Cause.** `_compute_curved_ratios` in `fit/information.py` confirms a ridge only if the ratio of its
+**Cause.** `_compute_curved_ratios` in `estimation/inference/information.py` confirms a ridge only if the ratio of its
 outer products to the Hessian is above `min_information_ratio` within one standard error, and above
 0.15 times the other axes' ratio by 2.5 standard errors. In-process fits, with the ratios logged:
 

@@ -16,4 +16,4 @@ The lower bounds of an availability in `share_equations.py` and `target_reachabi
 
 **Cost.** On three real surveys without a departure, median standard errors grew by at most 0.01. After a quarter of the residents with far longer trips left, they were 0.03 to 0.1 instead of 0.003 to 0.008.
 
-**Tests.** `tests/analysis/test_calibration_departures.py`.
+**Tests.** `tests/tasks/test_calibration_departures.py`.

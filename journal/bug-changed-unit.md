@@ -12,4 +12,4 @@ at the time of a fit is taken to have had the first one that was declared later.
 
 **Cost.** None.
 
-**Test.** `tests/analysis/test_changed_units.py`.
+**Test.** `tests/tasks/test_changed_units.py`.

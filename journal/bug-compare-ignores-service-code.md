@@ -11,4 +11,4 @@ differences are taken from its first valid alternative, so a code does not remov
 is still rank-deficient, no restriction is reported and `compare` uses Vuong's test.
 
 **Tests.** `test_dummy_of_a_service_code_is_restricted_to_zero` and the two after it, in
-`tests/analysis/test_comparison_nesting.py`.
+`tests/tasks/test_comparison_nesting.py`.

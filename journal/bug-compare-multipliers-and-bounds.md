@@ -11,4 +11,4 @@ A restriction that moves an estimate off its bound gets Vuong's test.
 
 **Cost and limits.** Up to 32 more trials in the planner. A multiplier is found only if the term's other parameters keep their names.
 
-**Tests.** The multipliers' cases in `tests/analysis/test_comparison_nesting.py`, and `test_estimate_at_a_bound_gets_vuongs_test`.
+**Tests.** The multipliers' cases in `tests/tasks/test_comparison_nesting.py`, and `test_estimate_at_a_bound_gets_vuongs_test`.

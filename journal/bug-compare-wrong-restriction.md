@@ -15,4 +15,4 @@ dictionary excludes 0. Otherwise it gets Vuong's test.
 
 **Cost.** Two optional fields of the comparison task.
 
-**Test.** `tests/analysis/test_comparison_nesting.py`.
+**Test.** `tests/tasks/test_comparison_nesting.py`.

@@ -13,4 +13,4 @@ or in their day and all but one of at least three other values. A file with a fe
 **Cost.** A file that consists mostly of return trips by another mode needs `verified`. A corrected value in a row without
 a date cannot be told from the next week's commute, and is a new trip.
 
-**Test.** `test_file_of_only_corrected_rows_is_refused` in `tests/node/test_overlapping_files.py`.
+**Test.** `test_file_of_only_corrected_rows_is_refused` in `tests/importer/test_overlapping_files.py`.

@@ -12,4 +12,4 @@ interval grows by d times the width of the value's range. As in an outage, the d
 
 **Cost.** Only such jobs are affected. If 1% leave, an overall share's interval grows by 0.02, and a mean's by 2% of its range.
 
-**Tests.** `tests/analysis/test_table_departures.py`.
+**Tests.** `tests/tasks/test_table_departures.py`.

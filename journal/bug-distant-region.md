@@ -45,6 +45,6 @@ that coefficient, and takes it to near 0. So every interval in any outage would 
 
 **Rejected for forecasts.** The same bounds apply, but the range of a change of a share is -1 to 1. An outage of 2% would hide every change below two points, and the fit behind the forecast would still assume an ordinary region.
 
-**Tests.** `test_mean_covers_a_region_that_is_far_from_all_other_residents`, and the two with weights in `tests/fit/test_regional_absence.py`.
+**Tests.** `test_mean_covers_a_region_that_is_far_from_all_other_residents`, and the two with weights in `tests/estimation/test_regional_absence.py`.
 `test_fit_covers_a_region_that_is_far_from_all_other_residents`, `test_mean_covers_several_distant_nodes_in_ordinary_absence` and
 `test_share_covers_a_missing_region_with_longer_diaries` are expected to fail.

@@ -24,4 +24,4 @@ Refusing every renamed copy stopped an ordinary second import of 2,000 distinct 
 input as a repeated command, and stays a repeat. Commuters' undated exports that grow under new names need `verified`: a seeded
 test showed that a busier week looks the same.
 
-**Test.** `test_week_that_may_equal_another_is_refused` in `tests/node/test_overlapping_files.py`.
+**Test.** `test_week_that_may_equal_another_is_refused` in `tests/importer/test_overlapping_files.py`.

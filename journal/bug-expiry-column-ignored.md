@@ -12,4 +12,4 @@ under `ignore`. No list of suspicious names can cover other languages.
 
 **Cost.** Hosts with other columns must list them once.
 
-**Test.** `test_unknown_column_of_a_residents_file_is_refused_unless_ignored` in `tests/node/test_ambiguous_input.py`.
+**Test.** `test_unknown_column_of_a_residents_file_is_refused_unless_ignored` in `tests/importer/test_ambiguous_input.py`.

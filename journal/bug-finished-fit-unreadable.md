@@ -11,4 +11,4 @@ that are already on a ledger become readable, those of analyses too. The table p
 
 **Cost.** None.
 
-**Test.** `tests/fit/test_result_documents.py`.
+**Test.** `tests/estimation/test_result_documents.py`.

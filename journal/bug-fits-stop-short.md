@@ -41,5 +41,5 @@ The bias of `city_logit` remained, and is [allowed for separately](bug-tail-in-f
 At epsilon 1 it widens it by 86%, for 75 against 74 of 79, and a largest error of 2.5 against 3.3. So these cases do not need it. It stays, since it is what makes the surveys above cover, and no rule was found that tells them apart.
 Six fits with two trips each had errors of at most 1.5 without it, which is too few to judge.
 
-**Tests.** `tests/fit/test_usable_parameters.py`, `test_reused_hessian_does_not_narrow_an_interval_that_late_nodes_do_not_inform`, and
-`tests/fit/test_known_issues.py` for what remains.
+**Tests.** `tests/estimation/test_usable_parameters.py`, `test_reused_hessian_does_not_narrow_an_interval_that_late_nodes_do_not_inform`, and
+`tests/estimation/test_known_issues.py` for what remains.

@@ -19,4 +19,4 @@ That respondent's 34 copies just exceed the 31 capped residents, so this is the 
 
 **Cost.** A pole takes two more queries of up to 1%.
 
-**Tests.** `tests/fit/test_group_scales.py`.
+**Tests.** `tests/estimation/test_group_scales.py`.

@@ -14,4 +14,4 @@ doubtful row that equals an omitted trip except in a departure that is missing o
 
 **Rejected.** Refusing every equal row under `--merge`: a rolling export from which a resident deleted one commute could then not be imported at all.
 
-**Tests.** In `tests/node/test_phone_files.py`, from `test_departure_without_its_seconds_is_the_same_trip` on.
+**Tests.** In `tests/importer/test_phone_files.py`, from `test_departure_without_its_seconds_is_the_same_trip` on.

@@ -11,4 +11,4 @@ file system allows.
 
 **Cost.** Repeating an import of a million trips peaks at 621 MiB instead of 502.
 
-**Test.** `test_longer_export_needs_less_than_twice_the_size_of_the_store` in `tests/node/test_ambiguous_input.py`.
+**Test.** `test_longer_export_needs_less_than_twice_the_size_of_the_store` in `tests/importer/test_ambiguous_input.py`.

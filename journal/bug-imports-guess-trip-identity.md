@@ -33,5 +33,5 @@ does a file that mostly corrects residents' first trips. A store without identif
 as a longer export with corrections, which must import. Likewise a row that differs from every stored trip in its
 date, in a file that repeats nothing, is new.
 
-**Tests.** `tests/node/test_export_sequences.py` compares random sequences of exports with the true trips in seven layouts, and requires that
+**Tests.** `tests/importer/test_export_sequences.py` compares random sequences of exports with the true trips in seven layouts, and requires that
 unambiguous ones import unaided. `test_error_gives_a_command_for_each_meaning` runs the printed commands.

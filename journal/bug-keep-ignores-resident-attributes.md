@@ -11,4 +11,4 @@ Found by an independent model tester.
 **Cost.** A mapping with `keep`, such as one that an earlier `synth` wrote for phone diaries, must now list its
 attributes.
 
-**Test.** `test_keep_selects_among_the_residents_attributes` in `tests/node/test_ambiguous_input.py`.
+**Test.** `test_keep_selects_among_the_residents_attributes` in `tests/importer/test_ambiguous_input.py`.

@@ -9,4 +9,4 @@ Found by an independent model tester.
 **Fix.** Comparisons use the index of a label's first spelling. The stored text is unchanged, so it does not depend on
 other residents.
 
-**Test.** `test_label_in_another_spelling_is_the_same_trip` in `tests/node/test_trip_identity.py`.
+**Test.** `test_label_in_another_spelling_is_the_same_trip` in `tests/importer/test_trip_identity.py`.

@@ -15,4 +15,4 @@ An independent model tester then doubled trips with two nonzero offsets, since o
 
 **Cost.** If every resident of a file travels only at one time of day, in a column such as `date`, a file that starts on the last stored day needs `--merge`.
 
-**Tests.** In `tests/node/test_overlapping_files.py`: `test_midnight_with_an_offset_does_not_prove_a_repeat` and the four after it.
+**Tests.** In `tests/importer/test_overlapping_files.py`: `test_midnight_with_an_offset_does_not_prove_a_repeat` and the four after it.

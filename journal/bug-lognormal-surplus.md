@@ -7,7 +7,7 @@ interval held 48% of the values that the fit's covariance implied.
 exp(sigma^2 / 2 - mu).
 
 **Fix.** Half of the draws come from the density tilted by 1 / b, so that each draw's value is bounded
-(`analysis/lognormal_surplus.py`). The interval is extended by the skew of that exponential, in proportion to the surplus's
+(`tasks/predict/lognormal_surplus.py`). The interval is extended by the skew of that exponential, in proportion to the surplus's
 measured dependence on it. A cost that is a sum of coefficients is refused if a `sigma` exceeds 1.5, a limit that was estimated and not measured.
 
 **Not used.** Tilting every draw would move the heavy tail to scenarios that change a price.

@@ -8,4 +8,4 @@ Found by an independent model tester.
 
 **Fix.** A trip takes the value from any row that has it.
 
-**Test.** `test_trip_column_may_be_in_any_row_of_a_long_trip` in `tests/node/test_ambiguous_input.py`.
+**Test.** `test_trip_column_may_be_in_any_row_of_a_long_trip` in `tests/importer/test_ambiguous_input.py`.

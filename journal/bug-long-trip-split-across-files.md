@@ -10,4 +10,4 @@ Found by an independent model tester.
 
 **Cost.** If the part without a choice was imported by an earlier command, it was only counted as skipped.
 
-**Test.** `test_long_trip_in_two_files_is_refused` in `tests/node/test_trip_identity.py`.
+**Test.** `test_long_trip_in_two_files_is_refused` in `tests/importer/test_trip_identity.py`.

@@ -9,5 +9,5 @@ Found by an independent model tester, in an earlier fix.
 **Fix.** An unsigned whole number is a missing identifier only under its column's `[missing]`. If a trip with such a
 code returns with several other values, the import stops.
 
-**Test.** `test_trip_may_be_numbered_like_a_missing_value_code` in `tests/node/test_trip_identity.py`, and the test
+**Test.** `test_trip_may_be_numbered_like_a_missing_value_code` in `tests/importer/test_trip_identity.py`, and the test
 after it.

@@ -8,4 +8,4 @@ Found by an independent model tester.
 
 **Fix.** Codes are compared as numbers or dates, in every column.
 
-**Test.** `test_numeric_code_is_missing_in_a_text_column` in `tests/node/test_ambiguous_input.py`.
+**Test.** `test_numeric_code_is_missing_in_a_text_column` in `tests/importer/test_ambiguous_input.py`.

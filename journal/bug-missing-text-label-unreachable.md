@@ -8,4 +8,4 @@ Found by an independent model tester.
 
 **Fix.** A label of the dictionary wins, unless the mapping lists it under `missing_values`.
 
-**Test.** `test_label_of_the_dictionary_is_not_a_missing_value` in `tests/node/test_ambiguous_input.py`.
+**Test.** `test_label_of_the_dictionary_is_not_a_missing_value` in `tests/importer/test_ambiguous_input.py`.

@@ -8,4 +8,4 @@ Found by an independent model tester.
 
 **Fix.** The mapping's codes apply to them, except that a resident or a trip may be numbered like a positive code.
 
-**Test.** `test_missing_value_code_is_no_identifier` in `tests/node/test_trip_identity.py`.
+**Test.** `test_missing_value_code_is_no_identifier` in `tests/importer/test_trip_identity.py`.

@@ -14,4 +14,4 @@ and the typical standard error halved at scales of 0.15 and 0.3.
 
 **Cost.** Without nests, the bound grows by about 6%.
 
-**Tests.** `test_nest_does_not_widen_the_constant_of_a_small_mode_outside_it`, and the others in `tests/analysis/test_calibration_departures.py`.
+**Tests.** `test_nest_does_not_widen_the_constant_of_a_small_mode_outside_it`, and the others in `tests/tasks/test_calibration_departures.py`.

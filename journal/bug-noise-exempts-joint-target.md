@@ -41,4 +41,4 @@ for an availability of 86.7%. In 40 simulated jobs at epsilon 1 and 2, the old e
 But it gave 11 for an unreachable 88%, and now none: it could not tell the two apart. At epsilon 8, the reachable target gets 11 models of 20 instead of 2.
 The 11 weighted MTC models were within 1.4 standard errors, but those were 1.6 to 12, or a factor of over 20 in a mode's odds at the interval's ends.
 
-**Tests.** `tests/analysis/test_joint_targets.py`, of which two cases are expected to fail.
+**Tests.** `tests/tasks/test_joint_targets.py`, of which two cases are expected to fail.

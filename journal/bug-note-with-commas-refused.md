@@ -11,4 +11,4 @@ between, the last line must end exactly in the note's column.
 
 **Cost.** A note whose lines have a row's separators, without spaces, is still refused.
 
-**Test.** `test_ignored_note_may_have_lines_with_commas` in `tests/node/test_ambiguous_input.py`.
+**Test.** `test_ignored_note_may_have_lines_with_commas` in `tests/importer/test_ambiguous_input.py`.

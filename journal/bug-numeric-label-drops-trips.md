@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** `==` and `!=` with a number are missing only if the cell is. Any other use of a column that has a text label is
 ambiguous, and is now refused before any charge. `yes` and `no` read as 1 and 0 in a column stored as text too.
-`model/columns.py` states these rules once.
+`model/data/columns.py` states these rules once.
 
 **Test.** `tests/dictionary/test_value_semantics.py::test_text_label_differs_from_every_number`, and the two after it.

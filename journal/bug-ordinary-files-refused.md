@@ -13,5 +13,5 @@ one diary would remove another's trips (`test_long_row_that_several_trips_may_ow
 **Cost.** Isolated outliers and a differing median still need `verified`.
 
 **Test.** `test_long_row_without_its_trip_id_skips_only_the_trips_that_it_may_belong_to` in
-`tests/node/test_trip_identity.py`, and `test_table_may_be_compressed_with_xz_or_zip` in
-`tests/node/test_ambiguous_input.py`.
+`tests/importer/test_trip_identity.py`, and `test_table_may_be_compressed_with_xz_or_zip` in
+`tests/importer/test_ambiguous_input.py`.

@@ -18,4 +18,4 @@ So only a lower-case form below 12 digits that is shorter than the plain number 
 
 **Labels.** A cell's meaning may not depend on other rows, so the labels of a column cannot vote. `3+` among numbers is still an error, now for mixing text and numbers. `1 car` still needs `text`.
 
-**Tests.** `tests/node/test_ordinary_files.py`, and `test_diary_without_values_is_not_reported_as_numbers`. A diary, an OpenPATH table and a person file were rewritten in 71, 70 and 40 ways, and none was misread.
+**Tests.** `tests/importer/test_ordinary_files.py`, and `test_diary_without_values_is_not_reported_as_numbers`. A diary, an OpenPATH table and a person file were rewritten in 71, 70 and 40 ways, and none was misread.

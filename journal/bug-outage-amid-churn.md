@@ -51,4 +51,4 @@ Seven took 8 to 13 s, and three took 30, 47 and 70 s.
 A region over two standard deviations away exceeds a fit's interval, but [not a table's](bug-distant-region.md).
 
 **Tests.** `tests/queries/test_silent_groups.py`, `test_nodes_that_fall_silent_together_are_an_outage_across_a_failover` and its neighbours, and
-the `outage-churn` case in `tests/analysis/test_absent_residents.py`.
+the `outage-churn` case in `tests/tasks/test_absent_residents.py`.

@@ -13,5 +13,5 @@ such an entry, so links between two operators, and exports, accept records of up
 
 **Cost.** An operator can make a peer buffer 1 GiB. Operators are trusted to follow the protocol.
 
-**Tests.** `tests/analysis/test_size_limits.py`, `test_unacceptable_entry_fails_its_job_and_is_never_appended`,
+**Tests.** `tests/tasks/test_size_limits.py`, `test_unacceptable_entry_fails_its_job_and_is_never_appended`,
 `test_operators_exchange_an_oversized_entry_of_an_earlier_release`.

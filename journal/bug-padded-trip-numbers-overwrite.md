@@ -11,4 +11,4 @@ diary's numbering restarts.
 
 **Cost.** Relabelling most such trips needs `verified`.
 
-**Test.** `test_restarted_numbering_is_refused` in `tests/node/test_trip_identity.py`.
+**Test.** `test_restarted_numbering_is_refused` in `tests/importer/test_trip_identity.py`.

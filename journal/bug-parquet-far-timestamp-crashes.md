@@ -8,4 +8,4 @@ Found by an independent model tester.
 
 **Fix.** Each is converted inside it.
 
-**Test.** `test_far_parquet_timestamp_is_located` in `tests/node/test_ambiguous_input.py`.
+**Test.** `test_far_parquet_timestamp_is_located` in `tests/importer/test_ambiguous_input.py`.

@@ -8,4 +8,4 @@ Found by an independent model tester.
 
 **Fix.** Texts are read as dictionaries, and a batch is cut so that a column decodes to at most 64 MiB.
 
-**Test.** `test_repeated_parquet_text_is_decoded_in_small_batches` in `tests/node/test_ambiguous_input.py`.
+**Test.** `test_repeated_parquet_text_is_decoded_in_small_batches` in `tests/importer/test_ambiguous_input.py`.

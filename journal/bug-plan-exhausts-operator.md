@@ -7,7 +7,7 @@ Found by an independent model tester.
 **Cause.** Limits bounded a model's text. The parser copies a factor into each term, and the identification check then
 expanded every product.
 
-**Fix.** `model/costs.py` counts the expanded tree, and stops counting at the limit, before anything else walks it.
+**Fix.** `model/checks/costs.py` counts the expanded tree, and stops counting at the limit, before anything else walks it.
 The count alone left a sum of 900 columns times 58 factors at 74 s, so the identification check also treats such a
 product as one unknown function. The script's model is refused in 0.14 s. The worst of eight models built to be slow
 within the limits takes 2.2 s of CPU and 394 MiB.

@@ -8,7 +8,7 @@ populations. After `job continue` the same happened, with a warning.
 
 **Cause.** Eligibility was recomputed at every query, and `pool_measurements` averaged all estimation rounds as if they had one optimum.
 
-**Fix.** In ledger format 4 a job's population only shrinks after its first charge (`ledger/populations.py`), so counts alone say how two steps
+**Fix.** In ledger format 4 a job's population only shrinks after its first charge (`ledger/jobs/populations.py`), so counts alone say how two steps
 differ. Each step has a running total of the residents who left or whose node imported changed diaries. The store records the last import
 that changed an earlier resident's diary, so that adding or erasing residents does not count against the others.
 
@@ -28,7 +28,7 @@ would cost no width, but a restart loses them and an erasure must not wait.
 the last step can also make the step rule reject the estimate, and the fit then does not converge: 1 of 12 fits on a running cluster.
 A resident who revokes and grants again stays out of the running jobs.
 
-**Tests.** `tests/ledger/test_populations.py`, `tests/fit/test_population_changes.py`, and
+**Tests.** `tests/ledger/test_populations.py`, `tests/estimation/test_population_changes.py`, and
 `test_store_records_the_last_import_that_changed_a_diary`. Both independent checkers replay the rule.
 
 Since ledger format 5, [a job keeps its diaries](diary-versions.md) through an import, and a fit measures again after a late departure.

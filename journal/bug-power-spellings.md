@@ -20,4 +20,4 @@ This changes only the search's parameters and starts. The nodes evaluate the mod
 
 **Cost.** The newly matched terms take two more ladder queries, as other powers do.
 
-**Test.** `tests/fit/test_power_spellings.py`; 11 of its 12 cases fail without the fix.
+**Test.** `tests/estimation/test_power_spellings.py`; 11 of its 12 cases fail without the fix.

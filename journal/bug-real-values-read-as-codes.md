@@ -9,4 +9,4 @@ Found by an independent model tester.
 **Fix.** A duration is always converted. Another value that is both a code and a permitted quantity stops the import
 until the mapping says which.
 
-**Test.** `test_duration_is_never_a_code` in `tests/node/test_ambiguous_input.py`, and the test after it.
+**Test.** `test_duration_is_never_a_code` in `tests/importer/test_ambiguous_input.py`, and the test after it.

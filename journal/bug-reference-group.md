@@ -8,7 +8,7 @@ was 1.4 standard errors, and with `b * (1 - district)` 3.5. With a dummy for eac
 **Cause.** [The allowance](bug-outage-of-concentrated-information.md) grows as fewer residents have a parameter's attribute. Nobody has an attribute
 for the reference group. That fraction was also relative to the median attribute, which is itself a dummy if there are many.
 
-**Fix.** The fraction is relative to the common attributes. `fit/reference_groups.py` finds a reference group's size from variance inflation factors
+**Fix.** The fraction is relative to the common attributes. `estimation/search/reference_groups.py` finds a reference group's size from variance inflation factors
 in the Hessian, among the terms that differ only in discrete factors: a constant and its dummies, or a time and its interactions. The errors are now 1.4 and 1.3,
 and the two codings' standard errors 0.129 and 0.114.
 
@@ -24,4 +24,4 @@ income terms to between 0.05 and 0.3. Reference groups changed no fraction in th
 
 **Limit.** A dummy in a term with a parameter inside a function has no such measure. Two fits of `exp(b * (1 - district))` covered. There, only a group of a few percent shows, in the Hessian's far layers.
 
-**Tests.** `test_coefficient_covers_a_district_with_a_tenth_of_the_residents`, and the first four of `tests/fit/test_regional_absence.py`.
+**Tests.** `test_coefficient_covers_a_district_with_a_tenth_of_the_residents`, and the first four of `tests/estimation/test_regional_absence.py`.

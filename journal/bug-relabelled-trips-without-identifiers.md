@@ -12,4 +12,4 @@ Replacing the trip was tried and [undone](bug-return-trip-replaces-outbound.md).
 import holds are not omitted.
 
 **Test.** `test_changed_dated_trip_without_an_identifier_is_refused` and
-`test_repeated_import_of_weekly_files_reports_no_ambiguity` in `tests/node/test_trip_identity.py`.
+`test_repeated_import_of_weekly_files_reports_no_ambiguity` in `tests/importer/test_trip_identity.py`.

@@ -8,4 +8,4 @@ Found by an independent model tester.
 
 **Fix.** A row that names an excluded mode keeps its position. An incomplete copy still yields to a usable one.
 
-**Test.** `test_last_labelled_row_of_a_file_decides` in `tests/node/test_trip_identity.py`.
+**Test.** `test_last_labelled_row_of_a_file_decides` in `tests/importer/test_trip_identity.py`.

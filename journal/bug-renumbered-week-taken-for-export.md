@@ -22,5 +22,5 @@ exports: 16 tests of ordinary imports failed.
 
 **Cost.** An undated export that corrects over 20 trips and a tenth of the earlier ones needs `--merge`.
 
-**Tests.** In `tests/node/test_trip_identity.py`: `test_renumbered_week_of_equal_trips_with_shorter_and_longer_diaries_is_refused` and the five after it.
+**Tests.** In `tests/importer/test_trip_identity.py`: `test_renumbered_week_of_equal_trips_with_shorter_and_longer_diaries_is_refused` and the five after it.
 `test_renumbered_week_of_mostly_equal_trips_is_not_taken_for_a_repeat` is expected to fail.

@@ -8,4 +8,4 @@ Found by an independent model tester.
 
 **Fix.** Imports and exports limit a time to the last second of 9999.
 
-**Test.** `test_far_expiry_can_be_exported` in `tests/node/test_ambiguous_input.py`.
+**Test.** `test_far_expiry_can_be_exported` in `tests/importer/test_ambiguous_input.py`.

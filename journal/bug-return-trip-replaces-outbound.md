@@ -12,4 +12,4 @@ for a resident who once returned by car.
 
 **Cost.** A mode without an identifier is corrected only with `--replace`.
 
-**Test.** `test_return_trips_in_another_file_are_kept` in `tests/node/test_trip_identity.py`.
+**Test.** `test_return_trips_in_another_file_are_kept` in `tests/importer/test_trip_identity.py`.

@@ -17,5 +17,5 @@ ordinary excerpts, so the test is now for each resident.
 **Cost.** Large real corrections need `verified`. A week that wholly equals another, or fewer than three renumbered
 trips without dates, still cannot be told from a repeat or a correction.
 
-**Test.** `test_files_that_number_their_trips_anew_are_refused` in `tests/node/test_trip_identity.py`, and the two tests
+**Test.** `test_files_that_number_their_trips_anew_are_refused` in `tests/importer/test_trip_identity.py`, and the two tests
 after it.

@@ -19,4 +19,4 @@ The first knot now comes from the Hessian's curvature if that implies longer dia
 **Still open** for the long diaries, by 7 to 30 times the noise. An allowance from the Hessian's far layers changed nothing in these fits.
 Testing the cumulative sums of the layers, as weighted fits do, found them in 10 of 12 fits at epsilon 4 but 1 of 12 at epsilon 1 or 2. A false detection put another fit 3.7 times its noise off, so it was undone.
 
-**Tests.** `test_rho_squared_includes_residents_whose_only_trip_is_badly_predicted` and `tests/fit/test_log_likelihood_totals.py`.
+**Tests.** `test_rho_squared_includes_residents_whose_only_trip_is_badly_predicted` and `tests/estimation/test_log_likelihood_totals.py`.

@@ -13,7 +13,7 @@ On London, 9 of 9 and 3 of 3 fits converged, at most 0.6 standard errors from `p
 because a small mu had drifted. Requiring a standard error above a third as well left 5 of 12 such fits at epsilon 1, as a second model tester found.
 Without a variance, the drift no longer counts: 6 of 6 fits of the wrong sign were undetermined anyway.
 
-**Test.** `tests/fit/test_scale_factors.py`.
+**Test.** `tests/estimation/test_scale_factors.py`.
 
 ## A factor within noise of zero
 

@@ -8,4 +8,4 @@ Found by an independent model tester.
 
 **Fix.** That notation, and a Parquet float beyond its type's exact integers, stop the import.
 
-**Test.** `test_rounded_identifiers_are_refused` in `tests/node/test_trip_identity.py`.
+**Test.** `test_rounded_identifiers_are_refused` in `tests/importer/test_trip_identity.py`.

@@ -28,4 +28,4 @@ residents, a group of 600 got a value in 106 of 120 jobs, with 95% coverage and 
 standard errors. A group of 300 gets no value at epsilon 1. In `benchmarks.accuracy.analysis_surveys
 --seeds 40`, 341 of 360 terms got a value, and 95.0% were covered (94.4% on the worst survey).
 
-**Test.** `tests/analysis/test_screening_extremes.py`.
+**Test.** `tests/tasks/test_screening_extremes.py`.

@@ -6,7 +6,7 @@ true coefficient of 0, but got p < 0.001 in 13 of 20 jobs, and a larger epsilon 
 **Cause.** The score test removes the fit's errors to first order only. On the term's trips the fit was dozens of
 standard errors from the maximum, so the second-order term and the Hessian's noise dominated the score.
 
-**Fix.** For a term that omits trips, every Hessian query also measures the score of the fit's own parameters (`analysis/base_scores.py`). If that
+**Fix.** For a term that omits trips, every Hessian query also measures the score of the fit's own parameters (`tasks/screen/base_scores.py`). If that
 implies a bias above a quarter of the sampling error, the planner takes a damped Newton step and repeats the query, up to
 six times. The remaining distance, and after a step its noise, widen the interval. If the bias still exceeds the error,
 the term gets no value and no p-value, and a warning says why.
@@ -22,4 +22,4 @@ maximum, so every job stepped away from it. The bound is now four times that nor
 **Cost.** For a term that omits trips, the new blocks take about 11% of each Hessian query. Each step is one more query, for which nodes recompute
 the Hessians.
 
-**Tests.** `tests/analysis/test_screening_distant_fit.py`.
+**Tests.** `tests/tasks/test_screening_distant_fit.py`.

@@ -8,4 +8,4 @@ Found by an independent model tester.
 
 **Fix.** A source column may have several names.
 
-**Test.** `test_one_source_column_fills_several_stored_ones` in `tests/node/test_ambiguous_input.py`.
+**Test.** `test_one_source_column_fills_several_stored_ones` in `tests/importer/test_ambiguous_input.py`.

@@ -13,4 +13,4 @@ their number. Relays add it up. Its difference from the actual number, beyond tw
 **Cost.** Until nodes have a history, offline residents widen the intervals as an outage of their share does, even if they are like the others.
 Not built: a job could wait for a history, but that takes hours.
 
-**Tests.** `test_offline_residents_without_a_history_widen_the_intervals`, and the case with `--history-hours` in `tests/analysis/test_absent_residents.py`.
+**Tests.** `test_offline_residents_without_a_history_widen_the_intervals`, and the case with `--history-hours` in `tests/tasks/test_absent_residents.py`.

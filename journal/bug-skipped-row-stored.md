@@ -11,4 +11,4 @@ it as skipped and stored it too, without a mode. An incomplete trip was stored w
 **Fix.** Every skipped row leaves the merge. Such a row could hold infinity for a label, which crashed later imports and erasures, so
 stores now read that as missing. Only `--replace` removes the rows that were stored.
 
-**Tests.** `test_skipped_row_of_a_resident_without_trips_is_not_stored` and the test after it, in `tests/node/test_overlapping_files.py`.
+**Tests.** `test_skipped_row_of_a_resident_without_trips_is_not_stored` and the test after it, in `tests/importer/test_overlapping_files.py`.

@@ -11,5 +11,5 @@ the first two, or adds a number below an earlier one. `verified` takes a file's 
 
 **Cost.** Up to 20 reused numbers pass if they are scattered and have no dates.
 
-**Test.** `test_scattered_corrections_need_no_confirmation` in `tests/node/test_trip_identity.py`, and the test after
+**Test.** `test_scattered_corrections_need_no_confirmation` in `tests/importer/test_trip_identity.py`, and the test after
 it.

@@ -11,4 +11,4 @@ between them. Refusing all line breaks would have rejected ordinary addresses an
 
 **Cost.** A real multi-line text with that many separators is refused.
 
-**Test.** `test_stray_quote_in_an_ignored_column_is_refused` in `tests/node/test_ambiguous_input.py`.
+**Test.** `test_stray_quote_in_an_ignored_column_is_refused` in `tests/importer/test_ambiguous_input.py`.

@@ -27,4 +27,4 @@ Nine multinomial specifications of the real surveys, with 20,000 residents and s
 
 **Failed attempts.** Without the limit of the third layer's noise, the light factor doubled the errors of clean logits. Counting any excess of that layer over its noise widened one by 78% by chance.
 
-**Tests.** `tests/fit/test_hidden_tails.py`. `test_misspecified_logit_with_long_diaries_is_unbiased` shows the bias that remains.
+**Tests.** `tests/estimation/test_hidden_tails.py`. `test_misspecified_logit_with_long_diaries_is_unbiased` shows the bias that remains.

@@ -8,4 +8,4 @@ Found by an independent model tester.
 
 **Fix.** Only a file's new texts count.
 
-**Test.** `test_limit_on_texts_applies_to_each_file` in `tests/node/test_ambiguous_input.py`.
+**Test.** `test_limit_on_texts_applies_to_each_file` in `tests/importer/test_ambiguous_input.py`.

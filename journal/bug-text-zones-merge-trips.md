@@ -8,4 +8,4 @@ Found by an independent model tester, in an earlier fix.
 
 **Fix.** A numeric text keeps its spelling, except for a whole number's `.0`.
 
-**Test.** `test_texts_that_equal_one_number_are_different_trips` in `tests/node/test_trip_identity.py`.
+**Test.** `test_texts_that_equal_one_number_are_different_trips` in `tests/importer/test_trip_identity.py`.

@@ -8,4 +8,4 @@ Found by an independent model tester.
 
 **Fix.** A pattern checks the time first. It reads AM and PM and one-digit hours, and refuses the rest.
 
-**Test.** `test_ambiguous_time_is_refused` in `tests/node/test_ambiguous_input.py`, and the test after it.
+**Test.** `test_ambiguous_time_is_refused` in `tests/importer/test_ambiguous_input.py`, and the test after it.

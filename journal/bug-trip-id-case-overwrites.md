@@ -11,4 +11,4 @@ import, unless one source has both or the mapping lists the column under `text`.
 
 **Cost.** `t1` after `T1` is refused, and each such identifier is hashed up to four times for each part.
 
-**Test.** `test_identifier_in_another_letter_case_is_refused` in `tests/node/test_trip_identity.py`.
+**Test.** `test_identifier_in_another_letter_case_is_refused` in `tests/importer/test_trip_identity.py`.

@@ -13,5 +13,5 @@ older stores gain no duplicate.
 **Cost.** An older store recognizes only its own spelling, until that has been imported once more. Hashed identifiers
 take longer to import.
 
-**Test.** `test_respelled_identifier_corrects_and_removes_its_trip` in `tests/node/test_trip_identity.py`, and the two
+**Test.** `test_respelled_identifier_corrects_and_removes_its_trip` in `tests/importer/test_trip_identity.py`, and the two
 tests after it.

@@ -10,4 +10,4 @@ Found by an independent model tester, in an earlier fix.
 
 **Cost.** Other spellings of one instant are different identifiers.
 
-**Test.** `test_different_identifiers_are_different_trips` in `tests/node/test_trip_identity.py`.
+**Test.** `test_different_identifiers_are_different_trips` in `tests/importer/test_trip_identity.py`.

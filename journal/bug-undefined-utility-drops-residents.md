@@ -21,5 +21,5 @@ spoiled the whitening basis: with an optimum just inside the domain, 3 of 7 fits
 
 **Cost.** For those models, the log-likelihood gets half of its budget, so its noise is 1.4 times as large.
 
-**Tests.** `tests/fit/test_undefined_utilities.py`, and `test_candidate_with_an_undefined_utility_loses...` in
+**Tests.** `tests/estimation/test_undefined_utilities.py`, and `test_candidate_with_an_undefined_utility_loses...` in
 `tests/model/test_model_meaning.py`.

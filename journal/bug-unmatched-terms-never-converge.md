@@ -46,4 +46,4 @@ The map does not bend one inner parameter along another, and heavy tails slow th
 **Cost.** Up to 55% of the budget for the search, and up to 4% for the second test. Mild terms that converged before, such as `log(time + k * cost)`, took about 8 more steps,
 and had standard errors up to 15% larger, before the ordinary search was put first.
 
-**Test.** `tests/fit/test_curved_ridges.py`.
+**Test.** `tests/estimation/test_curved_ridges.py`.

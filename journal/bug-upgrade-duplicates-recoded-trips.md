@@ -14,4 +14,4 @@ of the same date and mode.
 **Cost.** A file that changes every dated row of all its residents still adds them.
 
 **Test.** `test_cell_that_is_read_differently_later_adds_no_trip` and
-`test_changed_dated_trip_without_an_identifier_is_refused` in `tests/node/test_trip_identity.py`.
+`test_changed_dated_trip_without_an_identifier_is_refused` in `tests/importer/test_trip_identity.py`.

@@ -12,7 +12,7 @@ passed because the likelihood is straight there: the scores' variance was 160 to
 
 **Cost.** One query of 0.25% to 1% for a fit with starts. At epsilon 1, noise discarded 1 of 6 right starts, which took 55 steps instead of 39.
 
-**Test.** `tests/fit/test_given_starts.py`.
+**Test.** `tests/estimation/test_given_starts.py`.
 
 ## Two faults of that fix
 

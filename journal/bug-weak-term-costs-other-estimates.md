@@ -46,7 +46,7 @@ Applied to every model, this failed three tests of the width of ordinary fits. A
 ## Steps toward a nest parameter of 0
 
 An independent model tester found that 27 of 99 fits of an ordinary nest of 0.3 failed at epsilon 8. The search arrived near 0.55, and the first Newton step overshot to the bound of 0.05.
-The curvature there is a thousand times larger, and the estimation seldom recovered. One round now lowers a nest's parameter by at most a third (`tests/fit/test_nest_steps.py`).
+The curvature there is a thousand times larger, and the estimation seldom recovered. One round now lowers a nest's parameter by at most a third (`tests/estimation/test_nest_steps.py`).
 On a cluster, 74 of 75 such fits converge; the cause of the other is unknown. In process, 200 of 200 do, against 23 of 36, and 23 of 64 with two nests on MTC, against 15. A weighted, filtered nest on London had converged at 0.21 for 0.65 in 1 of 160 fits, 7.3 standard errors off. Now the largest error of those is 1.7.
 
 Churn does not cause that nest's failures. Of 12 fits with 36,000 residents, 10 converged without it and 11 with it for weekdays, and 2 and 2 for work trips, which reach 91 of 100 with 80,000 residents.
@@ -69,4 +69,4 @@ and to over 0.5 in ordinary ones. The limit is 0.1, so `1 / (k - age)` converges
 
 **Still open.** From the default start, a bell curve converged to a trough at another age, 83 standard errors off, in 1 of 6 fits (`test_bell_curve_reaches_its_global_maximum`). It is a true local maximum, so no local test shows it.
 
-**Tests.** `tests/fit/test_partial_results.py`, `tests/fit/test_information.py`.
+**Tests.** `tests/estimation/test_partial_results.py`, `tests/estimation/test_information.py`.

@@ -44,4 +44,4 @@ With 8,000 residents of two trips at epsilon 1, the test refuses an estimated 3%
 
 **Result.** On seeds from 70,000, 298 of 300 converge, the largest error is 1.9 standard errors, and coverage is 96.0%.
 
-**Tests.** `tests/fit/test_data_scales.py`, and the ridges in `tests/fit/test_usable_parameters.py`.
+**Tests.** `tests/estimation/test_data_scales.py`, and the ridges in `tests/estimation/test_usable_parameters.py`.

@@ -9,4 +9,4 @@ Found by the project's developers.
 **Fix.** If a later matrix has the larger median and is 0 where the first shows a path, the import stops until it is
 listed first or `no_path` is set.
 
-**Test.** `test_zero_in_the_main_matrix_of_a_sum_is_not_taken_for_a_time` in `tests/node/test_ambiguous_input.py`.
+**Test.** `test_zero_in_the_main_matrix_of_a_sum_is_not_taken_for_a_time` in `tests/importer/test_ambiguous_input.py`.

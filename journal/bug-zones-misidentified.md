@@ -10,4 +10,4 @@ merged.
 **Fix.** Properties that disagree need `zone_id`. Only whole numbers are compared as numbers, and two spellings of one
 zone, or a lookup with a duplicate, stop the import.
 
-**Test.** `test_rival_zone_properties_need_a_choice` in `tests/node/test_ambiguous_input.py`, and the test after it.
+**Test.** `test_rival_zone_properties_need_a_choice` in `tests/importer/test_ambiguous_input.py`, and the test after it.

@@ -94,5 +94,5 @@ the hash of earlier releases is computed only if the store has hashes, and their
 
 ## Tests
 
-`tests/node/test_import_histories.py` applies 40 random imports, re-exports, corrections, removals, erasures and moves to a node and to a model of dictionaries, and compares them after each.
+`tests/importer/test_import_histories.py` applies 40 random imports, re-exports, corrections, removals, erasures and moves to a node and to a model of dictionaries, and compares them after each.
 Few numbers and values make different trips look the same. The suite runs 12 histories; 120 more passed once. `test_batches.py` runs the printed commands.

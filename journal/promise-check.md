@@ -452,7 +452,7 @@ records a second in pages, and `city` fits take 100 iterations, so that most of 
 ### The runs at 521024b and 42933ee
 
 **Neither had a violation.** Each is one 395 s `city` history on 20 fresh machines, with the same workload and fault plan.
-The second was made because 42933ee, the last change to the source, corrected `fit/separation.py` after the first.
+The second was made because 42933ee, the last change to the source, corrected `estimation/search/separation.py` after the first.
 Its figures are in [the summary](#summary-of-the-histories-up-to-74249d2).
 
 Of the 11 node hosts, two had round trips of 80 ms plus up to 40 ms and 0.5% loss, and one 150 ms plus up to 250 ms and 1%.

@@ -21,7 +21,7 @@ replaces its own program to rebuild the file. Rebuilding in place would have res
 ## Compiled kernels
 
 Numba's cache has no checksum, and is not synced. Catching errors at the load is not enough, because damaged machine code
-loads and then raises SIGILL. `model/compilation.py` keeps Numba's choice of directory and its serialization, and replaces
+loads and then raises SIGILL. `likelihood/compilation.py` keeps Numba's choice of directory and its serialization, and replaces
 its index and data files by one checksummed file. The price is a dependence on Numba's internal cache class.
 
 ## The client's sockets

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.workspace import open_workspace
 
 pytest.register_assert_rewrite("tests.cluster.harness")
 

@@ -8,37 +8,33 @@ import pytest
 
 ROOT = Path(__file__).parents[1]
 SOURCE = ROOT / "src" / "choiceledger"
-ESTIMATION = {"errors", "fixed_costs", "model", "privacy", "queries", "transactions"}
-ESTIMATION |= {"bounded_memory", "names"}
-LIBRARIES = ESTIMATION | {"dictionary", "fit", "analysis", "consensus", "transport", "ledger"}
-SERVERS = LIBRARIES | {"protocol", "peer_links", "runtime"}
+STATISTICS = {"errors", "base", "model", "likelihood", "privacy", "queries"}
+LIBRARIES = STATISTICS | {"dictionary", "estimation", "tasks", "consensus", "transport", "ledger"}
+SERVERS = LIBRARIES | {"protocol"}
 CLIENTS = LIBRARIES | {"api", "consortium"}
 ALLOWED_IMPORTS = {
     "errors": set(),
-    "bounded_memory": set(),
-    "fixed_costs": set(),
-    "names": set(),
-    "transactions": set(),
-    "model": {"errors", "fixed_costs", "names", "transactions"},
+    "base": {"errors"},
+    "model": {"errors", "base"},
+    "likelihood": {"errors", "base", "model"},
     "privacy": {"errors"},
     "consensus": {"errors"},
-    "queries": {"errors", "fixed_costs", "privacy"},
-    "dictionary": ESTIMATION,
-    "fit": ESTIMATION,
-    "analysis": ESTIMATION | {"dictionary", "fit"},
+    "queries": {"errors", "base", "privacy"},
+    "dictionary": STATISTICS,
+    "estimation": STATISTICS,
+    "tasks": STATISTICS | {"dictionary", "estimation"},
     "transport": {"errors", "consensus"},
-    "ledger": LIBRARIES - {"model", "fit", "analysis"},
+    "ledger": LIBRARIES - {"model", "likelihood", "estimation", "tasks"},
     "protocol": LIBRARIES,
-    "peer_links": LIBRARIES | {"protocol"},
-    "runtime": {"errors"},
     "api": LIBRARIES,
     "consortium": LIBRARIES,
     "operator": SERVERS | CLIENTS,
     "relay": SERVERS,
     "node": SERVERS,
+    "importer": SERVERS | {"node"},
     "client": CLIENTS,
-    "simulation": SERVERS | CLIENTS | {"client", "node"},
-    "cli": SERVERS | CLIENTS | {"client", "node", "operator", "relay", "simulation"},
+    "simulation": SERVERS | CLIENTS | {"client", "node", "importer"},
+    "cli": SERVERS | CLIENTS | {"client", "node", "importer", "operator", "relay", "simulation"},
 }
 
 
@@ -72,7 +68,9 @@ def test_imports_point_downward(component):
     assert imported - {component} <= ALLOWED_IMPORTS[component]
 
 
-@pytest.mark.parametrize("component", ["model", "dictionary", "fit", "analysis", "node"])
+@pytest.mark.parametrize(
+    "component", ["model", "likelihood", "dictionary", "estimation", "tasks", "node", "importer"]
+)
 def test_names_are_compared_only_through_their_keys(component):
     """A file's suffix is no name, and neither is a cell's text, which values.py parses."""
     paths = [path for path in SOURCE.glob(f"{component}/**/*.py") if path.name != "values.py"]

@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 from click.testing import CliRunner
 
-from choiceledger.cli.consortium import consortium_command
+from choiceledger.cli.administration.consortium import consortium_command
 from choiceledger.consensus.entries import Member
 from choiceledger.consensus.sqlite_storage import SqliteLogStorage
 from choiceledger.consortium import (

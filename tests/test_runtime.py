@@ -8,7 +8,7 @@ import pytest
 
 PROGRAM = """
 import asyncio, gc
-from choiceledger import runtime
+from choiceledger.base import runtime
 from choiceledger.errors import ChoiceLedgerError
 
 def fail(error):

@@ -29,17 +29,17 @@ import numpy as np
 from scipy import special, stats
 
 from benchmarks.accuracy.harness import InProcessNodes, run_job
-from choiceledger.fit.estimand import count_capped_residents
+from choiceledger.estimation.inference.estimand import count_capped_residents
+from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.ledger import entries
-from choiceledger.ledger.absences import is_small_consortium
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.pooled import fit_pooled
+from choiceledger.ledger.jobs.absences import is_small_consortium
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.node.presence import PresenceHistory
 from choiceledger.operator.queries.outages import OUTAGE_WAIT_MS
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.privacy.units import QUANTIZED_NORM
-from choiceledger.protocol import HEARTBEAT_INTERVAL_MS
+from choiceledger.protocol.messages import HEARTBEAT_INTERVAL_MS
 from choiceledger.queries.absence import REPLICATE_COUNT
 from choiceledger.queries.blocks import BlockVectors, apply_weighting
 from choiceledger.queries.node_weights import (
@@ -50,11 +50,16 @@ from choiceledger.queries.node_weights import (
 )
 from choiceledger.queries.records import Classification, FitTask, TableDefinition, TabulationTask
 from choiceledger.queries.silent_groups import find_silent_groups
-from choiceledger.simulation import absence
-from choiceledger.simulation.churn import MEAN_FROZEN_MS, STEP_MS, schedule_freezes
-from choiceledger.simulation.generating_model import Alternative, Coefficient, GeneratingModel, Term
-from choiceledger.simulation.populations import PopulationSpec, draw_layout
+from choiceledger.simulation.local.churn import MEAN_FROZEN_MS, STEP_MS, schedule_freezes
 from choiceledger.simulation.presence import PresenceModel
+from choiceledger.simulation.synthetic import absence
+from choiceledger.simulation.synthetic.generating_model import (
+    Alternative,
+    Coefficient,
+    GeneratingModel,
+    Term,
+)
+from choiceledger.simulation.synthetic.populations import PopulationSpec, draw_layout
 
 DIARY_COUNT = 2000
 # Name -> the population, and the probability that any node is frozen.

@@ -22,11 +22,11 @@ from benchmarks.accuracy.harness import InProcessNodes, run_job
 from benchmarks.cases import travellers
 from benchmarks.cases.travellers import MODES, Travellers
 from benchmarks.cases.winsorized_ratios import compute_winsorized_ratios
-from choiceledger.analysis.table_syntax import parse_segmentation, parse_table
 from choiceledger.client.reporting.formatting import format_table
-from choiceledger.model.diaries import Diaries
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.queries import records
 from choiceledger.queries.results import ResultRow, get_prefix
+from choiceledger.tasks.tabulate.table_syntax import parse_segmentation, parse_table
 
 POPULATION_SIZE = 100_000
 TABLES = (

@@ -16,11 +16,11 @@ import numpy as np
 from benchmarks.accuracy.analyses import Outcome, create_parser, fit_privately, format_coverage
 from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.accuracy.surveys import load_specification
-from choiceledger.analysis.table_syntax import parse_segmentation, parse_table
-from choiceledger.model.diaries import Diaries
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.queries import records
 from choiceledger.queries.results import ResultRow, get_prefix
+from choiceledger.tasks.tabulate.table_syntax import parse_segmentation, parse_table
 
 # By survey: the segments, a cost column, a column with a long tail, and candidate terms.
 SETTINGS = {

@@ -11,11 +11,11 @@ import click
 import numpy as np
 
 from benchmarks.cases.populations import CASES
-from choiceledger.model.likelihood import LikelihoodEvaluator
-from choiceledger.model.pooled import PooledResult, fit_pooled
+from choiceledger.estimation.pooled import PooledResult, fit_pooled
+from choiceledger.likelihood.kernel_evaluator import LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import CANDIDATE_COUNT
-from choiceledger.simulation.populations import generate_population
+from choiceledger.simulation.synthetic.populations import generate_population
 
 _OFFLINE_FRACTION = 0.03
 

@@ -20,9 +20,9 @@ from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.accuracy.surveys import select_diaries
 from benchmarks.cases.families import FAMILIES
 from benchmarks.cases.survey_corpus import SURVEYS
-from choiceledger.fit.convergence import INTERVAL_Z
-from choiceledger.fit.estimand import count_capped_residents
-from choiceledger.model.pooled import fit_pooled
+from choiceledger.estimation.inference.convergence import INTERVAL_Z
+from choiceledger.estimation.inference.estimand import count_capped_residents
+from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.queries.records import FitTask

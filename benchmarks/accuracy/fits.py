@@ -23,12 +23,11 @@ import numpy as np
 from benchmarks.accuracy.coverage import summarize_coverage
 from benchmarks.accuracy.harness import HarnessResult, InProcessNodes, run_job
 from benchmarks.cases.populations import CASES, MISSPECIFIED_MODELS
-from choiceledger.analysis.resident_vectors import warm_up
-from choiceledger.fit.convergence import INTERVAL_Z
-from choiceledger.model.pooled import fit_pooled
+from choiceledger.estimation.inference.convergence import INTERVAL_Z
+from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import FitTask
-from choiceledger.simulation.populations import (
+from choiceledger.simulation.synthetic.populations import (
     DEMO_PURPOSE,
     PopulationSpec,
     concatenate_diaries,
@@ -36,6 +35,7 @@ from choiceledger.simulation.populations import (
     generate_population,
     generate_residents,
 )
+from choiceledger.tasks.resident_vectors import warm_up
 
 
 @dataclass(frozen=True)

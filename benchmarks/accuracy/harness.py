@@ -13,10 +13,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.analysis.registry import create_planner, describe_task
-from choiceledger.analysis.resident_vectors import VectorSource, create_vector_source
-from choiceledger.fit.matrices import unpack_triangle
-from choiceledger.model.diaries import Diaries
+from choiceledger.estimation.measurement.matrices import unpack_triangle
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.privacy.clipping import sum_clipped_vectors
 from choiceledger.privacy.units import MAX_JOB_RHO_UNITS, QUANTIZED_NORM, RHO_UNIT
@@ -29,6 +27,8 @@ from choiceledger.queries.records import (
     Task,
 )
 from choiceledger.queries.step_rule import decide_step
+from choiceledger.tasks.registry import create_planner, describe_task
+from choiceledger.tasks.resident_vectors import VectorSource, create_vector_source
 
 NOISE_INFLATION = 1.3
 _CHUNK_WORD_COUNT = 2**19

@@ -19,9 +19,9 @@ import numpy as np
 
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.nonlinear_models import FORMS, UNMATCHED_CASES, create_case, draw_settings
-from choiceledger.analysis.resident_vectors import warm_up
 from choiceledger.queries.intervals import INTERVAL_Z, compute_interval
 from choiceledger.queries.records import FitTask
+from choiceledger.tasks.resident_vectors import warm_up
 
 
 def compute_intervals(result):

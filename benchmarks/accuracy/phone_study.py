@@ -18,8 +18,8 @@ import pandas as pd
 
 from benchmarks.cluster.local_clusters import time_command
 from choiceledger import ChoiceLedgerError, Client
-from choiceledger.simulation.populations import DEMO_PURPOSE, PRESETS, generate_population
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.workspace import open_workspace
+from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE, PRESETS, generate_population
 from examples.phone_study import study
 
 SPEC = PRESETS["phone"]

@@ -16,9 +16,9 @@ import numpy as np
 
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.random_models import generate_case
-from choiceledger.analysis.resident_vectors import warm_up
-from choiceledger.fit.convergence import INTERVAL_Z
+from choiceledger.estimation.inference.convergence import INTERVAL_Z
 from choiceledger.queries.records import FitTask
+from choiceledger.tasks.resident_vectors import warm_up
 
 
 def compute_z_scores(seed: int) -> np.ndarray | None:

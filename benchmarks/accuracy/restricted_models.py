@@ -12,9 +12,9 @@ import numpy as np
 import pandas as pd
 
 from benchmarks.cases.survey_corpus import SURVEYS
-from choiceledger.client.restrictions import restrict_estimate
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.pooled import fit_pooled
+from choiceledger.client.derived.restrictions import restrict_estimate
+from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 
 T_RATIO_EDGES = [0, 1, 1.96, 2.58, 3.29, 5, 10, np.inf]

@@ -15,10 +15,10 @@ import numpy as np
 
 from benchmarks.accuracy.fits import INTERVAL_Z
 from benchmarks.accuracy.harness import run_job
-from choiceledger.model.pooled import fit_pooled
+from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
 from choiceledger.queries.records import FitTask
-from choiceledger.simulation.populations import (
+from choiceledger.simulation.synthetic.populations import (
     PRESETS,
     concatenate_diaries,
     draw_layout,

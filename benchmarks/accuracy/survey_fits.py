@@ -21,8 +21,8 @@ from choiceledger.api.jobs import JobStatus
 from choiceledger.client.client import Client
 from choiceledger.client.reporting.tables import format_table
 from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE
-from choiceledger.simulation.processes import format_command
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.processes import format_command
+from choiceledger.simulation.local.workspace import open_workspace
 
 PURPOSE = "research"
 NODE_COUNT = 8

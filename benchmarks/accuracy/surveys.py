@@ -27,18 +27,18 @@ from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.accuracy.survey_fits import fit_on_cluster
 from benchmarks.cases.survey_corpus import SURVEYS
 from benchmarks.cases.survey_quadrature import Likelihood
-from choiceledger.analysis.registry import forecast_precision
-from choiceledger.client.ratios import RatioError, compute_ratio
-from choiceledger.fit.convergence import INTERVAL_Z
-from choiceledger.fit.estimand import count_capped_residents
-from choiceledger.fit.matrices import unpack_triangle
-from choiceledger.fit.tuning import TUNING, Tuning
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.likelihood import compile_kernels
-from choiceledger.model.pooled import fit_pooled
+from choiceledger.client.derived.ratios import RatioError, compute_ratio
+from choiceledger.estimation.inference.convergence import INTERVAL_Z
+from choiceledger.estimation.inference.estimand import count_capped_residents
+from choiceledger.estimation.measurement.matrices import unpack_triangle
+from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.estimation.tuning import TUNING, Tuning
+from choiceledger.likelihood.kernel_evaluator import compile_kernels
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.queries.records import FitTask
+from choiceledger.tasks.registry import forecast_precision
 
 GROSS_ERROR_Z = 5
 # Copies of one evaluated resident share their simulation error, which overstates it.

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import special
 
-from choiceledger.model.diaries import Diaries
+from choiceledger.model.data.diaries import Diaries
 
 Array = NDArray[np.float64]
 

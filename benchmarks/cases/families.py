@@ -10,7 +10,7 @@ import numpy as np
 from scipy.special import boxcox, logsumexp
 from scipy.stats import norm
 
-from choiceledger.model.diaries import Diaries
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 
 MODES = ("car", "bus", "rail", "walk")

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.special import boxcox, log_softmax, logsumexp
 
-from choiceledger.model.diaries import Diaries
+from choiceledger.model.data.diaries import Diaries
 
 MODES = ("car", "bus", "rail", "bike")
 _TYPICAL_MINUTES, _TYPICAL_INCOME = 15.0, 45_000.0

@@ -6,7 +6,7 @@ import numpy as np
 from scipy.special import logsumexp, ndtri
 from scipy.stats import qmc
 
-from choiceledger.model.diaries import Diaries
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import Model, parse_model
 
 _SIGNS = {"normal": 0, "lognormal": 1, "negative_lognormal": -1}

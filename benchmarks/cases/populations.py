@@ -5,15 +5,15 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.simulation.generating_model import (
+from choiceledger.simulation.synthetic.generating_model import (
     Alternative,
     Coefficient,
     Columns,
     GeneratingModel,
     Term,
 )
-from choiceledger.simulation.populations import PRESETS, PopulationSpec
-from choiceledger.simulation.travel_models import (
+from choiceledger.simulation.synthetic.populations import PRESETS, PopulationSpec
+from choiceledger.simulation.synthetic.travel_models import (
     CITY_MODEL,
     TOWN_MODEL,
     create_mode,

@@ -8,8 +8,8 @@ import itertools
 
 import numpy as np
 
-from choiceledger.model.design import build_design, build_terms
-from choiceledger.model.likelihood import Expansion
+from choiceledger.likelihood.kernel_evaluator import Expansion
+from choiceledger.model.data.design import build_design, build_terms
 
 GRID_RADIUS = 8.0
 

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from choiceledger.model.diaries import Diaries
+from choiceledger.model.data.diaries import Diaries
 
 
 @dataclass(frozen=True)

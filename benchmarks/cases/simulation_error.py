@@ -11,11 +11,11 @@ import pytest
 from benchmarks.cases.oracle import Problem, Taste
 from benchmarks.cases.quadrature import create_integrator, expand_by_quadrature
 from benchmarks.cases.surveys import DATA_DIRECTORY, SURVEY_OPTIMA
-from choiceledger.model.diaries import Diaries
+from choiceledger.likelihood.kernel_evaluator import MAX_DRAW_COUNT, Expansion, LikelihoodEvaluator
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.formulas import compute_sandwich_covariance
-from choiceledger.model.likelihood import MAX_DRAW_COUNT, Expansion, LikelihoodEvaluator
 from choiceledger.model.specification import Model, parse_model
-from choiceledger.simulation.populations import PRESETS, generate_population
+from choiceledger.simulation.synthetic.populations import PRESETS, generate_population
 
 RESIDENT_COUNT = 400_000
 # Calls alternate with a centre this many standard errors away, at RESIDENT_COUNT residents.

@@ -8,7 +8,7 @@ import pandas as pd
 import pytest
 
 from benchmarks.cases.survey_corpus import DATA_DIRECTORY
-from choiceledger.model.diaries import Diaries
+from choiceledger.model.data.diaries import Diaries
 
 _ELECTRICITY_ATTRIBUTES = ("pf", "cl", "loc", "wk", "tod", "seas")
 _SWISSMETRO_ALTERNATIVES = """

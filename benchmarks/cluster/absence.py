@@ -16,10 +16,10 @@ import pandas as pd
 from benchmarks.accuracy import absence
 from benchmarks.cluster.local_clusters import time_command
 from choiceledger.client.client import Client
-from choiceledger.simulation.absence import REGIONS
 from choiceledger.simulation.cluster import Cluster
-from choiceledger.simulation.populations import DEMO_PURPOSE, format_node_name
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.workspace import open_workspace
+from choiceledger.simulation.synthetic.absence import REGIONS
+from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE, format_node_name
 
 
 def write_population(directory, population, diaries):

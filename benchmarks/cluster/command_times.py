@@ -16,7 +16,7 @@ import click
 
 from benchmarks.cluster.local_clusters import time_command
 from choiceledger import Client
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.workspace import open_workspace
 
 ROW_FORMAT = "{:<14}{:<24}{:<24}{}"
 BUDGET = {"purpose": "planning", "epsilon": 0.3}

@@ -7,7 +7,7 @@ from pathlib import Path
 import click
 
 from choiceledger.client.client import Client
-from choiceledger.simulation.populations import DEMO_PURPOSE, PRESETS
+from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE, PRESETS
 
 JOB_COUNTS = (1, 2, 4)
 # A preset's allowances then fund all the fits, and the one that warms the nodes up.

@@ -11,9 +11,9 @@ import click
 from choiceledger.client.audit import export_ledger
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
-from choiceledger.fit.statistics import decode_statistic
+from choiceledger.estimation.measurement.statistics import decode_statistic
 from choiceledger.ledger import entries
-from choiceledger.ledger.export import ExportReader
+from choiceledger.ledger.audit.export import ExportReader
 from choiceledger.transport.identity import Role
 
 

@@ -17,9 +17,17 @@ from benchmarks.cluster.tracing import start_traced_processes
 from choiceledger.client.client import Client
 from choiceledger.consensus.entries import Member
 from choiceledger.simulation.cluster import Cluster, Workload, create_cluster
-from choiceledger.simulation.cluster_status import list_processes
-from choiceledger.simulation.launcher import publish_first_dictionary, start_agents, start_processes
-from choiceledger.simulation.populations import PRESETS, format_node_name, resize_population
+from choiceledger.simulation.local.cluster_status import list_processes
+from choiceledger.simulation.local.launcher import (
+    publish_first_dictionary,
+    start_agents,
+    start_processes,
+)
+from choiceledger.simulation.synthetic.populations import (
+    PRESETS,
+    format_node_name,
+    resize_population,
+)
 from choiceledger.transport.addresses import parse_address
 from choiceledger.transport.identity import Role
 
@@ -114,9 +122,9 @@ def start_nodes(
     directory, machine_index, machine_count, preset, seed, allowance_factor, is_traced, **sizes
 ):
     """Generate, import and start this machine's share of the nodes."""
-    from choiceledger.node.warm_up import preload_node
+    from choiceledger.node.scoring.warm_up import preload_node
     from choiceledger.simulation.population_files import import_nodes, read_population
-    from choiceledger.simulation.synth import write_population
+    from choiceledger.simulation.synthetic.synth import write_population
 
     cluster = Cluster.load(directory)
     spec = resize_population(PRESETS[preset], **sizes)

@@ -14,8 +14,8 @@ from benchmarks.cluster.local_clusters import (
 from benchmarks.cluster.timed_fit import time_audit
 from choiceledger.client.client import Client
 from choiceledger.consortium import LEDGER_FILE_NAME
-from choiceledger.simulation.populations import DEMO_PURPOSE, PRESETS
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.workspace import open_workspace
+from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE, PRESETS
 
 SAMPLE_COUNT = 10
 

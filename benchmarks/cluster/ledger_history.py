@@ -19,8 +19,8 @@ from choiceledger.operator.storage.caches import CacheFiles
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.queries.records import CANDIDATE_COUNT, Estimate, FitTask, QueryPlan
 from choiceledger.simulation.cluster import INSTITUTION
-from choiceledger.simulation.populations import DEMO_PURPOSE, PRESETS
 from choiceledger.simulation.resident_keys import derive_resident_seed
+from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE, PRESETS
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 

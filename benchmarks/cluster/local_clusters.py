@@ -6,8 +6,8 @@ import time
 from pathlib import Path
 
 from choiceledger.simulation.cluster import Workload, allocate_addresses, create_cluster
-from choiceledger.simulation.cluster_status import list_processes, wait_until_ready
-from choiceledger.simulation.processes import format_command
+from choiceledger.simulation.local.cluster_status import list_processes, wait_until_ready
+from choiceledger.simulation.local.processes import format_command
 from choiceledger.transport.identity import Role
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]

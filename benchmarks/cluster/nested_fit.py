@@ -13,10 +13,10 @@ import click
 
 from benchmarks.cluster.local_clusters import time_command
 from choiceledger import Client
-from choiceledger.simulation.generating_model import Coefficient
-from choiceledger.simulation.populations import DEMO_PURPOSE, PRESETS
-from choiceledger.simulation.synth import write_population
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.workspace import open_workspace
+from choiceledger.simulation.synthetic.generating_model import Coefficient
+from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE, PRESETS
+from choiceledger.simulation.synthetic.synth import write_population
 
 PLAIN = PRESETS["city"]
 NESTED_MODEL = replace(

@@ -25,13 +25,13 @@ from choiceledger.client.errors import UnavailableError
 from choiceledger.client.resident import ResidentClient
 from choiceledger.consensus.sqlite_storage import SqliteLogStorage
 from choiceledger.consortium import LEDGER_FILE_NAME
-from choiceledger.ledger.export import sign_head, write_export
+from choiceledger.ledger.audit.export import sign_head, write_export
 from choiceledger.ledger.snapshot import encode_snapshot
 from choiceledger.operator.storage.caches import ARCHIVE_FILE_NAME, SNAPSHOT_FILE_NAME
 from choiceledger.simulation.cluster import Workload, allocate_addresses, create_cluster
-from choiceledger.simulation.processes import format_command
+from choiceledger.simulation.local.processes import format_command
+from choiceledger.simulation.local.workspace import open_workspace
 from choiceledger.simulation.resident_keys import derive_resident_seed
-from choiceledger.simulation.workspace import open_workspace
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 

@@ -28,8 +28,8 @@ from choiceledger.ledger.snapshot import encode_snapshot
 from choiceledger.model.specification import parse_model
 from choiceledger.operator.storage.caches import ARCHIVE_FILE_NAME, SNAPSHOT_FILE_NAME
 from choiceledger.simulation.cluster import Cluster
-from choiceledger.simulation.populations import DEMO_PURPOSE, PRESETS
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.workspace import open_workspace
+from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE, PRESETS
 from choiceledger.transport.identity import Role
 
 OPERATOR_CORE_COUNT, NODE_CORE_COUNT, CLIENT_CORE_COUNT = 4, 6, 6

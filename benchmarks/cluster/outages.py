@@ -16,9 +16,9 @@ from benchmarks.accuracy import absence
 from benchmarks.cluster.absence import start_cluster
 from choiceledger.api import tasks
 from choiceledger.operator.queries.outages import OUTAGE_WAIT_MS
-from choiceledger.simulation.absence import REGIONS
-from choiceledger.simulation.churn import freeze_region
-from choiceledger.simulation.populations import DEMO_PURPOSE
+from choiceledger.simulation.local.churn import freeze_region
+from choiceledger.simulation.synthetic.absence import REGIONS
+from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE
 
 SMALL_REGION, _, LARGE_REGION = REGIONS
 SMALL_SHARE, LARGE_SHARE = 0.07, 1 / 3

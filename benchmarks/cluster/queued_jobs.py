@@ -10,8 +10,8 @@ from benchmarks.cluster.local_clusters import time_command
 from choiceledger.api.tasks import TabulationRequest
 from choiceledger.client.client import Client
 from choiceledger.consortium import Consortium
-from choiceledger.simulation.populations import DEMO_PURPOSE, PRESETS
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.workspace import open_workspace
+from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE, PRESETS
 from choiceledger.transport.identity import Role
 
 # A preset's allowances then fund every job.

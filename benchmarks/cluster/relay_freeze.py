@@ -11,13 +11,13 @@ import click
 
 from benchmarks.cluster.critical_path import read_steps
 from benchmarks.cluster.local_clusters import find_leader, find_processes, time_command
-from choiceledger.cli.local import local_command
+from choiceledger.cli.simulation.local import local_command
 from choiceledger.client.client import Client
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
 from choiceledger.simulation import cluster as cluster_module
-from choiceledger.simulation.populations import DEMO_PURPOSE
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.workspace import open_workspace
+from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE
 from choiceledger.transport.identity import Role
 
 RELAY_COUNT = 16

@@ -18,13 +18,13 @@ import numpy as np
 from benchmarks.cluster import local_clusters
 from benchmarks.cluster.latencies import summarize_milliseconds
 from benchmarks.cluster.scripted_nodes import SIGNING_RESIDENT_COUNT
+from choiceledger.base.runtime import run_process
 from choiceledger.client.client import Client
 from choiceledger.operator.process import run_operator
 from choiceledger.relay.process import run_relay
-from choiceledger.runtime import run_process
 from choiceledger.simulation.cluster import Cluster
-from choiceledger.simulation.populations import DEMO_PURPOSE, PRESETS
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.workspace import open_workspace
+from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE, PRESETS
 from choiceledger.transport.identity import Role
 
 REVOCATIONS_PER_SECOND = 30

@@ -17,12 +17,12 @@ import msgspec
 
 from choiceledger.consensus.entries import LogEntry, Membership
 from choiceledger.ledger import entries
-from choiceledger.ledger.history_copies import HistoryCopy, encode_history_copy
+from choiceledger.ledger.residents.history_copies import HistoryCopy, encode_history_copy
 from choiceledger.ledger.state import LedgerState
 from choiceledger.node.history_keeper import HistoryKeeper
 from choiceledger.operator.core import TICK_INTERVAL_MS
 from choiceledger.operator.queries.history_server import HistoryServer
-from choiceledger.protocol import encode_message
+from choiceledger.protocol.messages import encode_message
 
 _JOB_SECONDS = 120
 _REVOCATION_INTERVAL_MS = 3600

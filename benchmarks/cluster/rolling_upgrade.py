@@ -26,11 +26,11 @@ from choiceledger.client.connection import Connection
 from choiceledger.client.errors import UnavailableError
 from choiceledger.client.resident import ResidentClient
 from choiceledger.simulation.cluster import Cluster
+from choiceledger.simulation.local.processes import format_command, stop_processes
+from choiceledger.simulation.local.workspace import open_workspace
 from choiceledger.simulation.population_files import read_population
-from choiceledger.simulation.populations import DEMO_PURPOSE
-from choiceledger.simulation.processes import format_command, stop_processes
 from choiceledger.simulation.resident_keys import derive_resident_seed
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE
 
 
 def time_revocation(resident):

@@ -7,7 +7,7 @@ import numpy as np
 
 from benchmarks.accuracy.harness import InProcessNodes
 from choiceledger.ledger.entries import decode_entry
-from choiceledger.simulation.populations import PRESETS, generate_population
+from choiceledger.simulation.synthetic.populations import PRESETS, generate_population
 
 _SAMPLE = replace(PRESETS["metro"], resident_count=128, node_count=1, trip_count=2560)
 _CACHED_JOB_COUNT = 32

@@ -20,21 +20,21 @@ import numpy as np
 from nacl.signing import SigningKey
 
 from benchmarks.cluster.sample_scorer import SampleScorer
+from choiceledger.base.runtime import read_monotonic_ms, run_periodically, run_process
 from choiceledger.consortium import Consortium
 from choiceledger.dictionary.files import format_dictionary
 from choiceledger.model.specification import parse_model
 from choiceledger.node.core import TICK_INTERVAL_MS, NodeCore
-from choiceledger.node.store import StoredResident
+from choiceledger.node.store.diary_store import StoredResident
 from choiceledger.privacy.checksums import append_checksum
 from choiceledger.privacy.noise import compute_node_noise_scale
-from choiceledger.protocol import RelayToNode, encode_message
-from choiceledger.runtime import read_monotonic_ms, run_periodically, run_process
+from choiceledger.protocol.messages import RelayToNode, encode_message
 from choiceledger.simulation.cluster import Cluster
-from choiceledger.simulation.dictionaries import create_preset_dictionary
-from choiceledger.simulation.launcher import publish_first_dictionary
-from choiceledger.simulation.populations import DEMO_PURPOSE, PRESETS
+from choiceledger.simulation.local.launcher import publish_first_dictionary
 from choiceledger.simulation.presence import PresenceModel
 from choiceledger.simulation.resident_keys import derive_resident_seed
+from choiceledger.simulation.synthetic.dictionaries import create_preset_dictionary
+from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE, PRESETS
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 from choiceledger.transport.links import maintain_link

@@ -22,9 +22,9 @@ from benchmarks.cluster.local_clusters import find_processes, start_benchmark, t
 from benchmarks.cluster.timed_fit import time_audit, time_fit
 from choiceledger.simulation.cluster import Cluster
 from choiceledger.simulation.demo import OFFLINE_FRACTION, REVOCATIONS_PER_HOUR
-from choiceledger.simulation.populations import PRESETS, draw_layout, format_node_name
-from choiceledger.simulation.synth import write_population
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.workspace import open_workspace
+from choiceledger.simulation.synthetic.populations import PRESETS, draw_layout, format_node_name
+from choiceledger.simulation.synthetic.synth import write_population
 
 # The likelihood kernel is the only code that Numba compiles, for which perf names a map file.
 CATEGORY_PATTERNS = {

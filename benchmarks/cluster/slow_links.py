@@ -22,11 +22,11 @@ import click
 import numpy as np
 import uvloop
 
+from choiceledger.base.runtime import run_periodically
 from choiceledger.consensus.entries import Member
 from choiceledger.consortium import create_consortium
-from choiceledger.protocol import HEARTBEAT_INTERVAL_MS
-from choiceledger.runtime import run_periodically
-from choiceledger.simulation.link_profiles import LINK_PROFILES
+from choiceledger.protocol.messages import HEARTBEAT_INTERVAL_MS
+from choiceledger.simulation.local.link_profiles import LINK_PROFILES
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 from choiceledger.transport.links import maintain_link, serve_links

@@ -15,7 +15,7 @@ from pyroaring import BitMap
 from benchmarks.cluster.critical_path import read_exported_steps
 from benchmarks.cluster.tracing import MACHINE_NAME, get_trace_directory
 from choiceledger.ledger import entries
-from choiceledger.ledger.export import ExportReader
+from choiceledger.ledger.audit.export import ExportReader
 from choiceledger.simulation.cluster import Cluster
 from choiceledger.transport.identity import Role, read_identity
 

@@ -13,8 +13,8 @@ from choiceledger.client.audit import export_ledger
 from choiceledger.client.client import Client
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
-from choiceledger.ledger.audit import verify_export
-from choiceledger.simulation.populations import DEMO_PURPOSE, PRESETS
+from choiceledger.ledger.audit.verifier import verify_export
+from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE, PRESETS
 from choiceledger.transport.identity import Role
 
 

@@ -13,9 +13,9 @@ from pathlib import Path
 import click
 import psutil
 
+from choiceledger.base.runtime import run_process
 from choiceledger.ledger.entries import decode_entry
-from choiceledger.protocol import NodeAnswer, NodeQuery
-from choiceledger.runtime import run_process
+from choiceledger.protocol.messages import NodeAnswer, NodeQuery
 from choiceledger.simulation.cluster import Cluster
 from choiceledger.transport.identity import Role
 
@@ -60,9 +60,9 @@ def wrap_function(owner, name):
 
 
 def run_traced_node(cluster, name, record_event):
-    from choiceledger.node import padding
     from choiceledger.node.core import NodeCore
     from choiceledger.node.process import run_node
+    from choiceledger.node.scoring import padding
     from choiceledger.simulation.presence import PresenceModel
 
     query_indices = {}

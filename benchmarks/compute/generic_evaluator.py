@@ -15,11 +15,15 @@ import click
 import numpy as np
 
 from benchmarks.accuracy.surveys import load_specification, select_diaries
-from choiceledger.model.families.differences import compute_central_differences
-from choiceledger.model.families.likelihood import GenericLikelihood
-from choiceledger.model.likelihood import LikelihoodEvaluator
+from choiceledger.likelihood.generic.differences import compute_central_differences
+from choiceledger.likelihood.generic.evaluator import GenericLikelihood
+from choiceledger.likelihood.kernel_evaluator import LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
-from choiceledger.simulation.populations import PRESETS, generate_population, resize_population
+from choiceledger.simulation.synthetic.populations import (
+    PRESETS,
+    generate_population,
+    resize_population,
+)
 
 RESIDENT_COUNT = 200
 AXIS_COUNT = 7

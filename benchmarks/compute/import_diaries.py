@@ -34,8 +34,8 @@ def write_parts(directory: Path, preset: str, trip_count: int) -> None:
     """Write a population whose diary files are the parts of one node's trips."""
     import pyarrow.csv
 
-    from choiceledger.simulation.populations import PRESETS
-    from choiceledger.simulation.synth import write_population
+    from choiceledger.simulation.synthetic.populations import PRESETS
+    from choiceledger.simulation.synthetic.synth import write_population
 
     spec = replace(
         PRESETS[preset],

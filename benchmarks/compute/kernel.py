@@ -21,14 +21,19 @@ from pathlib import Path
 import numba
 import numpy as np
 
-from choiceledger.model.design import build_design, build_terms
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.kernel.arrays import Arena, allocate_array, create_arena, get_lane_pointer
-from choiceledger.model.kernel.probes import build_probes
-from choiceledger.model.kernel.simd import HAS_AVX512, LANE_COUNT
-from choiceledger.model.likelihood import LikelihoodEvaluator, count_newton_iterations
+from choiceledger.likelihood.kernel.arrays import (
+    Arena,
+    allocate_array,
+    create_arena,
+    get_lane_pointer,
+)
+from choiceledger.likelihood.kernel.probes import build_probes
+from choiceledger.likelihood.kernel.simd import HAS_AVX512, LANE_COUNT
+from choiceledger.likelihood.kernel_evaluator import LikelihoodEvaluator, count_newton_iterations
+from choiceledger.model.data.design import build_design, build_terms
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import Model, parse_model
-from choiceledger.simulation.populations import PRESETS, generate_population
+from choiceledger.simulation.synthetic.populations import PRESETS, generate_population
 
 RESIDENT_COUNT = 200
 TRIP_COUNT = 30_000

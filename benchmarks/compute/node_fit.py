@@ -21,15 +21,15 @@ import numpy as np
 
 from benchmarks.accuracy.harness import ResampledNodes, run_job
 from benchmarks.cases.populations import CASES
-from choiceledger.analysis.resident_vectors import create_vector_source
-from choiceledger.fit.statistics import decode_statistic
-from choiceledger.model.diaries import Diaries
-from choiceledger.node.capacity import compute_trip_capacity
+from choiceledger.estimation.measurement.statistics import decode_statistic
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.node.host import retain_freed_memory
-from choiceledger.node.padding import PaddedSource, PaddingContext
+from choiceledger.node.scoring.capacity import compute_trip_capacity
+from choiceledger.node.scoring.padding import PaddedSource, PaddingContext
 from choiceledger.privacy.noise import sample_noise
 from choiceledger.queries.records import FitTask, QueryPlan
-from choiceledger.simulation.populations import concatenate_diaries, generate_node
+from choiceledger.simulation.synthetic.populations import concatenate_diaries, generate_node
+from choiceledger.tasks.resident_vectors import create_vector_source
 
 SOURCE_NODE_COUNT = 40
 

@@ -16,8 +16,8 @@ from pathlib import Path
 
 import numpy as np
 
-from choiceledger.simulation.populations import PRESETS
-from choiceledger.simulation.synth import write_population
+from choiceledger.simulation.synthetic.populations import PRESETS
+from choiceledger.simulation.synthetic.synth import write_population
 
 
 def write_files(directory: Path, trip_count: int, file_count: int, process_count: int) -> None:

@@ -5,8 +5,8 @@ import re
 
 import numpy as np
 
-from choiceledger.fit.stencils import create_stencils
-from choiceledger.model.families import create_likelihood, uses_tuned_kernel
+from choiceledger.estimation.measurement.stencils import create_stencils
+from choiceledger.likelihood import create_likelihood, uses_tuned_kernel
 from choiceledger.model.specification import parse_model
 
 NOISE_INFLATION, OFFLINE_FRACTION = 1.3, 0.03

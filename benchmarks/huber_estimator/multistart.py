@@ -7,7 +7,7 @@ import numpy as np
 from benchmarks.cases.nonlinear_models import UNMATCHED_CASES
 from benchmarks.huber_estimator.cases import convert_epsilon_to_rho
 from benchmarks.huber_estimator.consortium import Consortium, Respondents
-from choiceledger.model.pooled import fit_pooled
+from choiceledger.estimation.pooled import fit_pooled
 from choiceledger.model.specification import parse_model
 
 CASE = UNMATCHED_CASES["bell_curve"]

@@ -14,7 +14,7 @@ import numpy as np
 from scipy.stats import foldnorm
 
 from benchmarks.huber_estimator.cases import SURVEY_NAMES, convert_epsilon_to_rho, load_case
-from choiceledger.model.likelihood import LikelihoodEvaluator
+from choiceledger.likelihood.kernel_evaluator import LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
 
 CLIPPED_FRACTIONS = (0, 0.0003, 0.001, 0.002, 0.003, 0.005, 0.01, 0.02, 0.03, 0.05, 0.1, 0.2, 0.4)

@@ -11,8 +11,8 @@ import time
 import click
 import numpy as np
 
-from choiceledger.model.design import build_design
-from choiceledger.model.diaries import Diaries
+from choiceledger.model.data.design import build_design
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import Model, parse_model
 
 TRIP_COUNT = 8000

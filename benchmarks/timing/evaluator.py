@@ -14,7 +14,7 @@ import numpy as np
 import pandas as pd
 
 from benchmarks.cases.families import FAMILIES
-from choiceledger.model.families.likelihood import GenericLikelihood
+from choiceledger.likelihood.generic.evaluator import GenericLikelihood
 from choiceledger.model.prediction import ChoicePredictor
 
 TRIP_COUNTS = np.tile([4, 16, 32, 128], 32)

@@ -26,8 +26,8 @@ import psutil
 from benchmarks.timing import cases as timing_cases
 from choiceledger import Client
 from choiceledger.client.errors import JobEndedError
-from choiceledger.simulation.processes import format_command
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.processes import format_command
+from choiceledger.simulation.local.workspace import open_workspace
 
 _NODE_NAME = "target"
 _MAPPING_PATH = "population/mapping.toml"

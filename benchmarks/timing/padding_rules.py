@@ -22,12 +22,16 @@ import numpy as np
 from scipy.stats import ks_2samp
 
 from benchmarks.accuracy.harness import run_job
-from choiceledger.analysis.resident_vectors import create_vector_source
-from choiceledger.node import padding
-from choiceledger.node.capacity import compute_trip_capacity
-from choiceledger.node.warm_up import preload_node
+from choiceledger.node.scoring import padding
+from choiceledger.node.scoring.capacity import compute_trip_capacity
+from choiceledger.node.scoring.warm_up import preload_node
 from choiceledger.queries.records import FitTask
-from choiceledger.simulation.populations import PRESETS, concatenate_diaries, generate_node
+from choiceledger.simulation.synthetic.populations import (
+    PRESETS,
+    concatenate_diaries,
+    generate_node,
+)
+from choiceledger.tasks.resident_vectors import create_vector_source
 
 CONTEXT = multiprocessing.get_context("spawn")
 ROUND_COUNT = 20

@@ -9,11 +9,11 @@ from nacl.signing import SigningKey
 from benchmarks.cases.ledger_sums import create_masked_sum, create_released_sums
 from choiceledger.consensus.entries import GENESIS_PREVIOUS_HASH, Membership, create_entry
 from choiceledger.ledger import entries
+from choiceledger.ledger.audit.export import sign_head, write_export
 from choiceledger.ledger.cohorts import (
     compute_session_digest,
     encode_indices,
 )
-from choiceledger.ledger.export import sign_head, write_export
 from choiceledger.ledger.state import LedgerState
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.queries.records import Estimate, FitTask, Move, QueryPlan

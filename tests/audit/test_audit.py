@@ -9,11 +9,11 @@ from pyroaring import BitMap
 
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
-from choiceledger.ledger.audit import Replay, verify_export
+from choiceledger.ledger.audit.export import AuditError, ExportReader, sign_head, write_export
+from choiceledger.ledger.audit.query_history import list_queries
+from choiceledger.ledger.audit.state_digest import compute_state_digest
+from choiceledger.ledger.audit.verifier import Replay, verify_export
 from choiceledger.ledger.cohorts import encode_indices
-from choiceledger.ledger.export import AuditError, ExportReader, sign_head, write_export
-from choiceledger.ledger.query_history import list_queries
-from choiceledger.ledger.state_digest import compute_state_digest
 from choiceledger.queries.records import MAX_WORD_COUNT, QueryPlan
 from choiceledger.transport.identity import Role
 from tests.audit.ledger_builder import JOB_ID, LedgerBuilder, chain_entries, export_log

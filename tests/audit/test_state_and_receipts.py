@@ -9,10 +9,10 @@ from choiceledger.api.receipts import ReceiptError
 from choiceledger.api.residents import Confirmation
 from choiceledger.client.receipt_audit import audit_receipt
 from choiceledger.ledger import entries
-from choiceledger.ledger.audit import verify_export
-from choiceledger.ledger.export import AuditError, sign_head, write_export
+from choiceledger.ledger.audit.export import AuditError, sign_head, write_export
+from choiceledger.ledger.audit.state_digest import compute_state_digest
+from choiceledger.ledger.audit.verifier import verify_export
 from choiceledger.ledger.snapshot import decode_snapshot, encode_snapshot
-from choiceledger.ledger.state_digest import compute_state_digest
 from tests.audit.ledger_builder import LedgerBuilder, export_log, get_resident_key
 from tests.ledger.harness import Ledger
 

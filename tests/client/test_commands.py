@@ -9,7 +9,7 @@ from choiceledger.api.tasks import CalibrationRequest
 from choiceledger.client.errors import ApiError
 from choiceledger.consensus.entries import Member
 from choiceledger.consortium import Consortium, create_consortium
-from choiceledger.operator.http.admin_routes import find_similar_names
+from choiceledger.operator.http.routes.admin_routes import find_similar_names
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 from tests.cluster.harness import get_error_line, run_command, wait_until

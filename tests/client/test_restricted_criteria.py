@@ -8,8 +8,8 @@ from scipy import special
 from benchmarks.accuracy.harness import run_job
 from benchmarks.cases.clustered_logit import fit_logit, format_model_text, generate_panel
 from choiceledger.client.results import FitResult
-from choiceledger.fit.matrices import unpack_triangle
-from choiceledger.operator.http.job_documents import create_quadratic_details
+from choiceledger.estimation.measurement.matrices import unpack_triangle
+from choiceledger.operator.http.documents.job_documents import create_quadratic_details
 from choiceledger.queries.records import FitTask
 from tests.client.documents import create_details
 

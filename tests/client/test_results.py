@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 
 from choiceledger.api.jobs import Statistic
+from choiceledger.client.derived.ratios import RatioError
 from choiceledger.client.errors import JobError
-from choiceledger.client.ratios import RatioError
 from tests.client.documents import (
     CORRELATED_MOMENTS,
     LOGNORMAL,

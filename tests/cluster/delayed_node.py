@@ -4,8 +4,8 @@ import sys
 import time
 from pathlib import Path
 
+from choiceledger.base.runtime import run_process
 from choiceledger.node import process
-from choiceledger.runtime import run_process
 
 
 def main(directory, flag_path):

@@ -26,8 +26,8 @@ from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
 from choiceledger.client.errors import UnavailableError
 from choiceledger.client.resident import ResidentClient
+from choiceledger.simulation.local.workspace import open_workspace
 from choiceledger.simulation.resident_keys import derive_resident_seed
-from choiceledger.simulation.workspace import open_workspace
 from choiceledger.transport.addresses import parse_address
 from choiceledger.transport.credentials import Credentials
 from tests.cluster.harness import RunningCluster, wait_until

@@ -20,7 +20,7 @@ from choiceledger.client.connection import Connection
 from choiceledger.client.errors import UnavailableError
 from choiceledger.client.resident import ResidentClient
 from choiceledger.simulation.cluster import Cluster
-from choiceledger.simulation.processes import format_command, get_state
+from choiceledger.simulation.local.processes import format_command, get_state
 from choiceledger.simulation.resident_keys import derive_resident_seed
 from tests.cluster.population import PURPOSE
 

@@ -3,8 +3,8 @@
 import sys
 from pathlib import Path
 
+from choiceledger.base.runtime import run_process
 from choiceledger.node.process import run_node
-from choiceledger.runtime import run_process
 from choiceledger.transport.links import _TlsLink
 
 

@@ -14,9 +14,9 @@ from choiceledger.client.connection import Connection
 from choiceledger.client.errors import ApiError
 from choiceledger.consensus.sqlite_storage import SqliteLogStorage
 from choiceledger.consortium import LEDGER_FILE_NAME
-from choiceledger.operator.http import admin_routes, audit_routes
+from choiceledger.operator.http.routes import admin_routes, audit_routes
 from choiceledger.simulation.cluster import reserve_addresses
-from choiceledger.simulation.processes import format_command
+from choiceledger.simulation.local.processes import format_command
 from choiceledger.transport.identity import Role
 from tests.cluster.harness import get_error_line, wait_until
 from tests.cluster.population import NODE_COUNT, RESIDENT_COUNT, write_small_population

@@ -13,7 +13,7 @@ from choiceledger.consensus.entries import Member
 from choiceledger.consortium import create_consortium
 from choiceledger.operator.storage.backup import BackupError, back_up_ledger, restore_ledger
 from choiceledger.simulation.cluster import reserve_addresses
-from choiceledger.simulation.processes import format_command
+from choiceledger.simulation.local.processes import format_command
 from choiceledger.transport.identity import Role
 from tests.cluster.harness import get_error_line, run_command, wait_until
 from tests.cluster.population import RESIDENT_COUNT

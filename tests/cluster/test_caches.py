@@ -17,8 +17,8 @@ from choiceledger.ledger.snapshot import encode_snapshot
 from choiceledger.operator.storage.caches import ARCHIVE_FILE_NAME, SNAPSHOT_FILE_NAME
 from choiceledger.operator.storage.snapshot_transfer import TRANSFER_LAG_ENTRY_COUNT
 from choiceledger.simulation.cluster import Workload, allocate_addresses, create_cluster
+from choiceledger.simulation.local.workspace import open_workspace
 from choiceledger.simulation.resident_keys import derive_resident_seed
-from choiceledger.simulation.workspace import open_workspace
 from choiceledger.transport.identity import Role
 from tests.cluster.harness import TIMEOUT_SECONDS, wait_until
 

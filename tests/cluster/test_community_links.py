@@ -7,14 +7,14 @@ import sys
 import numpy as np
 import pytest
 
-from choiceledger.simulation.churn import schedule_freezes
-from choiceledger.simulation.link_profiles import (
+from choiceledger.simulation.local.churn import schedule_freezes
+from choiceledger.simulation.local.link_profiles import (
     LINK_PROFILES,
     LinkClass,
     LinkDirection,
     choose_link_class,
 )
-from choiceledger.simulation.processes import get_state
+from choiceledger.simulation.local.processes import get_state
 from tests.cluster.harness import wait_until
 from tests.cluster.population import write_small_population
 from tests.cluster.test_node_faults import replace_node

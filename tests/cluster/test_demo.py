@@ -6,7 +6,7 @@ import subprocess
 import psutil
 import pytest
 
-from choiceledger.simulation.processes import format_command
+from choiceledger.simulation.local.processes import format_command
 from tests.cluster.harness import run_command, wait_until
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from choiceledger.client.errors import ApiError
 from choiceledger.ledger import entries
-from choiceledger.ledger.audit import Replay
+from choiceledger.ledger.audit.verifier import Replay
 from tests.cluster.harness import get_error_line, wait_until
 from tests.dictionary.samples import MODEL_TEXT, TRUE_VALUES, generate_trips
 

@@ -3,10 +3,10 @@
 import pandas as pd
 import pytest
 
-from choiceledger.analysis.minimum_count import can_confirm_cohort
 from choiceledger.client.errors import JobEndedError
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
 from choiceledger.queries.records import JobContext
+from choiceledger.tasks.common.minimum_count import can_confirm_cohort
 from tests.cluster.population import MODEL_TEXT, PURPOSE, write_small_population
 
 BUDGET = {"purpose": PURPOSE, "epsilon": 200.0}

@@ -7,7 +7,7 @@ import pytest
 
 from choiceledger.client.client import Client
 from choiceledger.client.errors import UnavailableError
-from choiceledger.node.store import DiaryStore
+from choiceledger.node.store.diary_store import DiaryStore
 from tests.cluster.harness import get_error_line, wait_until
 from tests.cluster.population import RESIDENT_COUNT, TRUE_VALUES
 

@@ -12,8 +12,8 @@ import aiohttp
 import pytest
 from nacl.signing import SigningKey
 
-from choiceledger.node.importer import import_diaries
-from choiceledger.node.residents import ResidentRow
+from choiceledger.importer.operations import import_diaries
+from choiceledger.node.store.residents import ResidentRow
 from choiceledger.simulation.resident_keys import derive_resident_seed
 from choiceledger.transport.credentials import Credentials
 from tests.cluster import handshake_flood

@@ -3,7 +3,7 @@
 import pytest
 
 from choiceledger.client.client import Client
-from choiceledger.ledger.audit import Replay
+from choiceledger.ledger.audit.verifier import Replay
 from choiceledger.ledger.entries import QueryOpened
 from choiceledger.simulation.cluster import INSTITUTION
 from tests.cluster.harness import get_error_line, wait_until

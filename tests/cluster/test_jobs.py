@@ -8,7 +8,7 @@ import pytest
 from choiceledger.api.tasks import TabulationRequest
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
-from choiceledger.simulation.processes import format_command
+from choiceledger.simulation.local.processes import format_command
 from tests.cluster.harness import get_error_line, wait_until
 from tests.cluster.population import (
     DEFAULT_ALLOWANCE,

@@ -15,11 +15,11 @@ import pandas as pd
 import pytest
 from nacl.public import PrivateKey
 
+from choiceledger.importer.operations import import_diaries
+from choiceledger.importer.readers.mapping import DiaryMapping
 from choiceledger.ledger import entries
-from choiceledger.ledger.audit import Replay
-from choiceledger.node.importer import import_diaries
-from choiceledger.node.inputs.mapping import DiaryMapping
-from choiceledger.operator.http import status_routes
+from choiceledger.ledger.audit.verifier import Replay
+from choiceledger.operator.http.routes import status_routes
 from choiceledger.operator.queries.rounds import derive_word_format
 from choiceledger.operator.storage.files import KeyFile
 from choiceledger.privacy.masks import open_session_keys, sum_masks

@@ -9,8 +9,8 @@ import psutil
 import pytest
 
 from choiceledger.simulation.cluster import AGENT_NAME, allocate_addresses
-from choiceledger.simulation.processes import get_state
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.processes import get_state
+from choiceledger.simulation.local.workspace import open_workspace
 from tests.cluster.harness import get_error_line, run_command, wait_until
 from tests.cluster.population import (
     PURPOSE,

@@ -9,8 +9,8 @@ import pytest
 
 from choiceledger.client.administration import Administrator
 from choiceledger.client.config import load_config
-from choiceledger.node.versions import list_retained_stores
-from choiceledger.simulation.processes import format_command
+from choiceledger.node.store.versions import list_retained_stores
+from choiceledger.simulation.local.processes import format_command
 from tests.cluster.harness import get_error_line, wait_until
 from tests.cluster.population import PURPOSE, write_small_population
 from tests.history.export import read_export

@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 
 import choiceledger
-from choiceledger.simulation.cluster_status import wait_until_ready
-from choiceledger.simulation.processes import format_command
+from choiceledger.simulation.local.cluster_status import wait_until_ready
+from choiceledger.simulation.local.processes import format_command
 from tests.cluster.harness import TIMEOUT_SECONDS, wait_until
 from tests.cluster.population import RESIDENT_COUNT, write_small_population
 

@@ -2,11 +2,11 @@
 
 import shutil
 
-from choiceledger.node.importer import erase_diary, import_diaries
-from choiceledger.node.residents import ResidentRow
-from choiceledger.node.store import DiaryStore
-from choiceledger.node.store_file import HEADER_SIZE
-from choiceledger.node.store_records import StoreRecords
+from choiceledger.importer.operations import erase_diary, import_diaries
+from choiceledger.node.store.diary_store import DiaryStore
+from choiceledger.node.store.residents import ResidentRow
+from choiceledger.node.store.store_file import HEADER_SIZE
+from choiceledger.node.store.store_records import StoreRecords
 from tests.cluster.harness import get_error_line, wait_until
 from tests.cluster.population import RESIDENT_COUNT
 

@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from choiceledger.operator.source_digest import DIGEST_VARIABLE, REPLACED_EXIT_CODE
-from choiceledger.simulation.processes import get_state
+from choiceledger.simulation.local.processes import get_state
 from tests.cluster.harness import wait_until
 
 OPERATOR_NAMES = ("operator-0", "operator-1", "operator-2")

@@ -3,7 +3,7 @@
 import sys
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.audit import Replay
+from choiceledger.ledger.audit.verifier import Replay
 from tests.cluster.harness import wait_until
 from tests.cluster.test_faults import assert_steps_are_kept
 from tests.cluster.test_node_faults import replace_node

@@ -3,7 +3,7 @@
 import base64
 import shutil
 
-from choiceledger.ledger.history_copies import HISTORY_FILE_NAME
+from choiceledger.ledger.residents.history_copies import HISTORY_FILE_NAME
 from choiceledger.operator.storage.backup import back_up_ledger, restore_ledger
 from choiceledger.operator.storage.surviving_disks import read_histories
 from tests.cluster.harness import get_error_line, wait_until

@@ -16,13 +16,13 @@ from msgspec.structs import replace
 
 from choiceledger.ledger.entries import CohortSealed, StepCommitted
 from choiceledger.node import core as node_core
-from choiceledger.node import padding
+from choiceledger.node.scoring import padding
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.messages import ShareReply
 from choiceledger.operator.queries import planners, rounds, unmasking
 from choiceledger.operator.workers import masking
 from choiceledger.privacy import clipping, masks
-from choiceledger.protocol import NodeAnswer, PartialSum
+from choiceledger.protocol.messages import NodeAnswer, PartialSum
 from choiceledger.relay import aggregation
 from choiceledger.relay.core import RelayCore
 from tests.deterministic.noise_checker import NoiseChecker

@@ -13,8 +13,8 @@ from nacl.signing import SigningKey
 from numpy.typing import NDArray
 
 from choiceledger.ledger import entries
-from choiceledger.node.store import StoredResident
-from choiceledger.node.store_file import Holdings
+from choiceledger.node.store.diary_store import StoredResident
+from choiceledger.node.store.store_file import Holdings
 from choiceledger.privacy.accounting import DEFAULT_DELTA
 from choiceledger.privacy.units import QUANTIZED_NORM
 from choiceledger.queries.records import Estimate, FitTask, JobContext, Move, QueryPlan, StepResult

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.jobs.records import JobState
 from choiceledger.queries.records import FitTask
 from tests.deterministic import fixtures
 from tests.deterministic.bit_flips import SITES, arm_flips

@@ -3,7 +3,7 @@
 import functools
 from typing import TYPE_CHECKING
 
-from choiceledger.ledger.archive import JobArchive
+from choiceledger.ledger.jobs.archive import JobArchive
 from choiceledger.operator.http.messages import LedgerPosition
 from choiceledger.operator.http.read_replica import ReadReplica
 from choiceledger.operator.http.read_rounds import ReadCallback, ReadRounds

@@ -8,16 +8,16 @@ import msgspec
 import numpy as np
 from nacl.public import PrivateKey
 
-from choiceledger import protocol
 from choiceledger.consensus.entries import Member
 from choiceledger.consensus.messages import Message
-from choiceledger.ledger.archive import JobArchive
+from choiceledger.ledger.jobs.archive import JobArchive
 from choiceledger.ledger.snapshot import decode_snapshot, encode_snapshot
 from choiceledger.operator.core import OperatorCore, OperatorEnvironment
 from choiceledger.operator.keys import EpochKey
 from choiceledger.operator.messages import MembershipChange, PeerMessage, ShareReply
 from choiceledger.operator.workers.messages import WorkerKind
 from choiceledger.privacy.masks import open_session_keys, sum_masks
+from choiceledger.protocol import messages as protocol
 from tests.deterministic import fixtures
 from tests.deterministic.cluster import ReplicaProcess
 from tests.deterministic.disk import DiskImage

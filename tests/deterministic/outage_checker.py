@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from pyroaring import BitMap
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs import Step
+from choiceledger.ledger.jobs.records import Step
 from choiceledger.ledger.state import LedgerState
 from tests.deterministic.consent_model import ConsentModel
 from tests.deterministic.scheduler import require

@@ -11,12 +11,13 @@ from choiceledger.consensus.leadership import Leadership
 from choiceledger.consensus.messages import ReadReply
 from choiceledger.consensus.recovery import Recovery
 from choiceledger.consensus.state import ReplicaState
-from choiceledger.ledger import funding, query_table
 from choiceledger.ledger.cohorts import compute_session_digest
-from choiceledger.ledger.consent import ConsentTable
 from choiceledger.ledger.entries import CohortSealed, decode_entry
-from choiceledger.ledger.jobs import Job, JobState, Query, Seal
-from choiceledger.ledger.query_table import QueryTable
+from choiceledger.ledger.jobs import query_table
+from choiceledger.ledger.jobs.query_table import QueryTable
+from choiceledger.ledger.jobs.records import Job, JobState, Query, Seal
+from choiceledger.ledger.residents import funding
+from choiceledger.ledger.residents.consent import ConsentTable
 from choiceledger.node.sync import DiaryVersion, Readiness
 from choiceledger.operator.commands import CommandRouter
 from choiceledger.operator.peers import PeerMonitor

@@ -7,7 +7,7 @@ from collections.abc import Callable
 import msgspec
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs import Job
+from choiceledger.ledger.jobs.records import Job
 from choiceledger.ledger.outcomes import ErrorCode, Outcome
 from choiceledger.operator.messages import ArchiveReply, Command, PeerHeartbeat, SnapshotRequest
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units

@@ -9,12 +9,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger import protocol
 from choiceledger.ledger.checkpoints import Checkpoint
-from choiceledger.ledger.history_copies import decode_history_copy, encode_history_copy
+from choiceledger.ledger.residents.history_copies import decode_history_copy, encode_history_copy
 from choiceledger.node import core as node_core
-from choiceledger.node.padding import sum_vectors_with_checksum
-from choiceledger.node.scoring import Scorer, ScoringTask
+from choiceledger.node.scoring.padding import sum_vectors_with_checksum
+from choiceledger.node.scoring.scorer import Scorer, ScoringTask
+from choiceledger.protocol import messages as protocol
 from choiceledger.relay.core import RelayCore
 from tests.deterministic import fixtures
 from tests.deterministic.operator_process import OperatorProcess

@@ -7,7 +7,7 @@ import msgspec
 from pyroaring import BitMap
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.jobs.records import JobState
 from choiceledger.ledger.outcomes import ErrorCode, Outcome
 from choiceledger.operator.commands import COMMAND_TIMEOUT_MS
 from choiceledger.operator.messages import Command

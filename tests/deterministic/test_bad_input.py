@@ -5,10 +5,10 @@ import numpy as np
 import pytest
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.jobs.records import JobState
 from choiceledger.ledger.outcomes import ErrorCode
-from choiceledger.node.store import StoredResident
-from choiceledger.protocol import SyncReply, SyncRequest
+from choiceledger.node.store.diary_store import StoredResident
+from choiceledger.protocol.messages import SyncReply, SyncRequest
 from tests.deterministic import fixtures
 from tests.deterministic.scheduler import InvariantError
 from tests.deterministic.test_scenarios import start_system, submit_job

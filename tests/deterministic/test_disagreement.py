@@ -4,7 +4,7 @@ import pytest
 
 from choiceledger.consensus.leases import MINORITY_DELAY_MS
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.jobs.records import JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.operator.divergence import StateDivergedError
 from choiceledger.operator.messages import MembershipChange

@@ -3,8 +3,8 @@
 import pytest
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.job_table import ABANDONED_QUERY_BURST_COUNT
-from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.jobs.job_table import ABANDONED_QUERY_BURST_COUNT
+from choiceledger.ledger.jobs.records import JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.operator.messages import ArchiveReply, SnapshotReply
 from tests.deterministic import fixtures

@@ -3,8 +3,8 @@
 import pytest
 
 from choiceledger.ledger.entries import QueryAbandoned
-from choiceledger.ledger.jobs import JobState
-from choiceledger.protocol import QUERY_VERSION
+from choiceledger.ledger.jobs.records import JobState
+from choiceledger.protocol.messages import QUERY_VERSION
 from tests.deterministic.test_scenarios import start_system, submit_job, wait_until_finished
 
 

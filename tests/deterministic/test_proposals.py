@@ -5,9 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs import JobState
-from choiceledger.node.store import StoredResident
-from choiceledger.protocol import PartialSum, SyncReply, SyncRequest
+from choiceledger.ledger.jobs.records import JobState
+from choiceledger.node.store.diary_store import StoredResident
+from choiceledger.protocol.messages import PartialSum, SyncReply, SyncRequest
 from choiceledger.queries.records import MAX_WORD_COUNT
 from choiceledger.transport.links import MAX_FRAME_BYTES
 from tests.deterministic import fixtures, promise_checker

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs import Job
+from choiceledger.ledger.jobs.records import Job
 from choiceledger.privacy import word_packing
 from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
 from tests.deterministic.planted_bugs import keep_queries_after_rejected_move

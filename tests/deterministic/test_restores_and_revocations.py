@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.jobs.records import JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.operator.messages import MembershipChange, RevocationNotice, SnapshotRequest
 from tests.deterministic.cluster import create_member

@@ -8,11 +8,11 @@ import pytest
 
 from choiceledger.consensus.messages import Message, VoteRequest
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs import Job, JobState
+from choiceledger.ledger.jobs.records import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.operator.messages import ShareReply
 from choiceledger.privacy.checksums import get_weights
-from choiceledger.protocol import (
+from choiceledger.protocol.messages import (
     NodeAnswer,
     NodeQuery,
     PartialSum,

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from choiceledger.ledger import entries, formats
-from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.jobs.records import JobState
 from choiceledger.operator import commands, core, peers
 from choiceledger.operator.messages import ForwardedCommand, PeerHeartbeat
 from choiceledger.operator.queries import planners

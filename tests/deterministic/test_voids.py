@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from choiceledger.consensus.messages import Message
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.jobs.records import JobState
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
 from choiceledger.operator.keys import KeyKeeper
 from choiceledger.operator.messages import MembershipChange, ShareReply, ShareRequest

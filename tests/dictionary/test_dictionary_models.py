@@ -3,8 +3,8 @@ import pytest
 
 from choiceledger.dictionary.constraints import apply_constraints
 from choiceledger.dictionary.models import resolve_model, select_constraints
-from choiceledger.model.design import build_design
-from choiceledger.model.diaries import Diaries
+from choiceledger.model.data.design import build_design
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.errors import ModelError
 from choiceledger.model.specification import parse_model
 from tests.dictionary.samples import DICTIONARY, MODEL_TEXT

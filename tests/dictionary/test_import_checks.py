@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from choiceledger.dictionary.records import ColumnDefinition
 from choiceledger.dictionary.violations import describe_violations
-from choiceledger.node.inputs.errors import InputError
-from choiceledger.node.inputs.values import widen_floats
+from choiceledger.importer.errors import InputError
+from choiceledger.importer.readers.values import widen_floats
 from tests.dictionary.samples import DICTIONARY, generate_trips
 from tests.node.hosts import APPEND, MERGE, Host
 

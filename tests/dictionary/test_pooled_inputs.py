@@ -5,12 +5,12 @@ from msgspec.structs import replace
 from choiceledger.dictionary.files import format_dictionary
 from choiceledger.dictionary.models import check_expression
 from choiceledger.errors import ChoiceLedgerError
+from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.importer.pooled_inputs import read_pooled_inputs
+from choiceledger.importer.settings import create_settings
+from choiceledger.importer.tables import profile_file, read_table
+from choiceledger.importer.validation.drafting import draft_dictionary
 from choiceledger.model.expressions import parse_data_expression
-from choiceledger.model.pooled import fit_pooled
-from choiceledger.node.inputs.drafting import draft_dictionary
-from choiceledger.node.inputs.settings import create_settings
-from choiceledger.node.pooled_inputs import read_pooled_inputs
-from choiceledger.node.tables import profile_file, read_table
 from tests.dictionary.samples import DICTIONARY_TEXT, MODEL_TEXT, TRUE_VALUES, generate_trips
 
 FILE_COUNT = 5

@@ -3,20 +3,20 @@
 import numpy as np
 import pytest
 
-from choiceledger.analysis.models import select_columns
 from choiceledger.dictionary.constraints import apply_constraints
 from choiceledger.dictionary.files import create_dictionary
 from choiceledger.dictionary.models import resolve_model, select_constraints
 from choiceledger.dictionary.tasks import list_weight_columns, resolve_task
-from choiceledger.model.columns import ColumnReader
-from choiceledger.model.design import build_design
-from choiceledger.model.diaries import Diaries
+from choiceledger.model.data.columns import ColumnReader
+from choiceledger.model.data.design import build_design
+from choiceledger.model.data.diaries import Diaries
+from choiceledger.model.data.weights import compute_trip_weights
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import parse_data_expression
 from choiceledger.model.prediction import ChoicePredictor
 from choiceledger.model.specification import parse_model
-from choiceledger.model.weights import compute_trip_weights
 from choiceledger.queries import records
+from choiceledger.tasks.common.models import select_columns
 
 CAR_LABELS = "0", "1", "2", "3+"
 DICTIONARY = create_dictionary(

@@ -23,10 +23,10 @@ from choiceledger.simulation.cluster import (
     allocate_addresses,
     create_cluster,
 )
+from choiceledger.simulation.local.ports import reserve_ports
+from choiceledger.simulation.local.processes import get_state
+from choiceledger.simulation.local.workspace import Workspace
 from choiceledger.simulation.population_files import read_population
-from choiceledger.simulation.ports import reserve_ports
-from choiceledger.simulation.processes import get_state
-from choiceledger.simulation.workspace import Workspace
 from tests.cluster.harness import run_command, wait_until
 from tests.history.proxy import Proxies
 

@@ -14,7 +14,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import TextIO
 
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.workspace import open_workspace
 from tests.cluster.harness import run_command
 from tests.cluster.population import write_small_population
 from tests.history.cluster import FaultyCluster, open_cluster

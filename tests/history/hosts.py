@@ -18,19 +18,19 @@ import numpy as np
 import psutil
 
 from choiceledger.consensus.entries import Member
-from choiceledger.simulation.absence import AbsenceSpec, draw_node_traits
 from choiceledger.simulation.cluster import Cluster, Workload, create_cluster
-from choiceledger.simulation.cluster_status import list_processes
-from choiceledger.simulation.launcher import publish_first_dictionary, start_processes
-from choiceledger.simulation.populations import (
+from choiceledger.simulation.local.cluster_status import list_processes
+from choiceledger.simulation.local.launcher import publish_first_dictionary, start_processes
+from choiceledger.simulation.local.processes import get_state
+from choiceledger.simulation.synthetic.absence import AbsenceSpec, draw_node_traits
+from choiceledger.simulation.synthetic.populations import (
     PRESETS,
     PopulationSpec,
     draw_layout,
     format_node_name,
     resize_population,
 )
-from choiceledger.simulation.processes import get_state
-from choiceledger.simulation.synth import write_population
+from choiceledger.simulation.synthetic.synth import write_population
 
 _ABSENCE = AbsenceSpec(offline_fraction=0.03, neighbourhood_share=0.3)
 _ALLOWANCE_FACTOR = 6

@@ -3,8 +3,8 @@ import time
 
 import pytest
 
-from choiceledger.operator.http.admission import Limiter, Limits
 from choiceledger.operator.http.errors import HttpError
+from choiceledger.operator.http.limits.admission import Limiter, Limits
 
 
 async def send_requests(limiter, count, handle_request):

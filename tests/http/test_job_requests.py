@@ -6,9 +6,10 @@ import pytest
 
 from choiceledger.api.tasks import FitRequest, TabulationRequest, ValidationRequest
 from choiceledger.model.errors import ModelError
-from choiceledger.operator.http import job_requests, job_routes
+from choiceledger.operator.http.documents import job_requests
+from choiceledger.operator.http.documents.job_requests import create_fit_task
 from choiceledger.operator.http.errors import HttpError
-from choiceledger.operator.http.job_requests import create_fit_task
+from choiceledger.operator.http.routes import job_routes
 
 
 @pytest.mark.parametrize("key_part", ["a", '"\u2028"'])

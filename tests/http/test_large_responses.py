@@ -8,8 +8,8 @@ import aiohttp
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from choiceledger.operator.http import large_responses
-from choiceledger.operator.http.large_responses import LargeResponse, UnsentBodies
+from choiceledger.operator.http.limits import large_responses
+from choiceledger.operator.http.limits.large_responses import LargeResponse, UnsentBodies
 
 BODY = bytes(range(256)) * 2**16
 

@@ -1,7 +1,7 @@
 import asyncio
 
-from choiceledger.operator.http.admission import RequestClass
-from choiceledger.operator.http.read_scheduler import ReadScheduler
+from choiceledger.operator.http.limits.admission import RequestClass
+from choiceledger.operator.http.limits.read_scheduler import ReadScheduler
 from choiceledger.transport.listener import DEDICATED_BATCH_SIZE
 
 READ_COUNT, ITERATION_COUNT = 1000, 40

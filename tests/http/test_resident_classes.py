@@ -9,7 +9,7 @@ from nacl.signing import SigningKey
 
 from choiceledger.api.residents import RecordRequest, SignedRequest
 from choiceledger.operator.http.errors import HttpError
-from choiceledger.operator.http.resident_routes import ROUTES
+from choiceledger.operator.http.routes.resident_routes import ROUTES
 from choiceledger.operator.http.routing import Call
 
 [RECORD_ROUTE] = (route for route in ROUTES if route.path == "/v1/resident/record")
@@ -34,7 +34,9 @@ def create_call(query, job_count=2000, resident_index=0):
     ],
 )
 def test_burst_of_one_key_is_divided_among_classes(monkeypatch, arguments, expected_counts):
-    monkeypatch.setattr("choiceledger.operator.http.key_rates.time", mock.Mock(monotonic=lambda: 0))
+    monkeypatch.setattr(
+        "choiceledger.operator.http.limits.key_rates.time", mock.Mock(monotonic=lambda: 0)
+    )
     call = create_call(*arguments)
     assert Counter(RECORD_ROUTE.request_class(call) for _ in range(150)) == expected_counts
 

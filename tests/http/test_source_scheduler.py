@@ -7,9 +7,9 @@ import socket
 import uvloop
 from aiohttp import web
 
-from choiceledger.operator.http import source_scheduler
 from choiceledger.operator.http.connections import HttpConnection, schedule_request
-from choiceledger.operator.http.source_scheduler import SourceScheduler
+from choiceledger.operator.http.limits import source_scheduler
+from choiceledger.operator.http.limits.source_scheduler import SourceScheduler
 
 CONNECTION_COUNT = 400
 PIPELINE_DEPTH = 8

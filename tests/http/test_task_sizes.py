@@ -8,16 +8,16 @@ from unittest import mock
 import pytest
 
 from choiceledger.dictionary.tasks import check_task_size
-from choiceledger.model import redundancy
+from choiceledger.model.checks import redundancy
+from choiceledger.model.checks.identification import expand_expression
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import parse_data_expression
-from choiceledger.model.identification import expand_expression
 from choiceledger.model.specification import parse_model
-from choiceledger.operator.http import submission_budgets
-from choiceledger.operator.http.admission import RequestClass
 from choiceledger.operator.http.background import run_in_background
 from choiceledger.operator.http.errors import HttpError
-from choiceledger.operator.http.request_routes import withdraw_request
+from choiceledger.operator.http.limits import submission_budgets
+from choiceledger.operator.http.limits.admission import RequestClass
+from choiceledger.operator.http.routes.request_routes import withdraw_request
 from choiceledger.operator.http.server import collect_routes
 from choiceledger.queries import records
 

@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.absences import is_small_consortium
 from choiceledger.ledger.cohorts import encode_indices
 from choiceledger.ledger.entries import OutageLimits
-from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.jobs.absences import is_small_consortium
+from choiceledger.ledger.jobs.records import JobState
 from choiceledger.ledger.outcomes import ErrorCode
-from choiceledger.operator.http.job_documents import create_status
+from choiceledger.operator.http.documents.job_documents import create_status
 from tests.ledger.harness import NODE_SIZE, Ledger
 
 WEEK_MS = 7 * 24 * 3_600_000

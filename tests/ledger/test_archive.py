@@ -12,8 +12,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from choiceledger.ledger.archive import ArchiveError, DamagedArchiveError, JobArchive
-from choiceledger.ledger.jobs import JobState, Refusal
+from choiceledger.ledger.jobs.archive import ArchiveError, DamagedArchiveError, JobArchive
+from choiceledger.ledger.jobs.records import JobState, Refusal
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.ledger.snapshot import encode_snapshot
 from choiceledger.operator.storage import caches

@@ -3,7 +3,7 @@
 import hashlib
 
 from choiceledger.ledger.case_folding import _FOLDED_RUN, fold_name
-from choiceledger.ledger.consent import DataUse
+from choiceledger.ledger.residents.consent import DataUse
 from tests.ledger.harness import Ledger
 
 # Of str.casefold() on all code points in Unicode 14.

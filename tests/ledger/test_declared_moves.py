@@ -6,8 +6,11 @@ import pytest
 from choiceledger.ledger import entries
 from choiceledger.ledger.cohorts import encode_indices
 from choiceledger.ledger.outcomes import ErrorCode
-from choiceledger.operator.http.job_coverage import create_coverage, list_coverage_warnings
-from choiceledger.operator.http.move_routes import list_revoked_nodes
+from choiceledger.operator.http.documents.job_coverage import (
+    create_coverage,
+    list_coverage_warnings,
+)
+from choiceledger.operator.http.routes.move_routes import list_revoked_nodes
 from tests.ledger.harness import CERTIFICATES, NODE_SIZE, Ledger, get_key
 
 COLUMN_NAMES = ("choice", "cost")

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.jobs.records import JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.ledger.state import LedgerFormatError
 from tests.ledger.harness import ALLOWANCE, Ledger

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.consent import DataUse
-from choiceledger.ledger.jobs import Refusal
+from choiceledger.ledger.jobs.records import Refusal
 from choiceledger.ledger.outcomes import ErrorCode
+from choiceledger.ledger.residents.consent import DataUse
 from tests.ledger.harness import ALLOWANCE, NODE_SIZE, Ledger
 
 USE = DataUse("planning", "transit", ("cost",))

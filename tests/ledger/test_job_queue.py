@@ -4,8 +4,11 @@ import msgspec
 import pytest
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.job_table import ABANDONED_QUERY_BURST_COUNT, ABANDONED_QUERY_INTERVAL_MS
-from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.jobs.job_table import (
+    ABANDONED_QUERY_BURST_COUNT,
+    ABANDONED_QUERY_INTERVAL_MS,
+)
+from choiceledger.ledger.jobs.records import JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from tests.ledger.harness import Ledger
 

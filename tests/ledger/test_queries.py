@@ -5,8 +5,8 @@ import pytest
 from choiceledger.consensus.entries import Membership
 from choiceledger.ledger import entries
 from choiceledger.ledger.cohorts import encode_indices
-from choiceledger.ledger.job_table import SEAL_GRACE_MS
-from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.jobs.job_table import SEAL_GRACE_MS
+from choiceledger.ledger.jobs.records import JobState
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.ledger.state import LedgerFormatError
 from tests.ledger.harness import MEMBERS, Ledger

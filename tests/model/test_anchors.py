@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from benchmarks.cases.oracle import Problem, Taste
-from choiceledger.model.likelihood import LikelihoodEvaluator
+from choiceledger.likelihood.kernel_evaluator import LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
 from tests.model.test_likelihood import (
     FIXED,

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from benchmarks.cases.nonlinear_models import NonlinearCase
-from choiceledger.model.pooled import capping, fit_pooled
+from choiceledger.estimation.pooled import capping, fit_pooled
 from choiceledger.model.specification import parse_model
 
 

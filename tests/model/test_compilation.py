@@ -10,7 +10,7 @@ from pathlib import Path
 import numba
 import pytest
 
-from choiceledger.model.compilation import compile_cached
+from choiceledger.likelihood.compilation import compile_cached
 
 
 @pytest.fixture
@@ -64,7 +64,7 @@ def test_lane_count_of_a_portable_cache_does_not_depend_on_the_host():
     code = """
 from llvmlite import binding
 binding.get_host_cpu_features = lambda: binding.FeatureMap(avx512f=True)
-from choiceledger.model.kernel.simd import LANE_COUNT
+from choiceledger.likelihood.kernel.simd import LANE_COUNT
 print(LANE_COUNT)
 """
     environment = os.environ | {"NUMBA_CPU_NAME": "generic"}

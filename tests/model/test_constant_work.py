@@ -9,8 +9,8 @@ import numpy as np
 import pytest
 
 from benchmarks.cases.oracle import Problem, Taste
-from choiceledger.model import likelihood
-from choiceledger.model.kernel import batches, simd
+from choiceledger.likelihood import kernel_evaluator as likelihood
+from choiceledger.likelihood.kernel import batches, simd
 
 PROBLEM = Problem([Taste(-0.6), Taste(0.5, 0.8), Taste(-0.7, 0.5, "lognormal")], [3, 20, 300])
 CANDIDATES = PROBLEM.truth + np.eye(6, 5, -1)

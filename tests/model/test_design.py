@@ -1,13 +1,13 @@
 import numpy as np
 import pytest
 
-from choiceledger.model.columns import ColumnReader
-from choiceledger.model.design import build_design
-from choiceledger.model.diaries import Diaries
+from choiceledger.importer.readers.mapping import DiaryMapping
+from choiceledger.likelihood.kernel_evaluator import LikelihoodEvaluator
+from choiceledger.model.data.columns import ColumnReader
+from choiceledger.model.data.design import build_design
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.expressions import parse_data_expression
-from choiceledger.model.likelihood import LikelihoodEvaluator
 from choiceledger.model.specification import ModelError, parse_model
-from choiceledger.node.inputs.mapping import DiaryMapping
 from tests.node.hosts import read_diaries
 
 NAN = np.nan

@@ -6,8 +6,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from choiceledger.model import arithmetic, design
-from choiceledger.model.diaries import Diaries
+from choiceledger.model.data import arithmetic, design
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 
 MODEL = parse_model("""

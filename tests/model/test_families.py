@@ -9,10 +9,11 @@ import pytest
 
 from benchmarks.cases.families import FAMILIES
 from benchmarks.cases.surveys import SURVEY_MODELS
-from choiceledger.model.design import build_design
-from choiceledger.model.families import create_likelihood, interpreter
-from choiceledger.model.families.posteriors import create_posteriors
-from choiceledger.model.pooled import fit_pooled
+from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.likelihood import create_likelihood
+from choiceledger.likelihood.generic import interpreter
+from choiceledger.likelihood.generic.posteriors import create_posteriors
+from choiceledger.model.data.design import build_design
 from choiceledger.model.prediction import ChoicePredictor
 from choiceledger.model.specification import ModelError, parse_model
 

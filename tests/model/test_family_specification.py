@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from benchmarks.cases.families import FAMILIES
-from choiceledger.client.restricted_models import format_restricted_model
+from choiceledger.client.derived.restricted_models import format_restricted_model
 from choiceledger.model.families.correlated import summarize_covariance
 from choiceledger.model.specification import ModelError, parse_model
 

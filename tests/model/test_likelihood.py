@@ -10,14 +10,14 @@ import pytest
 from benchmarks.cases.oracle import Problem, Taste
 from benchmarks.cases.quadrature import expand_by_quadrature
 from benchmarks.cases.surveys import SURVEY_MODELS
-from choiceledger.model.design import build_design, build_terms
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.kernel import batches
-from choiceledger.model.kernel.arrays import create_arena
-from choiceledger.model.kernel.simd import HAS_AVX512
-from choiceledger.model.likelihood import LikelihoodEvaluator
+from choiceledger.base.transactions import Transaction
+from choiceledger.likelihood.kernel import batches
+from choiceledger.likelihood.kernel.arrays import create_arena
+from choiceledger.likelihood.kernel.simd import HAS_AVX512
+from choiceledger.likelihood.kernel_evaluator import LikelihoodEvaluator
+from choiceledger.model.data.design import build_design, build_terms
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
-from choiceledger.transactions import Transaction
 
 FIXED = Taste(-0.6, attribute_mean=0.5)
 NORMAL = Taste(0.5, 0.8, attribute_mean=1.0)
@@ -128,7 +128,7 @@ def test_shifts_do_not_depend_on_the_division_into_batches(monkeypatch):
     problem, candidates, _ = prepare_regime("typical")
     shifts = []
     monkeypatch.setattr(
-        "choiceledger.model.likelihood.evaluate_batch",
+        "choiceledger.likelihood.kernel_evaluator.evaluate_batch",
         lambda table, batch: (
             shifts.append(batch.shifts.tobytes()),
             batches.evaluate_batch(table, batch),

@@ -1,8 +1,8 @@
 import numpy as np
 
 from benchmarks.cases.oracle import Problem, Taste
-from choiceledger.model import likelihood
-from choiceledger.model.mode_cache import ModeCache
+from choiceledger.likelihood import kernel_evaluator as likelihood
+from choiceledger.likelihood.mode_cache import ModeCache
 
 ROWS = np.arange(2)
 ANCHORS = np.array([[0.0, 0.0], [5.0, 5.0]])

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 from scipy.special import logsumexp
 
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.families import create_likelihood
+from choiceledger.likelihood import create_likelihood
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.families.correlated import compute_normal_moments, summarize_covariance
 from choiceledger.model.specification import parse_model
 

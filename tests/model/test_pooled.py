@@ -9,9 +9,9 @@ from click.testing import CliRunner
 
 from benchmarks.cases.oracle import Problem, Taste
 from benchmarks.cases.surveys import SURVEY_OPTIMA
-from choiceledger.cli.pooled import pooled_command
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.pooled import fit_pooled
+from choiceledger.cli.research.pooled import pooled_command
+from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import ModelError, parse_model
 
 fit_model = functools.partial(fit_pooled, thread_count=1)

@@ -6,10 +6,10 @@ import pytest
 from click.testing import CliRunner
 from scipy.special import expit
 
-from choiceledger.cli.pooled import pooled_command
-from choiceledger.fit.estimand import count_capped_residents
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.pooled import fit_pooled
+from choiceledger.cli.research.pooled import pooled_command
+from choiceledger.estimation.inference.estimand import count_capped_residents
+from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
 

@@ -12,14 +12,14 @@ from scipy.special import log_expit, logsumexp, softmax
 from scipy.stats import norm
 
 from benchmarks.cases.surveys import DATA_DIRECTORY
-from choiceledger.cli.pooled import pooled_command
-from choiceledger.model.design import build_design, build_terms
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.pooled import fit_pooled
-from choiceledger.model.pooled.integration import integrate_design
-from choiceledger.model.pooled.proposal import create_quantiles
+from choiceledger.cli.research.pooled import pooled_command
+from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.estimation.pooled.integration import integrate_design
+from choiceledger.estimation.pooled.proposal import create_quantiles
+from choiceledger.importer.errors import InputError
+from choiceledger.model.data.design import build_design, build_terms
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import ModelError, parse_model
-from choiceledger.node.inputs.errors import InputError
 
 MODES = ["drive", "transit", "walk"]
 TIMES, COSTS = ([f"{name}_{mode}" for mode in MODES] for name in ("time", "cost"))

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 import tomli_w
 
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.pooled import fit_pooled
+from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from tests.model.test_pooled_cases import create_trips, draw_choices, format_model
 

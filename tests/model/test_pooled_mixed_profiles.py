@@ -8,7 +8,7 @@ import tomli_w
 from scipy.optimize import minimize_scalar
 
 from benchmarks.cases.oracle import Problem, Taste
-from choiceledger.model.pooled import fit_pooled
+from choiceledger.estimation.pooled import fit_pooled
 from tests.model.test_pooled_cases import (
     assert_recovered,
     create_trips,

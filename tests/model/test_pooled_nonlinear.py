@@ -9,8 +9,8 @@ from scipy.special import log_softmax
 
 from benchmarks.cases.families import FAMILIES
 from benchmarks.cases.nonlinear_models import NonlinearCase
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.pooled import fit_pooled
+from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 
 CONSTANTS = {"asc_1": -0.3, "asc_2": -0.6}

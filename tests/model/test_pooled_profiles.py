@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from scipy import optimize, special
 
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.pooled import fit_pooled
+from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 
 

@@ -3,7 +3,7 @@
 import numpy as np
 
 from benchmarks.cases.oracle import Problem, Taste
-from choiceledger.model.pooled import fit_pooled
+from choiceledger.estimation.pooled import fit_pooled
 
 
 def test_eight_wide_random_coefficients_on_short_diaries_are_unidentified():

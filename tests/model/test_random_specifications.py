@@ -5,11 +5,11 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from choiceledger.model.design import build_design, build_terms
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.families import create_likelihood
-from choiceledger.model.pooled import generic, standard
-from choiceledger.model.pooled.objective import Objective, Workers
+from choiceledger.estimation.pooled import generic, standard
+from choiceledger.estimation.pooled.objective import Objective, Workers
+from choiceledger.likelihood import create_likelihood
+from choiceledger.model.data.design import build_design, build_terms
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.prediction import ChoicePredictor
 from choiceledger.model.specification import ModelError, parse_model
 from tests.model.random_specifications import compute_log_likelihoods, draw_specification

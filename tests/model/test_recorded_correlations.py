@@ -9,7 +9,7 @@ import pytest
 from choiceledger.ledger.formats import get_format_rules
 from choiceledger.model.families.correlated import compute_normal_moments
 from choiceledger.model.specification import parse_model
-from choiceledger.operator.http.job_documents import get_model_text
+from choiceledger.operator.http.documents.job_documents import get_model_text
 from choiceledger.queries.records import FitTask
 
 

@@ -11,7 +11,7 @@ from benchmarks.cases.simulation_error import (
     measure_errors,
     measure_probe_errors,
 )
-from choiceledger.model.likelihood import LikelihoodEvaluator
+from choiceledger.likelihood.kernel_evaluator import LikelihoodEvaluator
 from choiceledger.model.specification import parse_model
 
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.stats import qmc
 
-from choiceledger.model.sobol import BIT_COUNT, create_sobol_generators
+from choiceledger.likelihood.sobol import BIT_COUNT, create_sobol_generators
 from choiceledger.model.specification import MAX_RANDOM_COUNT
 
 

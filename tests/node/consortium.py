@@ -14,10 +14,11 @@ from choiceledger.consensus.entries import GENESIS_PREVIOUS_HASH, Member, Member
 from choiceledger.ledger import entries
 from choiceledger.ledger.snapshot import decode_snapshot, encode_snapshot
 from choiceledger.ledger.state import LedgerState
-from choiceledger.node import process, store_file
+from choiceledger.node import process
+from choiceledger.node.store import store_file
 from choiceledger.operator.local_ledger import create_checkpoint
 from choiceledger.operator.queries.node_sync import NodeSyncServer
-from choiceledger.protocol import (
+from choiceledger.protocol.messages import (
     QUERY_VERSION,
     CommittedQuery,
     NodeQuery,

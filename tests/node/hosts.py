@@ -12,15 +12,15 @@ import pytest
 
 from choiceledger.dictionary.files import create_dictionary
 from choiceledger.dictionary.records import Dictionary
-from choiceledger.model.diaries import Diaries
-from choiceledger.node.exports import ExportedValue, export_diary
-from choiceledger.node.importer import ImportSummary, import_diaries
-from choiceledger.node.inputs.errors import AmbiguousTripsError
-from choiceledger.node.inputs.mapping import DiaryMapping
-from choiceledger.node.inputs.settings import create_settings
-from choiceledger.node.residents import ResidentRow
-from choiceledger.node.store import DiaryStore
-from choiceledger.node.tables import read_table
+from choiceledger.importer.errors import AmbiguousTripsError
+from choiceledger.importer.operations import ImportSummary, import_diaries
+from choiceledger.importer.readers.mapping import DiaryMapping
+from choiceledger.importer.settings import create_settings
+from choiceledger.importer.tables import read_table
+from choiceledger.model.data.diaries import Diaries
+from choiceledger.node.store.diary_store import DiaryStore
+from choiceledger.node.store.exports import ExportedValue, export_diary
+from choiceledger.node.store.residents import ResidentRow
 from choiceledger.simulation.resident_keys import derive_resident_seed
 
 EXAMPLES = Path(__file__).parents[2] / "examples" / "node-host"

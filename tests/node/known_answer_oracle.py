@@ -2,7 +2,12 @@
 
 import numpy as np
 
-from choiceledger.node.known_answers import DIARIES, MOVE_LENGTH, PARAMETER_VALUES, PROBE_LENGTH
+from choiceledger.node.scoring.known_answers import (
+    DIARIES,
+    MOVE_LENGTH,
+    PARAMETER_VALUES,
+    PROBE_LENGTH,
+)
 
 X, Y, CHOICES = (DIARIES.columns[name] for name in ("x", "y", "choice"))
 

@@ -7,11 +7,11 @@ import shutil
 
 import msgspec
 
-from choiceledger.node.exports import export_residents, format_records
-from choiceledger.node.importer import erase_diary
-from choiceledger.node.inputs.errors import InputError
-from choiceledger.node.inputs.resident_files import read_residents
-from choiceledger.node.residents import ResidentRow
+from choiceledger.importer.errors import InputError
+from choiceledger.importer.operations import erase_diary
+from choiceledger.importer.readers.resident_files import read_residents
+from choiceledger.node.store.exports import export_residents, format_records
+from choiceledger.node.store.residents import ResidentRow
 from tests.node.hosts import Host
 
 PURPOSES = ("planning",)

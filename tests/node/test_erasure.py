@@ -6,11 +6,11 @@ import os
 import numpy as np
 import pytest
 
-from choiceledger.node import erasure
-from choiceledger.node.exports import inspect_store
-from choiceledger.node.importer import erase_diary
-from choiceledger.node.store import StoreError, StoreWriter
-from choiceledger.node.store_file import HEADER_SIZE, StoreChangedError, StoreFile
+from choiceledger.importer.operations import erase_diary
+from choiceledger.node.store import erasure
+from choiceledger.node.store.diary_store import StoreError, StoreWriter
+from choiceledger.node.store.exports import inspect_store
+from choiceledger.node.store.store_file import HEADER_SIZE, StoreChangedError, StoreFile
 from tests.node.hosts import MERGE, Host
 
 DIARY = "resident_id,choice,time\nr001,bus,10\nr002,gondolá,12345.678\nr002,bus,20\nr003,walk,30\n"

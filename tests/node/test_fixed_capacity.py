@@ -13,17 +13,17 @@ import pytest
 
 from choiceledger.consensus.entries import Member
 from choiceledger.consortium import create_consortium
+from choiceledger.importer.operations import erase_diary
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.node import process
-from choiceledger.node.capacity import (
+from choiceledger.node.scoring.capacity import (
     MAX_DIARY_TRIP_COUNT,
     CapacityError,
     FixedCapacity,
     load_fixed_capacity,
     weigh_diaries,
 )
-from choiceledger.node.importer import erase_diary
-from choiceledger.node.residents import ResidentRow
+from choiceledger.node.store.residents import ResidentRow
 from choiceledger.transport.identity import Role
 from tests.node.hosts import MERGE, Host
 from tests.node.test_shards import create_task

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from choiceledger.ledger.history_copies import HISTORY_FILE_NAME, HistoryCopy
+from choiceledger.ledger.residents.history_copies import HISTORY_FILE_NAME, HistoryCopy
 from choiceledger.node.history_file import HistoryFile
 
 KEY = bytes(32)

@@ -3,7 +3,7 @@ import json
 import pytest
 from click.testing import CliRunner
 
-from choiceledger.cli.node import node_command
+from choiceledger.cli.hosting.node import node_command
 from choiceledger.consensus.entries import Member
 from choiceledger.consortium import create_consortium
 from choiceledger.errors import ChoiceLedgerError

@@ -3,13 +3,14 @@ import dataclasses
 import numpy as np
 import pytest
 
-from choiceledger.model import columns, prediction
-from choiceledger.model.families import uses_tuned_kernel
-from choiceledger.model.families.likelihood import GenericLikelihood
-from choiceledger.model.likelihood import LikelihoodEvaluator
+from choiceledger.likelihood import uses_tuned_kernel
+from choiceledger.likelihood.generic.evaluator import GenericLikelihood
+from choiceledger.likelihood.kernel_evaluator import LikelihoodEvaluator
+from choiceledger.model import prediction
+from choiceledger.model.data import columns
 from choiceledger.model.specification import parse_model
-from choiceledger.node import known_answers
-from choiceledger.node.known_answers import (
+from choiceledger.node.scoring import known_answers
+from choiceledger.node.scoring.known_answers import (
     KNOWN_ANSWERS,
     KnownAnswerError,
     check_known_answers,

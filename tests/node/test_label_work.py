@@ -7,9 +7,9 @@ import pytest
 
 from choiceledger.dictionary.constraints import apply_constraints
 from choiceledger.dictionary.records import ColumnDefinition
-from choiceledger.model.design import build_design
+from choiceledger.model.data.design import build_design
 from choiceledger.model.specification import parse_model
-from choiceledger.node.store import StoredColumn, create_diaries
+from choiceledger.node.store.diary_store import StoredColumn, create_diaries
 
 MODEL = parse_model("""
 choice = "stop"

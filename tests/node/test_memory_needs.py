@@ -11,19 +11,19 @@ import pytest
 
 from benchmarks.accuracy.harness import InProcessNodes, run_job
 from benchmarks.cases.populations import CASES
-from choiceledger.analysis.resident_vectors import create_vector_source, warm_up
-from choiceledger.bounded_memory import count_as_bounded_memory
+from choiceledger.base.bounded_memory import count_as_bounded_memory
 from choiceledger.model.specification import parse_model
-from choiceledger.node import memory, padding
-from choiceledger.node.capacity import MAX_DIARY_TRIP_COUNT, MINIMUM_TRIP_CAPACITY
 from choiceledger.node.host import MemorySizes
-from choiceledger.node.memory import MemoryBudget, MemoryLimitError
-from choiceledger.node.padding import PaddedSource, PaddingContext, sum_vectors
+from choiceledger.node.scoring import memory, padding
+from choiceledger.node.scoring.capacity import MAX_DIARY_TRIP_COUNT, MINIMUM_TRIP_CAPACITY
+from choiceledger.node.scoring.memory import MemoryBudget, MemoryLimitError
+from choiceledger.node.scoring.padding import PaddedSource, PaddingContext, sum_vectors
 from choiceledger.queries import records
-from choiceledger.simulation.populations import generate_node
-from tests.analysis.support import create_fit
+from choiceledger.simulation.synthetic.populations import generate_node
+from choiceledger.tasks.resident_vectors import create_vector_source, warm_up
 from tests.node.test_padding import create_diaries, create_plan
 from tests.node.test_side_channels import count_trips
+from tests.tasks.support import create_fit
 
 # The documented 384 MiB, less an idle node's.
 FREE_BYTES = 290 * 2**20

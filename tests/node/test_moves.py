@@ -5,13 +5,13 @@ import shutil
 import msgspec
 import pytest
 
+from choiceledger.importer.errors import InputError
+from choiceledger.importer.operations import erase_diary
+from choiceledger.importer.readers.resident_files import read_residents
+from choiceledger.importer.roster.recovery import ImportHistoryGuard
 from choiceledger.ledger import entries
-from choiceledger.node.exports import export_residents, format_records
-from choiceledger.node.importer import erase_diary
-from choiceledger.node.inputs.errors import InputError
-from choiceledger.node.inputs.resident_files import read_residents
-from choiceledger.node.recovery import ImportHistoryGuard
-from choiceledger.node.residents import ResidentRow
+from choiceledger.node.store.exports import export_residents, format_records
+from choiceledger.node.store.residents import ResidentRow
 from tests.cluster.harness import run_command
 from tests.node.consortium import Consortium
 from tests.node.hosts import Host

@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 
 from benchmarks.cases.oracle import Problem, Taste
-from choiceledger import fixed_costs
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.likelihood import LikelihoodEvaluator
-from choiceledger.node import cancellation, padding
-from choiceledger.node.capacity import (
+from choiceledger.base import fixed_costs
+from choiceledger.likelihood.kernel_evaluator import LikelihoodEvaluator
+from choiceledger.model.data.diaries import Diaries
+from choiceledger.node.scoring import cancellation, padding
+from choiceledger.node.scoring.capacity import (
     MAX_DIARY_TRIP_COUNT,
     MINIMUM_TRIP_CAPACITY,
     CapacityError,
@@ -18,7 +18,7 @@ from choiceledger.node.capacity import (
     compute_trip_capacity,
     weigh_diaries,
 )
-from choiceledger.node.padding import PaddedSource
+from choiceledger.node.scoring.padding import PaddedSource
 from choiceledger.privacy.checksums import append_checksum
 from choiceledger.privacy.clipping import sum_clipped_vectors
 from choiceledger.queries.records import MAX_WORD_COUNT, QueryPlan

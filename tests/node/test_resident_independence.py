@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from choiceledger.dictionary.constraints import apply_constraints
-from choiceledger.model.columns import ColumnReader
+from choiceledger.importer.errors import InputError
+from choiceledger.model.data.columns import ColumnReader
 from choiceledger.model.expressions import parse_data_expression
-from choiceledger.node.inputs.errors import InputError
 from tests.node.hosts import EXAMPLES, MERGE, Host, define_columns
 
 HEADER = "resident_id,choice,date,time,licence,note,departure_time,x0,y0,x1,y1"

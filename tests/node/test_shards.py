@@ -13,13 +13,13 @@ import psutil
 import pytest
 
 from choiceledger.ledger import entries
-from choiceledger.model.diaries import Diaries
-from choiceledger.node import shards
-from choiceledger.node.scoring import JobSummers, ScoringTask
-from choiceledger.node.shards import ShardExitedError, ShardPool
-from choiceledger.node.store_file import StoreChangedError
+from choiceledger.model.data.diaries import Diaries
+from choiceledger.node.scoring import shards
+from choiceledger.node.scoring.scorer import JobSummers, ScoringTask
+from choiceledger.node.scoring.shards import ShardExitedError, ShardPool
+from choiceledger.node.store.store_file import StoreChangedError
 from choiceledger.queries.records import FitTask, QueryPlan
-from choiceledger.simulation.processes import get_state
+from choiceledger.simulation.local.processes import get_state
 from choiceledger.transport.files import lock_directory
 from tests.cluster.harness import wait_until
 
@@ -121,7 +121,7 @@ def test_shard_that_cannot_be_resumed_is_replaced(pool, monkeypatch):
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux has shards")
 def test_stopped_shard_does_not_outlive_a_killed_node():
     script = """if True:
-        from choiceledger.node.shards import ShardPool
+        from choiceledger.node.scoring.shards import ShardPool
         pool = ShardPool(None, None, 1, lambda: print(flush=True))
         input()
     """

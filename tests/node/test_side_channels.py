@@ -15,22 +15,23 @@ import numpy as np
 import pytest
 
 from benchmarks.cases.populations import CASES
-from choiceledger.analysis.resident_vectors import create_vector_source
 from choiceledger.ledger.entries import encode_entry
-from choiceledger.model.interruptions import (
+from choiceledger.model.data.interruptions import (
     allow_interruption,
     check_interruptions,
     iterate_trip_chunks,
 )
-from choiceledger.node import host, memory
-from choiceledger.node.cancellation import JobCancelledError
-from choiceledger.node.capacity import MINIMUM_TRIP_CAPACITY
+from choiceledger.node import host
 from choiceledger.node.host import MemorySizes
-from choiceledger.node.memory import MemoryLimitError
-from choiceledger.node.padding import PaddedSource, PaddingContext, run_padded
-from choiceledger.node.scoring import JobSummers
+from choiceledger.node.scoring import memory
+from choiceledger.node.scoring.cancellation import JobCancelledError
+from choiceledger.node.scoring.capacity import MINIMUM_TRIP_CAPACITY
+from choiceledger.node.scoring.memory import MemoryLimitError
+from choiceledger.node.scoring.padding import PaddedSource, PaddingContext, run_padded
+from choiceledger.node.scoring.scorer import JobSummers
 from choiceledger.queries.records import FitTask
-from choiceledger.simulation.populations import generate_node
+from choiceledger.simulation.synthetic.populations import generate_node
+from choiceledger.tasks.resident_vectors import create_vector_source
 from tests.node.test_padding import SECONDS_PER_TRIP, create_diaries, create_plan
 from tests.node.test_padding import clock as clock
 from tests.node.test_shards import JOB, create_task

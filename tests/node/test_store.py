@@ -6,8 +6,8 @@ import time
 import numpy as np
 import pytest
 
-from choiceledger.node.exports import inspect_store
-from choiceledger.node.store import DiaryStore, StoreError
+from choiceledger.node.store.diary_store import DiaryStore, StoreError
+from choiceledger.node.store.exports import inspect_store
 from choiceledger.transport.files import DirectoryLockedError
 from tests.node.hosts import MERGE, Host
 
@@ -81,7 +81,7 @@ def test_second_writer_is_refused(host):
 
 def test_reading_imports_no_table_library(host):
     script = (
-        "import sys, pathlib; from choiceledger.node.store import DiaryStore;"
+        "import sys, pathlib; from choiceledger.node.store.diary_store import DiaryStore;"
         "DiaryStore(pathlib.Path(sys.argv[1])).load_snapshot().diaries.columns['time'];"
         "print(sorted({'pyarrow', 'pandas'} & sys.modules.keys()))"
     )

@@ -11,15 +11,19 @@ import time
 import msgspec
 import pytest
 
-from choiceledger.node import erasure
-from choiceledger.node.capacity import FixedCapacity, load_fixed_capacity, save_fixed_capacity
-from choiceledger.node.erasure import IncompleteErasureError
-from choiceledger.node.importer import erase_diary
-from choiceledger.node.inputs.errors import AmbiguousTripsError, InputError
-from choiceledger.node.residents import ResidentRow
-from choiceledger.node.store import StoreWriter
-from choiceledger.node.store_file import descends_from
-from choiceledger.node.store_records import StoreRecords
+from choiceledger.importer.errors import AmbiguousTripsError, InputError
+from choiceledger.importer.operations import erase_diary
+from choiceledger.node.scoring.capacity import (
+    FixedCapacity,
+    load_fixed_capacity,
+    save_fixed_capacity,
+)
+from choiceledger.node.store import erasure
+from choiceledger.node.store.diary_store import StoreWriter
+from choiceledger.node.store.erasure import IncompleteErasureError
+from choiceledger.node.store.residents import ResidentRow
+from choiceledger.node.store.store_file import descends_from
+from choiceledger.node.store.store_records import StoreRecords
 from tests.node.consortium import Consortium
 from tests.node.hosts import GLOBAL, MERGE, RESIDENTS, Host
 

@@ -7,11 +7,11 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from choiceledger.importer.operations import erase_diary
 from choiceledger.ledger import entries
-from choiceledger.node import versions
-from choiceledger.node.importer import erase_diary
-from choiceledger.node.store_file import HEADER_SIZE, StoreFile
-from choiceledger.node.versions import list_retained_stores
+from choiceledger.node.store import versions
+from choiceledger.node.store.store_file import HEADER_SIZE, StoreFile
+from choiceledger.node.store.versions import list_retained_stores
 from choiceledger.queries.records import FitTask, QueryPlan
 from choiceledger.transport.files import DirectoryLockedError, lock_directory
 from tests.node.consortium import Consortium

@@ -8,8 +8,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from choiceledger.node.cancellation import Cancellation, JobCancelledError
-from choiceledger.node.fair_queue import FairQueue
+from choiceledger.node.scoring.cancellation import Cancellation, JobCancelledError
+from choiceledger.node.scoring.fair_queue import FairQueue
 from choiceledger.node.worker import ScoringWorker
 from tests.cluster.harness import wait_until
 

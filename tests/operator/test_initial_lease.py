@@ -14,7 +14,7 @@ from choiceledger.consortium import LEDGER_FILE_NAME, create_consortium
 from choiceledger.ledger import entries
 from choiceledger.operator.storage.initial_lease import store_initial_lease
 from choiceledger.simulation.cluster import reserve_addresses
-from choiceledger.simulation.processes import format_command
+from choiceledger.simulation.local.processes import format_command
 from choiceledger.transport import authority
 from choiceledger.transport.identity import Role
 from tests.cluster.harness import run_command, wait_until

@@ -2,7 +2,7 @@ import itertools
 import random
 
 from choiceledger.ledger.encoding import decode_record, encode_record
-from choiceledger.ledger.key_table import KeyTable
+from choiceledger.ledger.residents.key_table import KeyTable
 
 
 def test_table_agrees_with_a_dictionary_on_keys_with_zero_and_high_bytes():

@@ -14,8 +14,8 @@ from nacl.public import PrivateKey
 from scipy import stats
 
 from choiceledger.ledger.entries import JobSubmitted, QueryOpened, encode_entry
-from choiceledger.node.padding import sum_vectors_with_checksum
-from choiceledger.node.scoring import Scorer, ScoringTask
+from choiceledger.node.scoring.padding import sum_vectors_with_checksum
+from choiceledger.node.scoring.scorer import Scorer, ScoringTask
 from choiceledger.privacy import masks
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
 from choiceledger.privacy.checksums import append_checksum

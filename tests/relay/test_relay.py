@@ -2,10 +2,10 @@ import msgspec
 import numpy as np
 import pytest
 
-from choiceledger import protocol
 from choiceledger.consensus.entries import Member
 from choiceledger.ledger.cohorts import compute_session_checksum
 from choiceledger.privacy.checksums import append_checksum
+from choiceledger.protocol import messages as protocol
 from choiceledger.relay.core import NODE_TIMEOUT_MS, TICK_INTERVAL_MS, RelayCore
 
 VIEW = protocol.View(1, b"view", ("job",), protocol.QUERY_VERSION)

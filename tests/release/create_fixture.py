@@ -19,8 +19,8 @@ from pathlib import Path
 from choiceledger import consortium
 from choiceledger.ledger.entries import FORMAT_VERSION
 from choiceledger.simulation import cluster as cluster_module
-from choiceledger.simulation import launcher
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local import launcher
+from choiceledger.simulation.local.workspace import open_workspace
 from choiceledger.transport import authority
 from tests.cluster.harness import run_command, wait_until
 from tests.cluster.population import MODEL_TEXT, PURPOSE, write_small_population

@@ -8,11 +8,11 @@ from pathlib import Path
 
 import pytest
 
-from choiceledger.node.erasure import erase_in_place
-from choiceledger.node.exports import inspect_store
-from choiceledger.node.store import DiaryStore
-from choiceledger.node.store_file import descends_from
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.node.store.diary_store import DiaryStore
+from choiceledger.node.store.erasure import erase_in_place
+from choiceledger.node.store.exports import inspect_store
+from choiceledger.node.store.store_file import descends_from
+from choiceledger.simulation.local.workspace import open_workspace
 from tests.cluster.harness import RunningCluster, run_command
 from tests.cluster.population import PURPOSE
 from tests.release.create_fixture import LINKED_DIARY

@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 import choiceledger
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.workspace import open_workspace
 from tests.cluster.harness import RunningCluster, wait_until
 from tests.cluster.population import PURPOSE, write_small_population
 

@@ -9,7 +9,7 @@ from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
 from choiceledger.client.resident import ResidentClient
 from choiceledger.consortium import Consortium
-from choiceledger.node.enrolment import format_private_link
+from choiceledger.importer.roster.enrolment import format_private_link
 from choiceledger.simulation.resident_keys import derive_resident_seed
 from tests.cluster.harness import TIMEOUT_SECONDS, RunningCluster
 

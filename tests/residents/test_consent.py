@@ -17,7 +17,7 @@ from choiceledger.client.connection import create_anonymous_context
 from choiceledger.client.errors import ApiError, ConfigError, UnavailableError
 from choiceledger.client.receipt_audit import audit_receipt
 from choiceledger.client.resident import PrivateLink, ResidentClient
-from choiceledger.simulation.processes import format_command
+from choiceledger.simulation.local.processes import format_command
 from choiceledger.transport.authority import create_authority, issue_certificate
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Identity, Role

@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from choiceledger.operator.http import key_rates
+from choiceledger.operator.http.limits import key_rates
 
 
 @pytest.fixture

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 from choiceledger.api.residents import JobRange
-from choiceledger.operator.http.resident_records import create_resident_record
+from choiceledger.operator.http.documents.resident_records import create_resident_record
 from tests.ledger.harness import Ledger, get_key
 
 JOB_IDS = [f"job-{index}" for index in range(20)]

@@ -11,7 +11,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from choiceledger import Client
 from choiceledger.api.monitoring_tokens import create_token
 from choiceledger.api.times import read_wall_clock_ms
-from choiceledger.cli.status import _find_live_address
+from choiceledger.cli.administration.status import _find_live_address
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import create_anonymous_context
 from choiceledger.consortium import Consortium

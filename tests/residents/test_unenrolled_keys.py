@@ -8,8 +8,9 @@ from nacl.signing import SigningKey
 
 from choiceledger.api.residents import SignedRequest
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
-from choiceledger.operator.http import key_rates, resident_budgets, resident_routes
 from choiceledger.operator.http.errors import HttpError
+from choiceledger.operator.http.limits import key_rates, resident_budgets
+from choiceledger.operator.http.routes import resident_routes
 from tests.ledger.harness import Ledger, get_key
 
 

@@ -6,13 +6,17 @@ import pytest
 
 from choiceledger.consensus.entries import Member
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.simulation import absence_files
-from choiceledger.simulation.absence import AbsenceSpec, draw_deviations, draw_node_traits
 from choiceledger.simulation.cluster import Workload, create_cluster
 from choiceledger.simulation.population_files import import_nodes, read_population
-from choiceledger.simulation.populations import PRESETS, generate_population, resize_population
 from choiceledger.simulation.presence import PresenceModel
-from choiceledger.simulation.synth import write_population
+from choiceledger.simulation.synthetic import absence_files
+from choiceledger.simulation.synthetic.absence import AbsenceSpec, draw_deviations, draw_node_traits
+from choiceledger.simulation.synthetic.populations import (
+    PRESETS,
+    generate_population,
+    resize_population,
+)
+from choiceledger.simulation.synthetic.synth import write_population
 
 ABSENCE = AbsenceSpec(0.08, 0.1, 0.1)
 

@@ -6,12 +6,12 @@ import pytest
 from click.testing import CliRunner
 
 from benchmarks.cases.populations import CASES
-from choiceledger.cli.synth import synth_command
+from choiceledger.cli.simulation.synth import synth_command
+from choiceledger.importer.readers.resident_files import read_residents
 from choiceledger.model.specification import parse_model
-from choiceledger.node.inputs.resident_files import read_residents
 from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
-from choiceledger.simulation import synth
-from choiceledger.simulation.populations import (
+from choiceledger.simulation.synthetic import synth
+from choiceledger.simulation.synthetic.populations import (
     DEMO_PURPOSE,
     PRESETS,
     draw_layout,
@@ -19,7 +19,7 @@ from choiceledger.simulation.populations import (
     generate_population,
     generate_residents,
 )
-from choiceledger.simulation.synth import SynthError, write_population
+from choiceledger.simulation.synthetic.synth import SynthError, write_population
 from tests.node.hosts import read_diaries
 
 SMALL_SPEC = replace(PRESETS["town"], resident_count=200, node_count=6, trip_count=3000)

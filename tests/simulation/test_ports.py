@@ -8,10 +8,10 @@ from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 
-from choiceledger.simulation import ports
 from choiceledger.simulation.cluster import Cluster, Workload, allocate_addresses, create_cluster
-from choiceledger.simulation.launcher import start_processes
-from choiceledger.simulation.ports import LOOPBACK_HOST, PortError, reserve_ports
+from choiceledger.simulation.local import ports
+from choiceledger.simulation.local.launcher import start_processes
+from choiceledger.simulation.local.ports import LOOPBACK_HOST, PortError, reserve_ports
 
 PORT_COUNT = 24
 # One operator, and two relays with four proxies each.

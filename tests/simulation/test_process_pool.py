@@ -2,7 +2,7 @@ import subprocess
 import sys
 
 SCRIPT = """
-from choiceledger.simulation.process_pool import map_in_processes
+from choiceledger.simulation.local.process_pool import map_in_processes
 map_in_processes(exec, ["import time; print(flush=True); time.sleep(60)"] * 2, process_count=2)
 """
 

@@ -7,12 +7,12 @@ from pathlib import Path
 import psutil
 import pytest
 
-from choiceledger.simulation.processes import PidFile, get_state, stop_processes
+from choiceledger.simulation.local.processes import PidFile, get_state, stop_processes
 from tests.cluster.harness import wait_until
 
 WORKSPACE_OWNER = """
 import subprocess, time
-from choiceledger.simulation.workspace import open_workspace
+from choiceledger.simulation.local.workspace import open_workspace
 
 with open_workspace() as workspace:
     # The shell exits at once, so the sleeper is an orphan in another session.

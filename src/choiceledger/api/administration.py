@@ -6,7 +6,7 @@ import msgspec
 
 from choiceledger.consensus.entries import Member
 from choiceledger.ledger.entries import JobLimits, ResidentHistory
-from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.jobs.records import JobState
 
 MEMBERSHIP_PATH = "/v1/admin/membership"
 REVOCATIONS_PATH = "/v1/admin/revocations"

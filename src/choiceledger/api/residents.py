@@ -10,7 +10,7 @@ import msgspec
 from choiceledger.api.consent_form import Contact
 from choiceledger.api.request_ids import read_request_time_ms
 from choiceledger.ledger.entries import PUBLIC_KEY_SIZE, Grant, Revocation, Rule
-from choiceledger.ledger.jobs import JobState
+from choiceledger.ledger.jobs.records import JobState
 
 _SIGNATURE_SIZE = 64
 

@@ -1,7 +1,7 @@
 """How a resident's record describes a job. The audit of a receipt recomputes it."""
 
 from choiceledger.api.residents import Study
-from choiceledger.ledger.jobs import Participation
+from choiceledger.ledger.jobs.records import Participation
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 
 

@@ -17,7 +17,7 @@ from choiceledger.cli.options import (
 )
 
 if TYPE_CHECKING:
-    from choiceledger.ledger.audit import AuditReport
+    from choiceledger.ledger.audit.verifier import AuditReport
 
 _file_argument = click.argument("file", type=FILE)
 _genesis_option = click.option(
@@ -63,7 +63,7 @@ def verify_command(
     """Check FILE's hashes and signatures, and recompute every cohort, charge and step."""
     import msgspec
 
-    from choiceledger.ledger.audit import verify_export
+    from choiceledger.ledger.audit.verifier import verify_export
 
     expected_hash = _get_expected_genesis_hash(genesis_hash, config_path)
     with file.open("rb") as export, show_progress("Verifying") as report_progress:
@@ -94,8 +94,8 @@ def queries_command(
     """Verify FILE, and print one JSON line for each step of a job."""
     import msgspec
 
-    from choiceledger.ledger.audit import Replay
-    from choiceledger.ledger.query_history import list_queries
+    from choiceledger.ledger.audit.query_history import list_queries
+    from choiceledger.ledger.audit.verifier import Replay
 
     expected_hash = _get_expected_genesis_hash(genesis_hash, config_path)
     with file.open("rb") as export, show_progress("Verifying") as report_progress:

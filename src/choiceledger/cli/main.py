@@ -4,7 +4,6 @@ import functools
 import importlib
 import io
 import os
-import pkgutil
 import sys
 from pathlib import Path
 
@@ -12,8 +11,8 @@ import click
 
 from choiceledger.errors import ChoiceLedgerError
 
-# The command NAME is `NAME_command` in this package's module NAME, or in one of these.
-_SHARED_MODULES = ("submission", "analysis")
+# The command NAME is `NAME_command` in the module of that name, or in one of these.
+_SHARED_MODULES = ("research.submission", "research.analysis")
 # Servers and simulations need these. The client commands and `pooled` do not.
 _UNIX_MODULES = ("fcntl", "resource", "uvloop")
 
@@ -22,14 +21,14 @@ class _LazyGroup(click.Group):
     """Imports only the modules that may define the requested command."""
 
     def list_commands(self, ctx: click.Context) -> list[str]:
-        names = set(_list_modules())
+        names = set(_find_modules())
         for module_name in _SHARED_MODULES:
             module = importlib.import_module(f"{__package__}.{module_name}")
             names.update(name.removesuffix("_command") for name in vars(module))
         return sorted(name for name in names if self.get_command(ctx, name))
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        own_module = [cmd_name] if cmd_name in _list_modules() else []
+        own_module = [_find_modules()[cmd_name]] if cmd_name in _find_modules() else []
         for module_name in (*own_module, *_SHARED_MODULES):
             module = importlib.import_module(f"{__package__}.{module_name}")
             command = getattr(module, f"{cmd_name}_command", None)
@@ -39,8 +38,11 @@ class _LazyGroup(click.Group):
 
 
 @functools.cache
-def _list_modules() -> list[str]:
-    return [module.name for module in pkgutil.iter_modules([str(Path(__file__).parent)])]
+def _find_modules() -> dict[str, str]:
+    """Map the name of each module in this package or a subpackage to its dotted path from here."""
+    root = Path(__file__).parent
+    paths = (path.relative_to(root).with_suffix("") for path in root.rglob("[a-z]*.py"))
+    return {path.name: ".".join(path.parts) for path in paths}
 
 
 @click.group(cls=_LazyGroup)

@@ -19,7 +19,7 @@ from choiceledger.consensus.vouching import compute_vouch_number
 from choiceledger.consortium import ConsortiumError, validate_added_operators
 from choiceledger.ledger.entries import ResidentHistory
 from choiceledger.ledger.outcomes import ErrorCode
-from choiceledger.ledger.resident_histories import batch_histories
+from choiceledger.ledger.residents.resident_histories import batch_histories
 from choiceledger.transport.identity import Role
 
 # A membership change waits for queries in flight, and may be followed by an election.

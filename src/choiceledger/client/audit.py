@@ -10,7 +10,7 @@ from choiceledger.client.config import ClientConfig
 from choiceledger.client.connection import Connection
 from choiceledger.client.reporting.output_files import require_replaceable
 from choiceledger.consensus.entries import LogEntry
-from choiceledger.ledger.export import AuditError, SignedHead, write_export
+from choiceledger.ledger.audit.export import AuditError, SignedHead, write_export
 from choiceledger.transport.credentials import (
     CREDENTIALS_DIRECTORY_NAME,
     PROFILE_FILE_NAME,

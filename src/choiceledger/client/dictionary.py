@@ -6,10 +6,10 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from choiceledger.api import dictionary as api
+from choiceledger.base.names import compute_name_key
 from choiceledger.client.connection import Connection, create_anonymous_context
 from choiceledger.client.reporting.formatting import format_table
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
-from choiceledger.names import compute_name_key
 from choiceledger.transport import credentials
 
 if TYPE_CHECKING:

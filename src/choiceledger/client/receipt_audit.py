@@ -18,8 +18,8 @@ from choiceledger.api.residents import (
 )
 from choiceledger.api.studies import create_study
 from choiceledger.ledger import entries
-from choiceledger.ledger.audit import Replay
-from choiceledger.ledger.jobs import Participation
+from choiceledger.ledger.audit.verifier import Replay
+from choiceledger.ledger.jobs.records import Participation
 from choiceledger.ledger.state import LedgerState
 from choiceledger.privacy.accounting import convert_rho_units_to_epsilon
 

@@ -12,18 +12,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from choiceledger.api.jobs import JobDetails, JobStatus, ParameterEstimate, Statistic
-from choiceledger.client import restricted_models
-from choiceledger.client.errors import JobError
-from choiceledger.client.ratios import Ratio, RatioStatistic, compute_ratio
-from choiceledger.client.reporting import activitysim, tables
-from choiceledger.client.reporting.formatting import format_p_value, format_table
-from choiceledger.client.reporting.output_files import write_output_file, write_output_files
-from choiceledger.client.restrictions import (
+from choiceledger.client.derived import restricted_models
+from choiceledger.client.derived.ratios import Ratio, RatioStatistic, compute_ratio
+from choiceledger.client.derived.restrictions import (
     list_curved_moves,
     list_inaccuracies,
     list_skewed_moves,
     restrict_estimate,
 )
+from choiceledger.client.errors import JobError
+from choiceledger.client.reporting import activitysim, tables
+from choiceledger.client.reporting.formatting import format_p_value, format_table
+from choiceledger.client.reporting.output_files import write_output_file, write_output_files
 from choiceledger.model.likelihood_ratios import (
     LikelihoodRatio,
     QuadraticModel,

@@ -14,12 +14,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.base.names import NameMap, compute_name_key
 from choiceledger.dictionary.records import ColumnDefinition
-from choiceledger.model.diaries import BOOLEAN_LABELS, Diaries
-from choiceledger.model.labels import LabelTable, get_label_table
+from choiceledger.model.data.diaries import BOOLEAN_LABELS, Diaries
+from choiceledger.model.data.labels import LabelTable, get_label_table
+from choiceledger.model.data.weights import WEIGHT_SUFFIX
 from choiceledger.model.structure import normalize_label
-from choiceledger.model.weights import WEIGHT_SUFFIX
-from choiceledger.names import NameMap, compute_name_key
 
 # Added to a value that is invalid or missing, valid, or a code for an unavailable mode.
 _OFFSETS = np.array([np.nan, 0.0, np.inf])

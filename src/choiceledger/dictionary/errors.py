@@ -3,8 +3,8 @@
 import difflib
 from collections.abc import Iterable
 
+from choiceledger.base.names import compute_name_key
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.names import compute_name_key
 
 _MAX_LISTED_NAME_COUNT = 16
 

@@ -8,6 +8,7 @@ from typing import Any, Literal, TypeVar
 import msgspec
 import tomli_w
 
+from choiceledger.base.names import compute_name_key
 from choiceledger.dictionary.errors import DictionaryError, suggest_name
 from choiceledger.dictionary.naming import (
     compute_column_key,
@@ -18,7 +19,6 @@ from choiceledger.dictionary.naming import (
 )
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary, Mode
 from choiceledger.dictionary.validation import MAX_DICTIONARY_BYTES, validate_dictionary
-from choiceledger.names import compute_name_key
 
 DICTIONARY_FILE_NAME = "dictionary.toml"
 

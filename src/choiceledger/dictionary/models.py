@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 import msgspec
 import tomli_w
 
+from choiceledger.base.names import compute_name_key
 from choiceledger.dictionary.constraints import compute_label_key
 from choiceledger.dictionary.errors import suggest_name
 from choiceledger.dictionary.naming import (
@@ -17,7 +18,8 @@ from choiceledger.dictionary.naming import (
     format_mode_key,
 )
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
-from choiceledger.model.columns import evaluate_constant
+from choiceledger.model.data.columns import evaluate_constant
+from choiceledger.model.data.labels import get_label_table
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import (
     COMPARISON_OPERATORS,
@@ -29,10 +31,8 @@ from choiceledger.model.expressions import (
     match_number_comparison,
     match_service_test,
 )
-from choiceledger.model.labels import get_label_table
 from choiceledger.model.specification import check_choice_is_unread, parse_model
 from choiceledger.model.structure import Alternative, Model
-from choiceledger.names import compute_name_key
 
 _MIN_DATE_SECONDS = 1e8
 _DAY_SECONDS = 86_400

@@ -4,7 +4,7 @@ import re
 import unicodedata
 from collections.abc import Iterable
 
-from choiceledger.names import compute_name_key
+from choiceledger.base.names import compute_name_key
 
 _AVAILABILITY_WORD = "(?:available|availability|avail|av)"
 _AVAILABILITY_KEY = re.compile(f"{_AVAILABILITY_WORD}_(.+)|(.+)_{_AVAILABILITY_WORD}")

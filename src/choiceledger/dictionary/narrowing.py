@@ -2,8 +2,8 @@
 
 import math
 
+from choiceledger.base.names import compute_name_key
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
-from choiceledger.names import compute_name_key
 
 
 def find_narrowed_columns(old: Dictionary | None, new: Dictionary) -> set[str]:

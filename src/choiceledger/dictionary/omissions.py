@@ -2,12 +2,12 @@
 
 from collections.abc import Set
 
+from choiceledger.base.names import compute_name_key
 from choiceledger.dictionary.models import get_column
 from choiceledger.dictionary.records import Dictionary
-from choiceledger.model.costs import list_expressions
+from choiceledger.model.checks.costs import list_expressions
 from choiceledger.model.expressions import Expression, Operation, iterate_column_names
 from choiceledger.model.structure import Model
-from choiceledger.names import compute_name_key
 
 # By operator, the operands for which some finite values give no finite result.
 _PARTIAL_OPERANDS = {

@@ -7,7 +7,7 @@ from typing import Literal
 
 import msgspec
 
-from choiceledger.names import compute_name_key
+from choiceledger.base.names import compute_name_key
 
 ColumnType = Literal["number", "indicator", "category", "date", "text"]
 

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Set
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from choiceledger.base.names import compute_name_key
 from choiceledger.dictionary.constraints import compute_label_key
 from choiceledger.dictionary.models import (
     check_expression,
@@ -18,7 +19,8 @@ from choiceledger.dictionary.omissions import can_omit_trips
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.dictionary.tables import resolve_segmentation, resolve_table
 from choiceledger.dictionary.units import is_same_unit
-from choiceledger.model.costs import MAX_MODEL_SIZE, list_expressions, measure_size
+from choiceledger.model.checks.costs import MAX_MODEL_SIZE, list_expressions, measure_size
+from choiceledger.model.checks.redundancy import check_redundant_parameters
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import (
     Column,
@@ -26,9 +28,7 @@ from choiceledger.model.expressions import (
     parse_data_expression,
     parse_utility,
 )
-from choiceledger.model.redundancy import check_redundant_parameters
 from choiceledger.model.specification import parse_model
-from choiceledger.names import compute_name_key
 from choiceledger.queries import records
 from choiceledger.queries.records import Task, Weight
 

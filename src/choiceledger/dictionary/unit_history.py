@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from choiceledger.base.names import compute_name_key
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
-from choiceledger.names import compute_name_key
 
 
 @dataclass

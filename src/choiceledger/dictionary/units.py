@@ -2,7 +2,7 @@
 
 from fractions import Fraction
 
-from choiceledger.names import compute_name_key
+from choiceledger.base.names import compute_name_key
 
 # For each quantity: the names of a unit -> its size.
 _QUANTITIES = (

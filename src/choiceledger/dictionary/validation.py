@@ -4,12 +4,12 @@ import math
 
 import msgspec
 
+from choiceledger.base.names import compute_name_key
 from choiceledger.dictionary.constraints import compute_label_key
 from choiceledger.dictionary.errors import DictionaryError, suggest_name
 from choiceledger.dictionary.naming import normalize_column_name
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
 from choiceledger.model.specification import IDENTIFIER_COLUMNS
-from choiceledger.names import compute_name_key
 
 MAX_DICTIONARY_BYTES = 256 * 1024
 MAX_LABEL_COUNT = 256

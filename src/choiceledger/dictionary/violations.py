@@ -4,8 +4,8 @@ import numpy as np
 
 from choiceledger.dictionary.constraints import find_valid_values, match_codes
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
-from choiceledger.model.diaries import Diaries
-from choiceledger.model.weights import find_varying_diaries
+from choiceledger.model.data.diaries import Diaries
+from choiceledger.model.data.weights import find_varying_diaries
 
 # The median of fewer values says little about their unit.
 MIN_MEDIAN_VALUE_COUNT = 20

@@ -12,8 +12,8 @@ import hashlib
 import msgspec
 
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.ledger.archive import JobArchive
 from choiceledger.ledger.encoding import CACHE_FORMAT_VERSION, decode_record, encode_record
+from choiceledger.ledger.jobs.archive import JobArchive
 from choiceledger.ledger.state import LedgerState
 
 _MAGIC = b"choiceledger state snapshot %d\n" % CACHE_FORMAT_VERSION

@@ -19,19 +19,20 @@ from choiceledger.dictionary.narrowing import find_narrowed_columns
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.dictionary.unit_history import UnitHistory
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.ledger import entries, moves
+from choiceledger.ledger import entries
 from choiceledger.ledger.case_folding import fold_name
-from choiceledger.ledger.consent import ConsentTable
-from choiceledger.ledger.diary_versions import DiaryVersions
 from choiceledger.ledger.faults import FaultTable
 from choiceledger.ledger.formats import get_format_rules
-from choiceledger.ledger.job_table import JobTable
-from choiceledger.ledger.jobs import Job, JobState, Query
+from choiceledger.ledger.jobs.diary_versions import DiaryVersions
+from choiceledger.ledger.jobs.job_table import JobTable
+from choiceledger.ledger.jobs.query_table import QueryTable
+from choiceledger.ledger.jobs.records import Job, JobState, Query
 from choiceledger.ledger.nodes import DeclaredMove, Node, NodeRegistry
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
-from choiceledger.ledger.query_table import QueryTable
 from choiceledger.ledger.requests import RequestTable, identify_request
-from choiceledger.ledger.resident_histories import HistoryTable, is_well_formed
+from choiceledger.ledger.residents import moves
+from choiceledger.ledger.residents.consent import ConsentTable
+from choiceledger.ledger.residents.resident_histories import HistoryTable, is_well_formed
 from choiceledger.transport.decoding import DECODE_ERRORS
 from choiceledger.transport.identity import read_identity
 

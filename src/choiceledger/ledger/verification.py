@@ -9,8 +9,8 @@ from nacl.signing import VerifyKey
 
 from choiceledger.errors import ChoiceLedgerError
 from choiceledger.ledger import entries
-from choiceledger.ledger.consent import validate_enrolment
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
+from choiceledger.ledger.residents.consent import validate_enrolment
 from choiceledger.ledger.state import LedgerState
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
 from choiceledger.transport.decoding import DECODE_ERRORS

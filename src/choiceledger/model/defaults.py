@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from choiceledger.model.checks.identification import expand_expression
 from choiceledger.model.expressions import Expression, Operation, Reference, iterate_references
-from choiceledger.model.identification import expand_expression
 from choiceledger.model.structure import MIN_NEST_PARAMETER, Alternative, ParameterKind
 
 

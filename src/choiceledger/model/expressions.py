@@ -11,8 +11,8 @@ from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 
+from choiceledger.base.names import NameKey, compute_name_key
 from choiceledger.model.errors import ModelError
-from choiceledger.names import NameKey, compute_name_key
 
 MAX_EXPRESSION_LENGTH = 8192
 MAX_NESTING_DEPTH = 64

@@ -12,10 +12,11 @@ from functools import cache, reduce
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.model.arithmetic import apply_operator, clip_values, flush_to_zero
-from choiceledger.model.columns import ColumnReader
-from choiceledger.model.design import MAX_FEATURE_MAGNITUDE, build_terms
-from choiceledger.model.diaries import Diaries
+from choiceledger.base.names import compute_name_key
+from choiceledger.model.data.arithmetic import apply_operator, clip_values, flush_to_zero
+from choiceledger.model.data.columns import ColumnReader
+from choiceledger.model.data.design import MAX_FEATURE_MAGNITUDE, build_terms
+from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.expressions import (
     ONE,
     Expression,
@@ -28,7 +29,6 @@ from choiceledger.model.families.nested import compute_log_probabilities
 from choiceledger.model.families.nonlinear import evaluate_term
 from choiceledger.model.formulas import UNAVAILABLE_UTILITY, apply_to_parameters, compute_softmax
 from choiceledger.model.structure import Model
-from choiceledger.names import compute_name_key
 
 Array = NDArray[np.float64]
 Flags = NDArray[np.bool]

@@ -11,8 +11,10 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from choiceledger.fixed_costs import count_as_fixed_cost
-from choiceledger.model.costs import check_model_size
+from choiceledger.base.fixed_costs import count_as_fixed_cost
+from choiceledger.base.names import compute_name_key
+from choiceledger.model.checks.costs import check_model_size
+from choiceledger.model.checks.identification import check_identification
 from choiceledger.model.defaults import CORRELATION_DEFAULTS, Defaults, find_defaults
 from choiceledger.model.errors import ModelError
 from choiceledger.model.expressions import (
@@ -20,7 +22,6 @@ from choiceledger.model.expressions import (
     parse_data_expression,
     parse_utility,
 )
-from choiceledger.model.identification import check_identification
 from choiceledger.model.nests import NestTable, resolve_nests
 from choiceledger.model.structure import (
     Alternative,
@@ -30,7 +31,6 @@ from choiceledger.model.structure import (
     ParameterKind,
     normalize_label,
 )
-from choiceledger.names import compute_name_key
 
 __all__ = ["Model", "ModelError", "parse_model", "read_model_text"]
 

@@ -9,6 +9,7 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.base.names import compute_name_key
 from choiceledger.model.expressions import (
     Expression,
     LinearForm,
@@ -17,7 +18,6 @@ from choiceledger.model.expressions import (
     iterate_column_names,
     iterate_references,
 )
-from choiceledger.names import compute_name_key
 
 Distribution = Literal["normal", "lognormal", "negative_lognormal"]
 # No model file has a "position". It is a coordinate in which a fit searches a nonlinear term.

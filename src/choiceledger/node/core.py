@@ -20,16 +20,16 @@ from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.cohorts import compute_cohort_checksum, compute_session_checksum
 from choiceledger.ledger.entries import QueryOpened
 from choiceledger.ledger.faults import FaultKind, describe_fault
-from choiceledger.ledger.history_copies import HistoryCopy
+from choiceledger.ledger.residents.history_copies import HistoryCopy
 from choiceledger.node.history_keeper import HistoryKeeper
 from choiceledger.node.presence import PresenceHistory, PresenceRecord
-from choiceledger.node.scoring import ScoringTask
-from choiceledger.node.store import StoreSnapshot
+from choiceledger.node.scoring.scorer import ScoringTask
+from choiceledger.node.store.diary_store import StoreSnapshot
 from choiceledger.node.sync import AcceptedIndices, LedgerSync, Readiness, Signer
 from choiceledger.privacy.masked_vectors import CHECK_WORD_COUNT, is_intact, mask_checked_sum
 from choiceledger.privacy.masks import create_checked_mask
 from choiceledger.privacy.word_packing import pack_words
-from choiceledger.protocol import (
+from choiceledger.protocol.messages import (
     HEARTBEAT_INTERVAL_MS,
     QUERY_VERSION,
     CommittedQuery,

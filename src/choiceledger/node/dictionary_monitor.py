@@ -11,7 +11,7 @@ from pathlib import Path
 from choiceledger.dictionary.files import format_dictionary, read_dictionary
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.dictionary.violations import describe_violations
-from choiceledger.node.store import StoreError, StoreSnapshot
+from choiceledger.node.store.diary_store import StoreError, StoreSnapshot
 from choiceledger.transport.files import write_file_atomically
 
 logger = logging.getLogger(__name__)

@@ -5,7 +5,7 @@ import logging
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
-from choiceledger.ledger.history_copies import (
+from choiceledger.ledger.residents.history_copies import (
     HISTORY_FILE_NAME,
     HistoryCopy,
     HistoryFileError,

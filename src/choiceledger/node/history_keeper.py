@@ -10,11 +10,11 @@ from collections.abc import Callable, Iterator, Sequence
 import numpy as np
 from pyroaring import BitMap
 
-from choiceledger.ledger.consent import extend_column
 from choiceledger.ledger.entries import HistoriesReturned
-from choiceledger.ledger.history_copies import HistoryCopy
-from choiceledger.ledger.resident_histories import batch_histories
-from choiceledger.protocol import HistoryPage, HistoryRequest
+from choiceledger.ledger.residents.consent import extend_column
+from choiceledger.ledger.residents.history_copies import HistoryCopy
+from choiceledger.ledger.residents.resident_histories import batch_histories
+from choiceledger.protocol.messages import HistoryPage, HistoryRequest
 
 # The leader holds a request until it has news, so only an urgent one is repeated soon.
 _RETRY_INTERVAL_MS, _URGENT_RETRY_INTERVAL_MS = 15_000, 3000

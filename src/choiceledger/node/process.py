@@ -15,38 +15,38 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from choiceledger.analysis.resident_vectors import VectorSource, create_vector_source
+from choiceledger.base.runtime import read_monotonic_ms, run_periodically
 from choiceledger.dictionary.constraints import apply_constraints
 from choiceledger.dictionary.tasks import list_weight_columns
 from choiceledger.ledger.checkpoints import Checkpoint
 from choiceledger.ledger.entries import JobSubmitted
-from choiceledger.model.diaries import Diaries
-from choiceledger.node.capacity import (
+from choiceledger.model.data.diaries import Diaries
+from choiceledger.node.core import TICK_INTERVAL_MS, NodeCore, Presence
+from choiceledger.node.dictionary_monitor import DictionaryMonitor
+from choiceledger.node.history_file import HistoryFile
+from choiceledger.node.host import retain_freed_memory
+from choiceledger.node.presence import PRESENCE_FILE_NAME, read_presence, write_presence
+from choiceledger.node.scoring.capacity import (
     MAX_DIARY_TRIP_COUNT,
     FixedCapacity,
     choose_fixed_capacity,
     compute_trip_capacity,
     save_fixed_capacity,
 )
-from choiceledger.node.core import TICK_INTERVAL_MS, NodeCore, Presence
-from choiceledger.node.dictionary_monitor import DictionaryMonitor
-from choiceledger.node.erasure import erase_in_place, find_undeleted_rows
-from choiceledger.node.history_file import HistoryFile
-from choiceledger.node.host import retain_freed_memory
-from choiceledger.node.known_answers import check_known_answers
-from choiceledger.node.padding import PaddedSource, PaddingContext
-from choiceledger.node.presence import PRESENCE_FILE_NAME, read_presence, write_presence
-from choiceledger.node.scoring import Scorer, SliceSummer
-from choiceledger.node.shards import ShardPool, compute_shard_count
-from choiceledger.node.store import DiaryStore, StoreError, StoreSnapshot
-from choiceledger.node.store_file import StoreChangedError
-from choiceledger.node.store_records import StoreRecords
-from choiceledger.node.versions import RetainedVersions, erase_retained_diaries, find_store
-from choiceledger.node.warm_up import preload_node, warm_up_thread
+from choiceledger.node.scoring.known_answers import check_known_answers
+from choiceledger.node.scoring.padding import PaddedSource, PaddingContext
+from choiceledger.node.scoring.scorer import Scorer, SliceAccumulator
+from choiceledger.node.scoring.shards import ShardPool, compute_shard_count
+from choiceledger.node.scoring.warm_up import preload_node, warm_up_thread
+from choiceledger.node.store.diary_store import DiaryStore, StoreError, StoreSnapshot
+from choiceledger.node.store.erasure import erase_in_place, find_undeleted_rows
+from choiceledger.node.store.store_file import StoreChangedError
+from choiceledger.node.store.store_records import StoreRecords
+from choiceledger.node.store.versions import RetainedVersions, erase_retained_diaries, find_store
 from choiceledger.node.worker import ScoringWorker
 from choiceledger.privacy.noise import sample_checked_noise
-from choiceledger.protocol import NodeQuery, NodeToRelay, RelayToNode, encode_message
-from choiceledger.runtime import read_monotonic_ms, run_periodically
+from choiceledger.protocol.messages import NodeQuery, NodeToRelay, RelayToNode, encode_message
+from choiceledger.tasks.resident_vectors import VectorSource, create_vector_source
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.files import DirectoryLockedError, lock_directory, write_file_atomically
 from choiceledger.transport.identity import Role
@@ -343,7 +343,7 @@ class _NodeDriver:
 
     def _create_summer(
         self, job: JobSubmitted, diaries: Diaries, shard_count: int = 1
-    ) -> SliceSummer:
+    ) -> SliceAccumulator:
         check_known_answers(job.task)
         create_source = functools.partial(_create_source, job)
         trip_capacity, context = self._compute_capacity(diaries), self._padding_context

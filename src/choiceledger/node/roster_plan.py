@@ -10,11 +10,11 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.moves import UNDECLARED_INDEX, MoveOffer, ResidentLocation
-from choiceledger.node.store import StoredResident, StoreSnapshot
-from choiceledger.node.store_file import OMITTED, OUTDATED_STORE_REMEDY, descends_from
+from choiceledger.ledger.residents.moves import UNDECLARED_INDEX, MoveOffer, ResidentLocation
+from choiceledger.node.store.diary_store import StoredResident, StoreSnapshot
+from choiceledger.node.store.store_file import OMITTED, OUTDATED_STORE_REMEDY, descends_from
 from choiceledger.privacy.accounting import convert_epsilon_to_rho_units
-from choiceledger.protocol import (
+from choiceledger.protocol.messages import (
     MAX_STATEMENT_BYTES,
     ROSTER_PAGE_SIZE,
     LookupResult,

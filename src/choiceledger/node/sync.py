@@ -18,14 +18,14 @@ from pyroaring import BitMap
 from choiceledger.dictionary.records import Dictionary
 from choiceledger.ledger import entries
 from choiceledger.ledger.checkpoints import Checkpoint
-from choiceledger.ledger.diary_versions import RetainedVersion
+from choiceledger.ledger.jobs.diary_versions import RetainedVersion
 from choiceledger.ledger.outcomes import ErrorCode
 from choiceledger.node.history_keeper import HistoryKeeper
 from choiceledger.node.roster_plan import ON_OTHER_NODE, RosterPlan, RosterPlanner
-from choiceledger.node.store import StoreSnapshot
-from choiceledger.node.store_file import OUTDATED_STORE_REMEDY, descends_from
+from choiceledger.node.store.diary_store import StoreSnapshot
+from choiceledger.node.store.store_file import OUTDATED_STORE_REMEDY, descends_from
 from choiceledger.privacy.masks import MaskKey, create_session_keys
-from choiceledger.protocol import (
+from choiceledger.protocol.messages import (
     ROSTER_PAGE_SIZE,
     NodeRecord,
     ResidentLookup,

@@ -10,16 +10,16 @@ from typing import NamedTuple, NoReturn, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from choiceledger.base.runtime import read_monotonic_ms
 from choiceledger.ledger.faults import FaultKind
-from choiceledger.node.cancellation import Cancellation, JobCancelledError
 from choiceledger.node.core import NodeCore
-from choiceledger.node.fair_queue import FairQueue
-from choiceledger.node.known_answers import KnownAnswerError
-from choiceledger.node.memory import MemoryLimitError
-from choiceledger.node.scoring import Scorer, ScoringTask
-from choiceledger.node.shards import ShardExitedError
-from choiceledger.node.store_file import StoreChangedError, StoreError
-from choiceledger.runtime import read_monotonic_ms
+from choiceledger.node.scoring.cancellation import Cancellation, JobCancelledError
+from choiceledger.node.scoring.fair_queue import FairQueue
+from choiceledger.node.scoring.known_answers import KnownAnswerError
+from choiceledger.node.scoring.memory import MemoryLimitError
+from choiceledger.node.scoring.scorer import Scorer, ScoringTask
+from choiceledger.node.scoring.shards import ShardExitedError
+from choiceledger.node.store.store_file import StoreChangedError, StoreError
 
 logger = logging.getLogger(__name__)
 

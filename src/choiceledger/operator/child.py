@@ -10,13 +10,13 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
+from choiceledger.base.runtime import exit_with_parent, run_process
 from choiceledger.operator.channel import Channel
 from choiceledger.operator.source_digest import (
     DIGEST_VARIABLE,
     REPLACED_EXIT_CODE,
     compute_source_digest,
 )
-from choiceledger.runtime import exit_with_parent, run_process
 
 
 def main() -> None:
@@ -33,8 +33,8 @@ async def _run_child(kind: str) -> None:
     connection = socket.fromfd(sys.stdin.fileno(), socket.AF_UNIX, socket.SOCK_STREAM)
     match kind:
         case "planner":
-            from choiceledger.analysis.registry import create_planner
             from choiceledger.operator.workers.planning import PlannerWorker
+            from choiceledger.tasks.registry import create_planner
 
             await _run_worker(PlannerWorker(create_planner).handle_message, connection)
         case "mask":

@@ -10,13 +10,13 @@ import msgspec
 import prometheus_client
 
 from choiceledger.api.health import OperatorState
+from choiceledger.base.runtime import read_monotonic_ms
 from choiceledger.consensus.membership import MembershipError
 from choiceledger.ledger.outcomes import ErrorCode, Outcome
 from choiceledger.operator.http.messages import HttpSettings, OperatorView, RemoteCall, RemoteReply
 from choiceledger.operator.messages import Command
 from choiceledger.operator.service import OperatorService
 from choiceledger.operator.supervisor import ChildSupervisor
-from choiceledger.runtime import read_monotonic_ms
 from choiceledger.transport.decoding import DECODE_ERRORS
 
 logger = logging.getLogger(__name__)

@@ -17,9 +17,9 @@ from choiceledger.consensus.leases import WallClocks
 from choiceledger.consensus.messages import Message
 from choiceledger.consensus.replica import Replica
 from choiceledger.consensus.storage import LogStorage
-from choiceledger.ledger.archive import JobArchive
 from choiceledger.ledger.cohorts import encode_indices
 from choiceledger.ledger.entries import FORMAT_VERSION
+from choiceledger.ledger.jobs.archive import JobArchive
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.commands import CommandRouter
 from choiceledger.operator.divergence import DivergenceMonitor
@@ -44,8 +44,8 @@ from choiceledger.operator.messages import (
 from choiceledger.operator.peers import PEER_HEARTBEAT_INTERVAL_MS, PeerMonitor
 from choiceledger.operator.queries.coordinator import Coordinator
 from choiceledger.operator.queries.faults import FaultRecorder, OwnFaultLog
-from choiceledger.operator.queries.fleet import Fleet
 from choiceledger.operator.queries.history_server import HistoryServer
+from choiceledger.operator.queries.node_directory import NodeDirectory
 from choiceledger.operator.queries.node_presence import NodePresence
 from choiceledger.operator.queries.node_sync import NodeSyncServer
 from choiceledger.operator.queries.pipeline import LeaderContext
@@ -60,7 +60,7 @@ from choiceledger.operator.storage.snapshot_transfer import (
 )
 from choiceledger.operator.workers.client import WorkerLink
 from choiceledger.operator.workers.messages import PlanResult, WorkerKind, WorkerResult
-from choiceledger.protocol import (
+from choiceledger.protocol.messages import (
     FaultReport,
     HistoryRequest,
     OperatorList,
@@ -98,7 +98,7 @@ class OperatorEnvironment:
 @dataclass(frozen=True)
 class _LeaderTasks:
     term: int
-    fleet: Fleet
+    fleet: NodeDirectory
     node_sync: NodeSyncServer
     coordinator: Coordinator
     faults: FaultRecorder
@@ -407,7 +407,7 @@ class OperatorCore:
     def _create_tasks(self) -> _LeaderTasks:
         ledger, send_to_relay = self.ledger, self._environment.send_to_relay
         leadership_id = self._environment.random.randbytes(8)
-        fleet = Fleet(ledger, send_to_relay, self._relay_names, leadership_id)
+        fleet = NodeDirectory(ledger, send_to_relay, self._relay_names, leadership_id)
         assert self._recovered_index is not None, "a leader has recovered"
         context = LeaderContext(
             ledger,

@@ -5,10 +5,10 @@ import msgspec
 from choiceledger.consensus.entries import Member
 from choiceledger.consensus.messages import Message
 from choiceledger.ledger import entries
-from choiceledger.ledger.archive import ArchivedJob
 from choiceledger.ledger.checkpoints import Checkpoint
+from choiceledger.ledger.jobs.archive import ArchivedJob
 from choiceledger.ledger.outcomes import Outcome
-from choiceledger.protocol import WireMessage
+from choiceledger.protocol.messages import WireMessage
 
 
 class FleetSummary(msgspec.Struct, frozen=True, array_like=True):

@@ -9,6 +9,7 @@ import sys
 from dataclasses import replace
 from pathlib import Path
 
+from choiceledger.base.runtime import run_periodically
 from choiceledger.consensus.sqlite_storage import SqliteLogStorage
 from choiceledger.consortium import LEDGER_FILE_NAME
 from choiceledger.errors import ChoiceLedgerError
@@ -22,7 +23,6 @@ from choiceledger.operator.storage.initial_lease import store_initial_lease
 from choiceledger.operator.storage.prepared_caches import adopt_prepared_caches
 from choiceledger.operator.tasks import run_until_first_exit
 from choiceledger.operator.workers.messages import WorkerKind
-from choiceledger.runtime import run_periodically
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.files import lock_directory
 from choiceledger.transport.identity import Role

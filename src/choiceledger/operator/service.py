@@ -8,9 +8,10 @@ from typing import NoReturn
 
 import msgspec
 
+from choiceledger.base.runtime import read_monotonic_ms
 from choiceledger.consensus.storage import LogStorage
 from choiceledger.consensus.timing import UNKNOWN_OPERATOR_TIMEOUT_MS
-from choiceledger.ledger.archive import ArchiveError
+from choiceledger.ledger.jobs.archive import ArchiveError
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.core import OperatorCore, OperatorEnvironment
 from choiceledger.operator.http.messages import LedgerPosition
@@ -19,9 +20,8 @@ from choiceledger.operator.storage.caches import CacheFiles
 from choiceledger.operator.storage.files import KeyFile
 from choiceledger.operator.supervisor import ChildSupervisor
 from choiceledger.operator.workers.messages import WorkerKind, WorkerResult
-from choiceledger.peer_links import LinkTable, OperatorDialer
-from choiceledger.protocol import RelayToOperator
-from choiceledger.runtime import read_monotonic_ms
+from choiceledger.protocol.messages import RelayToOperator
+from choiceledger.protocol.peer_links import LinkTable, OperatorDialer
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 from choiceledger.transport.links import Link

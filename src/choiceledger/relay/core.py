@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from choiceledger.consensus.entries import Member
 from choiceledger.consensus.timing import RunningClock
 from choiceledger.ledger.faults import FaultKind
-from choiceledger.protocol import (
+from choiceledger.protocol.messages import (
     QUERY_VERSION,
     FaultNotice,
     FaultReport,

@@ -6,10 +6,10 @@ from pathlib import Path
 
 import msgspec
 
-from choiceledger.peer_links import LinkTable, OperatorDialer
-from choiceledger.protocol import MAX_STATEMENT_BYTES, NodeToRelay, OperatorToRelay
+from choiceledger.base.runtime import read_monotonic_ms, run_periodically
+from choiceledger.protocol.messages import MAX_STATEMENT_BYTES, NodeToRelay, OperatorToRelay
+from choiceledger.protocol.peer_links import LinkTable, OperatorDialer
 from choiceledger.relay.core import TICK_INTERVAL_MS, RelayCore
-from choiceledger.runtime import read_monotonic_ms, run_periodically
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 from choiceledger.transport.links import Link, serve_links

@@ -14,7 +14,7 @@ from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
 from choiceledger.client.errors import ApiError
 from choiceledger.client.resident import ResidentClient
-from choiceledger.node.inputs.resident_files import read_residents
+from choiceledger.importer.readers.resident_files import read_residents
 from choiceledger.simulation.cluster import Cluster
 from choiceledger.simulation.population_files import list_ignored_columns
 from choiceledger.simulation.resident_keys import derive_resident_seed

@@ -28,9 +28,9 @@ from choiceledger.consensus.entries import Member
 from choiceledger.consortium import CLIENT_ROLES, create_consortium
 from choiceledger.dictionary.files import DICTIONARY_FILE_NAME
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.simulation.link_profiles import LINK_PROFILES
-from choiceledger.simulation.ports import LOOPBACK_HOST, assign_ports, reserve_ports
-from choiceledger.simulation.processes import PidFile
+from choiceledger.simulation.local.link_profiles import LINK_PROFILES
+from choiceledger.simulation.local.ports import LOOPBACK_HOST, assign_ports, reserve_ports
+from choiceledger.simulation.local.processes import PidFile
 from choiceledger.transport.addresses import parse_address
 from choiceledger.transport.credentials import CREDENTIALS_DIRECTORY_NAME
 from choiceledger.transport.files import create_directory, write_file_atomically

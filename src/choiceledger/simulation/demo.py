@@ -16,12 +16,12 @@ from choiceledger.client.client import Client
 from choiceledger.client.config import load_config
 from choiceledger.client.connection import Connection
 from choiceledger.errors import ChoiceLedgerError
-from choiceledger.ledger.audit import AuditReport, verify_export
+from choiceledger.ledger.audit.verifier import AuditReport, verify_export
 from choiceledger.simulation.cluster import Cluster
-from choiceledger.simulation.cluster_status import require_running
-from choiceledger.simulation.populations import DEMO_PURPOSE, PRESETS
-from choiceledger.simulation.processes import format_command
-from choiceledger.simulation.workspace import Workspace, open_workspace
+from choiceledger.simulation.local.cluster_status import require_running
+from choiceledger.simulation.local.processes import format_command
+from choiceledger.simulation.local.workspace import Workspace, open_workspace
+from choiceledger.simulation.synthetic.populations import DEMO_PURPOSE, PRESETS
 from choiceledger.transport.identity import Role
 
 OFFLINE_FRACTION = 0.03

@@ -12,22 +12,25 @@ import numpy as np
 
 from choiceledger.dictionary.files import DICTIONARY_FILE_NAME, format_dictionary, read_dictionary
 from choiceledger.dictionary.records import Dictionary
-from choiceledger.node.importer import import_diaries
-from choiceledger.node.inputs.drafting import draft_dictionary, explain_draft
-from choiceledger.node.inputs.mapping import DiaryMapping, read_mapping
-from choiceledger.node.inputs.plausibility import check_plausibility
-from choiceledger.node.inputs.profiles import FileProfile
-from choiceledger.node.inputs.resident_files import read_residents
-from choiceledger.node.inputs.settings import create_settings
+from choiceledger.importer.operations import import_diaries
+from choiceledger.importer.readers.mapping import DiaryMapping, read_mapping
+from choiceledger.importer.readers.resident_files import read_residents
+from choiceledger.importer.settings import create_settings
+from choiceledger.importer.tables import profile_file
+from choiceledger.importer.validation.drafting import draft_dictionary, explain_draft
+from choiceledger.importer.validation.plausibility import check_plausibility
+from choiceledger.importer.validation.profiles import FileProfile
 from choiceledger.node.presence import PRESENCE_FILE_NAME, write_presence
-from choiceledger.node.residents import ResidentRow
-from choiceledger.node.store import DiaryStore, StoreError
-from choiceledger.node.tables import profile_file
-from choiceledger.simulation.absence_files import OFFLINE_COLUMN, read_offline_probabilities
+from choiceledger.node.store.diary_store import DiaryStore, StoreError
+from choiceledger.node.store.residents import ResidentRow
 from choiceledger.simulation.cluster import Cluster, ClusterError
+from choiceledger.simulation.local.process_pool import map_in_processes
 from choiceledger.simulation.presence import PresenceModel
-from choiceledger.simulation.process_pool import map_in_processes
 from choiceledger.simulation.resident_keys import derive_resident_seed
+from choiceledger.simulation.synthetic.absence_files import (
+    OFFLINE_COLUMN,
+    read_offline_probabilities,
+)
 from choiceledger.transport.files import write_file_atomically
 from choiceledger.transport.identity import CredentialError, validate_name
 

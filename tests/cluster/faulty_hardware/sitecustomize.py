@@ -6,7 +6,7 @@ Python imports this at every start if its directory is on PYTHONPATH. PID may al
 import os
 from pathlib import Path
 
-from choiceledger.model import columns
+from choiceledger.model.data import columns
 from choiceledger.operator.workers import masking
 from choiceledger.relay import aggregation
 

@@ -14,8 +14,8 @@ from collections.abc import Mapping
 
 import numpy as np
 
+from choiceledger.client.derived.ratios import RatioStatistic, summarize_coefficients
 from choiceledger.client.errors import JobError
-from choiceledger.client.ratios import RatioStatistic, summarize_coefficients
 from choiceledger.model.families.correlated import compute_covariance_factor
 from choiceledger.model.formulas import apply_to_parameters
 from choiceledger.model.structure import Model, Nest

@@ -7,16 +7,16 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from choiceledger.api.jobs import JobDetails
+from choiceledger.base.names import compute_name_key
+from choiceledger.client.derived.ratios import RatioError, UndeterminedError
 from choiceledger.client.errors import JobError
-from choiceledger.client.ratios import RatioError, UndeterminedError
 from choiceledger.client.reporting.formatting import Row, Table, format_number
 from choiceledger.client.results import FitResult
 from choiceledger.dictionary.records import ColumnDefinition, Dictionary
+from choiceledger.model.checks.identification import expand_expression
 from choiceledger.model.expressions import Column, Reference, iterate_column_names
-from choiceledger.model.identification import expand_expression
 from choiceledger.model.specification import parse_model
 from choiceledger.model.structure import Alternative, Model
-from choiceledger.names import compute_name_key
 
 # Title -> numerator and denominator.
 Ratios = Mapping[str, tuple[str, str]]

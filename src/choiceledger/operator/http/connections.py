@@ -12,8 +12,8 @@ from yarl import URL
 
 from choiceledger.api.protocol import HttpErrorCode
 from choiceledger.operator.http.errors import INTERNAL_MESSAGE, HttpError, create_error_response
-from choiceledger.operator.http.large_responses import CHUNK_BYTES
-from choiceledger.operator.http.source_scheduler import SourceScheduler
+from choiceledger.operator.http.limits.large_responses import CHUNK_BYTES
+from choiceledger.operator.http.limits.source_scheduler import SourceScheduler
 from choiceledger.transport.listener import get_source
 
 _logger = logging.getLogger(__name__)

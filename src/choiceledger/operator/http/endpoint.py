@@ -10,14 +10,18 @@ from aiohttp import web
 from choiceledger.api import protocol
 from choiceledger.api.monitoring_tokens import verify_token
 from choiceledger.api.protocol import HttpErrorCode
-from choiceledger.ledger.archive import ArchiveError
 from choiceledger.ledger.checkpoints import Checkpoint
+from choiceledger.ledger.jobs.archive import ArchiveError
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
-from choiceledger.operator.http.admission import Limiter, RequestClass
 from choiceledger.operator.http.connections import get_connection
 from choiceledger.operator.http.errors import HttpError
-from choiceledger.operator.http.large_responses import CHUNK_BYTES, LargeResponse, UnsentBodies
-from choiceledger.operator.http.read_scheduler import ReadScheduler
+from choiceledger.operator.http.limits.admission import Limiter, RequestClass
+from choiceledger.operator.http.limits.large_responses import (
+    CHUNK_BYTES,
+    LargeResponse,
+    UnsentBodies,
+)
+from choiceledger.operator.http.limits.read_scheduler import ReadScheduler
 from choiceledger.operator.http.routing import Call, Route
 from choiceledger.operator.http.service import HttpService
 from choiceledger.transport.identity import (

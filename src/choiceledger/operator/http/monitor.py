@@ -11,9 +11,9 @@ from choiceledger.api.health import OperatorState, assess_health
 from choiceledger.api.status import JobReport, NodeReport, NodeState, OperatorReport
 from choiceledger.consensus.replica import ReplicaRole
 from choiceledger.ledger.faults import FaultSummary
-from choiceledger.ledger.jobs import Job, JobState
+from choiceledger.ledger.jobs.records import Job, JobState
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError
-from choiceledger.operator.http.move_routes import list_revoked_nodes
+from choiceledger.operator.http.routes.move_routes import list_revoked_nodes
 from choiceledger.operator.http.service import HttpService
 from choiceledger.operator.queries.node_presence import NodePresence
 

@@ -6,7 +6,7 @@ import socket
 import sys
 
 from choiceledger.consensus.storage import StorageError
-from choiceledger.ledger.archive import ArchiveError
+from choiceledger.ledger.jobs.archive import ArchiveError
 from choiceledger.ledger.outcomes import RejectedError
 from choiceledger.operator.channel import Channel
 from choiceledger.operator.http.messages import HttpSettings, RemoteCall

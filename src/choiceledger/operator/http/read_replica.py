@@ -9,7 +9,7 @@ import logging
 from collections.abc import Callable
 
 from choiceledger.consensus.storage import LogStorage, StorageError
-from choiceledger.ledger.archive import JobArchive
+from choiceledger.ledger.jobs.archive import JobArchive
 from choiceledger.ledger.snapshot import SnapshotError, decode_snapshot
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.http.messages import LedgerPosition

@@ -12,8 +12,8 @@ from aiohttp import web
 
 from choiceledger.api.protocol import HttpErrorCode
 from choiceledger.consensus.entries import Member
-from choiceledger.operator.http.admission import RequestClass
 from choiceledger.operator.http.errors import HttpError
+from choiceledger.operator.http.limits.admission import RequestClass
 from choiceledger.operator.http.service import HttpService
 from choiceledger.transport.identity import Identity, Role
 

@@ -13,8 +13,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from aiohttp import web
 
 from choiceledger.ledger.outcomes import RejectedError
-from choiceledger.operator import http
-from choiceledger.operator.http.admission import create_limiters
+from choiceledger.operator.http import routes
 from choiceledger.operator.http.certificates import ContextTable
 from choiceledger.operator.http.connections import (
     HttpConnection,
@@ -25,13 +24,14 @@ from choiceledger.operator.http.connections import (
 from choiceledger.operator.http.endpoint import Endpoint
 from choiceledger.operator.http.errors import convert_errors
 from choiceledger.operator.http.health_log import LOG_INTERVAL_SECONDS, HealthLog
-from choiceledger.operator.http.large_responses import UnsentBodies
+from choiceledger.operator.http.limits.admission import create_limiters
+from choiceledger.operator.http.limits.large_responses import UnsentBodies
+from choiceledger.operator.http.limits.read_scheduler import ReadScheduler
+from choiceledger.operator.http.limits.source_scheduler import SourceScheduler
 from choiceledger.operator.http.messages import HttpSettings
 from choiceledger.operator.http.monitor import MONITOR, PROBE_INTERVAL_SECONDS, Monitor
-from choiceledger.operator.http.read_scheduler import ReadScheduler
 from choiceledger.operator.http.routing import PUBLIC_ADDRESSES, Route
 from choiceledger.operator.http.service import HttpService
-from choiceledger.operator.http.source_scheduler import SourceScheduler
 from choiceledger.operator.tasks import run_until_first_exit
 from choiceledger.transport.listener import DedicatedProcess, TlsListener
 
@@ -142,7 +142,6 @@ async def _answer_preflight(request: web.Request) -> web.Response:
 def collect_routes() -> list[Route]:
     return [
         route
-        for module in pkgutil.iter_modules(http.__path__, f"{http.__name__}.")
-        if module.name.endswith("_routes")
+        for module in pkgutil.iter_modules(routes.__path__, f"{routes.__name__}.")
         for route in importlib.import_module(module.name).ROUTES
     ]

@@ -12,16 +12,17 @@ import numpy as np
 from prometheus_client.core import Metric
 from pyroaring import BitMap
 
+from choiceledger.base.runtime import raise_task_exception, read_monotonic_ms
 from choiceledger.consensus.entries import Member
 from choiceledger.consensus.membership import MembershipError
 from choiceledger.consensus.sqlite_storage import SqliteLogStorage
 from choiceledger.consensus.storage import StorageError
 from choiceledger.consortium import LEDGER_FILE_NAME
-from choiceledger.ledger.archive import ArchiveError, JobArchive
 from choiceledger.ledger.checkpoints import Checkpoint
-from choiceledger.ledger.consent import DataUse
-from choiceledger.ledger.funding import CohortForecast
+from choiceledger.ledger.jobs.archive import ArchiveError, JobArchive
 from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
+from choiceledger.ledger.residents.consent import DataUse
+from choiceledger.ledger.residents.funding import CohortForecast
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator import local_ledger
 from choiceledger.operator.commands import COMMAND_TIMEOUT_MS
@@ -31,7 +32,6 @@ from choiceledger.operator.http.read_rounds import ReadCallback, ReadRounds
 from choiceledger.operator.messages import Command, MembershipChange
 from choiceledger.operator.queries.node_presence import NodePresence
 from choiceledger.operator.storage.caches import ARCHIVE_FILE_NAME, read_snapshot_file
-from choiceledger.runtime import raise_task_exception, read_monotonic_ms
 from choiceledger.transport.credentials import Credentials
 from choiceledger.transport.identity import Role
 

@@ -7,13 +7,13 @@ import logging
 from dataclasses import dataclass
 
 from choiceledger.ledger import entries
-from choiceledger.ledger.jobs import Job, Query, get_chosen_id
+from choiceledger.ledger.jobs.records import Job, Query, get_chosen_id
 from choiceledger.ledger.outcomes import RejectedError
 from choiceledger.operator.messages import ShareReply
 from choiceledger.operator.queries.outages import AbsenceRecorder
 from choiceledger.operator.queries.pipeline import LeaderContext, QueryPipeline
 from choiceledger.operator.queries.planners import PlannerError
-from choiceledger.protocol import PartialSum, QueryProgress
+from choiceledger.protocol.messages import PartialSum, QueryProgress
 
 logger = logging.getLogger(__name__)
 

@@ -11,11 +11,11 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from choiceledger.ledger import moves
 from choiceledger.ledger.entries import NodeRegistered, NodeSigned
 from choiceledger.ledger.formats import get_format_rules
 from choiceledger.ledger.nodes import Node
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError, require
+from choiceledger.ledger.residents import moves
 from choiceledger.ledger.state import LedgerState
 from choiceledger.ledger.verification import (
     is_redundant_return,
@@ -23,9 +23,9 @@ from choiceledger.ledger.verification import (
     verify_entry,
 )
 from choiceledger.operator.local_ledger import LocalLedger
-from choiceledger.operator.queries.fleet import Fleet
+from choiceledger.operator.queries.node_directory import NodeDirectory
 from choiceledger.operator.queries.rollbacks import RollbackDetector
-from choiceledger.protocol import (
+from choiceledger.protocol.messages import (
     MAX_STATEMENT_BYTES,
     ROSTER_PAGE_SIZE,
     LookupResult,
@@ -59,7 +59,7 @@ class NodeSyncServer:
     def __init__(
         self,
         ledger: LocalLedger,
-        fleet: Fleet,
+        fleet: NodeDirectory,
         send: Callable[[str, OperatorToRelay], None],
     ) -> None:
         self._ledger = ledger

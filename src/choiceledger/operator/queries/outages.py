@@ -14,10 +14,10 @@ from numpy.typing import NDArray
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.cohorts import create_bitmap, encode_indices
-from choiceledger.ledger.consent import extend_column
-from choiceledger.ledger.jobs import Job, get_chosen_id
+from choiceledger.ledger.jobs.records import Job, get_chosen_id
+from choiceledger.ledger.residents.consent import extend_column
 from choiceledger.operator.local_ledger import LocalLedger
-from choiceledger.operator.queries.fleet import Fleet
+from choiceledger.operator.queries.node_directory import NodeDirectory
 from choiceledger.queries.node_weights import (
     WeightCalibration,
     calibrate_weights,
@@ -65,7 +65,10 @@ class OutageGate:
     """
 
     def __init__(
-        self, ledger: LocalLedger, fleet: Fleet, propose_entry: Callable[[entries.Entry], int]
+        self,
+        ledger: LocalLedger,
+        fleet: NodeDirectory,
+        propose_entry: Callable[[entries.Entry], int],
     ) -> None:
         self.ended_ms = -math.inf
         self._ledger, self._fleet, self._propose_entry = ledger, fleet, propose_entry
@@ -247,7 +250,7 @@ class OutageGate:
 class AbsenceRecorder:
     """Keeps the ledger's list of the nodes that have not been ready for OUTAGE_WAIT_MS."""
 
-    def __init__(self, ledger: LocalLedger, fleet: Fleet) -> None:
+    def __init__(self, ledger: LocalLedger, fleet: NodeDirectory) -> None:
         self._ledger, self._fleet = ledger, fleet
         self._unready_ms = np.zeros(0)
         self._checked_ms = self._next_entry_ms = ledger.now_ms

@@ -16,19 +16,19 @@ import numpy as np
 
 from choiceledger.ledger import entries
 from choiceledger.ledger.faults import FaultKind
-from choiceledger.ledger.jobs import Job, JobState, Query, Seal
+from choiceledger.ledger.jobs.query_table import validate_plan
+from choiceledger.ledger.jobs.records import Job, JobState, Query, Seal
 from choiceledger.ledger.outcomes import ErrorCode, Outcome, RejectedError
-from choiceledger.ledger.query_table import validate_plan
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.messages import PeerMessage, ShareReply
 from choiceledger.operator.peers import PeerMonitor
 from choiceledger.operator.queries.faults import FaultRecorder
-from choiceledger.operator.queries.fleet import Fleet
+from choiceledger.operator.queries.node_directory import NodeDirectory
 from choiceledger.operator.queries.outages import OutageGate, Silences
 from choiceledger.operator.queries.planners import PlannerCache
 from choiceledger.operator.queries.rounds import SumCollection
 from choiceledger.operator.queries.unmasking import ShareCollection
-from choiceledger.protocol import OperatorToRelay, PartialSum, QueryProgress
+from choiceledger.protocol.messages import OperatorToRelay, PartialSum, QueryProgress
 from choiceledger.queries.node_weights import add_offline_imbalance
 from choiceledger.queries.records import NodeImbalance, QueryPlan
 
@@ -50,7 +50,7 @@ class LeaderContext:
     """recovered_index is this operator's last log index at the end of its recovery."""
 
     ledger: LocalLedger
-    fleet: Fleet
+    fleet: NodeDirectory
     peers: PeerMonitor
     planners: PlannerCache
     send_to_peer: Callable[[str, PeerMessage], None]

@@ -11,8 +11,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from choiceledger.ledger.entries import FORMAT_VERSION, QueryOpened, StepCommitted, decode_entry
-from choiceledger.ledger.jobs import Job, Query, Seal, Step
-from choiceledger.ledger.query_table import decide_job_step
+from choiceledger.ledger.jobs.query_table import decide_job_step
+from choiceledger.ledger.jobs.records import Job, Query, Seal, Step
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.workers.client import WorkerClient, WorkerLink
 from choiceledger.operator.workers.messages import (

@@ -5,7 +5,7 @@ import math
 from msgspec.structs import astuple
 
 from choiceledger.ledger.entries import QueryOpened
-from choiceledger.protocol import AnswerCounts
+from choiceledger.protocol.messages import AnswerCounts
 
 _MIN_GRACE_MS = 30
 _GRACE_FRACTION = 0.1

@@ -7,21 +7,21 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from choiceledger.ledger.absences import Absences, classify_absences
 from choiceledger.ledger.cohorts import (
     compute_cohort_checksum,
     compute_session_checksum,
     compute_session_digest,
     encode_indices,
 )
-from choiceledger.ledger.consent import extend_column
 from choiceledger.ledger.entries import CohortSealed
 from choiceledger.ledger.faults import FaultKind
-from choiceledger.ledger.job_table import SEAL_GRACE_MS
-from choiceledger.ledger.jobs import Job, Query
+from choiceledger.ledger.jobs.absences import Absences, classify_absences
+from choiceledger.ledger.jobs.job_table import SEAL_GRACE_MS
+from choiceledger.ledger.jobs.records import Job, Query
+from choiceledger.ledger.residents.consent import extend_column
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.queries.faults import FaultRecorder
-from choiceledger.operator.queries.fleet import Fleet
+from choiceledger.operator.queries.node_directory import NodeDirectory
 from choiceledger.operator.queries.quorum import Quorum
 from choiceledger.privacy.masked_vectors import (
     CHECK_WORD_COUNT,
@@ -31,7 +31,7 @@ from choiceledger.privacy.masked_vectors import (
 )
 from choiceledger.privacy.noise import compute_node_noise_scale
 from choiceledger.privacy.word_packing import WordFormat, choose_word_format, sum_packed_words
-from choiceledger.protocol import (
+from choiceledger.protocol.messages import (
     AnswerCounts,
     CommittedQuery,
     NodeQuery,
@@ -67,7 +67,7 @@ class SumCollection:
     def __init__(
         self,
         ledger: LocalLedger,
-        fleet: Fleet,
+        fleet: NodeDirectory,
         faults: FaultRecorder,
         send: Callable[[str, OperatorToRelay], None],
         job: Job,

@@ -12,9 +12,9 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
-from choiceledger.ledger.jobs import Query, Seal
+from choiceledger.ledger.jobs.query_table import count_masked_words
+from choiceledger.ledger.jobs.records import Query, Seal
 from choiceledger.ledger.nodes import Session
-from choiceledger.ledger.query_table import count_masked_words
 from choiceledger.operator.keys import EpochKey, KeyKeeper
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.messages import PeerMessage, ShareReply, ShareRequest

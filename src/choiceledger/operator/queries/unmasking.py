@@ -16,8 +16,8 @@ from numpy.typing import NDArray
 from choiceledger.ledger.cohorts import decode_indices
 from choiceledger.ledger.entries import CohortSealed, decode_entry
 from choiceledger.ledger.faults import FaultKind
-from choiceledger.ledger.jobs import Job, Query, Seal
-from choiceledger.ledger.query_table import count_masked_words, has_valid_check_words
+from choiceledger.ledger.jobs.query_table import count_masked_words, has_valid_check_words
+from choiceledger.ledger.jobs.records import Job, Query, Seal
 from choiceledger.operator.local_ledger import LocalLedger
 from choiceledger.operator.messages import PeerMessage, ShareReply, ShareRequest
 from choiceledger.operator.queries.faults import FaultRecorder

@@ -11,10 +11,10 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NoReturn
 
-from choiceledger.ledger.archive import ArchiveError, JobArchive
+from choiceledger.base.runtime import isolate_forked_child
+from choiceledger.ledger.jobs.archive import ArchiveError, JobArchive
 from choiceledger.ledger.snapshot import SnapshotError, decode_snapshot, encode_snapshot
 from choiceledger.ledger.state import LedgerState
-from choiceledger.runtime import isolate_forked_child
 from choiceledger.transport.files import open_file_atomically
 
 logger = logging.getLogger(__name__)

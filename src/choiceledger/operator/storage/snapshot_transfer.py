@@ -10,7 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from choiceledger.ledger.archive import ArchivedJob, ArchiveError
+from choiceledger.ledger.jobs.archive import ArchivedJob, ArchiveError
 from choiceledger.ledger.snapshot import SnapshotError, decode_snapshot
 from choiceledger.ledger.state import LedgerState
 from choiceledger.operator.local_ledger import LocalLedger

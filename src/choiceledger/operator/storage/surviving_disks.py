@@ -12,7 +12,7 @@ from choiceledger.consensus.sqlite_storage import SqliteLogStorage
 from choiceledger.consensus.storage import StorageError
 from choiceledger.consortium import LEDGER_FILE_NAME
 from choiceledger.ledger.entries import ResidentHistory
-from choiceledger.ledger.history_copies import (
+from choiceledger.ledger.residents.history_copies import (
     HISTORY_FILE_MAGIC,
     HistoryCopy,
     HistoryFileError,

@@ -1,0 +1,1 @@
+"""The commands of the host of a data node or a relay."""

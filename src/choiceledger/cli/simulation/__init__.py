@@ -1,0 +1,1 @@
+"""The commands that generate populations and run local clusters."""

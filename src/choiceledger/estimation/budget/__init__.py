@@ -1,0 +1,1 @@
+"""Forecasts and divides a fit's budget."""

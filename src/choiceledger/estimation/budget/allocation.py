@@ -1,0 +1,110 @@
+"""Divides an estimation round's budget between the scores and the other statistics."""
+
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from choiceledger.estimation.inference.estimate import Inference
+from choiceledger.estimation.inference.pooling import PooledDerivatives
+from choiceledger.estimation.inference.population_changes import is_hessian_outdated
+from choiceledger.estimation.measurement.basis import (
+    WhiteningBasis,
+    create_hessian_block,
+    create_outer_product_block,
+    create_score_block,
+)
+from choiceledger.estimation.measurement.matrices import estimate_matrix
+from choiceledger.estimation.measurement.stencils import create_stencils
+from choiceledger.estimation.search.scaling import Scales
+from choiceledger.estimation.tuning import TUNING
+from choiceledger.queries.blocks import Block, Release
+from choiceledger.queries.records import CANDIDATE_COUNT
+
+# The cap of a heavy tail, relative to the bulk's knot. Diaries of unequal length alone put it above
+# the first, so a Hessian of several queries takes the second (journal/bug-cap-repeats-hessians.md).
+_HEAVY_TAIL_CAP, _TILED_HEAVY_TAIL_CAP = 2, 4
+
+
+@dataclass(frozen=True)
+class Allocation:
+    """Fractions of a round's budget. The scores get the rest."""
+
+    hessian: float = 0.0
+    outer_product: float = 0.0
+
+    def create_blocks(self, scales: Scales, basis: WhiteningBasis, share: float) -> list[Block]:
+        """The last block is the score's."""
+        score = create_score_block(len(basis.axes), share, scales.active_fraction)
+        blocks = [
+            msgspec.structs.replace(
+                score, name="score_norm", size=1, cost=share * TUNING.norm_share
+            ),
+            create_hessian_block(basis, share * self.hessian),
+            create_outer_product_block(basis, share * self.outer_product),
+        ]
+        blocks.append(msgspec.structs.replace(score, cost=share - sum(x.cost for x in blocks)))
+        return [item for item in blocks if item.cost > 0]
+
+
+def allocate_first_round(search_hessian: Release | None, hessian_tolerance: float) -> Allocation:
+    """A precise Hessian is not repeated, since every iteration would wait for the slowest node."""
+    errors = estimate_matrix(search_hessian).compute_relative_errors() if search_hessian else np.inf
+    is_known = 2 * np.max(errors) < hessian_tolerance
+    # These may remain the only outer products.
+    products = 2 * TUNING.max_hessian_share * TUNING.outer_product_share
+    return Allocation(0.0 if is_known else TUNING.max_hessian_share, products)
+
+
+def allocate_round(
+    scales: Scales, inference: Inference, hessian_tolerance: float, final_noise_ratio: float
+) -> Allocation:
+    """Each statistic gets budget while it is in doubt.
+
+    The matrices are nine tenths of a query's words, so they get a useful fraction or none.
+    """
+    derivatives = inference.derivatives
+    hessian = derivatives.negative_hessian
+
+    error, last = (
+        float(hessian.compute_relative_errors().max()),
+        derivatives.hessian_measurements[-1],
+    )
+    if is_hessian_outdated(scales, derivatives.changed_share - last.hessian_changed_share):
+        return allocate_first_round(None, hessian_tolerance)
+    step = inference.point - last.centre
+    distance = last.basis.measure_distance(step)
+    is_within_tolerance = (
+        error + TUNING.third_derivative * distance < hessian_tolerance
+        and all(2 * np.abs(step) < TUNING.max_drift * scales.units)
+        and not (last.search_hessian and _lacks_information(derivatives))
+        and hessian.values[-1] < TUNING.max_condition_number * hessian.values[0]
+    )
+    # Outer products are shrunk toward their basis, and a heavy tail hides part of them.
+    values = estimate_matrix(last.releases["score_outer_product"], trusts_basis=True).values
+    is_whitened = values[-1] < TUNING.max_condition_number * values[0]
+    is_tiled = len(create_stencils("second_differences", len(values), CANDIDATE_COUNT - 1)) > 1
+    max_cap = _TILED_HEAVY_TAIL_CAP if is_tiled else _HEAVY_TAIL_CAP
+    needs_products = derivatives.score.relative_cap > max_cap or not is_whitened
+    if is_within_tolerance and not needs_products:
+        return Allocation()
+
+    # The more of the estimate's variance is due to sampling, the more the matrices matter.
+    sampling_fraction = 1 / (1 + final_noise_ratio**2)
+    target = TUNING.max_hessian_error * max(1 - 1 / (1 + inference.noise_ratio**2), 1 / 8)
+    fraction = max(TUNING.max_hessian_share * min(error / target, 1) ** 2, TUNING.min_hessian_share)
+    if error > TUNING.max_hessian_error:
+        # As it stands the fit will fail, whatever the scores get.
+        fraction *= 2
+    product_weight = max(fraction, needs_products * sampling_fraction)
+    return Allocation(fraction, TUNING.outer_product_share * product_weight)
+
+
+def _lacks_information(derivatives: PooledDerivatives) -> bool:
+    """Return whether everyone's scores vary more, for some parameter, than the Hessian implies.
+
+    Nodes that missed the search may be the ones that inform that parameter.
+    """
+    basis, matrix = derivatives.basis, derivatives.negative_hessian.floor_matrix()
+    ratios = basis.compute_diagonal(derivatives.outer_products) / basis.compute_diagonal(matrix)
+    return bool(ratios.max() > TUNING.max_information_ratio)

@@ -1,0 +1,104 @@
+"""Predicts a fit's precision from public counts alone."""
+
+import math
+
+import msgspec
+
+from choiceledger.estimation.budget.funding import compute_budget_deficit
+from choiceledger.estimation.inference.diagnostics import advise_epsilon
+from choiceledger.estimation.measurement.measurements import count_iterations
+from choiceledger.estimation.search.optimizer import (
+    can_steer_by_products,
+    is_hessian_slow,
+)
+from choiceledger.estimation.session import FitSession
+from choiceledger.estimation.tuning import TUNING
+from choiceledger.model.specification import parse_model
+from choiceledger.queries.records import FitTask, JobContext
+
+# These describe the fits in docs/estimation.md. They affect no fit.
+_TYPICAL_SEARCH_ROUND_COUNT = 3
+_TYPICAL_OTHER_ITERATION_COUNT = 10
+_TYPICAL_SCORE_SHARE = 0.6
+_TYPICAL_CLIP_NORM = 2.4
+_TYPICAL_MIN_SHARE = 0.3
+# The upper end of the range. Real surveys have caps of up to 6 times the typical clip norm, and a
+# bias bound that exceeds the noise (journal/underfunded-fits.md).
+_HEAVY_BULK_RATIO, _HEAVY_TAIL_RATIO = 36.0, 2.5
+
+_NOTE = (
+    "The error cannot be known in advance, because it depends on the most extreme diaries and a "
+    "plan reads none. Expect {:.1f} times the non-private error if there are no outliers, rare "
+    "modes or rare attributes, and up to about {:.1f} times on real surveys that have them."
+)
+_STEP_NOTE = " With those, or with under {1} trips a resident, the fit takes about {0} steps."
+
+
+class Forecast(msgspec.Struct, frozen=True):
+    """The expected outcome of a fit.
+
+    Attributes:
+        noise_ratio: the privacy noise in an estimate over its sampling standard error, if no
+            resident is extreme.
+        standard_error_ratio: the reported standard error over that of a non-private fit, likewise.
+        effective_resident_count: the size of a non-private survey of the same precision.
+        budget_share: the part of the requested budget that the fit will spend.
+        heavy_tail_error_ratio: standard_error_ratio if extreme residents are common.
+        precision_note: why the two differ.
+    """
+
+    iteration_count: int
+    noise_ratio: float
+    standard_error_ratio: float
+    effective_resident_count: int
+    budget_share: float
+    heavy_tail_error_ratio: float
+    precision_note: str
+    warnings: tuple[str, ...] = ()
+
+
+def forecast_fit(task: FitTask, context: JobContext) -> Forecast:
+    model = parse_model(task.model_text)
+    size, has_derivatives = len(model.parameters), task.proposer == "newton"
+    session = FitSession(model, context, model.start_values, has_derivatives=has_derivatives)
+    sum_noise = session.unit_noise * context.resident_count
+    variance = size * (_TYPICAL_CLIP_NORM * sum_noise) ** 2
+    variance /= _TYPICAL_SCORE_SHARE * context.resident_count
+    share = min(max(variance / session.precision.noise_ratio**2, _TYPICAL_MIN_SHARE), 1.0)
+    variance /= share
+    # With a tail index of 2, the last detectable layer has a squared knot near the cohort size
+    # over sum_noise, so its variance is sum_noise times the sampling variance at any cohort size.
+    heavy_variance = _HEAVY_BULK_RATIO * variance + _HEAVY_TAIL_RATIO * sum_noise
+    ratios = math.sqrt(1 + variance), math.sqrt(1 + heavy_variance)
+
+    round_count = _TYPICAL_SEARCH_ROUND_COUNT + TUNING.estimation_round_count
+    step_count = _TYPICAL_OTHER_ITERATION_COUNT + round_count * count_iterations(session, True)
+    warnings = []
+    if (deficit := compute_budget_deficit(session, trip_count=math.inf)) > 1:
+        advice = advise_epsilon(context.rho_units, deficit)
+        warnings.append(f"the fit will stop at once, as too noisy to interpret; {advice}")
+    elif (deficit := compute_budget_deficit(session, trip_count=1)) > 1 / 4:
+        advice = advise_epsilon(context.rho_units, deficit)
+        warnings.append(f"the fit may fail if diaries have only a few trips; then {advice}")
+    if task.iteration_count is not None and task.iteration_count < step_count:
+        warnings.append(f"{task.iteration_count} iterations may be too few; expect {step_count}")
+    note = _NOTE.format(*ratios)
+    has_products = can_steer_by_products(session, size)
+    max_variance = 1 / 2 if has_products else 1 / 8
+    if not task.iteration_count and variance < max_variance and is_hessian_slow(session):
+        note += _STEP_NOTE.format(step_count, size)
+        hessian_count = 2 if variance < 1 / 8 else 3
+        hessian_count += 0 if has_products else _TYPICAL_SEARCH_ROUND_COUNT
+        step_count = _TYPICAL_OTHER_ITERATION_COUNT + hessian_count * count_iterations(
+            session, True
+        )
+    return Forecast(
+        iteration_count=task.iteration_count or step_count,
+        noise_ratio=math.sqrt(variance),
+        standard_error_ratio=ratios[0],
+        effective_resident_count=round(context.resident_count / ratios[0] ** 2),
+        budget_share=share,
+        heavy_tail_error_ratio=ratios[1],
+        precision_note=note,
+        warnings=tuple(warnings),
+    )

@@ -1,0 +1,114 @@
+"""Divides the estimation's budget, and a requested number of iterations, among its rounds."""
+
+import math
+
+import numpy as np
+
+from choiceledger.estimation.budget.allocation import Allocation
+from choiceledger.estimation.inference.estimate import Inference
+from choiceledger.estimation.inference.information import (
+    compute_test_share,
+    count_information_iterations,
+)
+from choiceledger.estimation.measurement.basis import create_score_block
+from choiceledger.estimation.measurement.measurements import count_iterations
+from choiceledger.estimation.search.separation import SEPARATION_QUERY_SHARES
+from choiceledger.estimation.session import FitSession
+from choiceledger.estimation.tuning import TUNING
+from choiceledger.queries.records import MAX_QUERIES_IN_FLIGHT
+
+# Noise alone rejects a short move 15% of the time, and this many times once in 4 million fits.
+LAST_MOVE_ATTEMPT_COUNT = 8
+
+
+def count_estimation_iterations(session: FitSession) -> int:
+    """Return the most iterations that the estimation and the last move can need."""
+    round_count = TUNING.estimation_round_count * count_iterations(session, True)
+    test_count = len(SEPARATION_QUERY_SHARES) + count_information_iterations(session)
+    return round_count + test_count + LAST_MOVE_ATTEMPT_COUNT
+
+
+class EstimationSchedule:
+    def __init__(
+        self,
+        session: FitSession,
+        is_regular: bool,
+        round_count: int = TUNING.estimation_round_count,
+    ) -> None:
+        self._session, self._first_share = session, session.remaining_share
+        self._useful_share = math.inf
+        # The separation test and the last move each need an iteration.
+        step_count = session.remaining_step_count - 2 - count_information_iterations(session)
+        affordable_count = step_count / count_iterations(session, True)
+        self._round_count = max(int(min(round_count, affordable_count)), 1)
+        # The first round is the farthest from the optimum, so it gets less. With is_regular it
+        # gets over half, so that the second can be the last, unless it should leave some unspent.
+        clip_norm = 2 * create_score_block(len(session.incumbent), 1.0).first_knot
+        noise = session.precision.noise_ratio / math.sqrt(session.context.resident_count)
+        is_regular &= session.compute_share(clip_norm, noise) > session.remaining_share
+        first_weight = self._round_count if is_regular else 4 / 5
+        self._weights = [first_weight] + [1.0] * (self._round_count - 1)
+
+    @property
+    def is_last_round(self) -> bool:
+        return len(self._weights) == 1
+
+    @property
+    def is_separation_test_due(self) -> bool:
+        """The test needs a drift to judge, and enough budget to detect a few dozen residents."""
+        is_late = len(self._weights) == 2 and self._session.remaining_share < 1 / 3
+        return is_late or self.is_last_round
+
+    @property
+    def whitening_power(self) -> float:
+        """The power of the Hessian by which this round's basis is whitened."""
+        return TUNING.whitening_power * (len(self._weights) > TUNING.fixed_basis_round_count)
+
+    @property
+    def reserved_step_count(self) -> int:
+        """The iterations that the remaining rounds, the information test and the last move need."""
+        round_count = len(self._weights) * count_iterations(self._session, True)
+        return round_count + count_information_iterations(self._session) + 1
+
+    def compute_round_share(self) -> float:
+        session = self._session
+        reserved_share = session.final_share + compute_test_share(session)
+        budget = session.remaining_share - min(reserved_share, session.remaining_share / 2)
+        share = min(budget, self._useful_share) * self._weights[0] / sum(self._weights)
+        return max(share, 1 / session.context.rho_units)
+
+    def divide_iterations(self, allocation: Allocation) -> list[int]:
+        """Return, for each move of this round, how often its first differences are measured."""
+        session = self._session
+        if session.remaining_step_count == math.inf:
+            return [1]
+        spare_count = session.remaining_step_count - self.reserved_step_count
+        spare_count += count_iterations(session, True)
+        spare_count -= count_iterations(session, allocation.hessian > 0)
+        spare_count -= LAST_MOVE_ATTEMPT_COUNT - 1
+        spare_count -= 0 if self.is_last_round else len(SEPARATION_QUERY_SHARES)
+        divisor = count_iterations(session, False) * len(self._weights)
+        count = 1 + max(int(spare_count) // divisor, 0)
+        batches = np.array_split(range(count), math.ceil(count / MAX_QUERIES_IN_FLIGHT))
+        return [len(batch) for batch in batches]
+
+    def forecast_noise(self, inference: Inference) -> float:
+        """Return what `Inference.noise_ratio` will be once the whole budget is spent."""
+        spent_fraction = 1 - self._session.remaining_share / self._first_share
+        return inference.noise_ratio * math.sqrt(spent_fraction)
+
+    def finish_round(self, inference: Inference, next_allocation: Allocation) -> None:
+        weights = self._weights[1:]
+        excess = (inference.noise_ratio / self._session.precision.noise_ratio) ** 2 - 1
+        spent_share = self._first_share - self._session.remaining_share
+        self._useful_share = spent_share * max(excess, len(weights) / self._round_count)
+        if (
+            len(weights) > 1
+            and not next_allocation.hessian
+            and self.forecast_noise(inference) < 0.5
+        ):
+            # The noise will matter little, so a better basis is not worth the time of more rounds.
+            # The last round must start near the estimate, for the convergence test.
+            is_near = spent_share > self._session.remaining_share
+            weights = [1.0] if is_near else [sum(weights[:-1]), weights[-1]]
+        self._weights = weights

@@ -1,0 +1,1 @@
+"""The estimate, its covariance and its diagnostics, as functions of the measurements."""

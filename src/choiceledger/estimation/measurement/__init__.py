@@ -1,0 +1,1 @@
+"""What a fit asks of each resident, and how it reads the releases."""

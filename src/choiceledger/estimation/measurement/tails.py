@@ -1,0 +1,123 @@
+"""What a fit reads from a release of scores: their capped mean, and the residents in their tail."""
+
+import math
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from choiceledger.estimation.tuning import TUNING
+from choiceledger.queries.blocks import Release
+from choiceledger.queries.clipped_mean import ClippedMean, estimate_clipped_mean
+from choiceledger.queries.radial_code import FloatArray
+
+# The layers up to about twice the root mean square norm hold most residents (Chebyshev).
+BULK_LAYER_COUNT = 2
+# A separate group is distant if it ends in this layer or a later one. It shows in about that many.
+_DISTANT_LAYER_COUNT, _GROUP_LAYER_COUNT = 5, 4
+
+
+@dataclass(frozen=True)
+class MeanEstimate:
+    """A capped mean, and the release that it came from."""
+
+    mean: ClippedMean
+    release: Release
+
+    @property
+    def values(self) -> FloatArray:
+        return self.mean.values
+
+    @property
+    def covariance(self) -> FloatArray:
+        """That of the error in values."""
+        return self.mean.compute_covariance()
+
+    @property
+    def layer_count(self) -> int:
+        """The layers up to the last in which residents were detected."""
+        return max(self.mean.layer_count, BULK_LAYER_COUNT)
+
+    @property
+    def relative_cap(self) -> float:
+        """The cap over the knot that holds the bulk, which is at least 1."""
+        return self.mean.cap / float(self.release.knots[BULK_LAYER_COUNT - 1])
+
+    @property
+    def variance(self) -> float:
+        """The mean over the values."""
+        return float(np.mean(self.mean.error**2))
+
+    @property
+    def max_norm(self) -> float:
+        """The knot of the last layer in which residents were detected."""
+        return float(self.release.knots[self.layer_count - 1])
+
+    def measure_opposing_norm(self, direction: FloatArray) -> float:
+        """Return the knot of the farthest detected layer that opposes direction, or the bulk's."""
+        indices = np.flatnonzero(self.release.layers[: self.layer_count] @ direction < 0)
+        return float(self.release.knots[indices.max(initial=0)])
+
+    def compute_tail_products(self) -> tuple[FloatArray, FloatArray]:
+        """Return a lower bound on the detected tail's mean outer product, in two parts.
+
+        The first is of layers far above their noise, and the second of marginal ones. A matrix has
+        a fraction of the scores' budget, so it misses the residents of a marginal layer.
+        """
+        tail = slice(BULK_LAYER_COUNT, self.layer_count)
+        layers, norms = self.release.layers[tail], self._compute_signal_norms()[tail]
+        directions = layers / np.linalg.norm(layers, axis=1, keepdims=True)
+        variances = self.release.knots[tail] * norms
+        ratios = norms / (self.release.noise[tail] * math.sqrt(layers.shape[1]))
+        marginal = variances / (1 + (ratios / TUNING.marginal_signal_ratio) ** 4)
+        return directions.T * (
+            variances - marginal
+        ) @ directions, directions.T * marginal @ directions
+
+    def compute_outlier_part(self) -> FloatArray:
+        """Return the sum of the tail's layers that a separate group of residents makes."""
+        norms = self._compute_signal_norms()[1 : self.layer_count]
+        is_separate = 1 + norms.argmax() > BULK_LAYER_COUNT
+        total: FloatArray = self.release.layers[BULK_LAYER_COUNT : self.layer_count].sum(axis=0)
+        return total * float(is_separate)
+
+    def _compute_signal_norms(self) -> FloatArray:
+        excess = self.release.layers**2 - self.release.noise[:, None] ** 2
+        norms: FloatArray = np.sqrt(np.maximum(excess.sum(axis=1), 0))
+        return norms
+
+
+def estimate_mean(
+    release: Release,
+    norms: Release | None = None,
+    capped_share: float = 0.0,
+    has_unknown_unit: bool = False,
+) -> MeanEstimate:
+    """The release's first knot should be near the root mean square of the residents' norms.
+
+    With has_unknown_unit, a distant group is probably the few residents who have that attribute. A
+    cap at their norm would multiply the noise of every parameter, so they count only as the excess.
+    """
+
+    def estimate_from_layers(count: int | None) -> ClippedMean:
+        return estimate_clipped_mean(
+            _select_layers(release, count),
+            norms and _select_layers(norms, count),
+            capped_share=TUNING.capped_share_ratio * capped_share,
+            min_cap=release.knots[BULK_LAYER_COUNT - 1],
+        )
+
+    mean = estimate_from_layers(None)
+    if not has_unknown_unit or mean.layer_count < _DISTANT_LAYER_COUNT:
+        return MeanEstimate(mean, release)
+    lengths = np.linalg.norm(release.layers, axis=1) / release.noise
+    # An ordinary tail falls by more over two layers.
+    if lengths[mean.layer_count - 3] > 2 * lengths[mean.layer_count - 2 :].max():
+        return MeanEstimate(mean, release)
+    near = estimate_from_layers(max(mean.layer_count - _GROUP_LAYER_COUNT, BULK_LAYER_COUNT + 1))
+    total, noise = release.sum_layers(mean.layer_count)
+    near = replace(near, excess=total - near.values, excess_noise=noise)
+    return MeanEstimate(near, release)
+
+
+def _select_layers(release: Release, count: int | None) -> Release:
+    return Release(release.layers[:count], release.noise[:count], release.knots[:count])

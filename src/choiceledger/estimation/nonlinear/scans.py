@@ -1,0 +1,71 @@
+"""Measures, in one query, how much each of many shapes of a term would raise the likelihood."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from choiceledger.estimation.nonlinear.atlas import Atlas
+from choiceledger.estimation.nonlinear.comparisons import (
+    PAIR_COUNT,
+    STEP_LENGTH,
+    compute_term_steps,
+    measure_pairs,
+)
+from choiceledger.estimation.search.optimizer import SearchResult
+from choiceledger.estimation.session import FitSession, Procedure
+from choiceledger.queries.radial_code import FloatArray
+
+# A scan that is divided among more terms has too few shapes for each.
+MAX_TERM_COUNT = 6
+
+
+@dataclass(frozen=True)
+class Scan:
+    """Each shape adds steps to bases, which are the anchor's values without one term.
+
+    Attributes:
+        owners: per shape, the index of the one that is the anchor's own shape of the same term.
+        slopes: of the mean log-likelihood along steps, which have a whitened length of 1.
+    """
+
+    bases: FloatArray
+    steps: FloatArray
+    owners: list[int]
+    slopes: FloatArray
+    noise: float
+
+    @property
+    def optima(self) -> FloatArray:
+        """The values at which each shape has its best size."""
+        return self.bases + self.slopes[:, None] * self.steps
+
+
+def scan_shapes(
+    session: FitSession, atlas: Atlas, search: SearchResult, terms: list[int], noise: float
+) -> Procedure[Scan]:
+    """Scan the terms of these outer members at the search's point, aiming for noise in a slope."""
+    chart, utilities = atlas.chart, atlas.trips.utilities
+    owners = np.resize(np.arange(len(terms)), PAIR_COUNT)
+    members, shaped = np.take(terms, owners).tolist(), utilities.list_shaped_members()
+    is_redrawn = utilities.conflicts[members] & ~utilities.is_outer
+    # Terms that share an inner member change with it, so they are removed together.
+    is_removed = (is_redrawn @ utilities.conflicts)[:, shaped]
+    anchors = np.tile(chart.anchor, (len(shaped), 1))
+    steps = compute_term_steps(chart.trips, chart.weights, anchors, shaped)
+    divisors = np.diag(steps[:, shaped])
+    sizes = chart.anchor[shaped] / np.where(divisors, divisors, np.inf)
+    is_redrawn[: len(terms)] = False
+    bases = chart.anchor - is_removed * sizes @ steps
+    bases = np.where(is_redrawn, np.resize(atlas.shapes, bases.shape), bases)
+    bases[:, shaped] *= ~is_removed
+    steps = compute_term_steps(chart.trips, chart.weights, bases, members)
+    # Without standard deviations, the many distant candidates need no draws.
+    has_draws = [item.is_standard_deviation for item in session.model.parameters]
+    parameters = np.where(has_draws, 0, search.point)
+    pairs = utilities.insert_values(parameters, np.array([bases, bases + STEP_LENGTH * steps]))
+    norm = STEP_LENGTH * math.sqrt(PAIR_COUNT * np.mean(search.basis.score_scales**2))
+    gains, noise = yield from measure_pairs(session, pairs, norm, STEP_LENGTH * noise)
+    # The second-order part of a step's gain is -STEP_LENGTH**2 / 2.
+    slopes = gains / STEP_LENGTH + STEP_LENGTH / 2
+    return Scan(bases, steps, owners.tolist(), slopes, noise / STEP_LENGTH)

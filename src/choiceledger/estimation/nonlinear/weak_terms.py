@@ -1,0 +1,121 @@
+"""Terms that have almost no effect at the shape from which a fit starts.
+
+The inner members of such a term cannot be searched, and probes along them would spoil the Hessian
+of every other parameter. Either another shape has an effect, or the fit holds the shape.
+"""
+
+import math
+from dataclasses import replace
+from itertools import compress
+
+import msgspec
+import numpy as np
+
+from choiceledger.estimation.measurement.matrices import unpack_triangle
+from choiceledger.estimation.nonlinear.atlas import Atlas
+from choiceledger.estimation.nonlinear.comparisons import (
+    STEP_LENGTH,
+    compute_term_steps,
+    measure_pairs,
+)
+from choiceledger.estimation.nonlinear.scans import MAX_TERM_COUNT, scan_shapes
+from choiceledger.estimation.search.optimizer import SearchResult, has_spare_iterations
+from choiceledger.estimation.search.scaling import Mask, Scales
+from choiceledger.estimation.session import FitSession, Procedure
+from choiceledger.queries.intervals import replace_intervals
+from choiceledger.queries.records import Estimate
+
+_UNDETECTED = (
+    "not identified by these data at this epsilon: {} (no shape of the term has a detectable "
+    "effect; the other intervals are for one fixed shape)"
+)
+# A term of a smaller whitened size may have the wrong shape, or no effect at all.
+MAX_WEAK_SIZE = 0.25
+# In whitened units, the noise that the scan and the test of its best shape aim for.
+_SCAN_NOISE, _TEST_NOISE = 0.03, 0.008
+_CRITICAL_Z = 3.0
+
+
+def strengthen_weak_terms(
+    session: FitSession, atlas: Atlas, scales: Scales, search: SearchResult
+) -> Procedure[SearchResult]:
+    """Give each weak term its best shape. Record in atlas the members that have none."""
+    utilities, axes = atlas.trips.utilities, search.basis.axes
+    is_random = np.isin(utilities.names, [x.name for x in session.model.random_coefficients])
+    is_tested = utilities.is_outer.copy()
+    for member in np.flatnonzero(~utilities.is_outer):
+        chart, is_term = atlas.chart, utilities.conflicts[member] & utilities.is_outer
+        if is_tested[member] or not is_term.any() or (is_random & is_term).any():
+            continue
+        # These inner members have an effect only through those terms.
+        is_inner = ~(utilities.conflicts @ (utilities.is_outer & ~is_term)) & ~utilities.is_outer
+        is_inner &= utilities.conflicts @ is_term
+        is_tested |= is_inner
+        size = chart.measure_nonlinear_variation(chart.anchor * ~is_term) ** 0.5
+        if size > MAX_WEAK_SIZE or not has_spare_iterations(session):
+            continue
+        terms = np.flatnonzero(is_term)[:MAX_TERM_COUNT].tolist()
+        scan = yield from scan_shapes(session, atlas, search, terms, _SCAN_NOISE)
+        is_allowed = (np.clip(scan.optima, *utilities.bounds) == scan.optima).all(axis=1)
+        is_own = np.arange(len(scan.slopes)) < len(terms)
+        best = np.argmax(is_allowed * (np.abs(scan.slopes) + is_own * scan.noise))
+        # Noise has chosen that shape, so its slope is measured again.
+        values = scan.bases[best] + np.outer([-1 / 2, 1 / 2], STEP_LENGTH * scan.steps[best])
+        parameters = scales.coordinates.convert_to_parameters(search.point)
+        pairs = atlas.compose_parameters(parameters, values[:, None])
+        stddev = math.sqrt(np.mean(search.basis.score_scales**2))
+        [gain], noise = yield from measure_pairs(
+            session, pairs, STEP_LENGTH * stddev, STEP_LENGTH * _TEST_NOISE
+        )
+        values = scan.bases[best] + gain / STEP_LENGTH * scan.steps[best]
+        threshold = _CRITICAL_Z * (noise / STEP_LENGTH + stddev / math.sqrt(session.cohort_size))
+        if (
+            abs(gain) < STEP_LENGTH * threshold
+            or (np.clip(values, *utilities.bounds) != values).any()
+        ):
+            atlas.is_undetected |= is_inner | is_term
+        elif np.isfinite(chart.compute_positions(values)).all():
+            atlas.keep_patch(atlas.create_patch(values, axes @ axes.T))
+            point = search.point.copy()
+            point[atlas.indices] = atlas.chart.origin
+            search = replace(search, point=point)
+    return search
+
+
+def report_held_shapes(atlas: Atlas, estimate: Estimate, is_free: Mask) -> Estimate:
+    """Return estimate, which is of the parameters that is_free flags, for all parameters.
+
+    An undetected term's members have no limits. Nor has a linear member that can replace most of
+    some shape of that term, as a constant can for a wide bell curve.
+    """
+    model, utilities, chart = atlas.reported_model, atlas.trips.utilities, atlas.chart
+    is_open, count = atlas.is_undetected.copy(), utilities.linear_count
+    norms = np.sqrt(chart.trips.compute_linear_terms() ** 2 @ chart.weights)
+    for member in np.flatnonzero(atlas.is_undetected & utilities.is_outer).tolist():
+        steps = compute_term_steps(
+            chart.trips, chart.weights, atlas.shapes, [member] * len(atlas.shapes)
+        )
+        is_open[:count] |= (np.abs(steps[:, :count]) * norms > 1).any(axis=0)
+    is_known = is_free & ~np.isin(range(len(is_free)), np.array(atlas.indices)[is_open])
+    errors, covariance = np.full(len(is_free), np.nan), np.full((len(is_free),) * 2, np.nan)
+    errors[is_free] = np.array(estimate.standard_errors, float)
+    if estimate.covariance:
+        covariance[np.ix_(is_free, is_free)] = unpack_triangle(
+            np.frombuffer(estimate.covariance, "<f8")
+        )
+    errors[~is_known] = covariance[~is_known] = covariance[:, ~is_known] = np.nan
+    recorded = dict(zip(np.flatnonzero(is_free), estimate.intervals, strict=False))
+    names = [*compress(model.parameter_names, ~is_known)]
+    estimate = msgspec.structs.replace(
+        estimate,
+        converged=False,
+        standard_errors=tuple(None if math.isnan(x) else x for x in errors.tolist()),
+        covariance=covariance[np.tril_indices(len(errors))].astype("<f8").tobytes(),
+        intervals=tuple(recorded.get(index, (None, None)) for index in np.arange(len(errors))),
+        statistics={
+            x: y for x, y in estimate.statistics.items() if x.partition(".")[2] not in names
+        },
+        warnings=(_UNDETECTED.format(", ".join(names)), *estimate.warnings),
+    )
+    limits = np.array([model.lower_bounds, model.upper_bounds]).T.tolist()
+    return replace_intervals(estimate, {int(x): limits[x] for x in np.flatnonzero(~is_known)})

@@ -1,0 +1,1 @@
+"""Finds the scales of the parameters, and anneals to the neighbourhood of the optimum."""

@@ -1,0 +1,133 @@
+"""Finds each parameter's unit from log-likelihoods along a ladder of growing values."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+import scipy
+
+from choiceledger.estimation.measurement.statistics import LADDER_RATIO, FitStatistic
+from choiceledger.estimation.measurement.stencils import Indices
+from choiceledger.estimation.session import FitSession, Procedure
+from choiceledger.estimation.tuning import TUNING
+from choiceledger.model.structure import Model, Parameter
+from choiceledger.queries.blocks import Block, Release
+from choiceledger.queries.radial_code import FloatArray
+from choiceledger.queries.records import CANDIDATE_COUNT, QueryPlan
+
+# Both divide the 63 candidates after the incumbent. They reach attributes of 1e±3 and 1e±7.
+SHORT_LADDER_LENGTH, LONG_LADDER_LENGTH = 9, 21
+# A lognormal coefficient with this mu changes no utility.
+_NEGLIGIBLE_MU = -24.0
+# A trip bends a ladder where the standard deviation of its utilities reaches about this: 1.15
+# for a constant, and 2.3 for a normal attribute.
+BEND_UTILITY = 1.6
+
+
+def create_null_parameters(model: Model) -> FloatArray:
+    """Return a fit's first incumbent, at which no free linear coefficient affects a utility.
+
+    Nests and nonlinear terms keep their starts, since at zero they are undefined or constant.
+    """
+
+    def get_value(item: Parameter) -> float:
+        is_nonlinear = item.name.partition(".")[0] in model.nonlinear_names
+        if item.is_dimensionless or (is_nonlinear and not item.is_standard_deviation):
+            return item.value
+        return _NEGLIGIBLE_MU if item.kind == "mu" else 0.0
+
+    return np.array([get_value(item) for item in model.parameters])
+
+
+def find_integrated_names(model: Model) -> list[str]:
+    """Return the parameters whose ladders change a coefficient with a nonzero variance."""
+    names = []
+    for item in model.random_coefficients:
+        stddev = item.standard_deviation
+        assert stddev is not None
+        has_variance = (stddev.value if stddev.is_fixed else stddev.lower) > 0
+        names += [stddev.name, item.location.name][: 1 + has_variance]
+    return names
+
+
+def compute_peak_threshold(noise: float) -> float:
+    """Return the least significant mass in two bins that each have that noise."""
+    return -float(scipy.special.ndtri(TUNING.significance_level)) * math.sqrt(2) * noise
+
+
+def measure_ladders(
+    session: FitSession,
+    indices: Indices,
+    ladder_length: int,
+    share: float,
+    other_blocks: Sequence[Block] = (),
+) -> Procedure[tuple[FloatArray, FloatArray, dict[str, Release]]]:
+    """Climb a ladder for each of the parameters at indices, from the null parameters.
+
+    Returns:
+        For each, the typical standard deviation of its attribute across a trip's alternatives, or
+        NaN if noise hides it; the mass of residents with that value; and other_blocks' releases.
+    """
+    ladder_count = (CANDIDATE_COUNT - 1) // ladder_length
+    shape = math.ceil(len(indices) / ladder_count), ladder_count
+    slots = np.resize(np.arange(len(indices)), shape)
+    lengths = np.power(LADDER_RATIO, np.arange(ladder_length) - ladder_length // 2)
+    # A clip norm of 1 divides a resident's vector among the attributes that the resident has.
+    block = Block("unit_histograms", ladder_count * (ladder_length - 1), 0.7, share / len(slots))
+    plans = [
+        _create_plan(session, indices[row], lengths, (block, *(() if index else other_blocks)))
+        for index, row in enumerate(slots)
+    ]
+    outcomes = yield from session.run_plans(plans)
+    releases = [item["unit_histograms"] for item, _ in outcomes]
+    masses, counts = np.zeros((len(indices), ladder_length - 1)), np.bincount(slots.ravel())
+    np.add.at(masses, slots, [item.layers.reshape(ladder_count, -1) for item in releases])
+    noise = max(item.noise[0] for item in releases) / np.sqrt(counts)
+    return *_locate_peaks(masses / counts[:, None], noise, lengths), outcomes[0][0]
+
+
+def _create_plan(
+    session: FitSession,
+    indices: Indices,
+    lengths: FloatArray,
+    blocks: tuple[Block, ...],
+) -> QueryPlan:
+    parameters = [session.model.parameters[index] for index in indices]
+    origin = session.round_parameters(create_null_parameters(session.model))
+    candidates = np.tile(origin, (len(indices), len(lengths), 1))
+    for slot, (index, parameter) in enumerate(zip(indices, parameters, strict=True)):
+        # A parameter that has several ladders in one iteration still has distinct candidates.
+        changes, value = lengths * (1 + slot / CANDIDATE_COUNT), origin[index]
+        if parameter.kind == "mu":
+            candidates[slot, :, index] = np.logaddexp(value, np.log(changes))
+        else:
+            # A negative coefficient loses nothing on a huge time that stands for a missing path.
+            sign = 1 if parameter.lower >= 0 else -1
+            candidates[slot, :, index] = value + sign * changes
+    # Where the log-likelihood never straightens, only its first bend counts.
+    curved_names = find_integrated_names(session.model)
+    limits = tuple(1.0 if item.name in curved_names else math.inf for item in parameters)
+    return session.create_plan(
+        FitStatistic(blocks, ladder_limits=limits, has_null_incumbent=session.is_first_start),
+        [session.incumbent, *candidates.reshape(-1, len(session.incumbent))],
+    )
+
+
+def _locate_peaks(
+    masses: FloatArray, noise: FloatArray, lengths: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return, per histogram, the mean around its peak, and the mass of its fullest two bins.
+
+    If noise hides the peak, the first is NaN and the mass is one that noise would hide.
+    """
+    totals = (masses[:, :-1] + masses[:, 1:]).max(axis=1)
+    bins = masses.argmax(axis=1)[:, None] + np.arange(3)
+    weights = np.take_along_axis(np.pad(masses, [(0, 0), (1, 1)]), bins, axis=1)
+    positions = np.average(bins - 1, 1, np.maximum(weights, noise[:, None] / 8))
+    thresholds = compute_peak_threshold(1.0) * noise
+    is_found = totals > thresholds
+    totals = np.where(is_found, totals, thresholds / 2)
+    if len(lengths) == SHORT_LADDER_LENGTH:
+        # The end bins also hold whatever lies beyond them.
+        is_found &= (positions > 1 / 2) & (positions < masses.shape[1] - 3 / 2)
+    return np.where(is_found, BEND_UTILITY / (lengths[0] * LADDER_RATIO**positions), np.nan), totals

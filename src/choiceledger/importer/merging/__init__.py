@@ -1,0 +1,1 @@
+"""Merges the trips of files with the stored ones."""

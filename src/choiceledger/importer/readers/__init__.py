@@ -1,0 +1,1 @@
+"""Readers of diary and resident files."""

@@ -1,0 +1,1 @@
+"""Enrols residents, and checks that an import loses none of them or of their diaries."""

@@ -1,0 +1,1 @@
+"""Zones and skims, which give every mode's attributes to a trip."""

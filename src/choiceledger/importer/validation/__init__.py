@@ -1,0 +1,1 @@
+"""Checks of files against the data dictionary, and drafts of a dictionary."""

@@ -1,0 +1,1 @@
+"""Exports of the ledger, and their offline verification."""

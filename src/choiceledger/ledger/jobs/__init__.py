@@ -1,0 +1,1 @@
+"""The state of jobs and of their queries."""

@@ -1,0 +1,403 @@
+"""The transitions of the active jobs' queries.
+
+    QueryOpened --> CohortSealed --> StepCommitted
+         |               |
+    QueryAbandoned   QueryVoided
+
+A job may have several queries in flight, but only its oldest can be sealed. So the later ones are
+abandoned free of charge whenever the oldest gives no step, or leaves another incumbent than the
+next one's candidate 0. See journal/queries-in-flight.md.
+
+Invariants: a query is sealed at most once, and no resident is charged beyond the allowance in force
+when the query opened. Every transition validates before it mutates.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+from pyroaring import BitMap
+
+from choiceledger.ledger import entries
+from choiceledger.ledger.cohorts import (
+    compute_cohort_checksum,
+    compute_session_checksum,
+    compute_session_digest,
+    decode_indices,
+)
+from choiceledger.ledger.entries import MINIMUM_COHORT_SIZE
+from choiceledger.ledger.jobs.absences import Absences, classify_absences
+from choiceledger.ledger.jobs.job_table import (
+    SEAL_GRACE_MS,
+    TOO_FEW_RESIDENTS_REASON,
+    JobTable,
+    describe_excess_refusals,
+)
+from choiceledger.ledger.jobs.records import Job, JobState, Query, Seal, Step
+from choiceledger.ledger.nodes import NodeRegistry
+from choiceledger.ledger.outcomes import ErrorCode, RejectedError, require
+from choiceledger.ledger.residents.consent import ConsentTable, extend_column
+from choiceledger.ledger.residents.funding import record_refusals
+from choiceledger.privacy.checksums import WORD_MODULUS, has_valid_checksum
+from choiceledger.privacy.masked_vectors import (
+    CHECK_WORD_COUNT,
+    COHORT_INDEX,
+    SESSIONS_INDEX,
+    read_check_word,
+)
+from choiceledger.queries.records import CANDIDATE_COUNT, MAX_WORD_COUNT, QueryPlan
+from choiceledger.queries.step_rule import decide_step
+
+# Up to format 4, a vector ended with its resident count and its cohort's checksum, both masked.
+_LEGACY_CHECK_WORD_COUNT = 2
+
+
+class QueryTable:
+    """Has no state of its own: a query belongs to its job."""
+
+    def __init__(self, jobs: JobTable, consent: ConsentTable, registry: NodeRegistry) -> None:
+        self._jobs = jobs
+        self._consent = consent
+        self._registry = registry
+
+    def open_query(self, entry: entries.QueryOpened, index: int, entry_hash: bytes) -> None:
+        """Fix who is eligible, and record a refusal for each resident who cannot pay."""
+        job = self._jobs.get_active_job(entry.job_id)
+        require(
+            entry.quorum_percent == 100 or (entry.plan.is_search and entry.quorum_percent < 100),
+            ErrorCode.INVALID,
+            f"quorum_percent={entry.quorum_percent} with is_search={entry.plan.is_search}",
+        )
+        require(
+            len(job.queries) < self._jobs.compute_query_limit(job)
+            and not job.is_queued
+            and not (job.is_held and job.rules.records_rollbacks)
+            and not self._jobs.is_rate_limited(job, entry.time_ms)
+            and entry.step == len(job.steps) + len(job.queries) + 1
+            and entry.quorum_percent >= self._jobs.limits.search_quorum_percent
+            and entry.collusion_bound >= self._registry.collusion_bound,
+            ErrorCode.STALE,
+            f"the query for step {entry.step} of job {job.job_id!r} is out of date",
+        )
+        require(entry.minimum_node_count >= 1, ErrorCode.INVALID, "minimum_node_count is below 1")
+        validate_plan(entry.plan, job, b"" if job.queries else job.incumbent)
+        consenting, eligible = self._jobs.funding.reserve_allowances(
+            job, entry.time_ms, self._jobs.list_competitors(job), entry.plan.rho_units
+        )
+        record_refusals(job, consenting & ~eligible, index)
+        eligible_count = int(np.count_nonzero(eligible))
+        if reason := _find_funding_failure(job, eligible_count):
+            if job.query and job.query.seal and job.rules.finishes_sealed_queries:
+                del job.queries[1:]  # The next opening, after the paid step, ends the job.
+            else:
+                self._jobs.end_job(job, JobState.FAILED, reason, entry.time_ms)
+            return
+        for earlier_query in job.queries:
+            earlier_query.eligible = extend_column(earlier_query.eligible, len(eligible))
+        population = job.population
+        population.refused_count = job.consenting_count - eligible_count
+        if job.is_population_fixed:
+            population.count_changes(eligible, self._consent["node_index"], self._registry)
+        elif job.rules.retains_diary_versions:
+            population.version_index, population.retained_counters = index, {}
+            population.diary_version = self._registry.diary_version
+        if job.rules.fixes_population:
+            population.eligible_count, population.opened_index = eligible_count, index
+        query = Query(
+            index,
+            entry_hash,
+            entry,
+            eligible,
+            eligible_count,
+            *self._registry.copy_sessions(),
+            self._registry.operator_keys,
+            job.outage_limits.limit_percent,
+            changed_count=population.changed_count,
+        )
+        job.queries.append(query)
+        self._jobs.take_token(job, entry.time_ms)
+
+    def seal_cohort(self, entry: entries.CohortSealed) -> None:
+        """Check the cohort against eligibility at the opening index, and charge exactly it."""
+        job, query = self._get_query(entry.query_index, is_sealed=False)
+        plan = query.entry.plan
+        changed, cohort, node_indices, absences = self.validate_seal(job, query, entry)
+        cohort_size = int(np.count_nonzero(cohort))
+        offline_count, late_count, unreachable_count = map(len, absences)
+        job.cohort_checksum = _update_cohort_checksum(job, changed, cohort)
+        job.cohort = cohort
+        self._jobs.funding.charge_cohort(job, plan.rho_units)
+        self._jobs.record_seal(job)
+        for counts, rows in zip(job.absence_counts, absences, strict=True):
+            if job.rules.counts_all_absences or rows is absences.late_rows:
+                counts[rows] += 1
+        if 100 * unreachable_count <= job.outage_tolerance_percent * query.eligible_count:
+            job.outage_started_ms = None
+        job.missing_nodes = BitMap()
+        query.seal = Seal(
+            node_indices.tolist(),
+            entry.masked_sum,
+            cohort_size,
+            late_count,
+            offline_count,
+            unreachable_count,
+            entry.imbalance,
+        )
+
+    def validate_seal(
+        self, job: Job, query: Query, entry: entries.CohortSealed
+    ) -> tuple[NDArray[np.uint32], NDArray[np.bool_], NDArray[np.uint32], Absences]:
+        """Return the residents who joined or left, the cohort, its nodes and the absences."""
+        plan = query.entry.plan
+        check_word_count = CHECK_WORD_COUNT if job.rules.has_checksums else _LEGACY_CHECK_WORD_COUNT
+        require(
+            entry.time_ms <= query.entry.time_ms + job.submission.timeout_ms + SEAL_GRACE_MS,
+            ErrorCode.STALE,
+            f"the seal of query {query.index} is later than its timeout",
+        )
+        require(
+            len(entry.masked_sum) == 8 * (plan.word_count + check_word_count),
+            ErrorCode.INVALID,
+            f"masked_sum does not hold word_count={plan.word_count} words and the check words",
+        )
+        changed = decode_indices(entry.cohort_delta, len(job.cohort))
+        cohort = job.cohort.copy()
+        cohort[changed] ^= True
+        cohort_size = int(np.count_nonzero(cohort))
+        require(
+            not (cohort & ~query.eligible).any(),
+            ErrorCode.INVALID,
+            f"the cohort of query {query.index} includes an ineligible resident",
+        )
+        node_indices = _validate_sealed_nodes(query, entry)
+        absences = self._validate_absences(query, entry, cohort, node_indices)
+        unreachable_count = len(absences.unreachable_rows)
+        minimum_size = job.compute_minimum_cohort_size(query.eligible_count, unreachable_count)
+        require(cohort_size >= minimum_size, ErrorCode.INVALID, f"{cohort_size=} < {minimum_size=}")
+        if job.rules.has_checksums:
+            _validate_checksums(
+                entry,
+                _update_cohort_checksum(job, changed, cohort),
+                compute_session_checksum(query.session_indices[node_indices]),
+            )
+        return changed, cohort, node_indices, absences
+
+    def abandon_query(self, entry: entries.QueryAbandoned) -> None:
+        job, _ = self._get_query(entry.query_index, is_sealed=False)
+        self._jobs.discard_queries(job)
+
+    def void_query(self, entry: entries.QueryVoided) -> None:
+        job, query = self._get_query(entry.query_index, is_sealed=True)
+        self._jobs.discard_queries(job)
+        job.void_count += 1
+        if job.void_count >= 2:
+            reason = f"{job.void_count} consecutive results were void: {entry.reason}"
+            job.record_pause(reason, query.entry.time_ms)
+
+    def commit_step(self, entry: entries.StepCommitted, index: int) -> None:
+        """Recompute the decision from the released sums, and advance the trajectory."""
+        job, query = self._get_query(entry.query_index, is_sealed=True)
+        assert query.seal is not None
+        plan = query.entry.plan
+        require(
+            has_valid_check_words(job, entry.sums),
+            ErrorCode.CORRUPT if job.rules.has_checksums else ErrorCode.INVALID,
+            f"the check words of query {query.index} do not match its sums or its cohort",
+        )
+        accepted_index = decide_job_step(job, entry.sums)
+        require(
+            entry.accepted_index == accepted_index,
+            ErrorCode.INVALID,
+            f"accepted_index={entry.accepted_index}, but the step rule gives {accepted_index}",
+        )
+        job.steps.append(
+            Step(
+                query.index,
+                index,
+                entry.time_ms,
+                query.seal.cohort_size,
+                query.eligible_count,
+                len(query.seal.node_indices),
+                accepted_index,
+                plan.temperature,
+                job.spent_rho_units,
+                plan.get_candidates()[accepted_index].tobytes(),
+                query.seal.late_count,
+                query.seal.offline_count,
+                query.seal.unreachable_count,
+                query.seal.imbalance,
+                query.changed_count,
+            )
+        )
+        absent_counts = (
+            query.seal.offline_count,
+            query.seal.late_count,
+            query.seal.unreachable_count,
+        )
+        job.coverage.add_step(plan.rho_units, query.eligible_count, absent_counts)
+        del job.queries[0]
+        job.estimate, job.void_count, job.paused_at_ms = entry.estimate, 0, None
+        job.state, job.reason, job.updated_at_ms = JobState.RUNNING, "", entry.time_ms
+        if entry.estimate.progress >= 1:
+            self._jobs.end_job(job, JobState.FINISHED, "", entry.time_ms)
+        elif job.query and not _starts_at_incumbent(job.query.entry.plan, job.incumbent):
+            self._jobs.discard_queries(job)
+
+    def _get_query(self, query_index: int, is_sealed: bool) -> tuple[Job, Query]:
+        query = self._jobs.find_query(query_index)
+        if query is None or (query.seal is not None) != is_sealed:
+            expected_state = "sealed" if is_sealed else "open"
+            raise RejectedError(ErrorCode.STALE, f"query {query_index} is not {expected_state}")
+        job = self._jobs.active[query.entry.job_id]
+        require(query is job.query, ErrorCode.STALE, f"query {query_index} is not its job's oldest")
+        return job, query
+
+    def _validate_absences(
+        self,
+        query: Query,
+        entry: entries.CohortSealed,
+        cohort: NDArray[np.bool_],
+        node_indices: NDArray[np.uint32],
+    ) -> Absences:
+        has_answered, is_late = np.zeros((2, len(self._registry.nodes)), np.bool_)
+        has_answered[node_indices] = True
+        if entry.late_node_indices:
+            is_late[decode_indices(entry.late_node_indices, len(query.session_indices))] = True
+        resident_nodes = self._consent["node_index"][: len(cohort)]
+        require(
+            has_answered.all() or not (cohort & ~has_answered.take(resident_nodes)).any(),
+            ErrorCode.INVALID,
+            "the cohort includes a resident whose node did not answer",
+        )
+        require(not is_late[node_indices].any(), ErrorCode.INVALID, "a late node is in the sum")
+        absences = classify_absences(
+            query.eligible & ~cohort, resident_nodes, has_answered, is_late
+        )
+        for name, rows, maximum in (
+            (
+                "late_count",
+                absences.late_rows,
+                query.entry.compute_max_late_count(query.eligible_count),
+            ),
+            ("unreachable_count", absences.unreachable_rows, query.max_unreachable_count),
+        ):
+            require(
+                len(rows) <= maximum, ErrorCode.INVALID, f"{name}={len(rows)} exceeds {maximum=}"
+            )
+        return absences
+
+
+def _validate_sealed_nodes(query: Query, entry: entries.CohortSealed) -> NDArray[np.uint32]:
+    node_indices = decode_indices(entry.node_indices, len(query.session_indices))
+    require(
+        len(node_indices) >= query.entry.minimum_node_count,
+        ErrorCode.INVALID,
+        f"{len(node_indices)} nodes are fewer than {query.entry.minimum_node_count}",
+    )
+    session_indices = query.session_indices[node_indices]
+    require(
+        session_indices.all() and entry.session_digest == compute_session_digest(session_indices),
+        ErrorCode.INVALID,
+        f"the seal names sessions other than those at index {query.index}",
+    )
+    return node_indices
+
+
+def _update_cohort_checksum(
+    job: Job, changed: NDArray[np.uint32], cohort: NDArray[np.bool_]
+) -> int:
+    """Return the checksum of cohort, which differs from the job's by the residents in changed."""
+    has_joined = cohort[changed]
+    checksum = job.cohort_checksum + compute_cohort_checksum(changed[has_joined])
+    return (checksum - compute_cohort_checksum(changed[~has_joined])) % WORD_MODULUS
+
+
+def _validate_checksums(
+    entry: entries.CohortSealed, cohort_checksum: int, session_checksum: int
+) -> None:
+    for name, is_valid in (
+        ("masked sum", has_valid_checksum(np.frombuffer(entry.masked_sum, "<u8"))),
+        ("cohort", read_check_word(entry.masked_sum, COHORT_INDEX) == cohort_checksum),
+        ("list of nodes", read_check_word(entry.masked_sum, SESSIONS_INDEX) == session_checksum),
+    ):
+        require(
+            is_valid,
+            ErrorCode.CORRUPT,
+            f"the {name} of query {entry.query_index} does not match its checksum",
+        )
+
+
+def _find_funding_failure(job: Job, eligible_count: int) -> str:
+    if eligible_count < MINIMUM_COHORT_SIZE:
+        return TOO_FEW_RESIDENTS_REASON
+    if job.spent_rho_units:
+        return ""
+    # Other jobs may have spent the allowances while this one was queued.
+    return describe_excess_refusals(job.submission, eligible_count, job.consenting_count)
+
+
+def validate_plan(plan: QueryPlan, job: Job, incumbent: bytes) -> None:
+    """Check that plan is affordable and well formed, and starts at incumbent if there is one."""
+    available_rho_units = job.remaining_rho_units - job.unsealed_rho_units
+    require(
+        0 < plan.rho_units <= available_rho_units,
+        ErrorCode.INVALID,
+        f"rho_units={plan.rho_units} is outside (0, {available_rho_units}]",
+    )
+    require(
+        is_well_formed(plan, job),
+        ErrorCode.INVALID,
+        "the query's candidates, moves, word_count, clip_norm or temperature are malformed",
+    )
+    require(
+        _starts_at_incumbent(plan, incumbent), ErrorCode.INVALID, "candidate 0 is not the incumbent"
+    )
+
+
+def _starts_at_incumbent(plan: QueryPlan, incumbent: bytes) -> bool:
+    return plan.candidates.startswith(incumbent)
+
+
+def is_well_formed(plan: QueryPlan, job: Job) -> bool:
+    candidate_size = 4 * plan.parameter_count
+    candidate_count, remainder = divmod(len(plan.candidates), max(1, candidate_size))
+    return bool(
+        plan.parameter_count == len(job.submission.parameter_names) > 0
+        and 1 <= candidate_count <= CANDIDATE_COUNT
+        and remainder == 0
+        and np.isfinite(plan.get_candidates()).all()
+        and 1 <= plan.word_count <= MAX_WORD_COUNT
+        and 0 < plan.clip_norm < math.inf
+        and 0 <= plan.temperature < math.inf
+        and all(
+            0 < move.candidate_index < candidate_count
+            and 0 <= move.word_index < plan.word_count
+            and math.isfinite(move.gain_scale)
+            for move in plan.moves
+        )
+    )
+
+
+def count_masked_words(job: Job, query: Query) -> int:
+    """Return the length of the query's masks, and of its unmasked sums."""
+    check_word_count = 1 if job.rules.has_checksums else _LEGACY_CHECK_WORD_COUNT
+    return query.entry.plan.word_count + check_word_count
+
+
+def has_valid_check_words(job: Job, sums: bytes) -> bool:
+    """Return whether sums can be the unmasked result of the job's sealed query."""
+    assert job.query is not None and job.query.seal is not None
+    seal = job.query.seal
+    if len(sums) != 8 * count_masked_words(job, job.query):
+        return False
+    if job.rules.has_checksums:
+        return has_valid_checksum(np.frombuffer(sums, "<i8"), seal.cohort_size)
+    return sums.endswith(np.array([seal.cohort_size, job.cohort_checksum], "<u8").tobytes())
+
+
+def decide_job_step(job: Job, sums: bytes) -> int:
+    """Apply the step rule to the unmasked result of the job's sealed query."""
+    assert job.query is not None
+    entry = job.query.entry
+    integer_sums = np.frombuffer(sums, "<i8", entry.plan.word_count).tolist()
+    return decide_step(entry.plan, integer_sums, job.submission.seed, entry.step)

@@ -1,0 +1,382 @@
+"""The replicated state of jobs and of their queries in flight."""
+
+from dataclasses import dataclass, field
+from enum import StrEnum
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+from pyroaring import BitMap
+
+from choiceledger.ledger.entries import (
+    DEFAULT_OUTAGE_TOLERANCE_PERCENT,
+    MINIMUM_COHORT_SIZE,
+    NO_OUTAGE_LIMITS,
+    JobSubmitted,
+    OutageLimits,
+    QueryOpened,
+    Sample,
+)
+from choiceledger.ledger.formats import FormatRules, get_format_rules
+from choiceledger.ledger.jobs.absences import Absences, Coverage
+from choiceledger.ledger.jobs.populations import Population
+from choiceledger.ledger.nodes import Session
+from choiceledger.ledger.residents.consent import DataUse, extend_column
+from choiceledger.queries.records import Estimate, JobContext, NodeImbalance
+
+
+def get_chosen_id(job_id: str) -> str:
+    """Return the identifier by which the job's own researcher knows it."""
+    return job_id.partition("@")[0]
+
+
+class JobState(StrEnum):
+    RUNNING = "running"
+    PAUSED = "paused"
+    FINISHED = "finished"
+    FAILED = "failed"
+    CANCELLED = "cancelled"
+
+
+class Step(NamedTuple):
+    """A summary of one committed step. The log holds the rest, at the two indexes.
+
+    Attributes:
+        parameters: the incumbent after the step, as little-endian float32.
+        spent_rho_units: what the job had spent after the step.
+        late_count: the eligible residents on nodes that the seal did not wait for.
+        offline_count, unreachable_count: those missing from a node that answered, and those on
+            the remaining nodes.
+        changed_count: that of the job's population when the query opened.
+    """
+
+    opened_index: int
+    committed_index: int
+    time_ms: int
+    cohort_size: int
+    eligible_count: int
+    node_count: int
+    accepted_index: int
+    temperature: float
+    spent_rho_units: int
+    parameters: bytes
+    late_count: int = 0
+    offline_count: int = 0
+    unreachable_count: int = 0
+    imbalance: NodeImbalance = NodeImbalance()
+    changed_count: int = 0
+
+    def get_parameters(self) -> list[float]:
+        values: list[float] = np.frombuffer(self.parameters, "<f4").tolist()
+        return values
+
+
+class JobSummary(msgspec.Struct, frozen=True, gc=False):
+    """What stays in memory of a job that has ended."""
+
+    job_id: str
+    submitted_index: int
+    researcher: str
+    institution: str
+    name: str
+    purpose: str
+    kind: str
+    sample: Sample
+    state: JobState
+    reason: str
+    step_count: int
+    progress: float
+    converged: bool
+    submitted_at_ms: int
+    updated_at_ms: int
+    epsilon: float
+    delta: float
+    rho_units: int
+    charged_rho_units: int
+    refused_count: int
+
+
+class Refusal(msgspec.Struct, frozen=True):
+    """The index of the query that first refused a resident, and what the job still cost then."""
+
+    index: int
+    needed_rho_units: int
+
+
+class Participation(NamedTuple):
+    """What one job did to one resident.
+
+    The counts are of the sealed queries that lacked the eligible resident, by cause.
+    """
+
+    job: JobSummary
+    charged_rho_units: int
+    refusal: Refusal | None
+    offline_query_count: int = 0
+    late_query_count: int = 0
+    unreachable_query_count: int = 0
+    reserved_rho_units: int = 0
+
+
+@dataclass
+class Seal:
+    """What a query's seal fixed. The cohort itself is the job's `cohort`."""
+
+    node_indices: list[int]
+    masked_sum: bytes
+    cohort_size: int
+    late_count: int = 0
+    offline_count: int = 0
+    unreachable_count: int = 0
+    imbalance: NodeImbalance = field(default_factory=NodeImbalance)
+
+
+@dataclass
+class Query:
+    """A query that is open or sealed.
+
+    Attributes:
+        hash: the hash of its log entry, which is the nonce of its masks.
+        eligible: for each resident in the job's columns, whether the query may include them.
+        sessions: the node sessions at index, by node index.
+        session_indices: each node's session index, or 0 for a node without a session.
+        operator_keys: the keys to which those sessions are sealed.
+        outage_limit_percent: the job's limit at index.
+        vouch_index: that of the first vouch after the seal, or 0.
+        changed_count: that of the job's population at index.
+    """
+
+    index: int
+    hash: bytes
+    entry: QueryOpened
+    eligible: NDArray[np.bool_]
+    eligible_count: int
+    sessions: dict[int, Session]
+    session_indices: NDArray[np.int64]
+    operator_keys: dict[str, bytes]
+    outage_limit_percent: int
+    seal: Seal | None = None
+    vouch_index: int = 0
+    changed_count: int = 0
+
+    @property
+    def max_unreachable_count(self) -> int:
+        return self.eligible_count * self.outage_limit_percent // 100
+
+
+@dataclass(eq=False)
+class Job:
+    """A job's progress and its account with each resident, in rho units.
+
+    The per-resident columns end at the last resident who was enrolled when the job last opened a
+    query.
+
+    Attributes:
+        format_version: that of the ledger at the submission. The job keeps its rules.
+        reason: why the job is queued, paused, failed or cancelled.
+        has_started: whether it has ever left the queue.
+        paused_at_ms: since when it has been paused or queued, or None.
+        has_prepayments: whether a query below the minimum charge has been sealed.
+        spent_rho_units: the cost of its sealed queries.
+        queries: those in flight, in order of step. Only the first may be sealed.
+        is_last_query_sealed: whether a query has been sealed, and none has ended unsealed since.
+        reserved: what the job may still charge each resident; other jobs cannot spend it.
+        used: the cost of the sealed queries that included each resident.
+        charged: what the job has charged each resident: used, but at least the minimum charge.
+        absence_counts: for each field of Absences, the seals that lacked each resident.
+        cohort: the members of the latest sealed cohort.
+        refused: the residents whose allowance has not covered one of the job's queries.
+        refusals: the same residents, by the query that first refused them.
+        missing_column_count: the consenting residents whose node lacks one of the job's columns.
+        void_count: sealed queries that gave no step since the latest step.
+        excluded_nodes: the nodes that the job does not expect. Their residents are ineligible.
+        consenting_count, unexpected_count: the consenting residents on the other usable nodes, and
+            on those.
+        is_small_consortium: as of the job's start.
+        missing_nodes: the nodes for which the job is paused.
+        outage_started_ms: the time of the first such pause since a seal was within the tolerance.
+        outage_limits_index, pause_index: of the latest OutageLimitsSet and JobPaused, or 0.
+        is_held: it was restored from a backup, and the leader waits for its researcher.
+    """
+
+    submission: JobSubmitted
+    submitted_index: int
+    context: JobContext
+    format_version: int
+    updated_at_ms: int
+    state: JobState = JobState.RUNNING
+    reason: str = ""
+    is_queued: bool = True
+    has_started: bool = False
+    paused_at_ms: int | None = None
+    minimum_charge_rho_units: int = 0
+    has_prepayments: bool = False
+    spent_rho_units: int = 0
+    steps: list[Step] = field(default_factory=list)
+    estimate: Estimate | None = None
+    queries: list[Query] = field(default_factory=list)
+    is_last_query_sealed: bool = False
+    reserved: NDArray[np.int64] = field(default_factory=lambda: np.zeros(0, np.int64))
+    used: NDArray[np.int64] = field(default_factory=lambda: np.zeros(0, np.int64))
+    charged: NDArray[np.int64] = field(default_factory=lambda: np.zeros(0, np.int64))
+    absence_counts: list[NDArray[np.int32]] = field(
+        default_factory=lambda: [np.zeros(0, np.int32) for _ in Absences._fields]
+    )
+    cohort: NDArray[np.bool_] = field(default_factory=lambda: np.zeros(0, np.bool_))
+    cohort_checksum: int = 0
+    refused: BitMap = field(default_factory=BitMap)
+    refusals: list[tuple[Refusal, BitMap]] = field(default_factory=list)
+    missing_column_count: int = 0
+    void_count: int = 0
+    outage_limits: OutageLimits = NO_OUTAGE_LIMITS
+    excluded_nodes: BitMap = field(default_factory=BitMap)
+    consenting_count: int = 0
+    unexpected_count: int = 0
+    is_small_consortium: bool = False
+    missing_nodes: BitMap = field(default_factory=BitMap)
+    outage_started_ms: int | None = None
+    coverage: Coverage = field(default_factory=Coverage)
+    outage_limits_index: int = 0
+    pause_index: int = 0
+    is_held: bool = False
+    population: Population = field(default_factory=Population)
+
+    @property
+    def job_id(self) -> str:
+        return self.submission.job_id
+
+    @property
+    def rules(self) -> FormatRules:
+        return get_format_rules(self.format_version)
+
+    @property
+    def use(self) -> DataUse:
+        return DataUse.from_submission(self.submission)
+
+    @property
+    def is_population_fixed(self) -> bool:
+        """Whether residents who enrol or consent now must wait for the next job."""
+        return self.rules.fixes_population and self.spent_rho_units > 0
+
+    @property
+    def has_unenforced_hold(self) -> bool:
+        """Whether the job is held, and a leader of its own release would ignore that."""
+        return self.is_held and not self.rules.records_rollbacks
+
+    @property
+    def has_ambiguous_seal(self) -> bool:
+        """Whether the query has outlasted a vouch, and must never be unmasked.
+
+        An abandoned log may have released it for another cohort if a later leader could seal it.
+        From format 5, that is so only for a search query. After a restore, the charges that nodes
+        return may be of a log without this seal, and would absorb its charge.
+        """
+        return bool(
+            self.query
+            and self.query.vouch_index
+            and (self.query.entry.plan.is_search or self.format_version < 5 or self.is_held)
+        )
+
+    @property
+    def remaining_rho_units(self) -> int:
+        return self.submission.rho_units - self.spent_rho_units
+
+    @property
+    def incumbent(self) -> bytes:
+        """The parameters after the latest step; empty before the first."""
+        return self.steps[-1].parameters if self.steps else b""
+
+    @property
+    def query(self) -> Query | None:
+        """The query of the next step."""
+        return self.queries[0] if self.queries else None
+
+    @property
+    def unsealed_queries(self) -> list[Query]:
+        return [query for query in self.queries if not query.seal]
+
+    @property
+    def unsealed_rho_units(self) -> int:
+        """The part of remaining_rho_units that the queries in flight will spend."""
+        return sum(query.entry.plan.rho_units for query in self.unsealed_queries)
+
+    @property
+    def charged_rho_units(self) -> int:
+        """The charge to a resident who was in every cohort."""
+        return (
+            max(self.spent_rho_units, self.minimum_charge_rho_units) if self.spent_rho_units else 0
+        )
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether the job is paused, and would lose nothing by returning to the queue."""
+        return (
+            self.rules.has_job_limits and self.state is JobState.PAUSED and not self.spent_rho_units
+        )
+
+    @property
+    def default_outage_tolerance_percent(self) -> int:
+        return 0 if self.is_small_consortium else DEFAULT_OUTAGE_TOLERANCE_PERCENT
+
+    @property
+    def outage_tolerance_percent(self) -> int:
+        percent = self.outage_limits.tolerance_percent
+        return self.default_outage_tolerance_percent if percent is None else percent
+
+    def extend_columns(self, row_count: int) -> None:
+        self.used, self.charged, self.cohort, *self.absence_counts = (
+            extend_column(column, row_count)
+            for column in (self.used, self.charged, self.cohort, *self.absence_counts)
+        )
+
+    def record_pause(self, reason: str, time_ms: int) -> None:
+        self.state, self.reason, self.missing_nodes = JobState.PAUSED, reason, BitMap()
+        if self.paused_at_ms is None:
+            self.paused_at_ms = time_ms
+
+    def clear_queries(self) -> None:
+        self.is_last_query_sealed &= not self.unsealed_queries
+        self.queries = []
+
+    def compute_minimum_cohort_size(self, eligible_count: int, unreachable_count: int) -> int:
+        if not self.rules.floor_counts_unreachable:
+            eligible_count -= unreachable_count
+        participation_floor = -(-eligible_count * self.submission.participation_percent // 100)
+        return max(MINIMUM_COHORT_SIZE, participation_floor)
+
+    def find_participation(self, resident_index: int) -> Participation | None:
+        if resident_index >= len(self.charged):
+            return None
+        charge = int(self.charged[resident_index])
+        counts = [int(column[resident_index]) for column in self.absence_counts]
+        refusal = next((each for each, refused in self.refusals if resident_index in refused), None)
+        reserved = int(self.reserved[resident_index]) if resident_index < len(self.reserved) else 0
+        if not (charge or refusal or reserved or any(counts)):
+            return None
+        return Participation._make((self.create_summary(), charge, refusal, *counts, reserved))
+
+    def create_summary(self) -> JobSummary:
+        submission, estimate = self.submission, self.estimate or Estimate(progress=0.0)
+        return JobSummary(
+            job_id=self.job_id,
+            submitted_index=self.submitted_index,
+            researcher=submission.researcher,
+            institution=submission.institution,
+            name=submission.name,
+            purpose=submission.purpose,
+            kind=str(submission.task.__struct_config__.tag),
+            sample=submission.sample,
+            state=self.state,
+            reason=self.reason,
+            step_count=len(self.steps),
+            progress=estimate.progress,
+            converged=estimate.converged,
+            submitted_at_ms=submission.time_ms,
+            updated_at_ms=self.updated_at_ms,
+            epsilon=submission.epsilon,
+            delta=submission.delta,
+            rho_units=submission.rho_units,
+            charged_rho_units=self.charged_rho_units,
+            refused_count=len(self.refused),
+        )

@@ -1,0 +1,1 @@
+"""The state of residents: consent, allowances and moves."""

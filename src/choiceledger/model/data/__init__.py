@@ -1,0 +1,1 @@
+"""Diaries in memory, and the arrays that a model derives from them."""

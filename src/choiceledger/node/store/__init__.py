@@ -1,0 +1,1 @@
+"""The diary store on a node's disk."""

@@ -1,0 +1,1 @@
+"""Builds response documents from the ledger, and tasks from requests."""

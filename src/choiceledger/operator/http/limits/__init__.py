@@ -1,0 +1,1 @@
+"""Bounds the rate, concurrency and memory of clients' requests."""

@@ -1,0 +1,1 @@
+"""The messages and links between operators, relays and data nodes."""

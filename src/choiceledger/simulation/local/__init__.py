@@ -1,0 +1,1 @@
+"""Runs a simulated consortium as processes of one machine."""

@@ -1,0 +1,1 @@
+"""Synthetic populations and their generating models."""

@@ -1,0 +1,212 @@
+"""Sums a fit's predictions over each resident's trips, with derivatives in the parameters."""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from choiceledger.base.bounded_memory import count_as_bounded_memory
+from choiceledger.model.data.design import build_design
+from choiceledger.model.data.diaries import Diaries
+from choiceledger.model.data.weights import compute_trip_weights
+from choiceledger.model.prediction import ChoicePredictor, TripPredictions
+from choiceledger.privacy.clipping import clear_values
+from choiceledger.queries.radial_code import FloatArray
+from choiceledger.tasks.common.models import ModelAnalysis, select_columns, select_terms
+from choiceledger.tasks.common.segments import Segmentation, SegmentSums
+from choiceledger.tasks.handlers import Flags, Rows
+
+# Simulation errors average out over the cohort, so these are totals for the cohort.
+_COHORT_DRAW_COUNT, _MIN_DRAW_COUNT, _MAX_DRAW_COUNT = 2**18, 2, 512
+_COHORT_GRADIENT_TRIP_COUNT = 2**17
+# In standard errors of the parameters.
+_GRADIENT_STEP = 1e-3
+_CHUNK_ELEMENT_COUNT, _MAX_CHUNK_TRIP_COUNT = 2**18, 2**13
+# Bounds a chunk's `TripValues`, which grow with the numbers of scenarios and measures.
+_CHUNK_VALUE_COUNT = 2**20
+
+# Returns arrays of shape (category_count, set_count, trip_count) to sum, by name. A trip with a
+# non-finite value is undefined.
+TripValues = Callable[[TripPredictions], Mapping[str, FloatArray]]
+
+
+@dataclass(frozen=True)
+class PredictedSums:
+    """Weighted sums over the predicted trips. The leading axes are (resident, segment).
+
+    Attributes:
+        trips, undefined_trips: a last axis of size 1. A trip is undefined, and left out of the
+            other sums, if some scenario gives it no probabilities or no value.
+        choices: the last axis is the alternative.
+        predictions: by the names of the `TripValues`. The last axis is the category.
+        gradients: those of predictions, with a last axis as in `ResidentSums`.
+    """
+
+    trips: FloatArray
+    undefined_trips: FloatArray
+    choices: FloatArray
+    predictions: dict[str, FloatArray]
+    gradients: dict[str, FloatArray]
+
+
+class PredictionSummer:
+    """Sums the arrays that compute_values returns. category_counts has the length of each.
+
+    The columns of directions, by default the analysis's covariance root, are those of the
+    gradients.
+    """
+
+    def __init__(
+        self,
+        analysis: ModelAnalysis,
+        predictor: ChoicePredictor,
+        compute_values: TripValues,
+        category_counts: Mapping[str, int],
+        diaries: Diaries,
+        generator: np.random.Generator,
+        *,
+        directions: FloatArray | None = None,
+    ) -> None:
+        self._analysis, self._predictor, self._generator = analysis, predictor, generator
+        self._compute_values, self._category_counts = compute_values, category_counts
+        self._directions = analysis.covariance_root if directions is None else directions
+        self._cohort_size = max(analysis.cohort_size, diaries.resident_count, 1)
+        self._weights = compute_trip_weights(
+            diaries, analysis.model.weight_column, analysis.model.max_weight
+        )
+        self._diaries = select_columns(diaries, analysis.column_names)
+
+    def compute_sums(self, segmentations: Sequence[Segmentation]) -> list[PredictedSums]:
+        """Sum over the trips that the fit would use."""
+        analysis, diaries = self._analysis, self._diaries
+        # The predictor evaluates the utilities, so this design has only the choices and the filter.
+        model = replace(select_terms(analysis.model, ()), weight_column=None, max_weight=1.0)
+        design = build_design(model, diaries)
+        targets = [SegmentSums(segmentation, diaries) for segmentation in segmentations]
+        predictions, is_usable, is_counted = self._sum_predictions(targets, design.is_usable)
+        gradients = self._sum_gradients(targets, is_counted)
+        results, weights = [], self._weights * is_counted
+        for target, *predicted in zip(targets, predictions, gradients, strict=True):
+            choices = np.concatenate(
+                [
+                    target.sum_trips(weights * (design.chosen == index))
+                    for index in range(len(analysis.alternative_names))
+                ],
+                axis=2,
+            )
+            trips = choices.sum(axis=2, keepdims=True)
+            undefined_trips = target.sum_trips(self._weights * (is_usable & ~is_counted))
+            named_sums = map(self._split_categories, predicted)
+            results.append(PredictedSums(trips, undefined_trips, choices, *named_sums))
+        return results
+
+    def _split_categories(self, sums: FloatArray) -> dict[str, FloatArray]:
+        stops = np.cumsum(list(self._category_counts.values()))
+        return dict(zip(self._category_counts, np.split(sums, stops[:-1], axis=2), strict=True))
+
+    def _sum_predictions(
+        self, targets: Sequence[SegmentSums], is_usable: Flags
+    ) -> tuple[list[FloatArray], Flags, Flags]:
+        """Also flag the trips that are usable as recorded, and those usable in every scenario."""
+        parameters = np.array([self._analysis.parameter_values])
+        draw_count = int(
+            np.clip(_COHORT_DRAW_COUNT // self._cohort_size, _MIN_DRAW_COUNT, _MAX_DRAW_COUNT)
+        )
+        is_usable, is_counted = is_usable.copy(), is_usable.copy()
+
+        def compute_chunk(trips: Rows) -> FloatArray:
+            values, is_defined = self._predict_trips(trips, parameters, draw_count)
+            is_usable[trips] &= is_defined[0]
+            is_counted[trips] &= is_defined.sum(axis=0) == len(is_defined)
+            weighted: FloatArray = values[:, 0] * (self._weights[trips] * is_counted[trips])
+            return weighted
+
+        trips, chunk_size = np.arange(len(is_usable)), self._compute_chunk_size(draw_count)
+        sums = self._accumulate_chunks(targets, compute_chunk, trips, chunk_size)
+        return sums, is_usable, is_counted
+
+    def _sum_gradients(self, targets: Sequence[SegmentSums], is_counted: Flags) -> list[FloatArray]:
+        """A standard error needs few digits, so each resident contributes a sample of trips."""
+        root = self._directions
+        steps = np.vstack([np.zeros(len(root)), _GRADIENT_STEP * root.T])
+        parameters = np.array(self._analysis.parameter_values) + steps
+        offsets = self._diaries.offsets
+        sample_size = math.ceil(_COHORT_GRADIENT_TRIP_COUNT / self._cohort_size)
+        sample, factors = _sample_trips(offsets, sample_size, self._generator)
+        factors = np.repeat(factors / _GRADIENT_STEP, np.diff(offsets)) * is_counted * self._weights
+
+        def compute_chunk(trips: Rows) -> FloatArray:
+            values, _ = self._predict_trips(trips, parameters, _MIN_DRAW_COUNT)
+            differences: FloatArray = (values[:, 1:] - values[:, :1]) * factors[trips]
+            return differences
+
+        trips = sample if root.size else sample[:0]
+        chunk_size = self._compute_chunk_size(_MIN_DRAW_COUNT, len(steps))
+        return self._accumulate_chunks(targets, compute_chunk, trips, chunk_size, root.shape[1])
+
+    def _compute_chunk_size(self, draw_count: int, set_count: int = 1) -> int:
+        model = self._analysis.model
+        size = (
+            len(model.alternatives) * set_count * (draw_count if model.random_coefficients else 1)
+        )
+        value_count = set_count * sum(self._category_counts.values())
+        return min(
+            math.ceil(_CHUNK_ELEMENT_COUNT / size),
+            math.ceil(_CHUNK_VALUE_COUNT / value_count),
+            _MAX_CHUNK_TRIP_COUNT,
+        )
+
+    def _predict_trips(
+        self, trips: Rows, parameters: FloatArray, draw_count: int
+    ) -> tuple[FloatArray, Flags]:
+        columns = {name: values[trips] for name, values in self._diaries.columns.items()}
+        chunk = Diaries(np.array([0, len(trips)]), columns, self._diaries.labels)
+        predictions = self._predictor.predict_trips(chunk, parameters, draw_count, self._generator)
+        named_values = self._compute_values(predictions)
+        values = np.concatenate([named_values[name] for name in self._category_counts])
+        is_finite = np.isfinite(values).sum(axis=(0, 1)) == math.prod(values.shape[:2])
+        return clear_values(values, is_finite), np.vstack([predictions.is_defined, is_finite])
+
+    def _accumulate_chunks(
+        self,
+        targets: Sequence[SegmentSums],
+        compute_chunk: Callable[[Rows], FloatArray],
+        trips: Rows,
+        chunk_size: int,
+        *trailing_shape: int,
+    ) -> list[FloatArray]:
+        shape = sum(self._category_counts.values()), *trailing_shape
+        totals = [(target, target.create_totals(*shape)) for target in targets]
+
+        def add_chunk(chunk: Rows) -> None:
+            values = compute_chunk(chunk)
+            for target, array in totals:
+                target.add_values(array, chunk, values)
+
+        growth_factor = max(chunk_size / max(len(trips), 1), 1)
+        # A chunk can span all residents, and `add_values` has a temporary row for each.
+        total_bytes = max((array.nbytes for _, array in totals), default=0)
+        with count_as_bounded_memory(growth_factor, total_bytes):
+            for start in range(0, len(trips), chunk_size):
+                add_chunk(trips[start : start + chunk_size])
+        return [target.split_totals(array) for target, array in totals]
+
+
+def _sample_trips(
+    offsets: Rows, sample_size: int, generator: np.random.Generator
+) -> tuple[Rows, FloatArray]:
+    """Sample up to sample_size trips of each diary, evenly spaced from a random start.
+
+    Returns:
+        The sampled trips' indexes, and for each diary the reciprocal of a trip's probability.
+    """
+    lengths = np.diff(offsets)
+    counts = np.minimum(lengths, sample_size)
+    intervals = lengths / np.maximum(counts, 1)
+    owners = np.repeat(np.arange(len(lengths)), counts)
+    sample_offsets = np.cumulative_sum(counts, include_initial=True)
+    positions = np.arange(len(owners)) - sample_offsets[owners]
+    starts = generator.integers(np.maximum(lengths, 1))
+    indexes = (positions * lengths[owners] + starts[owners]) // counts[owners]
+    return offsets[owners] + indexes, intervals

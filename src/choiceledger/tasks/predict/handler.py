@@ -1,0 +1,275 @@
+"""The task `predict`: a fit's mode shares and other `measures`, as recorded and under scenarios."""
+
+import dataclasses
+import functools
+import itertools
+import math
+import re
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from choiceledger.model.data.diaries import Diaries
+from choiceledger.model.errors import ModelError
+from choiceledger.model.prediction import ChoicePredictor, Scenario, TripPredictions
+from choiceledger.model.structure import Model
+from choiceledger.queries.blocks import Block, compute_sum_noise
+from choiceledger.queries.intervals import INTERVAL_Z
+from choiceledger.queries.minimum import MINIMUM_RESIDENT_COUNT
+from choiceledger.queries.radial_code import FloatArray
+from choiceledger.queries.records import Estimate, JobContext, PredictionTask
+from choiceledger.queries.results import ResultTable, get_prefix
+from choiceledger.tasks.common import norms, rows
+from choiceledger.tasks.common.minimum_count import COUNT_STAGE, confirm_count
+from choiceledger.tasks.common.models import (
+    ModelAnalysis,
+    merge_column_names,
+    parse_expression,
+    validate_changed_columns,
+)
+from choiceledger.tasks.common.predicted_sums import PredictionSummer
+from choiceledger.tasks.common.segments import Segmentation, validate_titles
+from choiceledger.tasks.handlers import (
+    TOO_NOISY_ESTIMATE,
+    Answer,
+    BlockSource,
+    Query,
+    QuerySequence,
+    Rows,
+)
+from choiceledger.tasks.predict import measures
+from choiceledger.tasks.predict.lognormal_surplus import TiltedPredictor, compute_skew_margins
+from choiceledger.tasks.ratios.estimates import RatioEstimate
+from choiceledger.tasks.ratios.estimator import RatioEstimator
+from choiceledger.tasks.ratios.queries import validate_size
+from choiceledger.tasks.ratios.sums import (
+    SHARE_LIMITS,
+    SIZE_NAME,
+    Ratio,
+    RatioSource,
+    ResidentSums,
+)
+
+MAX_SCENARIO_COUNT = 16
+
+_SCENARIO_NAME = re.compile(r"\w[\w %+-]{0,63}")
+_UNDEFINED_RATIO = Ratio("undefined", "usable trips", (1, 1), cost=0.1, is_reported=False)
+_MIN_REPORTED_UNDEFINED_SHARE = 5e-4
+# Whether a resident has an undefined trip. It needs no clip bound, so it is always measured.
+_OMISSION_BLOCK = Block("omissions", 1, 0.5)
+# Its query takes the share of the budget, within these limits, that gives it this noise.
+_OMISSION_SHARE_LIMITS, _OMISSION_NOISE = (0.002, 0.08), 0.003
+# A job warns if it cannot exclude that a larger share of the residents has undefined trips.
+_MAX_UNRESOLVED_SHARE = 0.05
+_TOO_FEW_ESTIMATE = Estimate(
+    1.0,
+    warnings=(
+        "the results are withheld: trips without a value in a scenario or an amount are left out, "
+        f"and the noised count of residents with other trips is below {MINIMUM_RESIDENT_COUNT} "
+        "plus a margin for its noise",
+    ),
+)
+
+
+class Prediction(ModelAnalysis):
+    def __init__(self, task: PredictionTask) -> None:
+        super().__init__(task.fits[0], task.weight)
+        self._scenarios = _parse_scenarios(task, self.model)
+        self._surplus: measures.ConsumerSurplus | None = None
+        self._measures = self._create_measures(task)
+        expressions = [item for measure in self._measures for item in measure.expressions]
+        for scenario in self._scenarios.values():
+            validate_changed_columns(self.model, tuple(scenario), expressions)
+        expressions += [item for scenario in self._scenarios.values() for item in scenario.values()]
+        segmentations = [Segmentation(items) for items in ((), *task.segmentations)]
+        validate_titles([item.format_title("Predicted shares") for item in segmentations])
+        names = [name for item in segmentations for name in item.column_names]
+        self.column_names = merge_column_names([*self.column_names, *names], expressions)
+        self._outputs = [output for measure in self._measures for output in measure.outputs]
+        # By segmentation, then by the name of the output.
+        self._output_ratios = {
+            item: {output.name: self._create_output_ratio(output, item) for output in self._outputs}
+            for item in segmentations
+        }
+        self._ratios = [ratio for item in self._output_ratios.values() for ratio in item.values()]
+        self._ratios += [_UNDEFINED_RATIO] * bool(expressions)
+        validate_size(self._ratios)
+
+    def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
+        estimator = RatioEstimator(self._ratios)
+        if not (yield from estimator.measure_scales()):
+            return TOO_NOISY_ESTIMATE
+        omissions = None
+        if _UNDEFINED_RATIO in self._ratios:
+            noise = compute_sum_noise(context, context.rho_units) / (2 * context.resident_count)
+            share = float(np.clip((noise / _OMISSION_NOISE) ** 2, *_OMISSION_SHARE_LIMITS))
+            omissions = yield Query(_OMISSION_BLOCK.name, share, (_OMISSION_BLOCK,))
+            release = omissions.releases[_OMISSION_BLOCK.name]
+            if norms.detect_share(release, omissions.cohort_size) and not (
+                yield from confirm_count(COUNT_STAGE, 1.0)
+            ):
+                return _TOO_FEW_ESTIMATE
+        yield from estimator.measure_centres()
+        yield from estimator.choose_caps()
+        yield from estimator.measure_sums()
+        self._widen_surpluses(estimator.estimates)
+        tables = [
+            _create_table(
+                layout,
+                segmentation,
+                [estimator.estimates[ratios[name].name] for name in layout.output_names],
+            )
+            for segmentation, ratios in self._output_ratios.items()
+            for measure in self._measures
+            for layout in measure.tables
+        ]
+        warnings = rows.list_cap_warnings(estimator.list_caps())
+        if omissions:
+            warnings[:0] = _list_warnings(estimator.estimates[_UNDEFINED_RATIO.name], omissions)
+        return rows.create_estimate(tables, estimator.last_answer, warnings)
+
+    def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
+        summer = PredictionSummer(
+            self,
+            self._create_predictor([{}, *self._scenarios.values()]),
+            self._compute_values,
+            {output.name: output.category_count for output in self._outputs},
+            diaries,
+            generator,
+        )
+        all_sums = summer.compute_sums(list(self._output_ratios))
+        result = ResidentSums({_UNDEFINED_RATIO.name: all_sums[0].undefined_trips})
+        usable_trips = all_sums[0].trips + all_sums[0].undefined_trips
+        result.values[_UNDEFINED_RATIO.denominator] = usable_trips
+        for sums, ratios in zip(all_sums, self._output_ratios.values(), strict=True):
+            result.values[ratios["share"].denominator] = sums.trips
+            for name, ratio in ratios.items():
+                result.values[ratio.name] = sums.predictions[name]
+                result.gradients[ratio.name] = sums.gradients[name]
+        source = RatioSource(self._ratios, result)
+        words = {
+            _OMISSION_BLOCK.name: np.sign(all_sums[0].undefined_trips) - 0.5,
+            COUNT_STAGE: np.sign(all_sums[0].trips) - 0.5,
+        }
+
+        def compute_blocks(query: Query, rows: Rows) -> Mapping[str, FloatArray]:
+            if query.stage in words:
+                return {query.stage: words[query.stage][rows]}
+            return source(query, rows)
+
+        return compute_blocks
+
+    def _create_predictor(self, scenarios: Sequence[Scenario]) -> ChoicePredictor:
+        if self._surplus and (cost := self._surplus.tilted_cost):
+            return TiltedPredictor(self.model, scenarios, cost)
+        return ChoicePredictor(self.model, scenarios)
+
+    def _widen_surpluses(self, estimates: Mapping[str, RatioEstimate]) -> None:
+        if not self._surplus:
+            return
+        for ratios, output, cost in itertools.product(
+            self._output_ratios.values(), self._surplus.outputs, self._surplus.lognormal_costs
+        ):
+            estimate = estimates[ratios[output.name].name]
+            estimate.margins += compute_skew_margins(self, cost, estimate.gradients)
+
+    def _create_measures(self, task: PredictionTask) -> list[measures.Measure]:
+        scenarios = self._scenarios
+        items: list[measures.Measure] = [measures.ModeShares(self.alternative_names, scenarios)]
+        if task.surplus is not None:
+            self._surplus = measures.ConsumerSurplus(self, scenarios, task.surplus)
+            items.append(self._surplus)
+        for name, texts in ("revenue", task.revenue), ("distance", task.distance):
+            if isinstance(texts, str):
+                texts = dict.fromkeys(self.alternative_names, texts)
+            if texts:
+                is_money = name == "revenue"
+                items.append(
+                    measures.ModeQuantity(
+                        self, scenarios, name, texts, task.column_ranges, has_surcharges=is_money
+                    )
+                )
+        return items
+
+    def _create_output_ratio(self, output: measures.Output, segmentation: Segmentation) -> Ratio:
+        ratio = Ratio(
+            segmentation.format_title(f"{output.name}:"),
+            SIZE_NAME,
+            (segmentation.segment_count, output.category_count),
+            total=output.total,
+            gradient_count=self.covariance_root.shape[1],
+            cost=output.cost,
+        )
+        if not segmentation.column_names:
+            return ratio
+        trips = segmentation.format_title("trips")
+        return dataclasses.replace(ratio, denominator=trips, members=trips)
+
+    def _compute_values(self, predictions: TripPredictions) -> dict[str, FloatArray]:
+        groups = (measure.compute_values(predictions) for measure in self._measures)
+        return {name: values for group in groups for name, values in group.items()}
+
+
+def _parse_scenarios(task: PredictionTask, model: Model) -> measures.Scenarios:
+    if len(task.scenarios) > MAX_SCENARIO_COUNT:
+        raise ModelError(
+            f"{len(task.scenarios)} scenarios exceed the limit of {MAX_SCENARIO_COUNT}"
+        )
+    for name, changes in task.scenarios.items():
+        if not _SCENARIO_NAME.fullmatch(name):
+            raise ModelError(
+                f"scenario name {name!r} is not 1 to 64 letters, digits, spaces and _ % + -"
+            )
+        if not changes:
+            raise ModelError(f"scenario {name!r} changes no column")
+    if task.changes and task.scenarios:
+        raise ModelError("give either unnamed changes or named scenarios, not both")
+    texts = {f".{name}": changes for name, changes in task.scenarios.items()}
+    return {
+        suffix: {
+            column: parse_expression(text, f"change of {column!r}", model)
+            for column, text in changes.items()
+        }
+        for suffix, changes in ({"": task.changes} if task.changes else texts).items()
+    }
+
+
+def _create_table(
+    layout: measures.TableLayout, segmentation: Segmentation, terms: Sequence[RatioEstimate]
+) -> ResultTable:
+    estimate = functools.reduce(RatioEstimate.add, terms)
+    if layout.limits == SHARE_LIMITS:
+        estimate = estimate.constrain_shares()
+    table_rows = []
+    for segment, index in np.ndindex(estimate.values.shape):
+        mode = layout.modes[index : index + 1]
+        name = segmentation.format_name(".".join([layout.prefix, *mode]), segment)
+        keys = (*segmentation.keys[segment], *(mode or ["all"]))
+        table_rows.append(
+            rows.create_cell_row(name, keys, estimate, (segment, index), layout.limits)
+        )
+    key_names = (*segmentation.column_names, "mode")
+    title = segmentation.format_title(layout.title)
+    estimands = rows.describe_estimands({get_prefix(layout.prefix): estimate})
+    return ResultTable(title, key_names, tuple(table_rows), estimands)
+
+
+def _list_warnings(undefined: RatioEstimate, omissions: Answer) -> list[str]:
+    share, noise = undefined.values.item(), math.sqrt(undefined.noise_variances.item())
+    release = omissions.releases[_OMISSION_BLOCK.name]
+    [offset], resident_noise = release.sum_layers()
+    max_resident_share = min(offset + 0.5 + INTERVAL_Z * resident_noise, 1)
+    resident_share = norms.detect_share(release, omissions.cohort_size)
+    if share > max(norms.MIN_SIGNAL_RATIO * noise, _MIN_REPORTED_UNDEFINED_SHARE):
+        subject = f"about {min(share, 1):.1%} of the trips are left out"
+    elif resident_share > _MIN_REPORTED_UNDEFINED_SHARE:
+        subject = f"about {resident_share:.1%} of the residents have trips that are left out"
+    elif max_resident_share > _MAX_UNRESOLVED_SHARE:
+        subject = f"noise may hide that up to {max_resident_share:.0%} of the residents have trips "
+        subject += "that are left out"
+    else:
+        return []
+    return [
+        f"{subject}: as recorded or in a scenario, they have a missing value, no available "
+        "alternative or no positive utility of money"
+    ]

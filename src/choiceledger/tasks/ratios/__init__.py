@@ -1,0 +1,1 @@
+"""Tables of winsorized ratios, such as shares and means."""

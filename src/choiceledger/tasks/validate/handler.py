@@ -1,0 +1,114 @@
+"""The task `validate`: a fit's predicted shares against the observed ones, by segment."""
+
+import dataclasses
+
+import msgspec
+import numpy as np
+
+from choiceledger.model.data.diaries import Diaries
+from choiceledger.model.prediction import ChoicePredictor
+from choiceledger.queries.records import Estimate, JobContext, ValidationTask
+from choiceledger.queries.results import ResultTable
+from choiceledger.tasks.common import rows
+from choiceledger.tasks.common.models import PREDICTED_SHARE_COST, ModelAnalysis, merge_column_names
+from choiceledger.tasks.common.predicted_sums import PredictionSummer
+from choiceledger.tasks.common.segments import Segmentation, validate_titles
+from choiceledger.tasks.handlers import BlockSource, QuerySequence
+from choiceledger.tasks.ratios.estimates import RatioEstimate
+from choiceledger.tasks.ratios.estimator import RatioEstimator
+from choiceledger.tasks.ratios.queries import validate_size
+from choiceledger.tasks.ratios.sums import (
+    SHARE_DIFFERENCE_LIMITS,
+    SHARE_LIMITS,
+    SIZE_NAME,
+    Ratio,
+    RatioSource,
+    ResidentSums,
+)
+
+_SUBJECT = "Observed and predicted shares"
+
+
+class Validation(ModelAnalysis):
+    def __init__(self, task: ValidationTask) -> None:
+        super().__init__(task.fits[0], task.weight)
+        self._segmentations = [Segmentation(items) for items in ((), *task.segmentations)]
+        validate_titles([item.format_title(_SUBJECT) for item in self._segmentations])
+        names = [name for item in self._segmentations for name in item.column_names]
+        self.column_names = merge_column_names([*self.column_names, *names])
+        self._ratio_pairs = [self._create_ratios(item) for item in self._segmentations]
+        self._ratios = [ratio for pair in self._ratio_pairs for ratio in pair]
+        validate_size(self._ratios)
+
+    def run_queries(self, context: JobContext) -> QuerySequence[Estimate]:
+        estimator = RatioEstimator(self._ratios)
+        yield from estimator.run_queries()
+        tables = [
+            self._create_table(segmentation, *(estimator.estimates[ratio.name] for ratio in pair))
+            for segmentation, pair in zip(self._segmentations, self._ratio_pairs, strict=True)
+        ]
+        warnings = rows.list_cap_warnings(estimator.list_caps())
+        return rows.create_estimate(tables, estimator.last_answer, warnings)
+
+    def create_block_source(self, diaries: Diaries, generator: np.random.Generator) -> BlockSource:
+        summer = PredictionSummer(
+            self,
+            ChoicePredictor(self.model, [{}]),
+            lambda predictions: {"share": predictions.probabilities[0]},
+            {"share": len(self.alternative_names)},
+            diaries,
+            generator,
+        )
+        all_sums = summer.compute_sums(self._segmentations)
+        result = ResidentSums({SIZE_NAME: all_sums[0].trips})
+        for sums, (predicted, difference) in zip(all_sums, self._ratio_pairs, strict=True):
+            result.values[predicted.denominator] = sums.trips
+            result.values[predicted.name] = sums.predictions["share"]
+            result.gradients[predicted.name] = sums.gradients["share"]
+            result.values[difference.name] = sums.choices - sums.predictions["share"]
+        return RatioSource(self._ratios, result)
+
+    def _create_ratios(self, segmentation: Segmentation) -> tuple[Ratio, Ratio]:
+        """Return the ratios of the predicted shares, and of the observed minus the predicted."""
+        title = segmentation.format_title(_SUBJECT)
+        predicted = dataclasses.replace(
+            self.create_ratio(f"{title}/predicted", f"{title}/trips", total=1.0),
+            shape=(segmentation.segment_count, len(self.alternative_names)),
+            members=f"{title}/trips" if segmentation.column_names else None,
+            has_sampling_error=True,
+            cost=PREDICTED_SHARE_COST,
+        )
+        difference = dataclasses.replace(
+            predicted,
+            name=f"{title}/difference",
+            total=0.0,
+            gradient_count=0,
+            cost=1.0,
+        )
+        return predicted, difference
+
+    def _create_table(
+        self, segmentation: Segmentation, predicted: RatioEstimate, difference: RatioEstimate
+    ) -> ResultTable:
+        difference.gradients = -predicted.gradients
+        difference.gradient_noise_variances = predicted.gradient_noise_variances
+        statistics = {
+            "observed": (predicted.add(difference).constrain_shares(), SHARE_LIMITS),
+            "predicted": (predicted.constrain_shares(), SHARE_LIMITS),
+            "difference": (difference, SHARE_DIFFERENCE_LIMITS),
+        }
+        table_rows = []
+        for segment, index in np.ndindex(predicted.values.shape):
+            mode = self.alternative_names[index]
+            for statistic, (estimate, limits) in statistics.items():
+                name = segmentation.format_name(f"{statistic}.{mode}", segment)
+                keys = (*segmentation.keys[segment], mode, statistic)
+                row = rows.create_cell_row(name, keys, estimate, (segment, index), limits)
+                if estimate is difference and row.value is not None and row.standard_error:
+                    p_value = rows.compute_p_value(row.value / row.standard_error)
+                    row = msgspec.structs.replace(row, p_value=p_value)
+                table_rows.append(row)
+        key_names = (*segmentation.column_names, "mode", "share")
+        estimands = rows.describe_estimands({name: item[0] for name, item in statistics.items()})
+        title = segmentation.format_title(_SUBJECT)
+        return ResultTable(title, key_names, tuple(table_rows), estimands)

@@ -1,0 +1,109 @@
+"""A well-funded fit of many parameters makes few queries that wait for every node."""
+
+import numpy as np
+import pytest
+from scipy.stats import norm
+
+from benchmarks.accuracy.harness import ResampledNodes, run_job
+from benchmarks.cases.populations import CASES
+from choiceledger.estimation.measurement.statistics import decode_statistic
+from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.estimation.search import optimizer
+from choiceledger.model.data.diaries import Diaries
+from choiceledger.model.specification import parse_model
+from choiceledger.privacy.accounting import DEFAULT_DELTA, convert_epsilon_to_rho_units
+from choiceledger.queries.records import FitTask, JobContext
+from choiceledger.tasks.registry import forecast_precision
+
+DIARY_COUNT, COPY_COUNT, TRIP_COUNT, PARAMETER_COUNT = 2000, 100, 30, 20
+LATE_DIARY_COUNT = DIARY_COUNT // 10
+
+
+def run_large_job(late_attribute_factor, seed, epsilon=2.0):
+    """The late residents' first attribute is late_attribute_factor times that of the others."""
+    generator = np.random.default_rng(seed)
+    attributes = generator.normal(0, 0.3, (PARAMETER_COUNT, DIARY_COUNT * TRIP_COUNT))
+    attributes[0, : LATE_DIARY_COUNT * TRIP_COUNT] *= late_attribute_factor
+    utilities = np.linspace(-0.5, 1, PARAMETER_COUNT) @ attributes
+    columns = {f"x{index}": values for index, values in enumerate(attributes)}
+    columns["choice"] = 1.0 * (utilities + generator.logistic(size=len(utilities)) > 0)
+    diaries = Diaries(TRIP_COUNT * np.arange(DIARY_COUNT + 1), columns)
+    indices = range(PARAMETER_COUNT)
+    task = FitTask(f"""
+        choice = "choice"
+        parameters = {{ {", ".join(f"b{index} = {{}}" for index in indices)} }}
+        [alternatives]
+        0.utility = "0"
+        1.utility = "{" + ".join(f"b{index} * x{index}" for index in indices)}"
+    """)
+    nodes = ResampledNodes(task, diaries, np.repeat(np.arange(DIARY_COUNT), COPY_COUNT), seed)
+    result = run_job(task, nodes, epsilon, seed, late_rows=np.arange(LATE_DIARY_COUNT * COPY_COUNT))
+    assert result.estimate.converged, result.estimate.warnings
+    pooled = fit_pooled(parse_model(task.model_text), diaries, thread_count=1)
+    assert np.abs((result.parameters - pooled.estimates) / result.standard_errors).max() < 2
+    ratios = result.standard_errors / pooled.standard_errors * np.sqrt(COPY_COUNT)
+    assert ratios.min() > 0.9 and ratios.max() < 1.4
+    errors = (result.parameters - pooled.estimates) / pooled.standard_errors * np.sqrt(COPY_COUNT)
+    return task, result, (errors, ratios)
+
+
+def run_large_fit(late_attribute_factor, seed, epsilon=2.0):
+    return run_large_job(late_attribute_factor, seed, epsilon)[1].steps
+
+
+def has_block(step, name):
+    return any(block.name == name for block in decode_statistic(step.plan.statistic).blocks)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_search_steers_by_outer_products_and_supplies_the_hessian(seed):
+    steps = run_large_fit(1.0, seed)
+    assert any(has_block(step, "score_outer_product") for step in steps if step.plan.is_search)
+    assert all(step.plan.is_search for step in steps if has_block(step, "hessian"))
+    last_move_index = [has_block(step, "log_likelihoods") for step in steps].index(True)
+    assert sum(not step.plan.is_search for step in steps[:last_move_index]) == 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_hessian_is_measured_again_if_late_nodes_inform_a_parameter(seed):
+    steps = run_large_fit(4.0, seed)
+    assert not all(step.plan.is_search for step in steps if has_block(step, "hessian"))
+
+
+def test_reused_hessian_leaves_the_coverage_of_a_parameter_that_late_nodes_do_not_inform():
+    """The coverage is that if a new sample's error were added to each result's."""
+    coverages = []
+    for seed in range(3):
+        _, result, (errors, widths) = run_large_job(0.0, seed, epsilon=8.0)
+        assert all(step.plan.is_search for step in result.steps if has_block(step, "hessian"))
+        coverages.append(np.diff(norm.cdf([-1.96 * widths[0], 1.96 * widths[0]], errors[0])))
+    assert np.mean(coverages) > 0.93
+
+
+def test_budget_is_left_unspent_once_the_noise_is_negligible():
+    steps = run_large_fit(1.0, 0, epsilon=20.0)
+    assert steps[-1].remaining_rho_units > sum(step.plan.rho_units for step in steps)
+
+
+def test_approach_ends_although_its_moves_never_shorten(monkeypatch):
+    answers = iter([False] * 100)
+    monkeypatch.setattr(optimizer, "_is_short", lambda *_: next(answers, True))
+    monkeypatch.setattr(optimizer, "_MAX_SEARCH_SHARE", 0.01)
+    steps = run_large_fit(1.0, 0, epsilon=100.0)
+    assert [has_block(step, "hessian") for step in steps].index(True) < 30
+
+
+def test_plan_forecasts_the_iterations_of_a_large_fit():
+    task, result, _ = run_large_job(1.0, 0)
+    forecast = forecast_precision(task, result.context)
+    assert len(result.steps) / 2 < forecast.iteration_count < 2 * len(result.steps)
+    assert "with under 20 trips a resident" in forecast.precision_note
+
+
+def test_plan_forecasts_the_iterations_of_a_fit_that_cannot_afford_outer_products():
+    """A fit of this case, which is too slow for a test, took 880 steps (docs/estimation.md)."""
+    case = CASES["wide"]
+    rho_units = convert_epsilon_to_rho_units(case.epsilon, DEFAULT_DELTA)
+    context = JobContext(0, rho_units, case.resident_count, 1.3)
+    forecast = forecast_precision(FitTask(case.model.format_model_text()), context)
+    assert forecast.iteration_count == pytest.approx(880, rel=0.25)

@@ -1,0 +1,42 @@
+"""The estimation must not overshoot to a nest parameter near 0, where no basis fits the Hessian."""
+
+import numpy as np
+import pytest
+from scipy.special import logsumexp
+
+from benchmarks.accuracy.harness import run_job
+from choiceledger.model.data.diaries import Diaries
+from choiceledger.queries.records import FitTask
+
+MODEL_TEXT = """
+choice = "choice"
+parameters = { b_time = {}, b_cost = {}, asc_bus = {}, asc_rail = {}, theta = {} }
+nests.transit = { parameter = "theta", alternatives = ["bus", "rail"] }
+[alternatives]
+drive = { code = 0, utility = "b_time * time_drive + b_cost * cost_drive" }
+bus = { code = 1, utility = "b_time * time_bus + b_cost * cost_bus + asc_bus" }
+rail = { code = 2, utility = "b_time * time_rail + b_cost * cost_rail + asc_rail" }
+"""
+TRUTH = [-0.05, -0.3, -0.3, 0, 0.3]
+
+
+def generate_diaries():
+    """Rail is 40 minutes slower for a quarter of the 30,000 residents."""
+    generator, size, columns = np.random.default_rng(11), 150_000, {}
+    modes, is_rural = ["drive", "bus", "rail"], np.arange(size) < size / 4
+    for mode in modes:
+        columns[f"time_{mode}"] = generator.uniform(20, 40, size) + 40 * is_rural * (mode == "rail")
+        columns[f"cost_{mode}"] = generator.uniform(1, 3, size)
+    times, costs = (np.array([columns[f"{name}_{x}"] for x in modes]) for name in ("time", "cost"))
+    utilities = -0.05 * times - 0.3 * costs + [[0], [-0.3], [0]]
+    scaled = utilities[1:] / 0.3
+    utilities[1:] = scaled + (0.3 - 1) * logsumexp(scaled, axis=0)
+    choices = np.argmax(utilities + generator.gumbel(size=utilities.shape), axis=0)
+    return Diaries(np.arange(0, size + 1, 5), columns | {"choice": 1.0 * choices})
+
+
+@pytest.mark.parametrize("seed", [1, 2, 6])
+def test_strong_nest_converges_after_a_search_that_stops_early(seed):
+    result = run_job(FitTask(MODEL_TEXT), generate_diaries(), 8.0, seed, offline_fraction=0)
+    assert result.estimate.converged, result.estimate.warnings
+    assert (np.abs(result.parameters - TRUTH) < 3 * result.standard_errors).all()

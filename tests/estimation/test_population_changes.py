@@ -1,0 +1,269 @@
+"""Fits whose residents leave or are missing, compared with the pooled fit of their population."""
+
+import functools
+
+import numpy as np
+import pytest
+
+from benchmarks.accuracy.harness import InProcessNodes, run_job
+from choiceledger.estimation.pooled import fit_pooled
+from choiceledger.model.data.diaries import Diaries
+from choiceledger.model.specification import parse_model
+from choiceledger.queries.node_weights import calibrate_weights, measure_imbalance
+from choiceledger.queries.records import (
+    Classification,
+    FitTask,
+    NodeImbalance,
+    ScreeningTask,
+    TableDefinition,
+    TabulationTask,
+)
+from tests.tasks.support import covers_all_residents, create_fit
+
+MODEL_TEXT = """choice = "choice"
+[parameters]
+asc_transit = {}
+b_time = {}
+[alternatives.drive]
+utility = "0"
+[alternatives.transit]
+utility = "asc_transit + b_time * time"
+"""
+RESIDENT_COUNT, TRIP_COUNT = 30_000, 8
+
+
+def create_diaries(region_count, first_row=0, district_count=RESIDENT_COUNT):
+    """The first region_count residents are one standard deviation above the rest in asc_transit."""
+    generator = np.random.default_rng(0)
+    rows = np.arange(RESIDENT_COUNT).repeat(TRIP_COUNT)
+    times = generator.normal(size=len(rows))
+    utilities = 0.8 * (rows < region_count) - times + generator.logistic(size=len(rows))
+    columns = {"choice": 1.0 * (utilities > 0), "time": times}
+    columns["district"] = 1.0 * (rows < district_count)
+    columns["weight"] = 1 + 49 * columns["district"]
+    return Diaries(
+        TRIP_COUNT * np.arange(RESIDENT_COUNT - first_row + 1),
+        {name: values[rows >= first_row] for name, values in columns.items()},
+        {"choice": ("drive", "transit")},
+    )
+
+
+def compute_z_scores(result, model_text, diaries):
+    expected = fit_pooled(parse_model(model_text), diaries, thread_count=1).estimates
+    return np.abs(result.parameters - expected) / result.all_resident_errors
+
+
+class DepartingNodes(InProcessNodes):
+    """The first departed_count residents leave before the step with departure_index."""
+
+    def __init__(self, task, diaries, departed_count, departure_index):
+        super().__init__(task, [diaries], 0)
+        self._departed_count, self._remaining_step_count = departed_count, departure_index
+
+    def select_population(self, plan, rows):
+        self._remaining_step_count -= 1
+        return rows[rows >= self._departed_count] if self._remaining_step_count < 0 else rows
+
+
+class OutageNodes(InProcessNodes):
+    def __init__(self, task, diaries, missing_count):
+        super().__init__(task, [diaries], 0)
+        self._missing_count = missing_count
+        self.imbalance = NodeImbalance(*[missing_count / RESIDENT_COUNT] * 2)
+
+    def select_cohort(self, plan, rows):
+        return rows[rows >= self._missing_count], 0
+
+
+class OrdinaryAbsenceNodes(OutageNodes):
+    """absent_node_count nodes are absent, of a fleet in which each is absent 3% of the time."""
+
+    def __init__(self, task, diaries, missing_count, absent_node_count=1):
+        super().__init__(task, diaries, missing_count)
+        node_size = missing_count // absent_node_count
+        node_count = RESIDENT_COUNT // node_size
+        counts, percents = np.full(node_count, node_size), np.full(node_count, 3.0)
+        has_answered = np.arange(node_count) >= absent_node_count
+        calibration = calibrate_weights(counts, percents, has_answered)
+        self.imbalance = measure_imbalance(counts, percents, has_answered, calibration, 5)
+        assert not self.imbalance.outage_share
+
+
+with_either_absence = pytest.mark.parametrize("create_nodes", [OutageNodes, OrdinaryAbsenceNodes])
+
+
+@functools.cache
+def run_fit(departed_count=0, departure_index=0):
+    task = FitTask(MODEL_TEXT)
+    nodes = DepartingNodes(task, create_diaries(3000), departed_count, departure_index)
+    return run_job(task, nodes, 1.0, 0, offline_fraction=0)
+
+
+@pytest.mark.parametrize("remaining_step_count", [1, 2, 3, 4, 6])
+def test_fit_describes_those_who_remain_after_a_tenth_have_left(remaining_step_count):
+    result = run_fit(3000, len(run_fit().steps) - remaining_step_count)
+    assert result.estimate.converged and result.steps[-1].eligible_count == 27_000
+    assert (compute_z_scores(result, MODEL_TEXT, create_diaries(3000, 3000)) < 1.96).all()
+
+
+def test_screening_widens_a_term_that_it_tested_before_a_departure():
+    diaries = create_diaries(3000, district_count=15_000)
+    diaries.columns["partial"] = np.where(np.arange(diaries.trip_count) % 4, 1.0, np.nan)
+    diaries.columns["partial"] *= diaries.columns["district"]
+    terms = {"b_partial": {"transit": "partial"}, "b_square": {"transit": "time * time"}}
+    task = ScreeningTask((create_fit(MODEL_TEXT, [0.08, -1.0], 1e-4 * np.eye(2)),), terms)
+
+    def run_screening(departed_count, departure_index):
+        nodes = DepartingNodes(task, diaries, departed_count, departure_index)
+        return run_job(task, nodes, 5.0, 0, offline_fraction=0)
+
+    expected = run_screening(3000, 0).estimate.tables[0].rows[0].value
+    row = run_screening(3000, len(run_screening(0, 0).steps) - 1).estimate.tables[0].rows[0]
+    assert row.lower < expected < row.upper
+
+
+def run_with_departure(task, diaries, departed_count, remaining_step_count, epsilon=2.0):
+    def run(*departure):
+        nodes = DepartingNodes(task, diaries, *departure)
+        return run_job(task, nodes, epsilon, 0, offline_fraction=0)
+
+    return run(departed_count, len(run(0, 0).steps) - remaining_step_count)
+
+
+@pytest.mark.parametrize("remaining_step_count", [1, 2, 3, 4])
+@pytest.mark.parametrize(
+    ("departed_count", "district_count"), [(600, 1200), (6000, 6600), (2550, 2700)]
+)
+def test_regional_coefficient_describes_those_who_remain(
+    departed_count, district_count, remaining_step_count
+):
+    text = MODEL_TEXT.replace("b_time * time", "b_time * time + b_district * district")
+    text = text.replace("b_time = {}", "b_time = {}\nb_district = {}")
+    diaries = create_diaries(departed_count, district_count=district_count)
+    result = run_with_departure(FitTask(text), diaries, departed_count, remaining_step_count)
+    remaining = create_diaries(departed_count, departed_count, district_count)
+    assert result.steps[-1].eligible_count == remaining.resident_count
+    z_scores = compute_z_scores(result, text, remaining)
+    if (departed_count, remaining_step_count) == (2550, 4) and np.isnan(z_scores[2]):
+        # Only the last round's Hessian is of the 150 who remain, and its noise can hide them.
+        assert (z_scores[:2] < 1.96).all()
+    else:
+        assert result.estimate.converged and (z_scores < 1.96).all()
+
+
+def test_screened_regional_term_describes_those_who_remain():
+    diaries = create_diaries(600, district_count=1200)
+    diaries.columns["partial"] = np.where(np.arange(diaries.trip_count) % 4, 1.0, np.nan)
+    terms = {"b_partial": {"transit": "partial * district"}, "b_square": {"transit": "time ** 2"}}
+    task = ScreeningTask((create_fit(MODEL_TEXT, [0.01, -1.0], 1e-4 * np.eye(2)),), terms)
+    row = run_with_departure(task, diaries, 600, 1, 10.0).estimate.tables[0].rows[0]
+    assert row.lower < 0 < row.upper
+
+
+@pytest.mark.parametrize(("departed_count", "remaining_step_count"), [(0, 0), (3000, 1), (3000, 5)])
+def test_weighted_log_likelihood_has_a_mean_weight_of_1_per_trip(
+    departed_count, remaining_step_count
+):
+    """The first 3,000 residents have a weight of 4 and 2 usable trips."""
+
+    def create_weighted_diaries(first_row):
+        diaries = create_diaries(0, first_row, 3000)
+        diaries.columns["weight"] = 1 + 3 * diaries.columns["district"]
+        is_unusable = diaries.columns["district"] * (np.arange(diaries.trip_count) % 4) > 0
+        diaries.columns["time"][is_unusable] = np.nan
+        return diaries
+
+    text = 'weight = "weight"\nmax_weight = 4\n' + MODEL_TEXT
+    diaries = create_weighted_diaries(0)
+    result = run_with_departure(FitTask(text), diaries, departed_count, remaining_step_count, 4.0)
+    pooled = fit_pooled(parse_model(text), create_weighted_diaries(departed_count), thread_count=1)
+    value, noise = result.estimate.statistics["log_likelihood"]
+    assert value == pytest.approx(pooled.log_likelihood, abs=3 * noise)
+    assert noise < 0.03 * abs(value)
+
+
+def test_departure_during_the_search_costs_little_precision():
+    assert (run_fit(3000, 2).standard_errors < 1.25 * run_fit().standard_errors).all()
+
+
+def test_a_few_revocations_cost_almost_nothing():
+    """At 1,000 an hour among 400,000 residents, this share leaves in three minutes."""
+    result = run_fit(4, len(run_fit().steps) - 1)
+    assert (result.standard_errors < 1.001 * run_fit().standard_errors).all()
+
+
+@pytest.mark.parametrize(
+    "model_text",
+    [
+        'filter = "district == 1"\n' + MODEL_TEXT,
+        'weight = "weight"\nmax_weight = 50\n' + MODEL_TEXT,
+        MODEL_TEXT.replace("asc_transit +", "asc_transit * district +"),
+    ],
+    ids=["filter", "weight", "regional parameter"],
+)
+@with_either_absence
+def test_fit_covers_a_district_that_has_lost_half_of_its_residents(model_text, create_nodes):
+    task, diaries = FitTask(model_text), create_diaries(600, district_count=1300)
+    result = run_job(task, create_nodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
+    assert result.estimate.converged
+    assert (compute_z_scores(result, model_text, diaries) < 1.96).all()
+
+
+@pytest.mark.parametrize("term", ["district", "(1 - district)"])
+@with_either_absence
+def test_coefficient_covers_a_district_with_a_tenth_of_the_residents(term, create_nodes):
+    model_text = MODEL_TEXT.replace("b_time * time", f"b_time * time + b_district * {term}")
+    model_text = model_text.replace("b_time = {}", "b_time = {}\nb_district = {}")
+    task, diaries = FitTask(model_text), create_diaries(600, district_count=3000)
+    result = run_job(task, create_nodes(task, diaries, 600), 3.0, 0, offline_fraction=0)
+    assert (compute_z_scores(result, model_text, diaries) < 1.96).all()
+
+
+@pytest.mark.parametrize("statistic", ["share", "count"])
+@pytest.mark.parametrize("is_filtered", [True, False])
+@with_either_absence
+def test_table_covers_a_district_that_has_lost_half_of_its_residents(
+    statistic, is_filtered, create_nodes
+):
+    variable = Classification("choice", ("drive", "transit")) if statistic == "share" else None
+    segmentation = () if is_filtered else (Classification("district", edges=(0.5,)),)
+    table = TableDefinition(statistic, variable, segmentation)
+    task = TabulationTask((table,), "district == 1" if is_filtered else None)
+    diaries = create_diaries(600, district_count=1300)
+    result = run_job(task, create_nodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
+    choices = diaries.columns["choice"][: 1300 * TRIP_COUNT]
+    expected = [1 - choices.mean(), choices.mean()] if variable else [1300, len(choices)]
+    for row, value in zip(result.estimate.tables[0].rows[-2:], expected, strict=True):
+        assert covers_all_residents(row, value)
+
+
+@with_either_absence
+def test_share_covers_a_rare_class_that_the_outage_has_taken_half_of(create_nodes):
+    variable = Classification("district", edges=(0.5,))
+    task = TabulationTask((TableDefinition("share", variable),))
+    nodes = create_nodes(task, create_diaries(600, district_count=1300), 600)
+    row = run_job(task, nodes, 10.0, 0, offline_fraction=0).estimate.tables[0].rows[-1]
+    assert covers_all_residents(row, 1300 / RESIDENT_COUNT)
+
+
+def test_mean_covers_a_region_that_is_far_from_all_other_residents():
+    diaries = create_diaries(0)
+    diaries.columns["time"][: 600 * TRIP_COUNT] += 3
+    task = TabulationTask((TableDefinition("mean", Classification("time", edges=(-10, 10))),))
+    result = run_job(task, OutageNodes(task, diaries, 600), 10.0, 0, offline_fraction=0)
+    [row] = result.estimate.tables[0].rows
+    assert covers_all_residents(row, diaries.columns["time"].mean())
+
+
+@pytest.mark.parametrize(("remaining_step_count", "max_ratio"), [(2, 12), (4, 4)])
+def test_late_departure_is_followed_by_a_new_measurement(remaining_step_count, max_ratio):
+    """Without one, the standard errors grow about 20 and 8 times."""
+    task, diaries, ratios = FitTask(MODEL_TEXT), create_diaries(3000), []
+    for seed in range(3):
+        expected = run_job(task, DepartingNodes(task, diaries, 0, 0), 5.0, seed, offline_fraction=0)
+        nodes = DepartingNodes(task, diaries, 3000, len(expected.steps) - remaining_step_count)
+        result = run_job(task, nodes, 5.0, seed, offline_fraction=0)
+        assert result.estimate.converged
+        assert (compute_z_scores(result, MODEL_TEXT, create_diaries(3000, 3000)) < 3).all()
+        ratios.append((result.standard_errors / expected.standard_errors).max())
+    assert np.median(ratios) < max_ratio
