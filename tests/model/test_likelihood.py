@@ -340,7 +340,7 @@ def test_null_log_likelihoods_and_attribute_variances():
 def test_invalid_arguments_are_refused_before_the_kernel_runs():
     problem = Problem([NORMAL], [3])
     evaluator = create_evaluator(problem)
-    for shape in ((65, 2), (0, 2), (4, 3)):
+    for shape in ((0, 2), (4, 3)):
         with pytest.raises(ValueError, match="shape"):
             evaluator.score_candidates(np.zeros(shape), [0])
     with pytest.raises(ValueError, match="draw_count"):

@@ -51,7 +51,7 @@ class ResidentLikelihood(Protocol):
         anchors: Sequence[int] = (),
         needs_second_order: bool = True,
     ) -> LogLikelihoods:
-        """Evaluate candidates, shape (at most 64, parameter_count) in reported units, for rows.
+        """Evaluate candidates, shape (any count, parameter_count) in reported units, for rows.
 
         anchors[i] is the index of a candidate that is its own anchor and lies within a short probe
         of candidate i. The two may share their draws, and their difference must keep its relative

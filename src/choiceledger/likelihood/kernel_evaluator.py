@@ -27,7 +27,6 @@ from choiceledger.model.data.diaries import Diaries
 from choiceledger.model.specification import parse_model
 from choiceledger.model.structure import Model
 
-MAX_CANDIDATE_COUNT = 64
 # A longer diary is divided among several lanes.
 _MAX_LANE_TRIP_COUNT = 128
 # Short diaries are cheap and their posteriors skewed. Between these stored lengths, the draws
@@ -125,7 +124,7 @@ class LikelihoodEvaluator:
         anchors: Sequence[int] = (),
         needs_second_order: bool = True,
     ) -> LogLikelihoods:
-        """Evaluate candidates, shape (at most 64, parameter_count) in reported units, for rows.
+        """Evaluate candidates, shape (any count, parameter_count) in reported units, for rows.
 
         Each anchor is integrated around its own posterior mode, with common random numbers, and
         the other candidates share their anchors' draws. By default every candidate is an anchor.
@@ -183,8 +182,8 @@ class LikelihoodEvaluator:
 
     def _validate_arguments(self, candidates: NDArray[np.floating], draw_count: int) -> None:
         size = self._parameter_count
-        if candidates.shape[1:] != (size,) or not 0 < len(candidates) <= MAX_CANDIDATE_COUNT:
-            raise ValueError(f"{candidates.shape=} is not (1 to {MAX_CANDIDATE_COUNT}, {size})")
+        if candidates.shape[1:] != (size,) or not len(candidates):
+            raise ValueError(f"{candidates.shape=} is not (at least 1, {size})")
         if not 0 < draw_count <= MAX_DRAW_COUNT:
             raise ValueError(f"{draw_count=} is outside [1, {MAX_DRAW_COUNT}]")
 
